@@ -2,26 +2,46 @@
 
 ## How it showed
 
-It was a known limit that bulks of more than a few hundredths of a disk could overrun its reserve. Sent one at a time they no longer do: on real nodes with disks of 64 MB, bulks of 4 and of 12 MB
-got a 429 with half of each disk free. But in the simulation, eight bulks at once, each a twentieth of the free room, filled all three disks. Once that has happened, no index can be deleted.
+It was a known limit that bulks of more than a few hundredths of a disk could overrun its reserve. In the simulation, eight bulks at once, each a twentieth of the free room, filled all three disks.
+Once that has happened, no index can be deleted. To keep six times a slice's size, and not four, cured that for text that is indexed once. Four ways were left:
+
+- a mapping that indexes each value many times;
+- one bulk of tiny patches of large documents;
+- small disks on nodes that have only groups;
+- one small disk while a peer is down, which leaves one replica of three when it fills.
 
 ## The cause
 
-A partition lets a slice in if four times its size is free. Words that all differ take more than that, in the logs and segments of both kinds of replica.
+What is sealed must be applied, and a slice was let in by its size, and by the disk of the partition alone. With 40 fields, 12 KB of text made 406 KB of feeds, and 1 MB of segments from those.
 
 ## The fix
 
-It now keeps six times the size. That does for text that is indexed once.
+**A rehearsal** (`replica/partition/footprint.rs`). With less than about 1 GB of room for writes, a partition applies each slice to a scratch editor before it stages it, and keeps room for what that made.
+It keeps half as much again, since any two replicas can have a slice sealed, and so each gets some that it has turned away. The room is kept until half a second after the epoch, when the disks show it.
 
-**The rest is open.** With a mapping that indexes each value many times, bulks that are sent at once still fill small disks, since all are let in before the first shows what it takes.
-To keep room for the most that a request may cost would refuse every write on such a disk. A cure has to make the room a part of an epoch's budget, so that items fail when it is used up.
-That is a new rule for applying epochs, and was not tried.
+**The groups' room** (`coordinator/server/headroom.rs`). Each node tells the members how much room it has for writes. They answer with the least that a majority of any group has, not counting replicas
+that are behind the horizon. So one disk may still fill while both its peers serve, and not otherwise. Each partition keeps to its share of that.
 
-## The test
+**A 429.** A request that no majority has room for used to run into its timeout, and get a 503. It now gets `cluster_block_exception` after about 2 s. It leaves a shared batch first, and its key is looked up, so a retry still gets its first result.
 
-`large_bulks_leave_room_to_search_and_delete_the_index`, in `sim/tests/full_disks.rs`, whose eight bulks at once filled the disks before.
-`bulks_for_many_fields_leave_room_to_search_and_delete_the_index` shows what is open, and is expected to panic.
+To make the room a part of an epoch's budget was not chosen. That would fail single items, where the contract has a 429 apply to a whole request.
+
+## The tests
+
+In `sim/tests/full_disks.rs`. Each of these failed first, all but the last with full disks:
+
+- `large_bulks_leave_room_to_search_and_delete_the_index`, for the first cure
+- `bulks_for_many_fields_leave_room_to_search_and_delete_the_index`, and `smaller_bulks_for_many_fields_through_all_gateways_leave_room_too`
+- `tiny_patches_of_large_documents_leave_room_to_search_and_delete_the_index`
+- `bulks_leave_room_on_small_nodes_that_have_only_groups`
+- `one_small_disk_is_not_filled_while_a_peer_is_down`
+- `a_bulk_that_would_not_fit_is_told_so_unless_it_was_applied_before`
+
+The simulation allowed a 429 for full disks only once two zones had been short. It now allows one if one zone has been, and another is out of action during the call. Such a call could already fail.
 
 ## What it cost
 
-A slice that is over a sixth of the room for writes is refused, where that was a quarter.
+On a tight disk a partition does each write's work twice, and first asks the members for the mapping. A slice of words that all differ is refused if it is over about a tenth of the room for writes, where that was a sixth.
+Every node makes one more call to each member every 2 s, and every 50 ms where disks are tight. Both requests are new, so the fix holds from cluster version 7 on.
+
+A rehearsal goes by the documents as they are, so it misses a patch of one that is itself still staged. The groups' room assumes that feeds spread evenly over them. The margin and the rest of the reserve have to do for both.

@@ -7,8 +7,8 @@ out of action, and that damaged bytes are never served. The evidence is the reas
 served and never spreads (`a_read_is_right_or_refused_even_if_the_bytes_were_sound_a_moment_ago`, `a_damaged_lender_is_told_and_the_other_peer_is_copied`). A slow scrub only leaves more
 time for a second replica to be damaged, and even then both are mended (`two_replicas_that_are_damaged_in_different_files_are_mended_from_the_third`).
 
-**The reserve can be overrun.** Floods of bulks did break a promise, and [in part still do](c3-floods-of-bulks-overran-the-reserve.md). Another program can fill any disk, which no node can
-prevent. A node that fills its disk while a peer is down leaves one replica of three. Both are two replicas out of action, which costs time, and no answer or write.
+**The reserve can be overrun.** Floods of bulks did break a promise, as did writes that filled one disk while a peer was down, and [both are fixed](c3-floods-of-bulks-overran-the-reserve.md). Another program can fill any disk, which no node can
+prevent. On two nodes of a set that is two replicas out of action, which costs time, and no answer or write.
 
 **Two members lose state, and one disk is an older copy.** That is two lost disks. A write that was only on those is nowhere, and if no other node has seen its epoch, all that is left
 is exactly what a cluster without that write would have. So it can be neither kept nor noticed. If some node has seen it, the cluster stops:

@@ -10,14 +10,15 @@ use crate::tuning::client::{
 };
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict, majority};
 use epochal_compat::{ClusterVersion, Supported};
-use epochal_model::{Epoch, Member, NodeId, Order};
-use epochal_platform::rpc::{self, Peer, Rpc};
+use epochal_model::{Epoch, Index, IndexId, Member, NodeId, Order};
+use epochal_platform::rpc::{self, Peer, Request, Rpc};
 use futures::{
     StreamExt,
     future::{join_all, ready},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -314,6 +315,24 @@ impl Client {
     /// Has it recorded whether a node is short of space. The roster shows whether that was done.
     pub async fn tell_of_space(&self, node: NodeId, report: SpaceReport, deadline: Instant) {
         let _ = self.change(Change::Space(node, report), deadline).await;
+    }
+
+    /// Tells how many bytes writes may still take on a node's disk, and gives the same for the feeds of all partitions.
+    pub async fn share_headroom(&self, node: NodeId, bytes: u64, patience: Duration) -> Option<u64> {
+        // A member that cannot hear some node takes it to be out of action.
+        self.ask_majority(&ShareHeadroom { node, bytes }, patience).await?.into_iter().max()?
+    }
+
+    /// Those of these indexes that exist, with all the changes that a client may have seen.
+    pub async fn indexes(&self, ids: BTreeSet<IndexId>, patience: Duration) -> Option<Vec<Arc<Index>>> {
+        let replies = self.ask_majority(&ReadIndexes(ids), patience).await?;
+        replies.into_iter().max_by_key(|&(version, _)| version).map(|(_, indexes)| indexes)
+    }
+
+    async fn ask_majority<R: Request>(&self, request: &R, patience: Duration) -> Option<Vec<R::Reply>> {
+        let calls: FuturesUnordered<_> = self.members.iter().map(|it| self.rpc.call(it, request)).collect();
+        let replies = calls.filter_map(|reply| ready(reply.ok())).take(self.majority()).collect::<Vec<_>>();
+        timeout(patience, replies).await.ok().filter(|replies| replies.len() == self.majority())
     }
 
     async fn change(&self, change: Change, deadline: Instant) -> Result<Result<(), String>, Unanswered> {

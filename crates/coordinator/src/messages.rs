@@ -6,10 +6,10 @@ use crate::tuning::client::LARGE_PROPOSAL_BYTES;
 use crate::{Catalog, Fingerprint, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
 use crate::{Intent, Omitted};
 use epochal_compat::Since;
-use epochal_model::{Epoch, LogTime, NodeId, Progress, ReplicaSet, WallTime};
+use epochal_model::{Epoch, Index, IndexId, LogTime, NodeId, Progress, ReplicaSet, WallTime};
 use epochal_platform::requests;
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 requests! {
     200 => LeaderRequest -> LeaderReply,
@@ -21,6 +21,8 @@ requests! {
     204 => ReadOverview -> Overview,
     225 => HoldRenewal -> bool,
     226 => ConfirmExpiry -> bool,
+    227 => ShareHeadroom -> Option<u64>,
+    228 => ReadIndexes -> (u64, Vec<Arc<Index>>),
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -145,6 +147,18 @@ pub(crate) struct CheckIn {
     pub node: NodeId,
     pub roster: u64,
 }
+
+/// A node tells how many bytes writes may still take on its disk. It is told the same of the feeds of all partitions
+/// together, if the member knows. It is sent from version 7 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShareHeadroom {
+    pub node: NodeId,
+    pub bytes: u64,
+}
+
+/// Asks for the version of a member's catalog, and for those of these indexes that it has. It is sent from version 7 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadIndexes(pub BTreeSet<IndexId>);
 
 /// Asks one member for its watermark. The answer is `None` if it cannot give one soon.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,10 +1,13 @@
 //! Watches the node's disk, and tells the coordinator while less than a reserve is free, or would be with a replica
-//! that is being moved here.
+//! that is being moved here. Writes may take all but a part of that reserve, which leaves them the node's *headroom*.
 
 use crate::Node;
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Joined, Room, Roster, SpaceReport};
 use epochal_model::{DiskSpace, NodeId, NodeState, ReplicaSet, Usage};
+use futures::future::join;
 use std::{io, sync::Arc, time::Duration};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 /// For logs, deletes, and the writes that are under way when the news spreads: this share of the disk, up to a limit.
@@ -18,6 +21,30 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Node {
     pub(crate) async fn watch_space(self: Arc<Self>, joined: Joined) {
+        let (headroom, measured) = watch::channel(0);
+        join(self.watch_disk(joined, headroom), self.share_headroom(joined.incarnation.node, measured)).await;
+    }
+
+    /// Tells the coordinator this node's headroom, and its partitions their share of the groups'.
+    async fn share_headroom(&self, node: NodeId, mut measured: watch::Receiver<u64>) {
+        let _ = measured.changed().await;
+        let mut of_groups = u64::MAX;
+        loop {
+            let own = *measured.borrow();
+            let roster = self.client.roster();
+            if let Some(layout) = roster.layout.as_ref().filter(|_| roster.cluster_version >= ClusterVersion::V7) {
+                of_groups = self.client.share_headroom(node, own, PATIENCE).await.unwrap_or(of_groups);
+                let partitions = layout.partitions();
+                let held = partitions.ids().filter(|&id| layout.replicas(ReplicaSet::Partition(id)).contains(&node));
+                // One that is being moved here is sent slices too.
+                self.replicas.allow_feeds(of_groups / u64::from(partitions.count) * held.count().max(1) as u64);
+            }
+            // What a partition goes by has waited for three pauses: a look at a disk, the telling and the asking.
+            sleep(pause_for(own.min(of_groups) / 4)).await;
+        }
+    }
+
+    async fn watch_disk(&self, joined: Joined, headroom: watch::Sender<u64>) {
         let node = joined.incarnation.node;
         let mut is_short = None;
         let mut is_exhausted = false;
@@ -34,7 +61,9 @@ impl Node {
             // Merges that have yet to begin can wait for room. Flushes cannot, nor can the logs of empty epochs.
             let last_reserve = slack_bytes / 2 + memtable_bytes + self.host.disk_claims().bytes();
             // A flood can take more than that before the gateways have heard, so partitions keep count themselves.
-            self.host.disk_claims().allow_writes(free_bytes.saturating_sub(last_reserve - slack_bytes / 4));
+            let for_writes = free_bytes.saturating_sub(last_reserve - slack_bytes / 4);
+            self.host.disk_claims().allow_writes(for_writes);
+            headroom.send_replace(for_writes);
             is_exhausted = free_bytes < last_reserve + if is_exhausted { slack_bytes / 8 } else { 0 };
             // Replicas that are closed count for nothing in the reserve. The margin keeps writes from flickering.
             let has_room = free_bytes >= reserve_bytes + slack_bytes / 4;
@@ -70,8 +99,7 @@ impl Node {
 
             // The nearer the reserve, the sooner the next look. It is soon too while writes may be waiting for its news.
             let spare_bytes = if may_block_writes { 0 } else { free_bytes.saturating_sub(reserve_bytes) };
-            let seconds_left = spare_bytes as f64 / FASTEST_FILLING;
-            sleep(Duration::from_secs_f64(seconds_left).clamp(MIN_PAUSE, MAX_PAUSE)).await;
+            sleep(pause_for(spare_bytes)).await;
         }
     }
 
@@ -115,6 +143,10 @@ impl Node {
         };
         self.host.blocking(measure).await
     }
+}
+
+fn pause_for(spare_bytes: u64) -> Duration {
+    Duration::from_secs_f64(spare_bytes as f64 / FASTEST_FILLING).clamp(MIN_PAUSE, MAX_PAUSE)
 }
 
 /// What a replica may write though no more documents come: its memtables, and merges.

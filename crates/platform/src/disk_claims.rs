@@ -33,6 +33,11 @@ impl DiskClaims {
         *left = Some(bytes.saturating_sub(self.under_way.load(Relaxed)));
     }
 
+    /// What writes may yet take.
+    pub fn left_for_writes(&self) -> u64 {
+        self.for_writes.lock().unwrap_or(u64::MAX)
+    }
+
     /// Takes so many bytes from what writes are allowed, if that many are left.
     pub fn admit_write(self: &Arc<Self>, bytes: u64) -> Option<WriteClaim> {
         let mut left = self.for_writes.lock();

@@ -6,8 +6,8 @@ use crate::messages::Refusal;
 use crate::routes::Routes;
 use epochal_coordinator::Client;
 use epochal_model::{Epoch, NodeId, ReplicaSet};
-use epochal_platform::Host;
 use epochal_platform::rpc::{Peer, Request, Rpc};
+use epochal_platform::{DiskClaims, Host};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -25,6 +25,8 @@ pub(crate) struct Context {
     /// Held by a replica that would be blamed if the process died now.
     pub suspect_turn: tokio::sync::Mutex<()>,
     pub blame: Arc<Blame>,
+    /// This node's share of the room for feeds on the groups' disks.
+    pub claims_on_groups: Arc<DiskClaims>,
 }
 
 impl Context {

@@ -67,6 +67,8 @@ pub enum Refusal {
 impl Refusal {
     /// It is in action, but its memory allows no such slice just now. The previous build could not read a new variant.
     pub const NO_ROOM: Refusal = Refusal::Busy(Duration::MAX);
+    /// Likewise, but it is its disk or the groups' that the slice would overfill.
+    pub const DISK_FULL: Refusal = Refusal::Busy(Duration::from_secs(u64::MAX));
 }
 
 /// A slice of this size may be kept waiting for seconds, while smaller ones pass it.

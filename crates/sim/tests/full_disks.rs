@@ -4,11 +4,12 @@
 use epochal_gateway::{Gateway, PinUse, ReadOptions, Reader};
 use epochal_model::ErrorKind::{DisksFull, Unavailable};
 use epochal_model::{
-    Action, Error, Expect, IdempotencyKey, NodeState, NodeStatus, PartitionId, Schema, Status, UnknownFields, Write,
+    Action, Error, Expect, IdempotencyKey, NodeState, NodeStatus, PartitionId, Schema, Status, UnknownFields, Update,
+    Write,
 };
 use epochal_sim::Condition::{DiskNearlyFull, DiskRoom, Down, SlowNetwork};
-use epochal_sim::{Cluster, Landmark, Shape, Simulation};
-use futures::future::join_all;
+use epochal_sim::{Cluster, Imposed, Landmark, Shape, Simulation};
+use futures::future::{join, join_all};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -318,37 +319,61 @@ fn a_replica_is_not_moved_to_a_disk_that_it_would_fill_until_that_has_room() {
     });
 }
 
-/// Sends bulks of short words that all differ, which take several times their size in each of so many fields, until twice
-/// the room has been offered.
-fn flood_with_bulks(zone: &str, bulk_bytes: u64, at_once: u64, fields: usize) {
-    Simulation::run(0, Shape::new([zone; 3]), async |simulation @ Simulation { cluster, .. }| {
-        let _limited = cluster.impose(&cluster.shape.except(&[]), &[DiskRoom(ROOM)]);
-        // Until the nodes have looked at their disks again, it is as if another program had taken the room.
-        sleep(TIMEOUT).await;
-        let text = json!({"type": "text"});
-        let more = Value::from_iter((1..fields).map(|number| (format!("f{number}"), text.clone())));
-        let mapping = json!({"properties": {"text": {"type": "text", "fields": more}}});
-        let schema = epochal_source::parse_mapping(&mapping).unwrap();
-        call(cluster, |gateway| async move { gateway.create_index(JUNK, 2, schema, TIMEOUT).await }).await.unwrap();
-        let mut random = fastrand::Rng::with_seed(0);
-        let mut document = || {
-            let text = String::from_iter((1..1000).map(|at| if at % 5 == 0 { ' ' } else { random.lowercase() }));
-            let action = Action::Index(json!({"text": text}).to_string().into());
-            Write { id: None, expect: Expect::Index, action, ..Write::reissue(JUNK, String::new()) }
-        };
-        for _ in 0..2 * ROOM / bulk_bytes / at_once {
-            let bulks = (0..at_once).map(|_| {
-                let bulk = (0..bulk_bytes / 1000).map(|_| document()).collect();
-                call(cluster, |gateway| async move { gateway.write(bulk, None, TIMEOUT).await })
-            });
-            join_all(bulks).await;
-        }
-        sleep(Duration::from_secs(30)).await;
-        assert_eq!(simulation.coverage().of(Landmark::DiskFailed), 0, "the disks have filled");
+/// Gives some nodes small disks, and makes an index whose text is indexed in so many fields.
+async fn cramp(cluster: &Cluster, nodes: &[usize], fields: usize) -> Imposed {
+    let limited = cluster.impose(nodes, &[DiskRoom(ROOM)]);
+    // Until the nodes have looked at their disks again, it is as if another program had taken the room.
+    sleep(TIMEOUT).await;
+    let text = json!({"type": "text"});
+    let more = Value::from_iter((1..fields).map(|number| (format!("f{number}"), text.clone())));
+    let mapping = json!({"properties": {"text": {"type": "text", "fields": more}, "edit": {"type": "long"}}});
+    let schema = epochal_source::parse_mapping(&mapping).unwrap();
+    call(cluster, |gateway| async move { gateway.create_index(JUNK, 2, schema, TIMEOUT).await }).await.unwrap();
+    limited
+}
 
-        simulation.client().read(GATEWAY).await.unwrap();
-        call(cluster, |gateway| async move { gateway.delete_index(JUNK, None, TIMEOUT).await }).await.unwrap();
-        cluster.await_status(GATEWAY, |status| status.write_block.is_none()).await;
+/// A document of short words that all differ, which take several times their size in each field.
+fn words(random: &mut fastrand::Rng, bytes: u64) -> Write {
+    let text = String::from_iter((1..bytes).map(|at| if at % 5 == 0 { ' ' } else { random.lowercase() }));
+    let action = Action::Index(json!({"text": text}).to_string().into());
+    Write { id: None, expect: Expect::Index, action, ..Write::reissue(JUNK, String::new()) }
+}
+
+/// Sends requests of so many writes through these gateways, one at once for each, and then sees what is left.
+async fn flood(
+    simulation: &Simulation,
+    gateways: &[usize],
+    rounds: u64,
+    writes: u64,
+    mut write: impl FnMut() -> Write,
+) {
+    let cluster = &simulation.cluster;
+    for _ in 0..rounds {
+        let bulks = gateways.iter().map(|&gateway| {
+            let bulk = (0..writes).map(|_| write()).collect();
+            cluster.run_on(gateway, |gateway| async move { gateway.write(bulk, None, TIMEOUT).await }).unwrap()
+        });
+        join_all(bulks).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(simulation.coverage().of(Landmark::DiskFailed), 0, "the disks have filled");
+
+    simulation.client().read(GATEWAY).await.unwrap();
+    call(cluster, |gateway| async move { gateway.delete_index(JUNK, None, TIMEOUT).await }).await.unwrap();
+    cluster.await_status(GATEWAY, |status| status.write_block.is_none()).await;
+}
+
+/// Goes on until twice the room has been offered.
+async fn flood_with_words(simulation: &Simulation, gateways: &[usize], bulk_bytes: u64) {
+    let mut random = fastrand::Rng::with_seed(0);
+    let rounds = 2 * ROOM / bulk_bytes / gateways.len() as u64;
+    flood(simulation, gateways, rounds, bulk_bytes / 1000, || words(&mut random, 1000)).await;
+}
+
+fn flood_with_bulks(zone: &str, bulk_bytes: u64, at_once: usize, fields: usize) {
+    Simulation::run(0, Shape::new([zone; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let _limited = cramp(cluster, &cluster.shape.except(&[]), fields).await;
+        flood_with_words(simulation, &vec![GATEWAY; at_once], bulk_bytes).await;
         simulation.client().write(GATEWAY).await.unwrap();
     });
 }
@@ -361,9 +386,84 @@ fn large_bulks_leave_room_to_search_and_delete_the_index() {
     }
 }
 
-/// C3 is still open in this: a slice is let in by its size, and not by what its mapping makes of it.
 #[test]
-#[should_panic(expected = "the disks have filled")]
 fn bulks_for_many_fields_leave_room_to_search_and_delete_the_index() {
     flood_with_bulks("gcdt", ROOM / 20, 8, 40);
+}
+
+/// Each replica sees them in another order, and so takes other ones.
+#[test]
+fn smaller_bulks_for_many_fields_through_all_gateways_leave_room_too() {
+    for (seed, (zone, fields)) in (0..).zip([("gcdt", 3), ("gcdt", 40), ("gc d t", 10)]) {
+        Simulation::run(seed, Shape::new([zone; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let _limited = cramp(cluster, &cluster.shape.except(&[]), fields).await;
+            let mut random = fastrand::Rng::with_seed(seed);
+            let gateways = cluster.shape.gateways().repeat(4);
+            flood(simulation, &gateways, 6, 120 / fields as u64, || words(&mut random, 1000)).await;
+        });
+    }
+}
+
+#[test]
+fn tiny_patches_of_large_documents_leave_room_to_search_and_delete_the_index() {
+    const LARGE_DOCUMENTS: u64 = 40;
+    Simulation::run(0, Shape::new(["gcdt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        cluster.lift(cramp(cluster, &[], 1).await);
+        let mut random = fastrand::Rng::with_seed(0);
+        for id in 0..LARGE_DOCUMENTS {
+            write(cluster, id, words(&mut random, ROOM / 100).action).await.unwrap();
+        }
+        sleep(24 * TIMEOUT).await;
+        // Enough for the reserve, and not for a second version of each.
+        let _limited = cluster.impose(&cluster.shape.except(&[]), &[DiskRoom(5 * ROOM / 4)]);
+        sleep(TIMEOUT).await;
+        let mut ids = 0..;
+        let patch = || {
+            let action = Action::Update(Update { patch: r#"{"edit":1}"#.into(), upsert: None, detect_noop: true });
+            Write { action, expect: Expect::Index, ..Write::reissue(JUNK, ids.next().unwrap().to_string()) }
+        };
+        flood(simulation, &[GATEWAY], 1, LARGE_DOCUMENTS, patch).await;
+    });
+}
+
+/// Nothing is staged on them, so they have no slice to refuse.
+#[test]
+fn bulks_leave_room_on_small_nodes_that_have_only_groups() {
+    Simulation::run(0, Shape::new(["gcd t"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let _limited = cramp(cluster, &[1, 3, 5], 4).await;
+        flood_with_words(simulation, &[GATEWAY; 8], ROOM / 20).await;
+    });
+}
+
+#[test]
+fn one_small_disk_is_not_filled_while_a_peer_is_down() {
+    for zone in ["gc dt", "gcd t"] {
+        Simulation::run(0, Shape::new([zone; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let down = cluster.impose(&[3], &[Down]);
+            let _limited = cramp(cluster, &[1], 1).await;
+            sleep(TIMEOUT).await;
+            flood_with_words(simulation, &[GATEWAY], ROOM / 20).await;
+            cluster.lift(down);
+        });
+    }
+}
+
+#[test]
+fn a_bulk_that_would_not_fit_is_told_so_unless_it_was_applied_before() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]), async |Simulation { cluster, .. }| {
+        cluster.lift(cramp(cluster, &[], 40).await);
+        let send = async |key: &[u8]| {
+            let mut random = fastrand::Rng::with_seed(0);
+            let bulk = (0..50).map(|_| words(&mut random, 1000)).collect();
+            let key = Some(IdempotencyKey::new(key, &[]));
+            call(cluster, |gateway| async move { gateway.write(bulk, key, TIMEOUT).await }).await
+        };
+        let first = send(b"first").await.unwrap();
+        sleep(24 * TIMEOUT).await;
+        let _limited = cluster.impose(&cluster.shape.except(&[]), &[DiskRoom(3 * ROOM / 2)]);
+        sleep(TIMEOUT).await;
+        let (second, small) = join(send(b"second"), write(cluster, 0, Action::Index("{}".into()))).await;
+        assert_eq!((second.map(drop).map_err(|error| error.kind), small), (Err(DisksFull), Ok(())));
+        assert_eq!(send(b"first").await, Ok(first));
+    });
 }

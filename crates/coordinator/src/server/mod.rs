@@ -4,10 +4,12 @@
 //! which it may give [`notice`]. The leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have
 //! fallen silent ([`failure_detector`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to
 //! taking part. At a poison epoch, [`standstill`] keeps reads going, and so do [`renewals`] during an election.
+//! Partitions are told the [`headroom`] on the groups' disks.
 
 mod backlog;
 mod burden;
 mod failure_detector;
+mod headroom;
 pub(crate) mod ledger;
 mod notice;
 mod obstacle;
@@ -28,10 +30,11 @@ use crate::{Incarnation, Intent, Joined, Proposal, Roster, Seat};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_events::{Event, emit};
-use epochal_model::{Epoch, NodeState};
+use epochal_model::{Epoch, Index, NodeState};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Address, Peer, Rpc};
 use failure_detector::FailureDetector;
+use headroom::Headrooms;
 use ledger::{Applied, Ledger, Reached};
 use notice::Notice;
 use parking_lot::Mutex;
@@ -66,6 +69,7 @@ pub struct Coordinator {
     abridger: Mutex<Abridger>,
     standstill: Mutex<Standstill>,
     renewals: Renewals,
+    headrooms: Headrooms,
     watchdog: Watchdog,
     failure_detector: FailureDetector,
     /// The first incarnation of this process.
@@ -97,6 +101,7 @@ impl Coordinator {
             standstill: Mutex::default(),
             failure_detector: Default::default(),
             renewals: Default::default(),
+            headrooms: Default::default(),
             watchdog: Default::default(),
             incarnation: Default::default(),
         });
@@ -111,6 +116,8 @@ impl Coordinator {
         rpc.serve_with(&this, Self::read_overview);
         rpc.serve_before_joining::<ReadOverview>();
         rpc.serve_with(&this, Self::check_in);
+        rpc.serve_with(&this, Self::share_headroom);
+        rpc.serve_with(&this, Self::read_indexes);
         rpc.serve_with(&this, Self::hold_renewal);
         host.spawn(this.clone().keep_renewals()).detach();
         host.spawn(this.clone().detect_failures()).detach();
@@ -337,6 +344,11 @@ impl Coordinator {
         let state = self.ledger.state.lock();
         self.incarnation.get().filter(|&&incarnation| state.has_registered(incarnation))?;
         newer_layout(&state, than)
+    }
+
+    async fn read_indexes(self: Arc<Self>, ReadIndexes(ids): ReadIndexes) -> (u64, Vec<Arc<Index>>) {
+        let catalog = self.ledger.state.lock().catalog.clone();
+        (catalog.version, ids.into_iter().filter_map(|id| Some(catalog.entry(id)?.index.clone())).collect())
     }
 
     async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {

@@ -41,6 +41,8 @@ const RESULTS_PATIENCE: Duration = Duration::from_millis(200);
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 /// A costly request whose turn would leave it less than this is refused, rather than left with an unknown outcome.
 const TIME_TO_APPLY: Duration = Duration::from_millis(500);
+/// How long a request waits for the room that is kept for others, which is more than they take.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct BatchTask {
     gateway: Arc<Shared>,
@@ -70,8 +72,10 @@ struct Sliced {
 /// Why a batch has no epoch.
 enum Unsealed {
     Failed(Error),
-    /// Some of its requests are costly, and the others are not to wait with them.
+    /// Some of its requests are costly or may not fit, and the others are not to wait with them.
     Mixed,
+    /// What would be made of its one request does not fit on the disks.
+    DisksFull,
 }
 
 impl From<Error> for Unsealed {
@@ -97,6 +101,11 @@ impl BatchTask {
                 self.requests.into_iter().for_each(|request| drop(request.reply.send(Err(error.clone()))))
             }
             Err(Unsealed::Mixed) => self.split(),
+            Err(Unsealed::DisksFull) => {
+                for Request { writes, keyed, deadline, reply, .. } in self.requests {
+                    let _ = reply.send(self.gateway.refuse_for_disks(writes, keyed.as_ref(), deadline).await);
+                }
+            }
         }
     }
 
@@ -264,6 +273,8 @@ impl BatchTask {
         let (deferrals, mut deferred) = unbounded_channel();
         let mut staging = pin!(self.stage(sliced, &deferrals));
         let mut place = None;
+        let began = Instant::now();
+        let has_waited_for_disks = began + DISK_PATIENCE.min(self.deadline.saturating_duration_since(began) / 3);
         loop {
             let deferral = tokio::select! {
                 biased;
@@ -273,6 +284,12 @@ impl BatchTask {
             drop(turn.take());
             if sliced.is_proposed {
                 continue;
+            }
+            match deferral {
+                Deferral::DisksFull if self.requests.len() > 1 => return Err(Unsealed::Mixed),
+                Deferral::DisksFull if Instant::now() >= has_waited_for_disks => return Err(Unsealed::DisksFull),
+                Deferral::DisksFull => continue,
+                _ => {}
             }
             let Deferral::Costly(wait) = deferral else {
                 if self.requests.iter().all(|request| request.reply.is_closed()) {

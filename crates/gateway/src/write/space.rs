@@ -4,7 +4,7 @@ use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
 use crate::{Shared, no_majority, punctual};
 use epochal_coordinator::{Intent, Roster};
-use epochal_model::{Action, Error, ErrorKind, Write};
+use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
 use std::pin::pin;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -39,6 +39,21 @@ impl Shared {
         // First, since a roster that is current is only ever followed by such.
         let is_current = self.coordinator.has_current_roster();
         block(&self.coordinator.roster()).map(|refusal| if is_current { refusal } else { no_majority() })
+    }
+
+    /// The answer to a request that the partitions find no room for.
+    pub(super) async fn refuse_for_disks(
+        &self,
+        writes: Vec<Write>,
+        keyed: Option<&Keyed>,
+        by: Instant,
+    ) -> Result<Vec<WriteOutcome>, Error> {
+        let refusal = ErrorKind::DisksFull.because(
+            "not applied: the disks of the nodes in action have no room for all that would be made of this request. Send \
+             smaller bulks, delete indexes, close points in time, or add space or nodes",
+        );
+        let stop = self.refuse_unless_applied(refusal, keyed, by).await;
+        self.conclude(stop, writes, by).await
     }
 
     /// A retry is owed the result of its first attempt, however full the disks have become since.

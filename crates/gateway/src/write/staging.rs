@@ -19,6 +19,8 @@ pub(crate) enum Deferral {
     Costly(Option<Duration>),
     /// No majority has room for it.
     NoRoom,
+    /// Likewise, and some replica says that it is the disks that lack it.
+    DisksFull,
 }
 
 /// Waits for a majority of each partition, however long that takes, and says who they were.
@@ -69,12 +71,16 @@ async fn stage_slice(
                 Ok(Err(refusal @ Refusal::Busy(wait))) => {
                     deferring.lock().insert(node);
                     let is_decisive = deferring.lock().len() + needed > replicas.len();
-                    if refusal != Refusal::NO_ROOM {
+                    if refusal != Refusal::NO_ROOM && refusal != Refusal::DISK_FULL {
                         let _ = deferrals.send(Deferral::Costly(is_decisive.then_some(wait)));
                         // If it asked less often as it waited, each turn would go to a newcomer.
                         pause = wait.max(if stage.slice.len() < LARGE_SLICE_BYTES { STAGE_AGAIN } else { pause });
                     } else if replicas.iter().filter(|&&node| is_out(node)).count() + needed > replicas.len() {
-                        let _ = deferrals.send(Deferral::NoRoom);
+                        let _ = deferrals.send(if refusal == Refusal::NO_ROOM {
+                            Deferral::NoRoom
+                        } else {
+                            Deferral::DisksFull
+                        });
                     }
                 }
                 _ => {}

@@ -53,6 +53,7 @@ impl Replicas {
             catch_up_throttle: Default::default(),
             suspect_turn: Default::default(),
             blame: Default::default(),
+            claims_on_groups: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
         let filters = FilterCache::new(Quota::Filters.of(host.memory()));
@@ -78,8 +79,16 @@ impl Replicas {
         self.context.blame.waive();
     }
 
+    /// From now on, the feeds of what is staged here may take so many bytes in the groups.
+    pub fn allow_feeds(&self, bytes: u64) {
+        self.context.claims_on_groups.allow_writes(bytes);
+    }
+
     fn serve_partitions(self: &Arc<Self>, rpc: &Rpc) {
-        rpc.serve_with(self, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
+        rpc.serve_with(
+            self,
+            |this, r: Stage| async move { this.partition(r.partition)?.stage(&this.context, r).await },
+        );
         rpc.serve_with(self, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
         rpc.serve_with(self, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
         rpc.serve_with(self, |this, r: ReadKeptResults| async move {

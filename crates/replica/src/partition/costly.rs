@@ -27,7 +27,7 @@ const MAX_REHEARSAL: u64 = 32_000_000;
 /// An excess at which requests take turns, even without a debt.
 const GREAT_EXCESS: u64 = 64_000_000;
 /// Above that of any version.
-const REHEARSAL_SEQ: Seq = 1 << 48;
+pub(super) const REHEARSAL_SEQ: Seq = 1 << 48;
 
 /// The indexes that costly requests have lately written to, as of the last epoch that wrote to each.
 #[derive(Clone, Default)]

@@ -5,6 +5,7 @@
 //! Nor may any input make it take long: each item is metered, and changes nothing until its request has paid in full.
 
 use super::budget::{Budget, Payer};
+use super::costly::REHEARSAL_SEQ;
 use super::documents::{self, Stamp, Version, store, stored};
 use super::prices::{self, GroupRows, Quote};
 use super::uncertain::Uncertainty;
@@ -220,7 +221,9 @@ impl<'a> Edit<'a> {
                 let quote = self.group_rows.quote(&buffers.new);
                 meter.charge(quote.places)?;
                 self.group_rows.add(&buffers.new, &quote);
-                emit(Event::Reissued { index: &self.index.name, epoch: self.head.epoch.0, seq, id });
+                if seq < REHEARSAL_SEQ {
+                    emit(Event::Reissued { index: &self.index.name, epoch: self.head.epoch.0, seq, id });
+                }
                 (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), old.cost)
             }
             (None, source) => {

@@ -1,6 +1,7 @@
 //! A replica of a document partition.
 //!
-//! Gateways first send it slices, which wait in [`staging`]. Once their epoch is sealed, [`records`] joins them with
+//! Gateways first send it slices, which wait in [`staging`] if their [`footprint`] fits.
+//! Once their epoch is sealed, [`records`] joins them with
 //! it, and [`Partition::apply`] runs each write through [`edit`], within a [`budget`]. That stores the new
 //! [`documents`], and leaves in memory what others come to ask for: the groups their feeds, and the gateways their
 //! results. Both wait until [`digests`] show that a peer has come to the same. When the number of partitions changes,
@@ -11,6 +12,7 @@ mod costly;
 pub mod digests;
 mod documents;
 mod edit;
+mod footprint;
 mod kept;
 mod prices;
 mod records;
@@ -31,6 +33,7 @@ pub(crate) use records::{SealedEpochs, cluster_of};
 pub use salvage::Survivor;
 pub use uncertain::SetAside;
 
+use crate::context::Context;
 use crate::decode;
 use crate::messages::*;
 use crate::replica::Replica;
@@ -43,6 +46,7 @@ use epochal_model::{
     Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Partitioning, Seq, Written, cost,
 };
 use epochal_store::{ChangeWriter, Snapshot};
+use footprint::Footprints;
 use kept::KeptResults;
 use parking_lot::Mutex;
 use records::Record;
@@ -54,9 +58,6 @@ use transfer::Packer;
 use transfer_pace::TransferPace;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A slice is staged, logged and flushed, and its feeds are logged and flushed too, before any of that is let go of. The
-/// postings of words that all differ are larger than their text.
-const COPIES_ON_DISK: u64 = 6;
 /// More than wait at some dozens of gateways.
 const MAX_FOUND_COSTLY: usize = 1024;
 const FEED_WAIT: Duration = Duration::from_secs(2);
@@ -81,6 +82,7 @@ pub(crate) struct Partition {
     suspects: Mutex<Suspects>,
     /// The latest batches that were found costly. They ask often for their turn, and are not examined each time.
     found_costly: Mutex<VecDeque<ProposalId>>,
+    footprints: Footprints,
     transfer_pace: Mutex<TransferPace>,
     second_look: SecondLook,
 }
@@ -121,7 +123,7 @@ impl Partition {
         incarnation: Incarnation,
     ) -> Partition {
         let transfer_pace = Mutex::new(TransferPace::new(staging.max_bytes));
-        let (recent, editor, second_look, suspects, found_costly) = Default::default();
+        let (recent, editor, second_look, suspects, found_costly, footprints) = Default::default();
         Partition {
             id,
             replica,
@@ -134,6 +136,7 @@ impl Partition {
             second_look,
             suspects,
             found_costly,
+            footprints,
         }
     }
 
@@ -166,7 +169,6 @@ impl Partition {
         let batches = self.decode_requests(&sealed, &slices)?;
         let derived = self.derive(&sealed, &batches, patience, &mut self.editor.lock())?;
         let Some(Derived { mut changes, feeds, results, items, budget }) = derived else { return Ok(false) };
-        let _room = self.staging.take_room(sealed.batches.iter().map(|batch| batch.id));
 
         // Change the store. The parcels for new partitions take a look at it both before and after.
         let own_changes = changes.len();
@@ -198,6 +200,8 @@ impl Partition {
                 pace.charge(parcels.values().map(Parcel::bytes).sum(), copies);
             }
         }
+
+        self.staging.give_room_back(sealed.batches.iter().map(|batch| batch.id), self.replica.host.now());
 
         // The output is in place before the digest, whose confirmation lets others read it.
         let feeds = self.sort_by_group(feeds);
@@ -341,13 +345,18 @@ impl Partition {
         Ok(look(&mut recent.iter().skip(skipped as usize)))
     }
 
-    pub async fn stage(&self, stage: Stage) -> Result<Incarnation, Refusal> {
+    pub async fn stage(&self, context: &Context, stage: Stage) -> Result<Incarnation, Refusal> {
         let is_vouched = self.screen(&stage).await?;
-        let room = self.replica.host.disk_claims().admit_write(COPIES_ON_DISK * stage.slice.len() as u64);
-        let (room, batch) = (room.ok_or(Refusal::Behind)?, stage.batch);
+        let batch = stage.batch;
+        let room = match self.staging.slice(batch) {
+            None => Some(self.footprints.claim(context, &self.replica, self.incarnation.node, &stage).await?),
+            Some(_) => None,
+        };
         // A replica that is catching up keeps the slice, for it will soon need it, but is not yet one to rely on.
         let synced = self.staging.stage(stage, is_vouched).await;
-        self.staging.keep_room(batch, room);
+        if let Some(room) = room {
+            self.staging.keep_room(batch, room);
+        }
         self.replica.durable().ok_or(Refusal::Behind)?;
         synced.map(|()| self.incarnation)
     }

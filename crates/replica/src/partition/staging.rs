@@ -5,13 +5,14 @@
 
 use crate::jobs::Jobs;
 use crate::messages::{LARGE_SLICE_BYTES, Refusal, Stage};
+use crate::partition::footprint::Room;
 use crate::partition::throttle::WriteThrottle;
 use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;
 use epochal_events::{Event, emit};
 use epochal_model::LogTime;
-use epochal_platform::{Dir, Host, Wal, WriteClaim, is_damage};
+use epochal_platform::{Dir, Host, Wal, is_damage};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, time::Duration};
@@ -22,6 +23,8 @@ const LOG_FILE_BYTES: u64 = 16 << 20;
 const MAX_UNSYNCED: usize = 1024;
 /// How often the log is trimmed while no slices come.
 const IDLE_TRIM: Duration = Duration::from_secs(2);
+/// By this long after a slice was applied, the groups have logged its feeds, and all nodes have looked at their disks.
+const ROOM_KEPT_FOR: Duration = Duration::from_millis(500);
 
 pub(crate) struct Staging {
     held: Mutex<Held>,
@@ -45,7 +48,9 @@ struct Held {
     /// their deadlines will show which.
     read_back: BTreeSet<ProposalId>,
     /// On the disk, for what will be made of the slices that have not been applied.
-    room: BTreeMap<ProposalId, WriteClaim>,
+    room: BTreeMap<ProposalId, Room>,
+    /// The same for those that have just been, each with when.
+    used_room: VecDeque<(Duration, Room)>,
     /// The time of some epoch that the watermark covers. A slice with an earlier deadline will never be sealed, or
     /// else is in the epoch logs of a majority.
     settled: LogTime,
@@ -132,18 +137,20 @@ impl Staging {
         when_synced.await.map_err(|_| Refusal::Behind)
     }
 
-    /// Keeps this room for as long as the batch's slice is held, or until it is [taken](Self::take_room).
-    pub fn keep_room(&self, batch: ProposalId, room: WriteClaim) {
+    /// Keeps this room for as long as the batch's slice is held, or until it is [given back](Self::give_room_back).
+    pub(super) fn keep_room(&self, batch: ProposalId, room: Room) {
         let mut held = self.held.lock();
         if held.slices.contains_key(&batch) {
             held.room.insert(batch, room);
         }
     }
 
-    /// The room that was kept for these batches, which are being applied.
-    pub fn take_room(&self, batches: impl Iterator<Item = ProposalId>) -> Vec<WriteClaim> {
-        let mut held = self.held.lock();
-        batches.filter_map(|batch| held.room.remove(&batch)).collect()
+    /// Takes note that these batches have been applied, and lets go of the room of earlier ones that the disks show by now.
+    pub fn give_room_back(&self, batches: impl Iterator<Item = ProposalId>, now: Duration) {
+        let Held { room, used_room, .. } = &mut *self.held.lock();
+        used_room.extend(batches.filter_map(|batch| Some((now, room.remove(&batch)?))));
+        let shown = used_room.partition_point(|&(applied, _)| applied + ROOM_KEPT_FOR <= now);
+        used_room.drain(..shown);
     }
 
     pub fn is_vouched(&self, batch: ProposalId) -> bool {

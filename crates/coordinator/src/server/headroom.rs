@@ -1,0 +1,53 @@
+//! Works out how much the groups' disks still have room for, from what each node says of its own.
+//!
+//! Groups are sent nothing before it is sealed, so they cannot refuse what would fill their disks. The partitions have to
+//! do that for them. One disk of three may fill, but not while the watermark needs it.
+
+use super::Coordinator;
+use crate::majority;
+use crate::messages::ShareHeadroom;
+use epochal_model::{NodeId, ReplicaSet};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// A node tells its headroom three times in this long.
+const MAX_SILENCE: Duration = Duration::from_secs(6);
+
+/// When each node last told its headroom, and what that was.
+#[derive(Default)]
+pub(super) struct Headrooms(Mutex<BTreeMap<NodeId, (Duration, u64)>>);
+
+impl Coordinator {
+    pub(super) async fn share_headroom(self: Arc<Self>, ShareHeadroom { node, bytes }: ShareHeadroom) -> Option<u64> {
+        let now = self.host.now();
+        let state = self.ledger.state.lock();
+        let quorum = self.quorum.lock();
+        let mut told = self.headrooms.0.lock();
+        told.insert(node, (now, bytes));
+
+        // Members get no feeds, and little else from a write, so it matters only whether they have any room.
+        let is_heard = |member: &&NodeId| told.get(member).is_some_and(|&(at, _)| now < at + MAX_SILENCE);
+        let members = state.roster.seats.values().filter(is_heard).map(|member| told[member].1);
+        if of_majority(members.collect(), state.roster.seats.len()) == Some(0) {
+            return Some(0);
+        }
+
+        let layout = state.roster.layout.as_ref()?;
+        let groups = Vec::from_iter(layout.group_ids().map(ReplicaSet::Group));
+        let mut held = BTreeMap::<NodeId, u64>::new();
+        groups.iter().flat_map(|&set| layout.replicas(set)).for_each(|&node| *held.entry(node).or_default() += 1);
+        let of_group = |&set: &ReplicaSet| {
+            let keeps_up = |&&node: &&NodeId| quorum.reported(set, node, &state.incarnations) >= Some(state.horizon);
+            let replicas = layout.replicas(set);
+            let shares = replicas.iter().filter(keeps_up).map(|node| Some(told.get(node)?.1 / held[node]));
+            of_majority(shares.collect::<Option<_>>()?, replicas.len())
+        };
+        Some(groups.iter().filter_map(of_group).min()?.saturating_mul(groups.len() as u64))
+    }
+}
+
+/// The most that a majority of so many nodes have, given what those in action do.
+fn of_majority(mut bytes: Vec<u64>, nodes: usize) -> Option<u64> {
+    bytes.sort_unstable();
+    bytes.into_iter().nth_back(majority(nodes) - 1)
+}

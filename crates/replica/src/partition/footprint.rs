@@ -1,0 +1,135 @@
+//! Keeps room on the disks for all that will be made of a slice, before that is staged. Once it is sealed, it cannot be
+//! refused.
+//!
+//! While there is plenty of room, a slice's size is guide enough. But a mapping with many fields, or a patch of a large
+//! document, makes many times that. So on a tight disk each slice is first rehearsed, and its *footprint* measured.
+
+use super::budget::Budget;
+use super::costly::REHEARSAL_SEQ;
+use super::edit::Editor;
+use crate::context::Context;
+use crate::decode;
+use crate::messages::{ItemRef, Refusal, Slice, Stage};
+use crate::replica::Replica;
+use epochal_compat::{ClusterVersion, Since};
+use epochal_coordinator::ProposalId;
+use epochal_model::cost::{self, ALLOWANCE_PER_BYTE};
+use epochal_model::{EpochHead, Index, IndexId, NodeId};
+use epochal_platform::WriteClaim;
+use epochal_store::Snapshot;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{io, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// A slice is staged, logged and flushed, and its feeds are logged and flushed too, before any of that is let go of. The
+/// postings of words that all differ are larger than their text.
+const COPIES_ON_DISK: u64 = 6;
+/// Those of them that are for the feeds.
+const COPIES_IN_GROUPS: u64 = 3;
+/// Feeds are logged, and then flushed. A segment of terms that all differ is up to three times as large as they were.
+const COPIES_OF_FEEDS: u64 = 4;
+/// Enough for what a dozen of the costliest requests make, beyond what their size allows them. Those take turns.
+const PLENTY: u64 = 1 << 30;
+/// A rehearsal that costs no more than this does not wait for its turn.
+const BRIEF: u64 = 8_000_000;
+const PATIENCE: Duration = Duration::from_secs(1);
+/// More than wait at some dozens of gateways.
+const MAX_REMEMBERED: usize = 1024;
+
+/// The room that is kept for a slice: on this node's disk, and on those of the groups.
+pub(super) type Room = [WriteClaim; 2];
+
+/// What the changes that a slice makes take, in bytes.
+#[derive(Clone, Copy, Default)]
+struct Footprint {
+    documents: u64,
+    feeds: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Footprints {
+    /// The latest ones. A slice that is turned away comes again and again, and is not rehearsed each time.
+    known: Mutex<VecDeque<(ProposalId, Footprint)>>,
+    /// A long rehearsal takes as much memory as an epoch.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Footprints {
+    pub async fn claim(
+        &self,
+        context: &Context,
+        replica: &Arc<Replica>,
+        me: NodeId,
+        stage: &Stage,
+    ) -> Result<Room, Refusal> {
+        let (own, groups) = (context.host.disk_claims(), &context.claims_on_groups);
+        let bytes = stage.slice.len() as u64;
+        let (mut on_own, mut on_groups) = (COPIES_ON_DISK * bytes, COPIES_IN_GROUPS * bytes);
+        let roster = context.coordinator.roster();
+        let is_tight = own.left_for_writes().min(groups.left_for_writes()) < PLENTY + ALLOWANCE_PER_BYTE * bytes;
+        let can_rehearse = roster.cluster_version >= ClusterVersion::V7 && replica.ready().is_ok();
+        if is_tight && can_rehearse && on_own <= own.left_for_writes() {
+            let Footprint { documents, feeds } = self.find(context, replica, stage).await?;
+            // Any two replicas can have a slice sealed, so each gets up to half as much again as it has let in.
+            let with_others = |bytes: u64| bytes * 3 / 2;
+            on_groups = with_others(COPIES_OF_FEEDS * feeds);
+            let on_own_groups = if roster.member(me).roles.terms { on_groups } else { 0 };
+            on_own = on_own.max(with_others(2 * bytes + documents) + on_own_groups);
+        }
+        let claim = || Some([own.admit_write(on_own)?, groups.admit_write(on_groups)?]);
+        // A claim that is dropped is given back only at the next look at the disk.
+        (on_groups <= groups.left_for_writes()).then(claim).flatten().ok_or(Refusal::DISK_FULL)
+    }
+
+    async fn find(&self, context: &Context, replica: &Arc<Replica>, stage: &Stage) -> Result<Footprint, Refusal> {
+        if let Some(&(_, footprint)) = self.known.lock().iter().find(|(batch, _)| *batch == stage.batch) {
+            return Ok(footprint);
+        }
+        let slice = stage.slice.clone();
+        let ids = replica.jobs.run(move || indexes_of(&slice)).await.map_err(|_| Refusal::Behind)?;
+        let indexes = context.coordinator.indexes(ids, PATIENCE).await.ok_or(Refusal::Behind)?;
+        let rehearse_for = async |patience| {
+            let (owned, indexes, stage) = (replica.clone(), indexes.clone(), stage.clone());
+            let job = move || owned.host.catch_panic(|| rehearse(&owned, &indexes, &stage, patience));
+            replica.jobs.run(job).await.map_err(|_| Refusal::Behind)
+        };
+        let mut footprint = rehearse_for(BRIEF).await?;
+        if footprint.is_none() {
+            let _turn = timeout(PATIENCE, self.turn.lock()).await.map_err(|_| Refusal::NO_ROOM)?;
+            footprint = rehearse_for(u64::MAX).await?;
+        }
+        let footprint = footprint.ok_or(Refusal::Behind)?;
+        let mut known = self.known.lock();
+        known.push_front((stage.batch, footprint));
+        known.truncate(MAX_REMEMBERED);
+        Ok(footprint)
+    }
+}
+
+fn indexes_of(slice: &[u8]) -> io::Result<BTreeSet<IndexId>> {
+    let Slice::<ItemRef> { requests } = decode(slice)?;
+    Ok(requests.iter().flat_map(|request| &request.items).map(|item| item.index).collect())
+}
+
+/// As if the slice had an epoch to itself, just now. `None` if that costs more than `patience`. Blocks.
+fn rehearse(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: u64) -> io::Result<Option<Footprint>> {
+    let Slice::<ItemRef> { requests } = decode(&stage.slice)?;
+    let mut budget = Budget::new(cost::reserve(1), patience);
+    let mut items = BTreeMap::<IndexId, Vec<_>>::new();
+    for request in &requests {
+        let payer = budget.admit(request.grant);
+        request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
+    }
+    let epoch = replica.progress.borrow().applied.next();
+    let head =
+        EpochHead { epoch, time: stage.deadline, cluster_version: Since(ClusterVersion::V7), ..EpochHead::default() };
+    let mut footprint = Footprint::default();
+    for (index, items) in indexes.iter().filter_map(|index| Some((index, items.get(&index.id)?))) {
+        let edit = |before: &Snapshot| Editor::default().edit(index, &head, before, REHEARSAL_SEQ, items, &mut budget);
+        let edited = replica.read_latest(index.id, edit)?;
+        footprint.documents += edited.documents.len() as u64;
+        footprint.feeds += edited.feeds.iter().map(|(_, changes)| changes.len() as u64).sum::<u64>();
+    }
+    Ok((!budget.has_given_up()).then_some(footprint))
+}
