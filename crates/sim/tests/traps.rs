@@ -2,7 +2,7 @@
 //!
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
-use epochal_model::{ErrorKind::Unavailable, NodeState};
+use epochal_model::{Action, ErrorKind::Unavailable, Expect, NodeState, Write};
 use epochal_sim::Condition::{self, Deaf, Down, Frozen, Mute};
 use epochal_sim::Landmark::{CheckpointCopied, PinCopied, Resubmitted, StagerRestarted};
 use epochal_sim::{Client, Shape, Simulation};
@@ -218,6 +218,29 @@ fn trap_6_pins_that_press_on_space_are_kept_and_new_ones_are_refused() {
         keep_writing(client, 90 * SECOND).await;
         assert_eq!(client.read_pinned(GATEWAYS[0], pin).await.unwrap_err().kind, epochal_model::ErrorKind::PinMissing);
         client.try_pin(GATEWAYS[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_deleted_documents_version_lasts_ten_minutes_through_lost_disks_and_a_power_cut() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |Simulation { cluster, .. }| {
+        let version_after = async |action| {
+            let write = Write { action, expect: Expect::Nothing, ..Write::reissue("orders", "1".into()) };
+            let outcomes =
+                cluster.run_on(GATEWAYS[0], |it| async move { it.write(vec![write], None, 5 * SECOND).await });
+            outcomes.unwrap().await.unwrap().unwrap().remove(0).result.unwrap().version
+        };
+        assert_eq!(version_after(Action::Index("{}".into())).await, 1);
+        let deleted = Instant::now();
+        assert_eq!(version_after(Action::Delete).await, 2);
+        for replica in REPLICAS {
+            sleep(120 * SECOND).await;
+            cluster.tamper(replica).wipe();
+            assert!(cluster.comes_to_serve(replica).await);
+        }
+        cluster.shape.nodes().for_each(|node| cluster.strike(node).power_cut());
+        sleep(600 * SECOND - deleted.elapsed()).await;
+        assert_eq!(version_after(Action::Index("{}".into())).await, 3);
     });
 }
 
