@@ -36,6 +36,4 @@ Nothing for a running cluster. After a gap that cannot be filled, edits of docum
 - **Acknowledged writes were thrown away.** To replace a document costs in proportion to the old version. Where the lost record had made large documents small, a later bulk ran out of its budget
   in the salvage alone, and its last writes were neither applied nor set aside. They are set aside now. `a_write_that_a_salvage_finds_costlier_than_it_was_is_not_thrown_away` failed first.
 
-**Still open:** a write that had been refused for its routing is applied (`tools/reproducers/salvage_applies_a_write_that_was_refused.py`), and by reasoning so is one that had been over its budget.
-A partition's log has the writes, but not what came of them. It is the same whether the lost record gave the document a routing or did not touch it, and in the second case the write was acknowledged.
-So to refuse it means to set aside every write after a gap, which is the loss that A12 first was. Only the groups' logs could tell the two apart, where they have survived, and `salvage` does not read those.
+A write that had been refused could [still be applied](a12-salvage-applied-a-write-that-was-refused.md), and the proof of ids has a hole, which is told there too.

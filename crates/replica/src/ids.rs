@@ -30,8 +30,8 @@ fn digits(seed: u128, position: u32) -> impl Iterator<Item = u8> {
     (0..LENGTH).map(move |digit| DIGITS[(hash >> (6 * digit)) as usize % DIGITS.len()])
 }
 
-/// Those of a request's ids that are certain to have been made up for it, given each with its position. Clients choose ids of
-/// the same form, so this looks for the seed.
+/// Those of a request's ids that its gateway has lately made up, given each with its position. Clients choose ids of the same
+/// form, so this looks for the seed. A client that sends one back as its own passes too.
 pub(crate) fn made_up<'a>(batch: ProposalId, ids: impl Iterator<Item = (u32, &'a str)>) -> Vec<&'a str> {
     let earlier = (batch.number.saturating_sub(MAX_LEAD)..batch.number).rev();
     let seeds = earlier.map(|number| seed(ProposalId { number, ..batch }));

@@ -70,7 +70,7 @@ mod store;
 mod tuning;
 mod usage;
 
-pub use changes::ChangeWriter;
+pub use changes::{ChangeWriter, trace_terms};
 pub use checkpoint::{Export, Flaws, Space, lacks_manifest};
 pub use column::Bounds;
 pub use damage::Damage;

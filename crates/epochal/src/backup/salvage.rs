@@ -3,7 +3,7 @@
 //! Once two disks of a set are lost, the sets may be left at different epochs, and the coordinator behind them all. Only
 //! the documents cannot be made again, so this takes all that the copies of each partition have, and leaves the rest to a restore.
 
-use super::archive::{Archive, FORMAT, Manifest, SET_ASIDE, SavedIndex};
+use super::archive::{Archive, DOUBTFUL, FORMAT, Manifest, SET_ASIDE, SavedIndex};
 use super::copy;
 use super::survivors::{self, Source};
 use anyhow::{Context, Result, ensure};
@@ -14,13 +14,34 @@ use epochal_replica::{SetAside, Survivor};
 use indicatif::ProgressBar;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Write, stdout};
+use std::io::{self, Write, stdout};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Nobody knows how far the cluster got without the survivors. But to seal this many epochs takes it 95 years.
 const EPOCH_LEAP: u64 = 1_000_000_000_000;
 const COPIES: usize = 3;
+
+/// A file of writes that are left to the operator.
+struct List {
+    name: &'static str,
+    writes: fn(&mut Survivor, IndexId) -> io::Result<Vec<&SetAside>>,
+    /// Follows their number.
+    explanation: &'static str,
+}
+
+const LISTS: [List; 2] = [
+    List {
+        name: SET_ASIDE,
+        writes: Survivor::set_aside,
+        explanation: "writes depend on what is lost, so they are not applied, but kept",
+    },
+    List {
+        name: DOUBTFUL,
+        writes: Survivor::undoings,
+        explanation: "writes are applied, but may have been refused: no group in these directories tells. What they replaced is kept",
+    },
+];
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -52,8 +73,8 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     if report_lost_rows(&mut sources, &indexes)? {
         whole_through = remains.origin;
     }
-    let (set_aside, first_set_aside) = report_set_aside(&mut sources, &indexes)?;
-    whole_through = first_set_aside.map_or(whole_through, |first| whole_through.min(Epoch(first.0 - 1)));
+    let lists = LISTS.iter().map(|list| list.report(&mut sources, &indexes, &mut whole_through));
+    let lists = lists.collect::<Result<Vec<_>>>()?;
 
     writeln!(
         stdout(),
@@ -68,7 +89,7 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
         indexes: BTreeMap::new(),
         templates: serde_json::from_value(epochal_http::backup_templates(&remains.catalog.templates))?,
     };
-    let saved = save(&Archive::create(to)?, &mut manifest, &remains, &indexes, sources, &set_aside);
+    let saved = save(&Archive::create(to)?, &mut manifest, &remains, &indexes, sources, &lists);
     saved.with_context(|| format!("the backup in {} is unfinished", to.display()))?;
     writeln!(stdout(), "Salvaged {}.", manifest.summary())?;
     Ok(writeln!(stdout(), "Found a new cluster with `--after-epoch {after_epoch}`, and restore this into it.")?)
@@ -127,26 +148,26 @@ fn report_lost_rows(sources: &mut [Source], indexes: &[Arc<Index>]) -> Result<bo
     Ok(has_lost_rows)
 }
 
-/// Gives the writes as the body of a `_bulk`, and the epoch of the first.
-fn report_set_aside(sources: &mut [Source], indexes: &[Arc<Index>]) -> Result<(String, Option<Epoch>)> {
-    let mut body = String::new();
-    let mut epochs = Vec::new();
-    for Source { survivor, slots, .. } in sources {
-        for index in indexes {
-            for write in survivor.set_aside(index.id)?.filter(|write| slots.contains(&Slot::of(&write.id))) {
-                body += &bulk_lines(&index.name, write);
-                epochs.push(write.epoch);
+impl List {
+    /// Gives the writes as the body of a `_bulk`. Nothing is whole from the first of them on.
+    fn report(&self, sources: &mut [Source], indexes: &[Arc<Index>], whole_through: &mut Epoch) -> Result<String> {
+        let mut body = String::new();
+        let mut count = 0;
+        for Source { survivor, slots, .. } in sources {
+            for index in indexes {
+                let writes = (self.writes)(survivor, index.id)?;
+                for write in writes.into_iter().filter(|write| slots.contains(&Slot::of(&write.id))) {
+                    body += &bulk_lines(&index.name, write);
+                    count += 1;
+                    *whole_through = Epoch(write.epoch.0 - 1).min(*whole_through);
+                }
             }
         }
+        if count > 0 {
+            writeln!(stdout(), "{count} {} in the backup's {}.", self.explanation, self.name)?;
+        }
+        Ok(body)
     }
-    if !epochs.is_empty() {
-        writeln!(
-            stdout(),
-            "{} writes depend on what is lost, so they are not applied, but kept in the backup's {SET_ASIDE}.",
-            epochs.len()
-        )?;
-    }
-    Ok((body, epochs.into_iter().min()))
 }
 
 fn bulk_lines(index: &str, SetAside { id, action, if_seq, extras, .. }: &SetAside) -> String {
@@ -183,7 +204,7 @@ fn save(
     remains: &Remains,
     indexes: &[Arc<Index>],
     sources: Vec<Source>,
-    set_aside: &str,
+    lists: &[String],
 ) -> Result<()> {
     for index in indexes {
         // A later index may have taken the name of an alias.
@@ -194,8 +215,8 @@ fn save(
         manifest.indexes.insert(index.name.clone(), saved);
     }
     let mut sums = BTreeMap::new();
-    if !set_aside.is_empty() {
-        sums.insert(SET_ASIDE.into(), archive.write(SET_ASIDE, |file| Ok(file.write_all(set_aside.as_bytes())?))?);
+    for (List { name, .. }, body) in LISTS.iter().zip(lists).filter(|(_, body)| !body.is_empty()) {
+        sums.insert(name.to_string(), archive.write(name, |file| Ok(file.write_all(body.as_bytes())?))?);
     }
     // Each is dropped before the next is replayed, so that only one log is in memory at a time.
     for (place, Source { mut survivor, slots, .. }) in sources.into_iter().enumerate() {

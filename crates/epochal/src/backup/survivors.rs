@@ -5,12 +5,13 @@
 
 use anyhow::{Context, Result};
 use epochal_coordinator::Remains;
-use epochal_model::{Epoch, PartitionId, Partitioning, ReplicaSet, Slot};
+use epochal_model::{Epoch, GroupId, PartitionId, Partitioning, ReplicaSet, Slot};
 use epochal_platform::Host;
-use epochal_replica::Survivor;
+use epochal_replica::{Survivor, Witnesses};
 use std::collections::BTreeSet;
 use std::io::{Write, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// A partition, and the slots that are taken from it.
 pub struct Source {
@@ -24,8 +25,18 @@ pub fn choose(remains: &Remains, paths: &[PathBuf], hosts: &[Host]) -> Result<(V
     let layouts = &remains.layout.partitionings;
     let mut partitionings = BTreeSet::from_iter(layouts.iter().filter(|it| it.since.is_some()).map(|it| it.partitions));
     let mut survivors = Vec::new();
-    for id in partitions_on_disk(paths)? {
-        let survivor = gather(id, remains, paths, hosts)?;
+    let mut witnesses = Witnesses::default();
+    let mut ids = BTreeSet::new();
+    for (path, host) in paths.iter().zip(hosts) {
+        ids.extend(sets_in(path, "partition-")?.into_iter().map(PartitionId));
+        // A directory that does not say whose it is could speak of another cluster's writes.
+        if epochal_node::cluster_in(path).is_some() {
+            sets_in(path, "group-")?.into_iter().for_each(|number| witnesses.add(GroupId(number), host));
+        }
+    }
+    let witnesses = Arc::new(witnesses);
+    for id in ids {
+        let survivor = gather(id, remains, paths, hosts, witnesses.clone())?;
         let last_owners = survivor.last_owners()?;
         partitionings.extend(last_owners);
         survivors.push((id, survivor, last_owners));
@@ -71,21 +82,24 @@ fn report_lost(partitions: Partitioning, slots: &BTreeSet<Slot>) -> Result<()> {
     Ok(())
 }
 
-fn partitions_on_disk(paths: &[PathBuf]) -> Result<BTreeSet<PartitionId>> {
-    let mut ids = BTreeSet::new();
-    for path in paths {
-        for entry in path.read_dir().with_context(|| format!("reading {}", path.display()))? {
-            let name = entry?.file_name();
-            let number = name.to_str().and_then(|name| name.strip_prefix("partition-")?.parse().ok());
-            ids.extend(number.map(PartitionId));
-        }
+/// The numbers of a directory's replicas of one kind.
+fn sets_in(path: &Path, prefix: &str) -> Result<Vec<u16>> {
+    let mut numbers = Vec::new();
+    for entry in path.read_dir().with_context(|| format!("reading {}", path.display()))? {
+        numbers.extend(entry?.file_name().to_str().and_then(|name| name.strip_prefix(prefix)?.parse::<u16>().ok()));
     }
-    Ok(ids)
+    Ok(numbers)
 }
 
-fn gather(id: PartitionId, remains: &Remains, paths: &[PathBuf], hosts: &[Host]) -> Result<Survivor> {
+fn gather(
+    id: PartitionId,
+    remains: &Remains,
+    paths: &[PathBuf],
+    hosts: &[Host],
+    witnesses: Arc<Witnesses>,
+) -> Result<Survivor> {
     let set = ReplicaSet::Partition(id);
-    let mut survivor = Survivor::new(id, remains.layout.origin_of_added(set).unwrap_or(remains.origin));
+    let mut survivor = Survivor::new(id, remains.layout.origin_of_added(set).unwrap_or(remains.origin), witnesses);
     for (path, host) in paths.iter().zip(hosts).filter(|(path, _)| path.join(set.to_string()).exists()) {
         if let Some(flaw) = survivor.add(host).with_context(|| format!("reading {set} in {}", path.display()))? {
             writeln!(stdout(), "{set} is damaged in {}: {flaw}", path.display())?;

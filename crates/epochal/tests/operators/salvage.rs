@@ -154,15 +154,105 @@ fn spoil_pianos(data: &Path, part: &str) {
     }
 }
 
-/// The sources by id, and the lines that are set aside.
-fn salvaged(data: &Path) -> (Value, Vec<Value>) {
+/// Has the records that speak of pianos be nowhere. On a slow machine, a checkpoint could have all that they had.
+fn lose_pianos(data: &Path) {
+    ["store", "staging"].iter().for_each(|part| fs::remove_dir_all(data.join("partition-0").join(part)).unwrap());
+    spoil_pianos(data, "log");
+}
+
+fn groups(data: &Path) -> Vec<PathBuf> {
+    let all = fs::read_dir(data).unwrap().map(|entry| entry.unwrap());
+    all.filter(|it| it.file_name().to_string_lossy().starts_with("group-")).map(|it| it.path()).collect()
+}
+
+/// A manifest begins with its epoch.
+fn checkpoint(replica: &Path) -> Option<u64> {
+    epochal_platform::decode_saved(&fs::read(replica.join("store/manifest")).ok()?).ok()
+}
+
+/// The sources by id, the lines that are set aside, and those that would undo doubtful writes.
+fn salvaged(data: &Path) -> (Value, Vec<Value>, Vec<Value>) {
     let to = TempDir::new().unwrap();
     stdout(salvage(to.path(), &[data], &["--accept-loss"]));
     let parse = |text: String| Vec::from_iter(text.lines().map(|line| line.parse::<Value>().unwrap()));
     let documents = MultiGzDecoder::new(fs::File::open(to.path().join("0-0.ndjson.gz")).unwrap());
     let documents = parse(std::io::read_to_string(documents).unwrap());
     let by_id = documents.iter().map(|line| (line["_id"].as_str().unwrap(), line["_source"].clone()));
-    (Value::from_iter(by_id), parse(fs::read_to_string(to.path().join("set-aside.ndjson")).unwrap_or_default()))
+    let list = |name| parse(fs::read_to_string(to.path().join(name)).unwrap_or_default());
+    (Value::from_iter(by_id), list("set-aside.ndjson"), list("doubtful.ndjson"))
+}
+
+/// Writes that are refused because of the pianos, among others that are not.
+fn write_over_pianos(client: &Client) {
+    let bulk = |lines: &[Value]| client.post_lines("/shop/_bulk?timeout=60s", lines.to_vec()).ok();
+    let write = |id: &str, routing: Option<&str>, title: &str| {
+        let target = routing.map_or(json!({"_id": id}), |routing| json!({"_id": id, "routing": routing}));
+        [json!({"index": target}), json!({"title": title})]
+    };
+    bulk(&["kept", "deleted", "replaced"].map(|id| write(id, None, "spoon")).concat());
+    bulk(&["refused", "kept", "rerouted", "twice"].map(|id| write(id, Some("seller"), "piano")).concat());
+    let deletes = ["kept", "deleted"].map(|id| json!({"delete": {"_id": id}}));
+    let writes =
+        [write("refused", None, "never"), write("rerouted", Some("other"), "never"), write("replaced", None, "fork")];
+    let twice = [write("twice", Some("other"), "never"), write("twice", Some("seller"), "knife")];
+    let answer = bulk(&[writes.concat(), deletes.to_vec(), twice.concat()].concat());
+    let status = |item: &Value| item.as_object().unwrap().values().next().unwrap()["status"].clone();
+    assert_eq!(
+        Vec::from_iter(answer["items"].as_array().unwrap().iter().map(status)),
+        [409, 409, 200, 404, 200, 409, 200]
+    );
+    assert_eq!(bulk(&write("rerouted", Some("seller"), "ladle"))["errors"], false);
+}
+
+fn titles(lines: &[Value]) -> Vec<&str> {
+    lines.iter().filter_map(|line| line["title"].as_str()).collect()
+}
+
+#[test]
+fn a_salvage_applies_no_write_that_the_groups_logs_show_was_refused() {
+    let dir = TempDir::new().unwrap();
+    let data = dir.path().join("data");
+    run_server(&data, write_over_pianos);
+    lose_pianos(&data);
+
+    let (documents, set_aside, doubtful) = salvaged(&data);
+    assert_eq!(
+        documents,
+        json!({"kept": {"title": "spoon"}, "replaced": {"title": "fork"}, "rerouted": {"title": "ladle"}})
+    );
+    assert_eq!((titles(&set_aside), doubtful.len()), (vec!["never", "knife"], 0));
+
+    // Nothing else can tell. But no write is thrown away, and none passes for certain.
+    groups(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
+    let (documents, set_aside, doubtful) = salvaged(&data);
+    assert_eq!((&documents["replaced"], titles(&set_aside)), (&json!({"title": "fork"}), vec!["knife", "ladle"]));
+    let named = Vec::from_iter(doubtful.iter().filter_map(|line| line.as_object()?.values().next()?["_id"].as_str()));
+    assert_eq!(named, ["deleted", "kept", "refused", "replaced", "rerouted", "twice"]);
+    assert_eq!(titles(&doubtful), ["spoon"; 3]);
+}
+
+#[test]
+fn a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused() {
+    let dir = TempDir::new().unwrap();
+    let data = dir.path().join("data");
+    run_server(&data, |client| {
+        write_over_pianos(client);
+        let written = client.get("/_epochal/status").ok()["watermark"].as_u64();
+        client.put("/words", json!({"mappings": {"properties": {"text": {"type": "text"}}}})).ok();
+        let mut words = (0..).map(|n| format!("{n:x} "));
+        wait_until("the groups' checkpoints have all of that", || {
+            let text = String::from_iter(words.by_ref().take(10_000));
+            client.put("/words/_doc/1?timeout=60s", json!({"text": text})).ok();
+            groups(&data).iter().all(|group| checkpoint(group) >= written)
+        });
+    });
+    lose_pianos(&data);
+    groups(&data).iter().for_each(|group| fs::remove_dir_all(group.join("log")).unwrap());
+
+    let documents = salvaged(&data).0;
+    assert_eq!(documents["refused"], Value::Null);
+    assert_eq!([&documents["kept"], &documents["deleted"]], [&json!({"title": "spoon"}), &Value::Null]);
+    assert_eq!(documents["replaced"], json!({"title": "fork"}));
 }
 
 #[test]
@@ -182,11 +272,9 @@ fn a_write_that_a_salvage_finds_costlier_than_it_was_is_not_thrown_away() {
         }
         write(0..COUNT, "fork");
     });
-    fs::remove_dir_all(data.join("partition-0/store")).unwrap();
-    fs::remove_dir_all(data.join("partition-0/staging")).unwrap();
-    spoil_pianos(&data, "log");
+    lose_pianos(&data);
 
-    let (documents, set_aside) = salvaged(&data);
+    let (documents, set_aside, _) = salvaged(&data);
     let forks = |sources: Vec<&Value>| sources.iter().filter(|source| source["text"] == "fork").count();
     let applied = forks(documents.as_object().unwrap().values().collect());
     assert!(applied < COUNT, "the long texts are too cheap to replace");
@@ -230,14 +318,16 @@ fn after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_doc
     assert_eq!(salvaged(&data), whole);
 
     spoil_pianos(&data, "staging");
-    let (documents, set_aside) = salvaged(&data);
+    let witnessed = salvaged(&data).0;
+    groups(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
+    let (documents, set_aside, _) = salvaged(&data);
     let expected = json!({
         "patched": {"title": "spoon"},
         "guarded": {"title": "spoon"},
         "replaced": {"title": "fork", "price": 9},
         made_up: {"title": "knife"},
     });
-    assert_eq!(documents, expected);
+    assert_eq!([&witnessed, &documents], [&expected; 2]);
     assert_eq!(set_aside.len(), 10);
     let first =
         [json!({"update": {"_index": "shop", "_id": "patched"}}), json!({"doc": {"price": 9}, "detect_noop": true})];

@@ -112,7 +112,9 @@ impl Editor {
         for items in items.chunks(LOOKUPS) {
             let rows = before.find_all(items.iter().map(|(item, _)| item.id.as_bytes()));
             outcomes.extend(items.iter().zip(rows).map(|(&(item, payer), row)| {
-                edit.pay_for(item, payer, row, self).inspect_err(|error| edit.keep_if_unpaid(error, item, row, self))
+                let outcome = edit.pay_for(item, payer, row, self);
+                edit.tell_salvage(outcome.as_ref().map(|(written, _)| written.change), item, row, self);
+                outcome
             }));
         }
         self.blob.clear();
@@ -161,11 +163,10 @@ impl<'a> Edit<'a> {
         outcome
     }
 
-    /// What a write costs depends on the old version, so one that a salvage cannot pay for may have been acknowledged.
-    fn keep_if_unpaid(&self, error: &Error, item: &ItemRef, row: Option<Row>, buffers: &mut Editor) {
-        if error.kind == ErrorKind::OverBudget && buffers.uncertainty.affects(self.index.id) {
+    fn tell_salvage(&self, outcome: Result<Change, &Error>, item: &ItemRef, row: Option<Row>, buffers: &mut Editor) {
+        if buffers.uncertainty.fate(item).is_some() {
             let stored = row.and_then(|row| stored(&row, item.id, self.head.time, &mut buffers.blob));
-            buffers.uncertainty.keep(self.index, self.head.epoch, item, self.written.get(item.id).or(stored.as_ref()));
+            buffers.uncertainty.conclude(self.head.epoch, item, outcome, self.written.get(item.id).or(stored.as_ref()));
         }
     }
 
@@ -187,7 +188,7 @@ impl<'a> Edit<'a> {
             }),
             None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
         };
-        buffers.uncertainty.admit(self.index, self.head.epoch, item, old.as_ref())?;
+        buffers.uncertainty.admit(self.head.epoch, item, old.as_ref())?;
         // A tombstone is an old version too, but not a live one.
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();

@@ -26,12 +26,14 @@ mod throttle;
 pub mod transfer;
 mod transfer_pace;
 mod uncertain;
+mod witness;
 
 pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
 pub(crate) use records::{SealedEpochs, cluster_of};
 pub use salvage::Survivor;
 pub use uncertain::SetAside;
+pub use witness::Witnesses;
 
 use crate::context::Context;
 use crate::decode;

@@ -2,13 +2,15 @@
 //!
 //! All replicas log the same records, and give each version the same seq. So their logs are pooled, each checkpoint is
 //! brought to the end of those, and the rows that the best copy cannot read are asked of the next. A record that
-//! no log has is put together again if its parts are left. Where that fails too, some later writes are [`SetAside`].
+//! no log has is put together again if its parts are left. Where that fails too, the later writes are
+//! [uncertain](super::uncertain).
 
 use super::digests::Digests;
 use super::records::Record;
 use super::staging::Staging;
-use super::uncertain::{SetAside, Uncertainty};
-use super::{PAGE_BYTES, Partition, documents};
+use super::uncertain::{Findings, SetAside, Uncertainty};
+use super::witness::{Case, Fate, Witnesses};
+use super::{PAGE_BYTES, Partition, admit, documents};
 use crate::home::Home;
 use crate::keeper::lineage::Lineage;
 use crate::messages::{Page, Stage};
@@ -34,6 +36,7 @@ pub struct Survivor {
     /// The slices that were still staged.
     slices: BTreeMap<ProposalId, Bytes>,
     copies: Vec<Copy>,
+    witnesses: Arc<Witnesses>,
 }
 
 /// One replica's checkpoint.
@@ -48,14 +51,13 @@ struct Copy {
     is_last_resort: bool,
     /// How far the records go without a break from its checkpoint.
     whole_through: Epoch,
-    /// By its replay.
-    set_aside: Vec<SetAside>,
+    findings: Findings,
 }
 
 impl Survivor {
     /// Of a partition that was empty at `origin`, and of which nothing has been found yet.
-    pub fn new(id: PartitionId, origin: Epoch) -> Survivor {
-        Survivor { id, origin, records: BTreeMap::new(), slices: BTreeMap::new(), copies: Vec::new() }
+    pub fn new(id: PartitionId, origin: Epoch, witnesses: Arc<Witnesses>) -> Survivor {
+        Survivor { id, origin, records: BTreeMap::new(), slices: BTreeMap::new(), copies: Vec::new(), witnesses }
     }
 
     /// Takes in one node's replica, and tells what is wrong with its checkpoint, if anything.
@@ -85,7 +87,7 @@ impl Survivor {
             is_replayed: false,
             is_last_resort: false,
             whole_through,
-            set_aside: Vec::new(),
+            findings: Findings::default(),
         });
         self.measure_copies();
         Ok(cause)
@@ -187,12 +189,25 @@ impl Survivor {
     }
 
     /// The writes to an index that are not in what [`scan`](Self::scan) gives, in their order.
-    pub fn set_aside(&mut self, index: IndexId) -> io::Result<impl Iterator<Item = &SetAside>> {
-        let is_exact = self.epoch() == self.last_epoch() && self.has_sound_copy();
-        if !is_exact {
-            self.page(index, 0)?;
+    pub fn set_aside(&mut self, index: IndexId) -> io::Result<Vec<&SetAside>> {
+        let writes = self.findings(index)?.into_iter().flat_map(|findings| &findings.set_aside);
+        Ok(writes.filter(|write| write.index == index).collect())
+    }
+
+    /// What would undo the writes that are in what [`scan`](Self::scan) gives, though they may have been refused. Those of
+    /// one document come together, the newest first.
+    pub fn undoings(&mut self, index: IndexId) -> io::Result<Vec<&SetAside>> {
+        let doubtful = self.findings(index)?.and_then(|findings| findings.doubtful.get(&index));
+        Ok(doubtful.into_iter().flat_map(BTreeMap::values).flat_map(|undoings| undoings.iter().rev()).collect())
+    }
+
+    /// `None` if every write comes out as it did.
+    fn findings(&mut self, index: IndexId) -> io::Result<Option<&Findings>> {
+        if self.epoch() == self.last_epoch() && self.has_sound_copy() {
+            return Ok(None);
         }
-        Ok(self.copies.iter().take(1).flat_map(|best| &best.set_aside).filter(move |write| write.index == index))
+        self.page(index, 0)?;
+        Ok(Some(&self.copies[0].findings))
     }
 
     fn has_sound_copy(&self) -> bool {
@@ -243,18 +258,18 @@ impl Survivor {
         if std::mem::replace(&mut copy.is_replayed, true) {
             return Ok(());
         }
-        match copy.apply(self.id, &self.records) {
+        match copy.apply(self.id, &self.records, &self.witnesses) {
             // Applying cannot go around a bad line, so the segments that have one are left out. Their other rows are
             // still worth having, as they were at the checkpoint.
             Err(_) if copy.replica.store.damage().is_some() => {
                 let (replica, flaws) = open(&copy.host, &copy.dir, self.origin, Soundness::InPart)?;
                 let whole_through = replica.store.checkpoint();
                 let (host, dir) = (copy.host.clone(), copy.dir.clone());
-                let set_aside = Vec::new();
+                let findings = Findings::default();
                 let as_it_was =
-                    Copy { host, dir, replica, flaws, whole_through, set_aside, is_last_resort: true, ..*copy };
+                    Copy { host, dir, replica, flaws, whole_through, findings, is_last_resort: true, ..*copy };
                 (copy.replica, copy.flaws) = open(&copy.host, &copy.dir, self.origin, Soundness::Whole)?;
-                copy.apply(self.id, &self.records)?;
+                copy.apply(self.id, &self.records, &self.witnesses)?;
                 self.copies.push(as_it_was);
                 Ok(())
             }
@@ -265,7 +280,7 @@ impl Survivor {
 
 impl Copy {
     /// Applies all the records that follow its checkpoint. Where one is missing, that epoch changes nothing.
-    fn apply(&mut self, id: PartitionId, records: &BTreeMap<Epoch, Bytes>) -> io::Result<()> {
+    fn apply(&mut self, id: PartitionId, records: &BTreeMap<Epoch, Bytes>, witnesses: &Witnesses) -> io::Result<()> {
         let store = &self.replica.store;
         let resume = |uncertainty| {
             let digests = Digests::new(store.applied().0, Lineage::default(), false, None);
@@ -286,10 +301,10 @@ impl Copy {
                 uncertainty.missing_epoch = Some(store.applied().0);
                 partition = resume(uncertainty);
             }
-            note_made_up_ids(&partition, record)?;
+            note_fates(&partition, record, witnesses)?;
             partition.apply(record, u64::MAX)?;
         }
-        self.set_aside = partition.editor.into_inner().uncertainty.set_aside;
+        self.findings = partition.editor.into_inner().uncertainty.findings;
         Ok(())
     }
 
@@ -318,15 +333,36 @@ impl Copy {
     }
 }
 
-fn note_made_up_ids(partition: &Partition, record: &[u8]) -> io::Result<()> {
+/// Finds out what came of a record's writes, unless they are sure to come out the same again.
+fn note_fates(partition: &Partition, record: &[u8], witnesses: &Witnesses) -> io::Result<()> {
     let Record { sealed, slices, .. } = decode::<Record<&[u8]>>(record)?;
+    let batches = partition.decode_requests(&sealed, &slices)?;
+    let (_, writes) = admit(&sealed, &batches, u64::MAX);
     let uncertainty = &mut partition.editor.lock().uncertainty;
+    uncertainty.fates.clear();
     uncertainty.made_up_ids.clear();
-    for (batch, requests) in partition.decode_requests(&sealed, &slices)? {
+    // An epoch has one budget, so the writes to one index decide what is left for those to the others.
+    if !sealed.indexes.iter().any(|index| writes.contains_key(&index.id) && uncertainty.affects(index.id)) {
+        return Ok(());
+    }
+    for index in &sealed.indexes {
+        let Some((first_seq, items)) = partition.first_seq(&sealed, index.id).zip(writes.get(&index.id)) else {
+            continue;
+        };
+        let items = items.iter().map(|&(item, _)| item).collect();
+        let may_ask_checkpoints = uncertainty.is_incomplete(index.id);
+        let case = Case { head: &sealed.head, index, first_seq, items, may_ask_checkpoints };
+        uncertainty.fates.insert(index.id, witnesses.fates(&case));
+    }
+
+    let mut fates = uncertainty.fates.clone();
+    for (batch, requests) in &batches {
         for request in requests {
-            let creates = request.items.iter().filter(|item| matches!(item.action, Action::Create(_)));
-            let ids = creates.filter(|item| uncertainty.affects(item.index)).map(|item| (item.position, item.id));
-            let made_up = ids::made_up(batch, ids);
+            let creates = request.items.iter().filter(|item| {
+                let fate = fates.get_mut(&item.index).and_then(|fates| fates.pop_front());
+                fate == Some(Fate::Unknown) && matches!(item.action, Action::Create(_))
+            });
+            let made_up = ids::made_up(*batch, creates.map(|item| (item.position, item.id)));
             uncertainty.made_up_ids.extend(made_up.into_iter().map(String::from));
         }
     }

@@ -1,26 +1,32 @@
 //! Keeps a salvage from inventing documents where it lacks a record, or some rows.
 //!
-//! What is missing may have changed any document. A later write that depends on the document as it was, as a partial update
-//! or a condition does, may then come out otherwise than it did. So it is *set aside* for the operator, unless the document
-//! has been replaced or deleted since.
+//! What is missing may have changed any document, so any later write may come out otherwise than it did:
+//!
+//! - One that was not made at the time, as [the groups](super::witness) tell, is not made now.
+//! - One that depends on the document as it was, as a partial update or a condition does, is *set aside* for the operator,
+//!   unless the document has been replaced or deleted since.
+//! - Any other is applied. If no group bears it out, it is *doubtful*, and the version before it is kept for the operator too.
 
 use super::documents::Version;
+use super::witness::Fate;
 use crate::messages::ItemRef;
 use bytes::Bytes;
-use epochal_model::{Action, Epoch, Error, ErrorKind, Extras, Index, IndexId, Seq, Update};
-use std::collections::BTreeSet;
+use epochal_model::cost::is_too_costly;
+use epochal_model::{Action, Change, Epoch, Error, ErrorKind, Extras, IndexId, Seq, Update};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// A write that a salvage has not applied, because nothing tells what came of it.
+/// A write that a salvage leaves to the operator, because nothing tells whether it is wanted.
+#[derive(Clone)]
 pub struct SetAside {
-    /// When it was made.
+    /// When it was made, or the write that it undoes.
     pub epoch: Epoch,
     /// Where to.
     pub index: IndexId,
     /// The document.
     pub id: String,
-    /// What it was to do.
+    /// What it is to do.
     pub action: Action,
-    /// The version that it required.
+    /// The version that it requires.
     pub if_seq: Option<Seq>,
     /// The rest of the write.
     pub extras: Option<Box<Extras>>,
@@ -31,49 +37,123 @@ pub struct SetAside {
 pub(super) struct Uncertainty {
     /// The last epoch whose record was missing.
     pub missing_epoch: Option<Epoch>,
-    /// Those of which some rows are missing.
+    /// Those of which some rows are missing, or some writes have been set aside.
     pub incomplete_indexes: BTreeSet<IndexId>,
-    /// The ids that gateways made up for the present epoch. No earlier write can have taken those.
+    /// Of the present epoch's remaining writes to each index, unless they are sure to come out as they did.
+    pub fates: BTreeMap<IndexId, VecDeque<Fate>>,
+    /// The ids that gateways made up for the present epoch, as it seems.
     pub made_up_ids: BTreeSet<String>,
     /// The versions that a write may have replaced, which has been set aside.
     superseded: BTreeSet<(IndexId, Seq)>,
+    /// What would undo the present write, should it be applied and be doubtful.
+    undoing: Option<SetAside>,
+    pub findings: Findings,
+}
+
+/// What a replay has left open.
+#[derive(Default)]
+pub(super) struct Findings {
     pub set_aside: Vec<SetAside>,
+    /// By document, what would undo each of its doubtful writes since the last certain one, oldest first.
+    pub doubtful: BTreeMap<IndexId, BTreeMap<String, Vec<SetAside>>>,
+    /// The documents for which a write found no row. Another copy may have had one.
+    pub unseen: BTreeSet<(IndexId, String)>,
 }
 
 impl Uncertainty {
-    /// Whether an index may be otherwise than it was.
-    pub fn affects(&self, index: IndexId) -> bool {
+    /// Whether an index may lack some versions.
+    pub fn is_incomplete(&self, index: IndexId) -> bool {
         self.missing_epoch.is_some() || self.incomplete_indexes.contains(&index)
     }
 
-    /// Fails a write that has to be set aside.
-    pub fn admit(&mut self, index: &Index, epoch: Epoch, item: &ItemRef, old: Option<&Version>) -> Result<(), Error> {
-        if !self.affects(index.id) {
-            return Ok(());
+    /// Whether an index may be otherwise than it was.
+    pub fn affects(&self, index: IndexId) -> bool {
+        self.is_incomplete(index) || self.findings.doubtful.get(&index).is_some_and(|ids| !ids.is_empty())
+    }
+
+    fn is_doubtful(&self, item: &ItemRef) -> bool {
+        self.findings.doubtful.get(&item.index).is_some_and(|ids| ids.contains_key(item.id))
+    }
+
+    /// What came of the present write, unless it is sure to come out as it did.
+    pub fn fate(&self, item: &ItemRef) -> Option<Fate> {
+        self.fates.get(&item.index)?.front().copied()
+    }
+
+    /// Fails a write that is not to be applied.
+    pub fn admit(&mut self, epoch: Epoch, item: &ItemRef, old: Option<&Version>) -> Result<(), Error> {
+        let Some(fate) = self.fate(item) else { return Ok(()) };
+        let is_incomplete = self.is_incomplete(item.index);
+        if is_incomplete && old.is_none() && !matches!(item.action, Action::Index(_) | Action::Delete) {
+            self.findings.unseen.insert((item.index, item.id.into()));
         }
-        let is_known = old.is_some_and(|old| {
-            Some(old.stamp.epoch) > self.missing_epoch && !self.superseded.contains(&(index.id, old.stamp.seq))
-        });
         let extras = item.extras.as_deref();
-        // Even a version that is known may have had another number and another seq.
-        let has_condition = item.if_seq.is_some() || extras.is_some_and(|extras| extras.version.is_some());
         let routing = extras.and_then(|extras| extras.routing.as_ref()).map(String::as_bytes);
-        let is_elsewhere = old.is_some_and(|old| old.routing.is_some() && old.routing.as_deref() != routing);
+        let live = old.filter(|old| old.source.is_some());
+        let is_routed_otherwise = live.is_some_and(|old| old.routing.as_deref() != routing);
+        // If a doubtful write was refused for its routing, so are those that follow it with the same.
+        let is_known = old.map_or(!is_incomplete, |old| {
+            Some(old.stamp.epoch) > self.missing_epoch
+                && !self.superseded.contains(&(item.index, old.stamp.seq))
+                && !(is_routed_otherwise && self.is_doubtful(item))
+        });
+        // Even a version that is known may have had another number and another seq.
+        let has_condition =
+            is_incomplete && (item.if_seq.is_some() || extras.is_some_and(|extras| extras.version.is_some()));
         let depends_on_old = match item.action {
-            Action::Index(_) | Action::Delete => is_elsewhere,
+            Action::Index(_) | Action::Delete => is_routed_otherwise && live.is_some_and(|old| old.routing.is_some()),
+            Action::Create(_) if fate == Fate::Made => live.is_some(),
             Action::Create(_) => old.is_some() || !self.made_up_ids.contains(item.id),
             Action::Update(_) => true,
             Action::Refuse(_) | Action::Reissue => return Ok(()),
         };
-        if !has_condition && (is_known || !depends_on_old) {
-            return Ok(());
+        let is_kept = match (fate, &item.action) {
+            // It leaves no trace in the groups, but a tombstone here.
+            (Fate::NotMade, Action::Delete) if is_known && live.is_none() => return Ok(()),
+            // These may have been acknowledged, because what is lost had done their work already.
+            (Fate::NotMade, Action::Delete) => !is_known && live.is_some(),
+            (Fate::NotMade, Action::Update(_)) => !is_known || self.is_doubtful(item),
+            (Fate::NotMade, _) => false,
+            _ if has_condition || !is_known && depends_on_old || is_incomplete && fate == Fate::Contested => true,
+            _ => {
+                self.undoing = (fate != Fate::Made).then(|| undoing(epoch, item, live));
+                return Ok(());
+            }
+        };
+        if is_kept {
+            self.keep(epoch, item, old);
         }
-        self.keep(index, epoch, item, old);
         Err(ErrorKind::Unavailable.because("the document as it was is unknown"))
     }
 
+    /// Takes note of what has come of the present write now. `last` is its document's latest version.
+    pub fn conclude(&mut self, epoch: Epoch, item: &ItemRef, outcome: Result<Change, &Error>, last: Option<&Version>) {
+        let Some(fate) = self.fates.get_mut(&item.index).and_then(VecDeque::pop_front) else { return };
+        let undoing = self.undoing.take();
+        match outcome {
+            Ok(Change::Noop) => {}
+            Ok(_) => {
+                let doubtful = self.findings.doubtful.entry(item.index).or_default();
+                if let Some(undoing) = undoing {
+                    doubtful.entry(item.id.into()).or_default().push(undoing);
+                } else if fate == Fate::Made && !matches!(item.action, Action::Update(_) | Action::Reissue) {
+                    doubtful.remove(item.id);
+                }
+            }
+            Err(error) if fate == Fate::NotMade || error.kind == ErrorKind::Unavailable => {}
+            Err(error) => {
+                // What a write costs depends on the old version, and what it may cost on the epoch's other writes.
+                let is_unpaid = error.kind == ErrorKind::OverBudget || is_too_costly(error);
+                let is_at_odds = matches!(error.kind, ErrorKind::VersionConflict | ErrorKind::DocumentMissing);
+                if fate == Fate::Made || is_unpaid || is_at_odds && self.is_doubtful(item) {
+                    self.keep(epoch, item, last);
+                }
+            }
+        }
+    }
+
     /// Sets a write aside.
-    pub fn keep(&mut self, index: &Index, epoch: Epoch, item: &ItemRef, old: Option<&Version>) {
+    fn keep(&mut self, epoch: Epoch, item: &ItemRef, old: Option<&Version>) {
         let owned = Bytes::copy_from_slice;
         let action = match item.action {
             Action::Refuse(_) | Action::Reissue => return,
@@ -84,8 +164,21 @@ impl Uncertainty {
             }
             Action::Delete => Action::Delete,
         };
-        self.superseded.extend(old.map(|old| (index.id, old.stamp.seq)));
-        let (id, if_seq, extras) = (item.id.into(), item.if_seq, item.extras.clone());
-        self.set_aside.push(SetAside { epoch, index: index.id, id, action, if_seq, extras });
+        let (index, id, if_seq, extras) = (item.index, item.id.into(), item.if_seq, item.extras.clone());
+        self.incomplete_indexes.insert(index);
+        self.superseded.extend(old.map(|old| (index, old.stamp.seq)));
+        self.findings.set_aside.push(SetAside { epoch, index, id, action, if_seq, extras });
     }
+}
+
+/// The write that would put a document back as it was before an item.
+fn undoing(epoch: Epoch, item: &ItemRef, live: Option<&Version>) -> SetAside {
+    let (action, routing) = match live.and_then(|old| Some((old.source.as_deref()?, old.routing.as_deref()))) {
+        Some((source, routing)) => {
+            (Action::Index(Bytes::copy_from_slice(source)), routing.map(|it| String::from_utf8_lossy(it).into()))
+        }
+        None => (Action::Delete, item.extras.as_ref().and_then(|extras| extras.routing.clone())),
+    };
+    let extras = Some(Box::new(Extras { routing, ..Extras::default() }));
+    SetAside { epoch, index: item.index, id: item.id.into(), action, if_seq: None, extras }
 }

@@ -206,6 +206,18 @@ fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
     }
 }
 
+/// Tells of each term in some changes how many rows they give it, and whether the newest row that had it is gone after them.
+/// That is right only for a term which one living row has at most.
+pub fn trace_terms(bytes: &Bytes, mut tell: impl FnMut(&[u8], usize, bool)) -> io::Result<()> {
+    let Changes { seqs, kills, terms, .. } = Changes::decode(bytes)?;
+    for term in 0..terms.len() {
+        let postings = terms.postings(term..term + 1);
+        let is_killed = |last: &Posting| kills.binary_search(&seqs[last.row as usize]).is_ok();
+        tell(terms.key(term).bytes, postings.len(), postings.last().map_or(terms.nets[term] < 0, is_killed));
+    }
+    Ok(())
+}
+
 /// Changes that have been decoded and checked, so that applying them cannot fail. Rows are named by their place.
 #[derive(Default)]
 pub struct Changes<'a> {

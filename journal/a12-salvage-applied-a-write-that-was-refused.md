@@ -1,0 +1,42 @@
+# A12: a salvage applied a write that was refused
+
+## How it showed
+
+A listing was stored with a routing, and a write without it got a 409. The first record was lost for good, and the salvage had what was refused
+(`tools/reproducers/salvage_applies_a_write_that_was_refused.py`). Reading showed worse. Once such a write had been applied, its version passed for known, so a later write with the right routing,
+which had been acknowledged, was refused in the salvage and kept nowhere.
+
+By reasoning, three more ways led there: a write that had been over its budget; one to a sound index, in an epoch whose budget it shared with an index that has lost rows; and a `create` of
+an id that a gateway had made up in the lost record, which the proof of ids takes for a new one.
+
+## The cause
+
+A partition's log has the writes, but not what came of them.
+
+## The fix
+
+The groups know. Each version that is made gives its id a posting in one group, and a delete takes that away. So `salvage` counts those postings in that group's record of the epoch.
+If its log has let go of that, it asks the group's checkpoint, where the seq of an id's last version tells which epoch made it (`replica/partition/witness.rs`).
+
+| The groups tell that | The salvage |
+| --- | --- |
+| The write was not made | Does not apply it. A patch or a delete that may have found its work done already is set aside. |
+| It was made | Applies it as before. If it depends on what is lost, or fails now for any reason, it is set aside. |
+| Only some of an epoch's writes to a document were made | Sets them all aside. |
+| Nothing | Applies it as before, and says that it is in doubt. `doubtful.ndjson` has the version that it replaced. A later write that conflicts with it is set aside. |
+
+## Why the last row cannot be better
+
+Take two histories. In the first, epoch 5 stores document 1 with a routing. In the second it stores document 2, with a routing and a source of the same lengths. In both, epoch 6 writes document 1 without
+a routing: that gets a 409 in the first, and is acknowledged in the second. Now lose the partition's record 5, its staged slice, and the groups. The coordinator has only the batches' ids and the counts of their writes,
+which are the same. So is record 6, and no checkpoint has got that far. The same bytes are left, and the write must be absent in one history and present in the other.
+A new format would only be one more witness that can be lost. So `salvage` keeps both outcomes, and takes neither for certain.
+
+## The test
+
+`a_salvage_applies_no_write_that_the_groups_logs_show_was_refused` and `a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused`. Both fail with the earlier binary.
+`after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_document` now runs both with the groups and without.
+
+## What it cost
+
+Nothing for a running cluster, and no format changes. A salvage that lacks a record or some rows reads the groups' logs, and if need be verifies their checkpoints. A backup may have one more file.
