@@ -21,7 +21,7 @@ If its log has let go of that, it asks the group's checkpoint, where the seq of 
 | The groups tell that | The salvage |
 | --- | --- |
 | The write was not made | Does not apply it. A patch or a delete that may have found its work done already is set aside. |
-| It was made | Applies it as before. If it depends on what is lost, or fails now for any reason, it is set aside. |
+| It was made | Applies it, whatever its conditions. A patch of what is lost is set aside, and so is a write that fails now for any reason. |
 | Only some of an epoch's writes to a document were made | Sets them all aside. |
 | Nothing | Applies it as before, and says that it is in doubt. `doubtful.ndjson` has the version that it replaced. A later write that conflicts with it is set aside. |
 
@@ -36,6 +36,9 @@ A new format would only be one more witness that can be lost. So `salvage` keeps
 
 `a_salvage_applies_no_write_that_the_groups_logs_show_was_refused` and `a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused`. Both fail with the earlier binary.
 `after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_document` now runs both with the groups and without.
+
+Random bulks on 40 ids, with routings, patches, deletes and bad documents, were salvaged 80 times from one to three nodes without up to three of their records, and with all, some or none of the groups.
+The earlier binary broke a check 60 times. This one had no version that never was, and none that differed from the last acknowledged, unless it was listed or in a lost record.
 
 ## What it cost
 

@@ -101,14 +101,14 @@ impl Home {
         Ok(standing)
     }
 
-    /// Where the store's files are if nothing may be moved, and whether the peers have found it wrong.
-    pub fn as_it_is(&self) -> io::Result<(Dir, bool)> {
+    /// Where the store's files are if nothing may be moved, and what the peers have found.
+    pub fn as_it_is(&self) -> io::Result<(Dir, Option<Verdict>)> {
         let standing: Standing = match self.root.load(STANDING) {
             Err(error) if is_damage(&error) => Standing::default(),
             loaded => loaded?.unwrap_or_default(),
         };
         let store = if standing.adopted.is_some() { self.copy.over(&self.store) } else { self.store.clone() };
-        Ok((store, matches!(standing.verdict, Some(Verdict::Outvoted(_)))))
+        Ok((store, standing.verdict))
     }
 
     /// Makes way for a new log. The old one's intact records may turn out to be bad in the peers' logs, so they are kept if

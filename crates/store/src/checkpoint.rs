@@ -251,12 +251,15 @@ pub fn salvage(dir: &Dir, soundness: Soundness) -> io::Result<Option<(Checkpoint
     for (index, records) in tables {
         let table = checkpoint.tables.entry(index).or_default();
         for (name, dead) in records {
-            let open = |soundness| {
-                Damage::catch(|| io::Result::Ok(Settled::new(name.open(dir, soundness)?, dead.clone(), epoch)))?
+            let settle = |open: &dyn Fn() -> io::Result<Arc<Segment>>| {
+                Damage::catch(|| io::Result::Ok(Settled::new(open()?, dead.clone(), epoch)))?
             };
-            let opened = open(Soundness::Whole).or_else(|error| {
+            let opened = settle(&|| name.open(dir, Soundness::Whole)).or_else(|error| {
                 flaws.cause.get_or_insert_with(|| error.to_string());
-                if soundness == Soundness::InPart { open(soundness) } else { Err(error) }
+                if soundness == Soundness::Whole {
+                    return Err(error);
+                }
+                settle(&|| name.open(dir, soundness)).or_else(|_| settle(&|| name.open_rows_alone(dir)))
             });
             match opened {
                 Ok(settled) => table.push(settled),
@@ -281,13 +284,22 @@ impl SegmentName {
 
     /// This comes first, because a file's footer is believed, and opening the segment already follows it.
     fn check(&self, dir: &Dir) -> io::Result<()> {
-        let is_right = Segment::is_saved_with(dir, self.id, self.checksums)?;
+        self.check_files(dir, &self.checksums)
+    }
+
+    fn check_files(&self, dir: &Dir, checksums: &[u64]) -> io::Result<()> {
+        let is_right = Segment::is_saved_with(dir, self.id, checksums)?;
         if is_right { Ok(()) } else { Err(damaged(format!("segment {} is not the one that was saved", self.id))) }
     }
 
     fn open(&self, dir: &Dir, soundness: Soundness) -> io::Result<Arc<Segment>> {
         self.check(dir)?;
         Segment::open(dir, self.id, soundness).map(Arc::new)
+    }
+
+    fn open_rows_alone(&self, dir: &Dir) -> io::Result<Arc<Segment>> {
+        self.check_files(dir, &self.checksums[..1])?;
+        Segment::open_rows_alone(dir, self.id).map(Arc::new)
     }
 }
 

@@ -13,7 +13,7 @@ use epochal_platform::Host;
 use epochal_replica::{SetAside, Survivor};
 use indicatif::ProgressBar;
 use serde_json::json;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Write, stdout};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -64,6 +64,10 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     let hosts = open_directories(from).await?;
     let remains = Remains::read(&hosts).await?;
     let remains = remains.context("no directory has the coordinator's log, without which no index has a name")?;
+    ensure!(
+        from.iter().filter_map(|path| epochal_node::cluster_in(path)).all(|cluster| cluster == remains.cluster),
+        "a directory that has lost its identity has another cluster's log, so leave it out"
+    );
     writeln!(stdout(), "The coordinator's log reaches epoch {}.", remains.sealed)?;
     let (mut sources, mut whole_through) = survivors::choose(&remains, from, &hosts)?;
     let survivors = Vec::from_iter(sources.iter().map(|source| &source.survivor));
@@ -218,12 +222,13 @@ fn save(
     for (List { name, .. }, body) in LISTS.iter().zip(lists).filter(|(_, body)| !body.is_empty()) {
         sums.insert(name.to_string(), archive.write(name, |file| Ok(file.write_all(body.as_bytes())?))?);
     }
-    // Each is dropped before the next is replayed, so that only one log is in memory at a time.
-    for (place, Source { mut survivor, slots, .. }) in sources.into_iter().enumerate() {
+    // Each is dropped before the next is replayed, so that only one log is in memory at a time, unless they share slots.
+    let mut others = VecDeque::from(sources);
+    for place in 0..others.len() {
+        let mut source = others.pop_front().expect("there are so many");
         for (number, (index, saved)) in indexes.iter().zip(manifest.indexes.values_mut()).enumerate() {
             let page_from = |from| {
-                let mut page = survivor.scan(index.id, from)?;
-                page.documents.retain(|document| slots.contains(&Slot::of(&document.id)));
+                let page = source.scan(index.id, from, others.make_contiguous())?;
                 Ok(epochal_http::backup_page(index, &page.documents, page.next))
             };
             let name = format!("{number}-{place}.ndjson.gz");
@@ -235,6 +240,9 @@ fn save(
             })?;
             saved.files.push(name.clone());
             sums.insert(name, sum);
+        }
+        if others.iter().any(|other| !other.slots.is_disjoint(&source.slots)) {
+            others.push_back(source);
         }
     }
     archive.commit(manifest, sums)

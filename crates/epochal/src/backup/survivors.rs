@@ -2,12 +2,13 @@
 //!
 //! Around a change of their number there are old partitions and new ones, and the coordinator's log may be ahead of
 //! either or know of neither. A slot comes from the newest partition that had been filled, as far as its own disk goes.
+//! If that may lack old documents, the slot comes from an older partition as well, and each document from where it is newer.
 
 use anyhow::{Context, Result};
 use epochal_coordinator::Remains;
-use epochal_model::{Epoch, GroupId, PartitionId, Partitioning, ReplicaSet, Slot};
+use epochal_model::{Epoch, GroupId, IndexId, PartitionId, Partitioning, ReplicaSet, Seq, Slot};
 use epochal_platform::Host;
-use epochal_replica::{Survivor, Witnesses};
+use epochal_replica::{Survivor, Witnesses, messages::Page};
 use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
@@ -18,6 +19,24 @@ pub struct Source {
     pub id: PartitionId,
     pub survivor: Survivor,
     pub slots: BTreeSet<Slot>,
+}
+
+impl Source {
+    /// Some documents of its slots from a version on, without those of which another source has a later version.
+    pub fn scan(&mut self, index: IndexId, from: Seq, others: &mut [Source]) -> Result<Page> {
+        let Page { documents: all, next } = self.survivor.scan(index, from)?;
+        let mut documents = Vec::new();
+        for document in all {
+            let slot = Slot::of(&document.id);
+            let mut is_wanted = self.slots.contains(&slot);
+            for other in others.iter_mut().filter(|other| other.slots.contains(&slot)) {
+                is_wanted &=
+                    (other.survivor.last_written(index, &document.id)?, other.id) < (Some(document.epoch), self.id);
+            }
+            documents.extend(is_wanted.then_some(document));
+        }
+        Ok(Page { documents, next })
+    }
 }
 
 /// The sources, and the epoch through which they have everything.
@@ -42,9 +61,6 @@ pub fn choose(remains: &Remains, paths: &[PathBuf], hosts: &[Host]) -> Result<(V
         survivors.push((id, survivor, last_owners));
     }
 
-    // One that has only scraps of a log comes after the older partitions that could stand in for it.
-    survivors.sort_by_key(|(_, survivor, _)| !survivor.has_only_scraps());
-
     let newest = *partitionings.last().context("the cluster has no partitions")?;
     let mut missing = BTreeSet::from_iter((0..=u8::MAX).map(Slot));
     let mut whole_through = remains.sealed;
@@ -55,12 +71,15 @@ pub fn choose(remains: &Remains, paths: &[PathBuf], hosts: &[Host]) -> Result<(V
         let since = layout.and_then(|it| it.since);
         let is_filled =
             last_owners >= Some(partitions) || since.is_some_and(|since| since <= survivor.last_epoch().next());
-        let slots =
-            BTreeSet::from_iter(missing.extract_if(.., |&slot| is_filled && partitions.partition_of(slot) == id));
+        let slots = missing.iter().copied().filter(|&slot| is_filled && partitions.partition_of(slot) == id);
+        let slots = BTreeSet::from_iter(slots);
         if slots.is_empty() {
             continue;
         }
-        whole_through = whole_through.min(survivor.epoch());
+        if !survivor.lacks_old_documents(since)? {
+            missing.retain(|slot| !slots.contains(slot));
+            whole_through = whole_through.min(survivor.epoch());
+        }
         if partitions != newest {
             writeln!(stdout(), "{} stands in for newer partitions.", ReplicaSet::Partition(id))?;
             // If the log does not tell where they ended, they were either retired long ago or ended after it.
@@ -77,7 +96,7 @@ pub fn choose(remains: &Remains, paths: &[PathBuf], hosts: &[Host]) -> Result<(V
 fn report_lost(partitions: Partitioning, slots: &BTreeSet<Slot>) -> Result<()> {
     for id in BTreeSet::from_iter(slots.iter().map(|&slot| partitions.partition_of(slot))) {
         let set = ReplicaSet::Partition(id);
-        writeln!(stdout(), "{set} is whole in none of the directories, so its documents are lost.")?;
+        writeln!(stdout(), "{set} is whole in none of the directories, so its documents may be lost.")?;
     }
     Ok(())
 }
@@ -100,8 +119,13 @@ fn gather(
 ) -> Result<Survivor> {
     let set = ReplicaSet::Partition(id);
     let mut survivor = Survivor::new(id, remains.layout.origin_of_added(set).unwrap_or(remains.origin), witnesses);
-    for (path, host) in paths.iter().zip(hosts).filter(|(path, _)| path.join(set.to_string()).exists()) {
-        if let Some(flaw) = survivor.add(host).with_context(|| format!("reading {set} in {}", path.display()))? {
+    let holders = paths.iter().zip(hosts).filter(|(path, _)| path.join(set.to_string()).exists());
+    let mut holders =
+        Vec::from_iter(holders.map(|(path, host)| (epochal_node::cluster_in(path).is_some(), path, host)));
+    holders.sort_by_key(|&(names_cluster, ..)| !names_cluster);
+    for (names_cluster, path, host) in holders {
+        let added = survivor.add(host, names_cluster, remains);
+        if let Some(flaw) = added.with_context(|| format!("reading {set} in {}", path.display()))? {
             writeln!(stdout(), "{set} is damaged in {}: {flaw}", path.display())?;
         }
     }

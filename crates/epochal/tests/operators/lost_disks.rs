@@ -180,6 +180,19 @@ fn each_document_is_backed_up_and_salvaged_once_while_there_are_old_partitions_a
 
     assert_eq!(oaks(&accept_loss(&cluster).client(0), "shop", acknowledged), 249);
 
+    // A new partition that lacks a record from while it was filled gets those documents from the old ones.
+    for partition in cluster.nodes().iter().map(|node| node.dir.join("partition-5")).filter(|dir| dir.exists()) {
+        fs::remove_dir_all(partition.join("store")).unwrap();
+        let logs = fs::read_dir(partition.join("log")).unwrap().map(|entry| entry.unwrap().path());
+        let Some(log) = logs.min() else { continue };
+        let mut bytes = fs::read(&log).unwrap();
+        let first = bytes.windows(4).position(|window| window == b"oak ");
+        first.into_iter().for_each(|first| bytes[first] ^= 1);
+        fs::write(log, bytes).unwrap();
+    }
+    let said = stdout(salvage(&cluster, &cluster.dir.path().join("unfilled"), &["--accept-loss"]));
+    assert!(said.contains("stands in") && said.contains(" 249 documents"), "{said}");
+
     // Without one of the new partitions, the old ones stand in for just its slots, as they were at the switch.
     cluster.nodes().iter().for_each(|node| drop(fs::remove_dir_all(node.dir.join("partition-5"))));
     let is_lost = |id: &u32| Slot::of(id.to_string()).0 % 6 == 1;

@@ -57,6 +57,16 @@ fn flip(path: &Path, percent: usize) {
     fs::write(path, bytes).unwrap();
 }
 
+/// Leaves a log that cannot stand in for the checkpoint, as one that has been trimmed cannot.
+fn lose_first_writes(data: &Path) {
+    let path = data.join(format!("partition-0/log/{:020}.log", 1));
+    let Ok(mut bytes) = fs::read(&path) else { return };
+    let first = bytes.windows(6).position(|window| window == br#""text""#).unwrap();
+    bytes[first] ^= 1;
+    fs::write(path, bytes).unwrap();
+    fs::remove_dir_all(data.join("partition-0/staging")).unwrap();
+}
+
 fn salvage(to: &Path, from: &[&Path], flags: &[&str]) -> Output {
     let before = Vec::from_iter(from.iter().map(|dir| files(dir)));
     let output = epochal().arg("salvage").arg(to).args(from).args(flags).output().unwrap();
@@ -105,6 +115,7 @@ fn a_salvage_changes_nothing_and_keeps_what_any_directory_has_whole() {
     // Every copy is damaged in the same segment, in its log, and in the coordinator's, but each at another place.
     let copies = [20, 40, 60].map(|percent| {
         let copy = copy();
+        lose_first_writes(copy.path());
         for file in [segment(&copy), log(&copy, "partition-0"), log(&copy, "coordinator")] {
             flip(&file, percent);
         }
@@ -116,8 +127,16 @@ fn a_salvage_changes_nothing_and_keeps_what_any_directory_has_whole() {
     let [gone, flipped] = [copy(), copy()];
     fs::remove_file(segment(&gone)).unwrap();
     flip(&segment(&flipped), 50);
+    assert_eq!(saved(&[gone.path(), flipped.path()]), (DOCUMENTS, true), "the log goes back to the beginning");
+    [&gone, &flipped].into_iter().for_each(|copy| lose_first_writes(copy.path()));
     let (documents, is_whole) = saved(&[gone.path(), flipped.path()]);
     assert!((DOCUMENTS - 10..DOCUMENTS).contains(&documents) && !is_whole, "{documents}");
+
+    // The file of a segment's terms has no document.
+    let no_terms = copy();
+    fs::remove_file(segment(&no_terms).with_extension("terms")).unwrap();
+    lose_first_writes(no_terms.path());
+    assert_eq!(saved(&[no_terms.path()]).0, DOCUMENTS);
 }
 
 /// To apply an edit takes the row that it changes, so a bad line stops that in every copy.
@@ -131,6 +150,7 @@ fn an_edit_of_a_damaged_row_does_not_cost_its_whole_segment() {
             assert_eq!(client.post_lines("/shop/_bulk?timeout=60s", lines.to_vec()).ok()["errors"], false);
         }
     });
+    lose_first_writes(&data);
     let copies = [20, 40, 60].map(|percent| {
         let copy = TempDir::new().unwrap();
         copy_files(&data, copy.path());
@@ -143,6 +163,58 @@ fn an_edit_of_a_damaged_row_does_not_cost_its_whole_segment() {
         copy
     });
     assert_eq!(saved(&copies.each_ref().map(TempDir::path)).0, DOCUMENTS - 1);
+}
+
+#[test]
+fn documents_that_are_edited_in_the_log_are_kept_though_each_copy_lacks_another_segment() {
+    let dir = TempDir::new().unwrap();
+    let data = dir.path().join("data");
+    fill(&data, |client| {
+        // The third is begun only once the manifest names the second.
+        let mut words = (0..).map(|n| format!("{n:x} "));
+        let mut ids = DOCUMENTS..;
+        wait_until("there are two segments", || {
+            let path = format!("/shop/_doc/more-{}?timeout=60s", ids.next().unwrap());
+            client.put(&path, json!({"text": String::from_iter(words.by_ref().take(10_000))})).ok();
+            data.join("partition-0/store/00000002.rows").exists()
+        });
+        let more = (DOCUMENTS..ids.start).map(|id| format!("more-{id}"));
+        for id in (0..DOCUMENTS).step_by(50).map(|id| id.to_string()).chain(more.step_by(10)) {
+            client.post(&format!("/shop/_update/{id}?timeout=60s"), json!({"doc": {"seen": true}})).ok();
+        }
+    });
+    lose_first_writes(&data);
+    let copies = ["00000000.rows", "00000001.rows"].map(|name| {
+        let copy = TempDir::new().unwrap();
+        copy_files(&data, copy.path());
+        fs::remove_file(copy.path().join("partition-0/store").join(name)).unwrap();
+        copy
+    });
+    let (documents, set_aside, _) = salvaged(&copies.each_ref().map(TempDir::path));
+    assert!(documents == salvaged(&[&data]).0 && set_aside.is_empty());
+}
+
+#[test]
+fn a_directory_without_its_identity_is_salvaged_only_with_its_own_cluster() {
+    let dirs = [1, 3].map(|count| {
+        let dir = TempDir::new().unwrap();
+        run_server(dir.path(), |client| {
+            (0..count).for_each(|id| _ = client.put(&format!("/shop/_doc/{id}"), json!({})).ok())
+        });
+        dir
+    });
+    let (own, foreign) = (dirs[0].path(), dirs[1].path());
+    let nameless = TempDir::new().unwrap();
+    copy_files(own, nameless.path());
+    for dir in [foreign, nameless.path()] {
+        ["identity", "identity-spare"].iter().for_each(|name| fs::remove_file(dir.join(name)).unwrap());
+    }
+    assert_eq!(saved(&[nameless.path(), own]).0, 1);
+
+    let to = TempDir::new().unwrap();
+    assert_refused(salvage(to.path(), &[foreign, own], &["--accept-loss"]), "so leave");
+    fs::remove_dir_all(foreign.join("coordinator")).unwrap();
+    assert_refused(salvage(to.path(), &[foreign, own], &["--accept-loss"]), "so leave");
 }
 
 fn spoil_pianos(data: &Path, part: &str) {
@@ -171,9 +243,9 @@ fn checkpoint(replica: &Path) -> Option<u64> {
 }
 
 /// The sources by id, the lines that are set aside, and those that would undo doubtful writes.
-fn salvaged(data: &Path) -> (Value, Vec<Value>, Vec<Value>) {
+fn salvaged(from: &[&Path]) -> (Value, Vec<Value>, Vec<Value>) {
     let to = TempDir::new().unwrap();
-    stdout(salvage(to.path(), &[data], &["--accept-loss"]));
+    stdout(salvage(to.path(), from, &["--accept-loss"]));
     let parse = |text: String| Vec::from_iter(text.lines().map(|line| line.parse::<Value>().unwrap()));
     let documents = MultiGzDecoder::new(fs::File::open(to.path().join("0-0.ndjson.gz")).unwrap());
     let documents = parse(std::io::read_to_string(documents).unwrap());
@@ -190,7 +262,9 @@ fn write_over_pianos(client: &Client) {
         [json!({"index": target}), json!({"title": title})]
     };
     bulk(&["kept", "deleted", "replaced"].map(|id| write(id, None, "spoon")).concat());
-    bulk(&["refused", "kept", "rerouted", "twice"].map(|id| write(id, Some("seller"), "piano")).concat());
+    bulk(&write("moved", Some("other"), "spoon"));
+    let pianos = ["refused", "kept", "rerouted", "twice"].map(|id| write(id, Some("seller"), "piano"));
+    bulk(&[pianos.concat(), vec![json!({"delete": {"_id": "moved", "routing": "other"}})]].concat());
     let deletes = ["kept", "deleted"].map(|id| json!({"delete": {"_id": id}}));
     let writes =
         [write("refused", None, "never"), write("rerouted", Some("other"), "never"), write("replaced", None, "fork")];
@@ -201,7 +275,10 @@ fn write_over_pianos(client: &Client) {
         Vec::from_iter(answer["items"].as_array().unwrap().iter().map(status)),
         [409, 409, 200, 404, 200, 409, 200]
     );
-    assert_eq!(bulk(&write("rerouted", Some("seller"), "ladle"))["errors"], false);
+    assert_eq!(
+        bulk(&[write("rerouted", Some("seller"), "ladle"), write("moved", None, "cup")].concat())["errors"],
+        false
+    );
 }
 
 fn titles(lines: &[Value]) -> Vec<&str> {
@@ -215,17 +292,20 @@ fn a_salvage_applies_no_write_that_the_groups_logs_show_was_refused() {
     run_server(&data, write_over_pianos);
     lose_pianos(&data);
 
-    let (documents, set_aside, doubtful) = salvaged(&data);
+    let (documents, set_aside, doubtful) = salvaged(&[&data]);
     assert_eq!(
         documents,
-        json!({"kept": {"title": "spoon"}, "replaced": {"title": "fork"}, "rerouted": {"title": "ladle"}})
+        json!({"kept": {"title": "spoon"}, "replaced": {"title": "fork"}, "rerouted": {"title": "ladle"}, "moved": {"title": "cup"}})
     );
     assert_eq!((titles(&set_aside), doubtful.len()), (vec!["never", "knife"], 0));
 
     // Nothing else can tell. But no write is thrown away, and none passes for certain.
     groups(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
-    let (documents, set_aside, doubtful) = salvaged(&data);
-    assert_eq!((&documents["replaced"], titles(&set_aside)), (&json!({"title": "fork"}), vec!["knife", "ladle"]));
+    let (documents, set_aside, doubtful) = salvaged(&[&data]);
+    assert_eq!(
+        (&documents["replaced"], titles(&set_aside)),
+        (&json!({"title": "fork"}), vec!["knife", "ladle", "cup"])
+    );
     let named = Vec::from_iter(doubtful.iter().filter_map(|line| line.as_object()?.values().next()?["_id"].as_str()));
     assert_eq!(named, ["deleted", "kept", "refused", "replaced", "rerouted", "twice"]);
     assert_eq!(titles(&doubtful), ["spoon"; 3]);
@@ -249,7 +329,7 @@ fn a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused() {
     lose_pianos(&data);
     groups(&data).iter().for_each(|group| fs::remove_dir_all(group.join("log")).unwrap());
 
-    let documents = salvaged(&data).0;
+    let documents = salvaged(&[&data]).0;
     assert_eq!(documents["refused"], Value::Null);
     assert_eq!([&documents["kept"], &documents["deleted"]], [&json!({"title": "spoon"}), &Value::Null]);
     assert_eq!(documents["replaced"], json!({"title": "fork"}));
@@ -274,7 +354,7 @@ fn a_write_that_a_salvage_finds_costlier_than_it_was_is_not_thrown_away() {
     });
     lose_pianos(&data);
 
-    let (documents, set_aside, _) = salvaged(&data);
+    let (documents, set_aside, _) = salvaged(&[&data]);
     let forks = |sources: Vec<&Value>| sources.iter().filter(|source| source["text"] == "fork").count();
     let applied = forks(documents.as_object().unwrap().values().collect());
     assert!(applied < COUNT, "the long texts are too cheap to replace");
@@ -310,17 +390,17 @@ fn after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_doc
     });
     // On a slow machine, a checkpoint could have all that the record had.
     fs::remove_dir_all(data.join("partition-0/store")).unwrap();
-    let whole = salvaged(&data);
+    let whole = salvaged(&[&data]);
     assert_eq!((&whole.0["patched"], whole.1.len()), (&json!({"title": "piano", "price": 9}), 0));
 
     // The record is made again from its staged slice.
     spoil_pianos(&data, "log");
-    assert_eq!(salvaged(&data), whole);
+    assert_eq!(salvaged(&[&data]), whole);
 
     spoil_pianos(&data, "staging");
-    let witnessed = salvaged(&data).0;
+    let witnessed = salvaged(&[&data]).0;
     groups(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
-    let (documents, set_aside, _) = salvaged(&data);
+    let (documents, set_aside, _) = salvaged(&[&data]);
     let expected = json!({
         "patched": {"title": "spoon"},
         "guarded": {"title": "spoon"},

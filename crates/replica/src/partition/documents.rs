@@ -123,6 +123,11 @@ pub(super) fn id_length(row: &Row) -> usize {
     number(row, ID_LENGTH) as usize
 }
 
+/// When its version was written.
+pub(super) fn epoch(row: &Row) -> Epoch {
+    Stamp::of(row).epoch
+}
+
 pub(super) fn cost(row: &Row) -> u64 {
     row.number(COST).map_or(0, |steps| steps as u64 * COST_STEP)
 }
@@ -164,6 +169,16 @@ pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
 
 /// The first documents whose versions are among some seqs, until they take about so many bytes.
 pub(super) fn scan(snapshot: &Snapshot, seqs: Range<Seq>, max_bytes: usize) -> Page {
+    scan_where(snapshot, seqs, max_bytes, |_, _| true)
+}
+
+/// The same, of those that are wanted, given each one's id and the seq of its row.
+pub(super) fn scan_where(
+    snapshot: &Snapshot,
+    seqs: Range<Seq>,
+    max_bytes: usize,
+    is_wanted: impl Fn(&str, Seq) -> bool,
+) -> Page {
     let whole = SourceFilter::default();
     let work = Cell::new(0);
     let mut read = reader(&whole, &work);
@@ -173,7 +188,8 @@ pub(super) fn scan(snapshot: &Snapshot, seqs: Range<Seq>, max_bytes: usize) -> P
         if bytes > max_bytes {
             return Page { documents, next: Some(row.seq()) };
         }
-        let document = read(row);
+        let seq = row.seq();
+        let document = read(row).filter(|document| is_wanted(&document.id, seq));
         // Tombstones count too, so that a long run of them does not make a slow page.
         bytes += size_of::<Document>() + document.as_ref().map_or(0, Document::bytes);
         documents.extend(document);

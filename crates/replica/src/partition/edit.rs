@@ -201,7 +201,12 @@ impl<'a> Edit<'a> {
         };
 
         // What the document becomes, if anything changes.
-        let source = match decide(item, live, self.head.cluster_version.0, meter)? {
+        let effect = match item.action {
+            _ if !buffers.uncertainty.is_borne_out(item) => decide(item, live, self.head.cluster_version.0, meter)?,
+            Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
+            _ => Effect::Delete,
+        };
+        let source = match effect {
             Effect::Store(source) => Some(source),
             Effect::Delete => None,
             Effect::Leave(written) => {

@@ -11,14 +11,17 @@ use super::staging::Staging;
 use super::uncertain::{Findings, SetAside, Uncertainty};
 use super::witness::{Case, Fate, Witnesses};
 use super::{PAGE_BYTES, Partition, admit, documents};
-use crate::home::Home;
+use crate::home::{Home, Verdict};
 use crate::keeper::lineage::Lineage;
-use crate::messages::{Page, Stage};
+use crate::messages::{Page, Stage, Wanted};
 use crate::replica::Replica;
 use crate::{decode, encode, ids};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, Remains};
-use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, NodeId, PartitionId, Partitioning, ReplicaSet, Seq};
+use epochal_model::{
+    Action, Document, Epoch, EpochHead, Index, IndexId, NodeId, PartitionId, Partitioning, ReplicaSet, Seq,
+    SourceFilter,
+};
 use epochal_platform::{Dir, Host, Wal};
 use epochal_store::{Damage, Flaws, Options, Snapshot, Soundness, Store, lacks_manifest};
 use std::{cmp::Reverse, collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
@@ -33,10 +36,14 @@ pub struct Survivor {
     id: PartitionId,
     origin: Epoch,
     records: BTreeMap<Epoch, Bytes>,
+    /// Each different record of an epoch, and how many replicas that have not been outvoted have logged it.
+    votes: BTreeMap<Epoch, Vec<(Bytes, usize)>>,
     /// The slices that were still staged.
     slices: BTreeMap<ProposalId, Bytes>,
     copies: Vec<Copy>,
     witnesses: Arc<Witnesses>,
+    /// By index, the documents that are [taken from other copies](Self::borrow) by their ids. `None` if deleted there.
+    borrowed: BTreeMap<IndexId, BTreeMap<String, Option<Document>>>,
 }
 
 /// One replica's checkpoint.
@@ -51,46 +58,70 @@ struct Copy {
     is_last_resort: bool,
     /// How far the records go without a break from its checkpoint.
     whole_through: Epoch,
+    /// Some were missing from its replay.
+    lacks_records: bool,
     findings: Findings,
 }
 
 impl Survivor {
     /// Of a partition that was empty at `origin`, and of which nothing has been found yet.
     pub fn new(id: PartitionId, origin: Epoch, witnesses: Arc<Witnesses>) -> Survivor {
-        Survivor { id, origin, records: BTreeMap::new(), slices: BTreeMap::new(), copies: Vec::new(), witnesses }
+        let (records, votes, slices, copies, borrowed) = Default::default();
+        Survivor { id, origin, records, votes, slices, copies, witnesses, borrowed }
     }
 
-    /// Takes in one node's replica, and tells what is wrong with its checkpoint, if anything.
-    pub fn add(&mut self, host: &Host) -> io::Result<Option<String>> {
+    /// Takes in one node's replica, and tells what is wrong with its checkpoint, if anything. Those of directories that do
+    /// not name their cluster come last.
+    pub fn add(&mut self, host: &Host, names_cluster: bool, remains: &Remains) -> io::Result<Option<String>> {
         let home = Home::make(host, ReplicaSet::Partition(self.id))?;
+        let (dir, verdict) = home.as_it_is()?;
+        let is_outvoted = matches!(verdict, Some(Verdict::Outvoted(_)));
         let stretches = Wal::salvage(&home.log)?.into_iter().chain(Wal::salvage(&home.damaged_log()?)?);
+        let mut log = BTreeMap::new();
         for record in stretches.flat_map(|stretch| stretch.records) {
-            let epoch = decode::<Record<&[u8]>>(&record)?.sealed.head.epoch;
-            self.records.entry(epoch).or_insert(record);
+            log.entry(decode::<Record<&[u8]>>(&record)?.sealed.head.epoch).or_insert(record);
+        }
+        if (!names_cluster || verdict == Some(Verdict::NAMELESS)) && self.contradicts(&log, remains)? {
+            return Err(io::Error::other("it has other epochs than this cluster had, so leave that directory out"));
+        }
+        for (epoch, record) in log {
+            self.vote(epoch, record, usize::from(!is_outvoted));
         }
         for record in Wal::salvage(&home.staging)?.into_iter().flat_map(|stretch| stretch.records) {
             self.slices.extend(decode::<Stage>(&record).ok().map(|stage| (stage.batch, stage.slice)));
         }
-        let (dir, is_outvoted) = home.as_it_is()?;
-        let (replica, mut flaws) = open(host, &dir, self.origin, Soundness::InPart)?;
+        let mut copy = Copy::open(host, &dir, self.origin, Soundness::InPart)?;
         if lacks_manifest(&dir)? {
-            flaws.cause = Some("the store's manifest is missing".into());
+            copy.flaws.cause = Some("the store's manifest is missing".into());
         }
-        let cause = flaws.cause.clone();
-        let whole_through = self.origin;
-        self.copies.push(Copy {
-            host: host.clone(),
-            dir,
-            replica,
-            flaws,
-            is_outvoted,
-            is_replayed: false,
-            is_last_resort: false,
-            whole_through,
-            findings: Findings::default(),
-        });
+        let cause = copy.flaws.cause.clone();
+        self.copies.push(Copy { is_outvoted, ..copy });
         self.measure_copies();
         Ok(cause)
+    }
+
+    /// Whether a log differs in the last of its epochs that is known from elsewhere.
+    fn contradicts(&self, log: &BTreeMap<Epoch, Bytes>, remains: &Remains) -> io::Result<bool> {
+        let sealed_in = |record: &Bytes| decode::<Record<&[u8]>>(record).map(|record| encode(&record.sealed));
+        for (epoch, record) in log.iter().rev() {
+            let logged = self.records.get(epoch).map(sealed_in).transpose()?;
+            let known = Vec::from_iter(logged.into_iter().chain(remains.epochs.get(epoch).map(encode)));
+            if !known.is_empty() {
+                return Ok(!known.contains(&sealed_in(record)?));
+            }
+        }
+        Ok(false)
+    }
+
+    /// A replica with bad memory may have logged a wrong record, under a good checksum.
+    fn vote(&mut self, epoch: Epoch, record: Bytes, weight: usize) {
+        let votes = self.votes.entry(epoch).or_default();
+        match votes.iter_mut().find(|(other, _)| *other == record) {
+            Some((_, count)) => *count += weight,
+            None => votes.push((record, weight)),
+        }
+        self.records
+            .extend(votes.iter().min_by_key(|(_, count)| Reverse(count)).map(|(best, _)| (epoch, best.clone())));
     }
 
     /// Makes the missing records again, from the coordinator's epochs and the staged slices. It comes after all replicas
@@ -116,7 +147,20 @@ impl Survivor {
         }
         self.records.extend(made);
         self.slices.clear();
+        self.votes.clear();
         self.measure_copies();
+
+        // Logs that go back to the beginning need no checkpoint. Their directory has none, so it opens as an empty store.
+        let is_logged = (self.origin.next().0..=self.epoch().0).all(|epoch| self.records.contains_key(&Epoch(epoch)));
+        if let Some(Copy { host, .. }) = self.copies.first()
+            && is_logged
+            && self.epoch() > self.origin
+            && !self.has_sound_copy()
+        {
+            let log = Home::make(host, ReplicaSet::Partition(self.id))?.log;
+            self.copies.push(Copy::open(host, &log, self.origin, Soundness::Whole)?);
+            self.measure_copies();
+        }
         Ok(())
     }
 
@@ -139,10 +183,19 @@ impl Survivor {
         checkpoints.chain(self.records.keys().next_back().copied()).fold(self.origin, Epoch::max)
     }
 
-    /// Whether it has neither a checkpoint nor the beginning of its log, though it once had more.
-    pub fn has_only_scraps(&self) -> bool {
-        let is_damaged = self.copies.iter().any(|copy| copy.flaws.cause.is_some());
-        self.epoch() == self.origin && (is_damaged || self.last_epoch() > self.origin)
+    /// Whether it may lack documents of any age: it has neither a checkpoint nor the beginning of its log, though it once
+    /// had more, or else it lacks a record from before it owned any epoch, which older partitions had filled with their rows.
+    pub fn lacks_old_documents(&self, since: Option<Epoch>) -> io::Result<bool> {
+        let (whole, last) = (self.epoch(), self.last_epoch());
+        if whole == self.origin {
+            return Ok(last > whole || self.copies.iter().any(|copy| copy.flaws.cause.is_some()));
+        }
+        let is_filled = match (since, self.records.get(&whole)) {
+            (Some(since), _) => since <= whole.next(),
+            (None, Some(record)) => decode::<Record<&[u8]>>(record)?.sealed.partitions.place_of(self.id).is_some(),
+            (None, None) => false,
+        };
+        Ok(whole < last && !is_filled)
     }
 
     /// The partitions that own its last epoch, unless its record is gone.
@@ -188,6 +241,13 @@ impl Survivor {
         self.page(index, from).map(|(page, _)| page)
     }
 
+    /// When a document was last written or deleted, if it has a row of it.
+    pub fn last_written(&mut self, index: IndexId, id: &str) -> io::Result<Option<Epoch>> {
+        self.prepare(index)?;
+        let snapshot = self.copies[0].snapshot(index)?;
+        Ok(Damage::catch(|| snapshot.find(id.as_bytes()).as_ref().map(documents::epoch)).unwrap_or(None))
+    }
+
     /// The writes to an index that are not in what [`scan`](Self::scan) gives, in their order.
     pub fn set_aside(&mut self, index: IndexId) -> io::Result<Vec<&SetAside>> {
         let writes = self.findings(index)?.into_iter().flat_map(|findings| &findings.set_aside);
@@ -206,7 +266,7 @@ impl Survivor {
         if self.epoch() == self.last_epoch() && self.has_sound_copy() {
             return Ok(None);
         }
-        self.page(index, 0)?;
+        self.prepare(index)?;
         Ok(Some(&self.copies[0].findings))
     }
 
@@ -215,11 +275,11 @@ impl Survivor {
         self.copies.iter().any(|it| it.whole_through == epoch && !it.is_outvoted && it.flaws.cause.is_none())
     }
 
-    /// Some documents from a version on, and whether they are certain to lack nothing.
-    fn page(&mut self, index: IndexId, from: Seq) -> io::Result<(Page, bool)> {
+    /// Brings the copies up to date, the best for an index first, and tells how many are needed.
+    fn prepare(&mut self, index: IndexId) -> io::Result<usize> {
         let rank = |copy: &Copy| {
-            let has_gap = copy.flaws.gaps.iter().any(|&(of, _)| of == index);
-            ((copy.is_last_resort, copy.is_outvoted), Reverse(copy.whole_through), has_gap, copy.flaws.cause.is_some())
+            let flaws = (copy.has_gap(index), copy.flaws.cause.is_some());
+            ((copy.is_last_resort, copy.is_outvoted), Reverse(copy.whole_through), flaws)
         };
         // The others are needed only if the best has flaws. Replaying one may change its rank.
         self.copies.sort_by_key(rank);
@@ -227,10 +287,51 @@ impl Survivor {
         let needed = |copies: &[Copy]| if is_sound { 1 } else { copies.len() };
         (0..needed(&self.copies)).try_for_each(|place| self.replay(place))?;
         self.copies.sort_by_key(rank);
+        if !self.borrowed.contains_key(&index) {
+            let borrowed = self.borrow(index, needed(&self.copies))?;
+            self.borrowed.insert(index, borrowed);
+        }
+        Ok(needed(&self.copies))
+    }
 
+    /// An edit of a row that the best copy lacks has failed there. In a copy that has the row, it has given the document a
+    /// seq at which nobody would look. So those are taken from there, with all that was found out about them.
+    fn borrow(&mut self, index: IndexId, needed: usize) -> io::Result<BTreeMap<String, Option<Document>>> {
+        let mut borrowed = BTreeMap::new();
+        let (best, others) = self.copies[..needed].split_first_mut().expect("a partition has a copy");
+        let own = best.snapshot(index)?;
+        let lacks = |snapshot: &Snapshot, id: &str| Damage::catch(|| snapshot.find(id.as_bytes()).is_none()).ok();
+        let unseen = best.findings.unseen.iter().filter(|(of, id)| *of == index && lacks(&own, id) == Some(true));
+        let unseen = Vec::from_iter(unseen.map(|(_, id)| id.clone()));
+        for other in others.iter().filter(|other| !other.is_last_resort && !other.is_outvoted) {
+            let snapshot = other.snapshot(index)?;
+            let fetch =
+                |id: &String| documents::fetch(&snapshot, &[Wanted::Id(id.clone())], &SourceFilter::All).remove(0);
+            let wanted = unseen.iter().filter(|id| !borrowed.contains_key(*id) && lacks(&snapshot, id) == Some(false));
+            let found =
+                BTreeMap::from_iter(wanted.filter_map(|id| Some((id.clone(), Damage::catch(|| fetch(id)).ok()?))));
+            best.findings.adopt(&other.findings, index, |id| found.contains_key(id));
+            borrowed.extend(found);
+        }
+        Ok(borrowed)
+    }
+
+    /// Some documents from a version on, and whether they are certain to lack nothing.
+    fn page(&mut self, index: IndexId, from: Seq) -> io::Result<(Page, bool)> {
+        let needed = self.prepare(index)?;
+        let (mut page, is_whole) = self.page_by_seq(index, from, needed)?;
+        let borrowed = &self.borrowed[&index];
+        page.documents.retain(|document| !borrowed.contains_key(&document.id));
+        if page.next.is_none() {
+            page.documents.extend(borrowed.values().flatten().cloned());
+        }
+        Ok((page, is_whole))
+    }
+
+    fn page_by_seq(&self, index: IndexId, from: Seq, needed: usize) -> io::Result<(Page, bool)> {
         let mut seqs = from..Seq::MAX;
         let best = self.copies[0].snapshot(index)?;
-        for (place, copy) in self.copies[..needed(&self.copies)].iter().enumerate() {
+        for (place, copy) in self.copies[..needed].iter().enumerate() {
             let snapshot = copy.snapshot(index)?;
             let mut page = match copy.read(index, &snapshot, seqs.clone()) {
                 Ok(page) => page,
@@ -247,8 +348,7 @@ impl Survivor {
             }
             // Edits of rows that were missing cannot have been replayed truly.
             let is_exact = |copy: &Copy| copy.whole_through >= self.epoch() && !copy.is_outvoted;
-            let has_gap = rank(&self.copies[0]).2;
-            return Ok((page, place == 0 || is_exact(copy) && !has_gap));
+            return Ok((page, place == 0 || is_exact(copy) && !self.copies[0].has_gap(index)));
         }
         Ok((Page { documents: Vec::new(), next: Some(seqs.end).filter(|&end| end < Seq::MAX) }, false))
     }
@@ -262,13 +362,11 @@ impl Survivor {
             // Applying cannot go around a bad line, so the segments that have one are left out. Their other rows are
             // still worth having, as they were at the checkpoint.
             Err(_) if copy.replica.store.damage().is_some() => {
-                let (replica, flaws) = open(&copy.host, &copy.dir, self.origin, Soundness::InPart)?;
-                let whole_through = replica.store.checkpoint();
-                let (host, dir) = (copy.host.clone(), copy.dir.clone());
-                let findings = Findings::default();
+                let open = |soundness| Copy::open(&copy.host, &copy.dir, self.origin, soundness);
+                let (as_it_was, Copy { replica, flaws, .. }) = (open(Soundness::InPart)?, open(Soundness::Whole)?);
                 let as_it_was =
-                    Copy { host, dir, replica, flaws, whole_through, findings, is_last_resort: true, ..*copy };
-                (copy.replica, copy.flaws) = open(&copy.host, &copy.dir, self.origin, Soundness::Whole)?;
+                    Copy { is_outvoted: copy.is_outvoted, is_replayed: true, is_last_resort: true, ..as_it_was };
+                (copy.replica, copy.flaws) = (replica, flaws);
                 copy.apply(self.id, &self.records, &self.witnesses)?;
                 self.copies.push(as_it_was);
                 Ok(())
@@ -279,6 +377,26 @@ impl Survivor {
 }
 
 impl Copy {
+    fn open(host: &Host, dir: &Dir, origin: Epoch, soundness: Soundness) -> io::Result<Copy> {
+        let (store, flaws) = Store::salvage(host, dir.clone(), OPTIONS, origin, soundness)?;
+        Ok(Copy {
+            host: host.clone(),
+            dir: dir.clone(),
+            whole_through: store.checkpoint(),
+            replica: Arc::new(Replica::of(host, store, Wal::unused(dir.clone()), Lineage::default(), origin)),
+            flaws,
+            is_outvoted: false,
+            is_replayed: false,
+            is_last_resort: false,
+            lacks_records: false,
+            findings: Findings::default(),
+        })
+    }
+
+    fn has_gap(&self, index: IndexId) -> bool {
+        self.flaws.gaps.iter().any(|&(of, _)| of == index)
+    }
+
     /// Applies all the records that follow its checkpoint. Where one is missing, that epoch changes nothing.
     fn apply(&mut self, id: PartitionId, records: &BTreeMap<Epoch, Bytes>, witnesses: &Witnesses) -> io::Result<()> {
         let store = &self.replica.store;
@@ -300,6 +418,7 @@ impl Copy {
                 let mut uncertainty = partition.editor.into_inner().uncertainty;
                 uncertainty.missing_epoch = Some(store.applied().0);
                 partition = resume(uncertainty);
+                self.lacks_records = true;
             }
             note_fates(&partition, record, witnesses)?;
             partition.apply(record, u64::MAX)?;
@@ -323,8 +442,13 @@ impl Copy {
             }
             end = if gap > seqs.start { end.min(gap) } else { end };
         }
+        // A lost record may have killed a row that was transferred, whose successor has come since.
+        let is_newest = |id: &str, seq| {
+            let newest = || snapshot.find(id.as_bytes()).map(|row| row.seq());
+            !self.lacks_records || Damage::catch(newest).ok().flatten().is_none_or(|newest| newest == seq)
+        };
         loop {
-            match Damage::catch(|| documents::scan(snapshot, seqs.start..end, PAGE_BYTES)) {
+            match Damage::catch(|| documents::scan_where(snapshot, seqs.start..end, PAGE_BYTES, is_newest)) {
                 Ok(page) => return Ok(Page { next: page.next.or((end < Seq::MAX).then_some(end)), ..page }),
                 Err(_) if end - seqs.start == 1 => return Err(seqs.start..end),
                 Err(_) => end = seqs.start + (end - seqs.start).div_ceil(NARROWING),
@@ -367,9 +491,4 @@ fn note_fates(partition: &Partition, record: &[u8], witnesses: &Witnesses) -> io
         }
     }
     Ok(())
-}
-
-fn open(host: &Host, dir: &Dir, origin: Epoch, soundness: Soundness) -> io::Result<(Arc<Replica>, Flaws)> {
-    let (store, flaws) = Store::salvage(host, dir.clone(), OPTIONS, origin, soundness)?;
-    Ok((Arc::new(Replica::of(host, store, Wal::unused(dir.clone()), Lineage::default(), origin)), flaws))
 }

@@ -3,6 +3,7 @@
 //! What is missing may have changed any document, so any later write may come out otherwise than it did:
 //!
 //! - One that was not made at the time, as [the groups](super::witness) tell, is not made now.
+//! - One that they tell was made is made again, if it replaces or deletes the whole document.
 //! - One that depends on the document as it was, as a partial update or a condition does, is *set aside* for the operator,
 //!   unless the document has been replaced or deleted since.
 //! - Any other is applied. If no group bears it out, it is *doubtful*, and the version before it is kept for the operator too.
@@ -60,6 +61,17 @@ pub(super) struct Findings {
     pub unseen: BTreeSet<(IndexId, String)>,
 }
 
+impl Findings {
+    /// Takes another replay's word on some documents.
+    pub fn adopt(&mut self, other: &Findings, index: IndexId, is_adopted: impl Fn(&str) -> bool) {
+        let concerns = |write: &SetAside| write.index == index && is_adopted(&write.id);
+        self.set_aside.retain(|write| !concerns(write));
+        self.set_aside.extend(other.set_aside.iter().filter(|write| concerns(write)).cloned());
+        let doubtful = other.doubtful.get(&index).into_iter().flatten().filter(|(id, _)| is_adopted(id));
+        self.doubtful.entry(index).or_default().extend(doubtful.map(|(id, undoings)| (id.clone(), undoings.clone())));
+    }
+}
+
 impl Uncertainty {
     /// Whether an index may lack some versions.
     pub fn is_incomplete(&self, index: IndexId) -> bool {
@@ -80,9 +92,15 @@ impl Uncertainty {
         self.fates.get(&item.index)?.front().copied()
     }
 
+    /// Whether the present write is known to have met its conditions, and needs nothing else of the old version.
+    pub fn is_borne_out(&self, item: &ItemRef) -> bool {
+        let is_whole = matches!(item.action, Action::Index(_) | Action::Create(_) | Action::Delete);
+        is_whole && self.fate(item) == Some(Fate::Made)
+    }
+
     /// Fails a write that is not to be applied.
     pub fn admit(&mut self, epoch: Epoch, item: &ItemRef, old: Option<&Version>) -> Result<(), Error> {
-        let Some(fate) = self.fate(item) else { return Ok(()) };
+        let Some(fate) = self.fate(item).filter(|_| !self.is_borne_out(item)) else { return Ok(()) };
         let is_incomplete = self.is_incomplete(item.index);
         if is_incomplete && old.is_none() && !matches!(item.action, Action::Index(_) | Action::Delete) {
             self.findings.unseen.insert((item.index, item.id.into()));
@@ -98,11 +116,11 @@ impl Uncertainty {
                 && !(is_routed_otherwise && self.is_doubtful(item))
         });
         // Even a version that is known may have had another number and another seq.
-        let has_condition =
-            is_incomplete && (item.if_seq.is_some() || extras.is_some_and(|extras| extras.version.is_some()));
+        let has_condition = is_incomplete
+            && fate != Fate::Made
+            && (item.if_seq.is_some() || extras.is_some_and(|extras| extras.version.is_some()));
         let depends_on_old = match item.action {
             Action::Index(_) | Action::Delete => is_routed_otherwise && live.is_some_and(|old| old.routing.is_some()),
-            Action::Create(_) if fate == Fate::Made => live.is_some(),
             Action::Create(_) => old.is_some() || !self.made_up_ids.contains(item.id),
             Action::Update(_) => true,
             Action::Refuse(_) | Action::Reissue => return Ok(()),

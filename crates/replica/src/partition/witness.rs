@@ -115,7 +115,7 @@ impl Group {
         terms: &HashMap<Vec<u8>, &'a str>,
     ) -> Option<HashMap<&'a str, Testimony>> {
         let records = self.records.get_or_init(|| {
-            let logs = self.homes(id).filter(|(_, home)| home.as_it_is().is_ok_and(|(_, is_wrong)| !is_wrong));
+            let logs = self.homes(id).filter(|(_, home)| home.as_it_is().is_ok_and(|(_, verdict)| verdict.is_none()));
             let logs = logs.flat_map(|(_, home)| [home.damaged_log(), Ok(home.log)]).flatten();
             let records = logs.flat_map(|log| Wal::salvage(&log)).flatten().flat_map(|stretch| stretch.records);
             let numbered = |record: Bytes| {
@@ -176,8 +176,8 @@ impl Group {
 
 /// `None` unless it is sound, since a row that it lacked would pass for one that never was.
 fn open(host: &Host, home: &Home) -> io::Result<Option<(Store, Vec<IndexId>)>> {
-    let (dir, is_wrong) = home.as_it_is()?;
+    let (dir, verdict) = home.as_it_is()?;
     let (store, flaws) = Store::salvage(host, dir, OPTIONS, Epoch(0), Soundness::Whole)?;
     let indexes = store.usage().tables.iter().filter(|table| table.segments > 0).map(|table| table.index).collect();
-    Ok((!is_wrong && flaws.cause.is_none()).then_some((store, indexes)))
+    Ok((verdict.is_none() && flaws.cause.is_none()).then_some((store, indexes)))
 }

@@ -14,7 +14,7 @@
 //! that, and a lookup that does not soon end gives up on the slots and bisects the pages.
 
 use super::file::{self, Array, Opened, Output, Soundness};
-use super::lines::Lines;
+use super::lines::{CONTENT_BYTES, Lines, Seed};
 use super::payload::Contents;
 use crate::codec::{Reader, Shape, bisect, common_prefix, put_term, put_varint};
 use crate::damage::{ensure_intact, evened, is_even};
@@ -95,6 +95,14 @@ impl Dictionary {
     pub fn open(dir: &Dir, name: &str, soundness: Soundness) -> io::Result<Dictionary> {
         let Opened { file, footer, checksum } = file::open(dir, name, soundness)?;
         Ok(Dictionary { file, checksum, footer, heads: OnceLock::new() })
+    }
+
+    /// Takes the place of one that cannot be opened. Every lookup meets damage.
+    pub fn lost(name: &str) -> Dictionary {
+        let mut bad_line = Seed::of(name).seal(0, &[0; CONTENT_BYTES]);
+        bad_line[0] ^= 1;
+        let footer = Footer { pages: Array::default(), slots: Array { start: 0, len: 1, width: 4 }, debt_bytes: 0 };
+        Dictionary { file: Lines::new(name, bad_line.to_vec().into()), checksum: 0, footer, heads: OnceLock::new() }
     }
 
     /// The bytes spent on terms that have no postings here and a negative net. Each cancels an older segment's entry.

@@ -78,10 +78,20 @@ impl Segment {
         Ok(Segment::new(id, Rows::open(dir, &rows, soundness)?, Dictionary::open(dir, &terms, soundness)?))
     }
 
-    /// Whether a segment's files end with these [`Segment::checksums`].
-    pub fn is_saved_with(dir: &Dir, id: u64, checksums: [u64; 2]) -> io::Result<bool> {
-        let [rows, terms] = file_names(id).map(|name| dir.map(&name));
-        Ok([rows?, terms?].iter().zip(checksums).all(|(bytes, checksum)| bytes.ends_with(&checksum.to_le_bytes())))
+    /// For a salvage that has lost the other file. The rows can be listed, but not found by their terms.
+    pub fn open_rows_alone(dir: &Dir, id: u64) -> io::Result<Segment> {
+        let [rows, terms] = file_names(id);
+        Ok(Segment::new(id, Rows::open(dir, &rows, Soundness::InPart)?, Dictionary::lost(&terms)))
+    }
+
+    /// Whether a segment's files end with these [`Segment::checksums`], or with the first of them.
+    pub fn is_saved_with(dir: &Dir, id: u64, checksums: &[u64]) -> io::Result<bool> {
+        let ends_with = |(name, checksum): (&String, &u64)| Ok(dir.map(name)?.ends_with(&checksum.to_le_bytes()));
+        file_names(id)
+            .iter()
+            .zip(checksums)
+            .map(ends_with)
+            .try_fold(true, |all, this: io::Result<bool>| Ok(all & this?))
     }
 
     fn new(id: u64, rows: Rows, dictionary: Dictionary) -> Segment {
