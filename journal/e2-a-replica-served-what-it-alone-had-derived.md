@@ -14,8 +14,7 @@ A read waits until its epoch is confirmed or disputed. The watermark has passed 
 If no peer is heard for 250 ms, the replica derives the unconfirmed epochs a second time, from its log and from its store as it was before each. It answers only
 if the documents come out the same (`replica/partition/second_look.rs`).
 
-What is left has no fix: a replica that hears neither peer, and makes the same mistake twice or has logged a wrong record. All that it can see is then what a sound replica
-would see, and a sound one must answer while two replicas are down, and on the minority side.
+[E28](e28-a-replica-alone-repeated-its-mistake.md) has two more ways to a wrong answer, and what is left after those.
 
 ## The test
 
@@ -30,5 +29,5 @@ reads wait 250 ms once, and then for those epochs to be derived again. No format
 ## Attacked
 
 On three real nodes under writes and searches, one client fetched a document all the time while a peer was frozen and thawed three times, killed, restarted and wiped. No fetch failed. With a debug build on a busy
-machine the slowest took 77 ms without a fault, 94 ms with a frozen peer, and 108 ms once while a peer caught up. With both peers frozen under writes, eight times over, stale reads took as long as before the fix.
+machine the slowest took 77 ms without a fault, 94 ms with a frozen peer, and 108 ms once while a peer caught up ([not so with a release build](e31-a-fetch-while-a-peer-catches-up.md)). With both peers frozen under writes, eight times over, stale reads took as long as before the fix.
 Moves were not tried, nor a cut between a partition's replicas alone.

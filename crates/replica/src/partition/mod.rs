@@ -167,10 +167,17 @@ impl Partition {
             return Ok(false);
         }
 
+        if patience < u64::MAX && self.first_unfit_to_flush(head.horizon).is_some() {
+            return Ok(false);
+        }
+        self.vouch_before_flush(head.horizon)?;
+
         // Work out what the writes do. Nothing changes yet, so it is still possible to give up.
         let batches = self.decode_requests(&sealed, &slices)?;
         let derived = self.derive(&sealed, &batches, patience, &mut self.editor.lock())?;
         let Some(Derived { mut changes, feeds, results, items, budget }) = derived else { return Ok(false) };
+        let is_spoilt =
+            self.batches(&sealed).zip(&slices).any(|(batch, slice)| self.staging.contradicts(batch.id, slice));
 
         // Change the store. The parcels for new partitions take a look at it both before and after.
         let own_changes = changes.len();
@@ -209,7 +216,7 @@ impl Partition {
         let feeds = self.sort_by_group(feeds);
         let digest = digest_of(&changes, &feeds, &parcels);
         self.remember(Output { head: head.clone(), partitions: sealed.partitions, feeds, results, parcels });
-        self.second_look.note(head.epoch, &changes, self.digests.unconfirmed());
+        self.second_look.note(head, &changes, is_spoilt, self.digests.unconfirmed());
         self.digests.record(head.epoch, xxh3_64(record), digest);
         Ok(true)
     }

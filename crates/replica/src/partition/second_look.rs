@@ -1,14 +1,16 @@
 //! Lets a replica answer for epochs that no peer has confirmed, when none can be heard.
 //!
 //! It works their documents out again, from its log and from its store as that was before each, and answers only if it gets
-//! the same. A passing fault does not happen twice. One that does, nothing on this machine could tell from the truth.
+//! the same. It does likewise before it flushes such an epoch. A passing fault does not happen twice, unless it has spoilt the
+//! record, so that is compared with the slices as they were staged. A fault that does happen twice, nothing on this machine
+//! could tell from the truth.
 
 use super::records::Record;
 use super::{Editor, Partition, transfer};
 use crate::decode;
 use crate::messages::Refusal;
 use bytes::Bytes;
-use epochal_model::{Epoch, IndexId};
+use epochal_model::{Epoch, EpochHead, IndexId};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::{io, sync::Arc};
@@ -30,19 +32,28 @@ pub(super) struct SecondLook {
 
 impl SecondLook {
     /// Takes note of what an epoch has changed, and forgets the epochs that are confirmed by now.
-    pub fn note(&self, epoch: Epoch, changes: &[(IndexId, Bytes)], unconfirmed: Epoch) {
-        let hashes = hashes_of(changes);
+    pub fn note(&self, head: &EpochHead, changes: &[(IndexId, Bytes)], is_spoilt: bool, unconfirmed: Epoch) {
+        let mut hashes = hashes_of(changes);
+        if is_spoilt {
+            // The same record would only come to the same again, which must not count.
+            hashes.values_mut().for_each(|hash| *hash = !*hash);
+        }
         let mut unchecked = self.unchecked.lock();
-        unchecked.extend(Some((epoch, hashes)).filter(|_| !changes.is_empty()));
+        unchecked.extend(Some((head.epoch, hashes)).filter(|_| !changes.is_empty()));
+        for index in &head.dropped {
+            unchecked.values_mut().for_each(|hashes| _ = hashes.remove(index));
+        }
         while unchecked.len() > KEPT || unchecked.first_key_value().is_some_and(|(&first, _)| first < unconfirmed) {
             unchecked.pop_first();
         }
     }
 
-    fn first_unchecked(&self, index: IndexId, unconfirmed: Epoch, through: Epoch) -> Option<Epoch> {
+    /// In one index, or else in any.
+    fn first_unchecked(&self, index: Option<IndexId>, unconfirmed: Epoch, through: Epoch) -> Option<Epoch> {
         let unchecked = self.unchecked.lock();
         let mut epochs = unchecked.range(unconfirmed..).take_while(|&(&epoch, _)| epoch <= through);
-        epochs.find(|(_, hashes)| hashes.contains_key(&index)).map(|(&epoch, _)| epoch)
+        let is_unchecked = |hashes: &Hashes| index.map_or(!hashes.is_empty(), |index| hashes.contains_key(&index));
+        epochs.find(|(_, hashes)| is_unchecked(hashes)).map(|(&epoch, _)| epoch)
     }
 }
 
@@ -54,7 +65,7 @@ impl Partition {
             return Ok(());
         }
         let _turn = self.second_look.turn.lock().await;
-        let next = || self.second_look.first_unchecked(index, self.digests.unconfirmed(), epoch);
+        let next = || self.second_look.first_unchecked(Some(index), self.digests.unconfirmed(), epoch);
         while let Some(unchecked) = next() {
             let records = self.replica.records(unchecked).await;
             let record = records.ok().and_then(|records| records.into_iter().next());
@@ -62,6 +73,26 @@ impl Partition {
             self.replica.host.blocking(move || this.look_again(unchecked, record)).await?;
             if next() == Some(unchecked) {
                 return Err(Refusal::Behind);
+            }
+        }
+        Ok(())
+    }
+
+    /// The first epoch that this horizon would let into the checkpoint, though nobody has derived it a second time.
+    pub(super) fn first_unfit_to_flush(&self, horizon: Epoch) -> Option<Epoch> {
+        let through = self.digests.hold_back(horizon);
+        self.second_look.first_unchecked(None, self.digests.unconfirmed(), through)
+    }
+
+    /// Blocks. After the flush there is no looking back, so a replica that has gone wrong must not go on.
+    pub(super) fn vouch_before_flush(&self, horizon: Epoch) -> io::Result<()> {
+        while let Some(epoch) = self.first_unfit_to_flush(horizon) {
+            // Applying may be so far ahead of the log.
+            let Some(record) = self.replica.log.read(epoch.0, 1)?.into_iter().next() else { return Ok(()) };
+            if self.look_again(epoch, Some(record)).is_err() || self.first_unfit_to_flush(horizon) == Some(epoch) {
+                return Err(io::Error::other(format!(
+                    "no peer is heard, and epoch {epoch} has not come out the same twice"
+                )));
             }
         }
         Ok(())

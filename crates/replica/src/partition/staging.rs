@@ -12,12 +12,13 @@ use bytes::Bytes;
 use epochal_coordinator::ProposalId;
 use epochal_events::{Event, emit};
 use epochal_model::LogTime;
-use epochal_platform::{Dir, Host, Wal, is_damage};
+use epochal_platform::{Dir, Host, Wal, copying, is_damage};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, time::Duration};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const MAX_UNSYNCED: usize = 1024;
@@ -38,6 +39,8 @@ pub(crate) struct Staging {
 #[derive(Default)]
 struct Held {
     slices: BTreeMap<ProposalId, Stage>,
+    /// Of each slice as it came.
+    checksums: BTreeMap<ProposalId, u64>,
     /// Of those that have come since the start.
     bytes: usize,
     /// Of the small ones among them.
@@ -101,6 +104,7 @@ impl Staging {
                 next += 1;
                 records.push_back((next, stage.batch));
                 held.read_back.insert(stage.batch);
+                held.checksums.insert(stage.batch, xxh3_64(&stage.slice));
                 held.slices.insert(stage.batch, stage);
             }
         }
@@ -122,6 +126,7 @@ impl Staging {
         if is_full || !self.throttle.admit(stage.slice.len()).await {
             return Err(Refusal::NO_ROOM);
         }
+        let checksum = copying(stage.slice.len(), || xxh3_64(&stage.slice));
         let place = self.to_sync.try_reserve().map_err(|_| Refusal::Behind)?;
         {
             let mut held = self.held.lock();
@@ -129,6 +134,7 @@ impl Staging {
                 return Err(Refusal::NO_ROOM);
             }
             held.insert(&stage);
+            held.checksums.insert(stage.batch, checksum);
             held.vouched.extend(is_vouched.then_some(stage.batch));
         }
         self.arrived.notify_waiters();
@@ -167,6 +173,12 @@ impl Staging {
         self.held.lock().slices.get(&batch).map(|stage| stage.slice.clone())
     }
 
+    /// Whether a batch's slice is held, and was not this one when it came.
+    pub fn contradicts(&self, batch: ProposalId, slice: &[u8]) -> bool {
+        let checksum = self.held.lock().checksums.get(&batch).copied();
+        checksum.is_some_and(|checksum| checksum != xxh3_64(slice))
+    }
+
     /// Frees the memory of these batches, of an epoch that the horizon has passed and that was sealed at `settled`,
     /// and of slices whose deadline was earlier. The disk lets go of them soon after.
     pub fn release(&self, batches: impl Iterator<Item = ProposalId>, settled: LogTime) {
@@ -200,6 +212,7 @@ impl Held {
 
     fn remove(&mut self, batch: ProposalId) {
         self.room.remove(&batch);
+        self.checksums.remove(&batch);
         self.vouched.remove(&batch);
         let bytes = self.slices.remove(&batch).map_or(0, |stage| stage.slice.len());
         if !self.read_back.remove(&batch) {

@@ -2,12 +2,15 @@
 
 use super::*;
 use crate::encode;
-use crate::home::Home;
+use crate::home::{Home, Verdict};
 use crate::keeper::lineage::Lineage;
-use epochal_coordinator::Allotment;
-use epochal_model::{Grouping, Index, NodeId, ReplicaSet, Schema, SourceFilter, UnknownFields, cost::Grant};
+use epochal_coordinator::{Allotment, Remains};
+use epochal_model::{
+    Grouping, Index, Layout, LogTime, NodeId, ReplicaSet, Schema, SourceFilter, UnknownFields, cost::Grant,
+};
 use epochal_platform::sim::World;
-use tokio::time::sleep;
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
 
 const ID: PartitionId = PartitionId(0);
 const INDEX: IndexId = IndexId(1);
@@ -48,14 +51,25 @@ fn record(source: &'static str) -> Bytes {
 
 /// One that has logged the right record, and has made this document of it.
 async fn replica(world: &World, name: &str, source: &'static str) -> Arc<Partition> {
+    replica_that_logged(world, name, RIGHT, source).await
+}
+
+/// One that was sent the right slice.
+async fn replica_that_logged(world: &World, name: &str, logged: &'static str, source: &'static str) -> Arc<Partition> {
     let host = world.machine(name).boot();
     let set = ReplicaSet::Partition(ID);
     let home = Home::make(&host, set).unwrap();
     let replica = Replica::open(&host, &home, set, Lineage::default(), Epoch(0), Epoch(0), 1 << 20).await.unwrap();
     let digests = Digests::new(Epoch(0), Lineage::default(), true, None);
     let incarnation = Incarnation { node: NodeId(0), number: 1 };
-    let partition = Partition::new(ID, Arc::new(replica), digests, Arc::new(Staging::closed()), incarnation);
-    partition.replica.log.append(EPOCH.0, &[record(RIGHT)]).unwrap();
+    let (staging, _log) = Staging::open(&home.staging, 1 << 20).unwrap();
+    let Record::<Bytes> { sealed, mut slices, .. } = decode(&record(RIGHT)).unwrap();
+    let stage =
+        Stage { partition: ID, batch: sealed.batches[0].id, deadline: LogTime(30_000), slice: slices.remove(0) };
+    // Nothing syncs here, so only a refusal is an answer.
+    assert_eq!(staging.stage(stage, false).now_or_never(), None);
+    let partition = Partition::new(ID, Arc::new(replica), digests, Arc::new(staging), incarnation);
+    partition.replica.log.append(EPOCH.0, &[record(logged)]).unwrap();
     partition.apply(&record(source), u64::MAX).unwrap();
     partition.replica.progress.send_modify(|progress| (progress.applied, progress.logged) = (EPOCH, EPOCH));
     Arc::new(partition)
@@ -63,7 +77,8 @@ async fn replica(world: &World, name: &str, source: &'static str) -> Arc<Partiti
 
 async fn get(partition: &Arc<Partition>) -> Result<Bytes, Refusal> {
     let wanted = vec![Wanted::Id("1".into())];
-    let fetch = Fetch { partition: ID, index: INDEX, epoch: EPOCH, wanted, filter: SourceFilter::All };
+    let epoch = partition.replica.store.applied().0;
+    let fetch = Fetch { partition: ID, index: INDEX, epoch, wanted, filter: SourceFilter::All };
     Ok(partition.fetch(fetch).await?.remove(0).unwrap().source.unwrap())
 }
 
@@ -88,4 +103,60 @@ fn a_replica_that_hears_no_peer_serves_what_it_derives_twice() {
         assert_eq!(get(&replica(&world, "a", RIGHT).await).await, Ok(RIGHT.into()));
         assert_eq!(get(&replica(&world, "b", WRONG).await).await, Err(Refusal::Behind));
     });
+}
+
+#[test]
+fn a_replica_that_hears_no_peer_does_not_serve_what_was_spoilt_before_it_was_logged() {
+    World::run(0, async |world| {
+        assert_eq!(get(&replica_that_logged(&world, "a", WRONG, WRONG).await).await, Err(Refusal::Behind));
+    });
+}
+
+#[test]
+fn a_replica_that_hears_no_peer_for_long_flushes_only_what_it_derives_twice() {
+    for (source, answer) in [(RIGHT, Ok(RIGHT.into())), (WRONG, Err(Refusal::Behind))] {
+        World::run(0, async |world| {
+            let partition = replica(&world, "a", source).await;
+            for epoch in 2..2000 {
+                let (horizon, time) = (Epoch(epoch - 1), LogTime(100 * epoch));
+                let head = EpochHead { epoch: Epoch(epoch), horizon, time, ..EpochHead::default() };
+                let sealed = Sealed { head, ..Sealed::default() };
+                let record = encode(&Record::<Bytes> { sealed, slices: Vec::new(), parcels: Vec::new() });
+                if partition.apply(&record, u64::MAX).is_err() {
+                    break;
+                }
+                partition.replica.progress.send_modify(|progress| progress.applied = Epoch(epoch));
+            }
+            let _ = timeout(Duration::from_secs(60), partition.replica.store.maintain()).await;
+            assert_eq!(get(&partition).await, answer);
+            assert_eq!(partition.replica.store.checkpoint() >= EPOCH, source == RIGHT);
+        });
+    }
+}
+
+#[test]
+fn a_salvage_takes_the_record_that_most_replicas_have_logged_and_last_that_of_one_that_is_outvoted() {
+    let outvoted = Some(Verdict::Outvoted(EPOCH));
+    for logs in [&[(WRONG, None), (RIGHT, None), (RIGHT, None)][..], &[(WRONG, outvoted), (RIGHT, None)]] {
+        World::run(0, async |world| {
+            let remains = Remains {
+                cluster: 1,
+                origin: Epoch(0),
+                sealed: EPOCH,
+                horizon: Epoch(0),
+                epochs: BTreeMap::new(),
+                layout: Layout { partitionings: Vec::new(), groupings: Vec::new() },
+                last_index: INDEX,
+                catalog: Arc::default(),
+            };
+            let mut survivor = Survivor::new(ID, Epoch(0), Arc::default());
+            for (name, &(logged, verdict)) in ["a", "b", "c"].into_iter().zip(logs) {
+                let host = replica_that_logged(&world, name, logged, logged).await.replica.host.clone();
+                let home = Home::make(&host, ReplicaSet::Partition(ID)).unwrap();
+                verdict.into_iter().for_each(|verdict| home.save_verdict(Lineage::default(), verdict).unwrap());
+                survivor.add(&host, true, &remains).unwrap();
+            }
+            assert_eq!(survivor.scan(INDEX, 0).unwrap().documents[0].source, Some(RIGHT.into()));
+        });
+    }
 }
