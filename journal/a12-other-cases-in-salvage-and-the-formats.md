@@ -13,7 +13,7 @@ Each was read from the code, and then shown by its test.
 | A segment's documents were lost with its `.terms` file, which has none of them. | A segment was opened whole or not at all. | Its rows are listed without it. |
 | A lost segment cost its documents, though the log went back to the beginning. | A replay began at a checkpoint. | It may begin with nothing. |
 | A wrong record of one replica was believed against both others, even if it had been outvoted. | The first directory won. | The record that most have wins, and one that is outvoted has no vote. |
-| Another cluster's directory was mixed in, if it had lost both of its identities. | Only identities were compared. | Its coordinator's log must name the same cluster, and its partitions' logs must agree in the last epoch that both have. |
+| Another cluster's directory was mixed in, if it had lost both of its identities. | Only identities were compared. | Its logs must name the same cluster. A partition's of version 6 names none, and must agree in the last epoch that both have. |
 
 By reasoning, a lost record of a transfer could also leave two rows of one document, of which only the newer is now saved. And a new partition with only scraps of a log was passed over, with its later writes.
 
@@ -23,7 +23,7 @@ Three nodes were given the extremes of longs, unsigned longs and versions; empty
 a merge, after a restart, and from a replica that had been copied. Every get, count and facet was right, no score changed, and a salvage had every source byte for byte.
 
 What cannot be kept: a segment does not say which index it is of, nor which of its rows are dead, so one whose manifest is lost is of no use. Nor is one whose `.rows` has lost its footer.
-A directory without an identity that shares no epoch with the others is believed.
+A directory of version 6 without an identity that shares no epoch with the others is believed.
 
 ## The tests
 

@@ -6,7 +6,7 @@
 //! [uncertain](super::uncertain).
 
 use super::digests::Digests;
-use super::records::Record;
+use super::records::{Record, cluster_of};
 use super::staging::Staging;
 use super::uncertain::{Findings, SetAside, Uncertainty};
 use super::witness::{Case, Fate, Witnesses};
@@ -100,8 +100,11 @@ impl Survivor {
         Ok(cause)
     }
 
-    /// Whether a log differs in the last of its epochs that is known from elsewhere.
+    /// Whether a log names another cluster, or else differs in the last of its epochs that is known from elsewhere.
     fn contradicts(&self, log: &BTreeMap<Epoch, Bytes>, remains: &Remains) -> io::Result<bool> {
+        if let Some(cluster) = log.values().next_back().and_then(|last| cluster_of(last)) {
+            return Ok(cluster != remains.cluster);
+        }
         let sealed_in = |record: &Bytes| decode::<Record<&[u8]>>(record).map(|record| encode(&record.sealed));
         for (epoch, record) in log.iter().rev() {
             let logged = self.records.get(epoch).map(sealed_in).transpose()?;

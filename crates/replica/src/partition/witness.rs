@@ -119,12 +119,12 @@ impl Group {
             let logs = logs.flat_map(|(_, home)| [home.damaged_log(), Ok(home.log)]).flatten();
             let records = logs.flat_map(|log| Wal::salvage(&log)).flatten().flat_map(|stretch| stretch.records);
             let numbered = |record: Bytes| {
-                let GroupRecord::<&[u8]> { head, changes } = decode(&record).ok()?;
+                let GroupRecord::<&[u8]> { head, changes, .. } = decode(&record).ok()?;
                 changes.is_intact().then(|| (head.epoch, record.clone()))
             };
             records.filter_map(numbered).collect()
         });
-        let GroupRecord::<Bytes> { head, changes } = decode(records.get(&case.head.epoch)?).ok()?;
+        let GroupRecord::<Bytes> { head, changes, .. } = decode(records.get(&case.head.epoch)?).ok()?;
         // An epoch that was lost may have been sealed again.
         if head != *case.head {
             return None;
