@@ -12,4 +12,4 @@ The alias also tells a restore that an index is its own when the answer was lost
 A restore into `de33e19` itself went through both trials by hand.
 
 **What it cost.** The alias is listed until its index is complete, and stays if the command is killed. Each index takes one of the thousand changes of a request, so the aliases of over 500 indexes come in several epochs.
-From version 7 these aliases are counted apart from the 10,000 (`as_many_aliases_are_restored_as_a_cluster_holds`). Before that they are not, so a backup with nearly so many needs the upgrade finished.
+From version 7 these aliases are counted apart from the 10,000 (`the_aliases_of_a_restore_are_counted_apart_from_version_7`). Before that they are not, so a backup with nearly so many needs the upgrade finished.

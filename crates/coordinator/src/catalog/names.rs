@@ -335,3 +335,24 @@ impl Catalog {
 fn missing(aliases: &str) -> Error {
     ErrorKind::AliasMissing.because(format!("aliases [{aliases}] missing"))
 }
+
+#[test]
+fn the_aliases_of_a_restore_are_counted_apart_from_version_7() {
+    let link = |name: String| Link {
+        alias: Alias { name, takes_writes: None },
+        index: IndexId(1),
+        added: Epoch(1),
+        removed: None,
+    };
+    let (plain, own) = (link("live".into()), link(format!("{}1", Alias::OF_A_RESTORE)));
+    let mut catalog = Catalog { links: vec![plain.clone(); MAX_ALIASES], ..Catalog::default() };
+    catalog.links.push(own.clone());
+    let fit = |catalog: &Catalog, version| {
+        [&plain, &own].map(|it| catalog.check_number_of_aliases(&it.alias, version).is_ok())
+    };
+    assert_eq!([fit(&catalog, ClusterVersion::V6), fit(&catalog, ClusterVersion::V7)], [[false; 2], [true; 2]]);
+    catalog.links.push(plain.clone());
+    assert_eq!(fit(&catalog, ClusterVersion::V7), [false, true]);
+    catalog.links.extend(vec![own.clone(); MAX_ALIASES]);
+    assert_eq!(fit(&catalog, ClusterVersion::V7), [false; 2]);
+}

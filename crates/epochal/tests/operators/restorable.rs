@@ -288,18 +288,6 @@ fn more_aliases_are_restored_than_one_request_may_add() {
 }
 
 #[test]
-fn as_many_aliases_are_restored_as_a_cluster_holds() {
-    let server = Server::start();
-    let client = server.client();
-    client.put("/a", json!({})).ok();
-    for thousand in 0..10 {
-        let aliases = Vec::from_iter((0..1000).map(|number| format!("a{thousand}-{number}")));
-        client.post("/_aliases?timeout=60s", json!({"actions": [{"add": {"index": "a", "aliases": aliases}}]})).ok();
-    }
-    assert_restorable(&client);
-}
-
-#[test]
 fn a_definition_of_any_depth_is_refused_or_restored() {
     let server = Server::start();
     let client = server.client();
