@@ -59,7 +59,8 @@ of multi-fields helps only those that are defined alike, and their counts for BM
 
 **The tests.** `an_edit_of_an_outgrown_document_is_found_by_every_field` and `an_outgrown_document_is_filled_by_a_query_and_restored_into_smaller_nodes` both failed before. The partition has
 `an_outgrown_document_is_written_only_alone_and_within_the_memory_of_the_nodes` and `any_number_of_groups_leave_a_document_editable_but_later_fields_may_not_multiply_that`.
-The four tests of leaving fields out went with it. Both reproducers hold.
+The four tests of leaving fields out went with it. Both reproducers hold. On three processes, two routed documents with nested objects and 200 later fields of three analyzers were also patched under a key, filled by a query,
+reindexed, backed up, regrouped, deleted and restored, with a restart in between. The last field found them at each step, and their deletion left no count behind.
 
 **What it cost.** A field in a grant and a rule, from version 7. The list of fields has gone from rows, `Document` and backups. Every write waits while an outgrown document is applied. With three nodes on
 four cores of an overloaded machine, an edit of 4 million postings held other writes for 2 s, and its nodes took 0.8 GB. One of 10 million took 12 to 25 s and 2.1 GB, and other writes got a 504 meanwhile.
