@@ -136,9 +136,13 @@ fn a_copy_and_its_original_do_not_outvote_the_third_replica() {
         let doomed = cluster.impose(&[B], &[Doomed]);
         cluster.strike(B).spoil_memory(FOR_EVER);
         join(keep_writing(client, 5 * SECOND), until("B stands aside", is_disputed)).await;
-        let store = files(simulation, B, "store");
+        let before = files(simulation, B, "store");
         cluster.strike(B).spoil_memory(0);
         cluster.strike(B).power_cut();
+        // Standing aside may have cut a flush short, whose files the power cut then takes, as they were never synced.
+        let store = files(simulation, B, "store");
+        let newest = before.iter().rev().find_map(|name| name.strip_suffix(".rows")).unwrap();
+        assert!(before.symmetric_difference(&store).all(|name| name.starts_with(newest)), "{before:?}, {store:?}");
         keep_writing(client, 30 * SECOND).await;
         assert!(is_disputed(), "a restart has changed its mind");
         assert_eq!((count(simulation, CheckpointCopied), files(simulation, B, "store")), (copies, store));
