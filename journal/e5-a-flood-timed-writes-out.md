@@ -10,17 +10,33 @@ Partitions stage only as fast as their memory allows. A gateway could not tell t
 
 ## The fix
 
-A replica says that it has no room. If that leaves no majority, a request whose batch was never proposed is withdrawn with a 429, once it has less than 2 s left, or half of its timeout if that is less.
+A replica says that it has no room. A request whose batch has been told so is withdrawn with a 429, once it has less than 2 s left, or half of its timeout if that is less, unless it is proposed by then.
 Until then it waits as before, so a load that is only paced gets no more refusals. A batch that nobody waits for any more is dropped.
 
-A replica that does not respond counts as one that has no room, once another has said so. A write that is let in can still get a 504 on a machine that is too slow for its epoch.
+One replica's word counts only if the others have made no majority in 100 ms. Why they have not makes no difference.
+
+A 429 must mean that the write is never applied. So a request and its batch race for a claim (`gateway/write/claim.rs`). The batch holds it for just as long as one of its proposals could be sealed.
 
 ## The test
 
-`writes_that_a_partition_has_no_room_for_are_refused_and_leave_no_trace` in `crates/sim/tests/fairness.rs`, which got a 503 before. The reproducer holds. [The witness still fails with `--overload`](../results/fault-results.md#the-witness-again-after-the-last-rounds-fixes), on 31 requests in place of 659.
-`writes_that_a_partition_has_no_room_for_are_refused_while_a_replica_is_out` got a 503 too, until silent replicas were counted. Nobody else has attacked that part.
-What is left is open, as `tools/reproducers/witness_overloaded_with_a_node_out.py`.
+In `crates/sim/tests/fairness.rs`, `writes_that_a_partition_has_no_room_for_are_refused_and_leave_no_trace`, `writes_that_a_partition_has_no_room_for_are_refused_while_a_replica_is_out`,
+`a_flood_gets_429s_while_a_replica_is_silent` and `a_flood_gets_429s_while_batches_are_turned_away_for_new_rules` each got a 503 without their part of the fix. The reproducer holds.
 
 ## What it cost
 
-A write that would have got in during its last 2 s may now be refused. No format has changed: the refusal is a `Busy` for ever, which a gateway of the previous build takes as any other.
+A write that would have got in during its last 2 s may now be refused. One that has found no room gets a 429 even if a majority is then lost, where it got a 503.
+No format has changed: the refusal is a `Busy` for ever, which a gateway of the previous build takes as any other.
+
+## Attacked
+
+After the first two fixes `witness --seed 1 --overload` [still failed](../results/fault-results.md#the-witness-again-after-the-last-rounds-fixes) on two cores: on 31 requests, and in another run on 8.
+Those 8 were 503s, which began as a killed node came back. Three causes were found, and the first two were shown in the simulation.
+
+- **A replica counted as out only if its gateway suspected it.** One that is catching up answers at once, that it is behind, and a frozen one is suspected only by a gateway that has something else to ask of it.
+  With one of those, one full replica and one with room, nobody said that there was no room. Hence the 100 ms.
+- **A batch that had once been proposed could never be refused,** though the coordinator had turned it away, for new rules or for a stager that had restarted or moved. If it then found no room, it timed out. It now gives its claims back.
+- **Only a refusal in the last 2 s counted.** A slice that was turned away until just before, and then kept for a second by the throttle, was proposed with too little time left. An earlier one now counts too.
+
+No refused write was found to be applied. The stories `a_flood_gets_429s_…` compare the documents' versions with the number of successes, also while stagers restart, and so does the witness.
+
+A write that is let in can still get a 504 on a machine that takes over 2 s for its epoch, which is [E6](e6-a-bulk-holds-up-other-writes.md).

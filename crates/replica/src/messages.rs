@@ -43,7 +43,7 @@ requests! {
     397 => ReadParcels -> Result<Vec<Parcel>, Refusal>,
 }
 
-/// Tells a replica that a batch has never been proposed and never will be, so that it can drop its slice.
+/// Tells a replica that a batch has not been sealed and never will be, so that it can drop its slice.
 #[derive(Serialize, Deserialize)]
 pub struct Unstage {
     /// Whose slice.

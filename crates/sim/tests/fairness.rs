@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use epochal_gateway::Gateway;
 use epochal_model::{
-    Action, Error, ErrorKind, Expect, Field, FieldKind, Schema, UnknownFields, Update, Write, WriteOutcome,
+    Action, Error, ErrorKind, Expect, Field, FieldKind, MappingChange, Schema, UnknownFields, Update, Write,
+    WriteOutcome,
 };
-use epochal_sim::Condition::{Frozen, SlowNetwork};
+use epochal_sim::Condition::{Down, Frozen, Mute, SlowNetwork};
+use epochal_sim::Landmark::{StagerRestarted, TargetsChanged};
 use epochal_sim::{Cluster, Shape, Simulation};
 use futures::future::{join, join_all, join3};
 use std::{cell::Cell, time::Duration};
@@ -223,6 +225,73 @@ fn writes_that_a_partition_has_no_room_for_are_refused_while_a_replica_is_out() 
             cluster.lift(frozen);
         });
     }
+}
+
+/// Has 120 clients write far more than the partitions have room for, during a fault. Each write must be applied, or else be
+/// refused with a 429 and leave no trace.
+fn flood_during(fault: impl AsyncFn(&Simulation)) {
+    const GATEWAYS: [usize; 2] = [0, 4];
+    let shape = Shape::new(["g c d t"; 3]).with_sets(16);
+    Simulation::run(0, shape, async |simulation @ Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        let end = Instant::now() + 7 * SECOND;
+        let writes = vec![put("hot", 200_000), put("warm", 200_000)];
+        let flood = (0..120).map(async |client| {
+            let mut applied = 0;
+            while Instant::now() < end {
+                let writes = writes.clone();
+                let write = async |it: Gateway| it.write(writes, None, 5 * SECOND).await;
+                match cluster.run_on(GATEWAYS[client % 2], write).unwrap().await.unwrap() {
+                    Ok(_) => applied += 1,
+                    Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded, "{error:?}"),
+                }
+                sleep(SECOND / 2).await;
+            }
+            applied
+        });
+        let applied: u64 = join(join_all(flood), fault(simulation)).await.0.into_iter().sum();
+        sleep(10 * SECOND).await;
+        for last in send(cluster, GATEWAYS[0], vec![put("hot", 10), put("warm", 10)]).await.unwrap() {
+            assert_eq!(last.result.unwrap().version, applied + 1);
+        }
+    });
+}
+
+/// The gateways have nothing else to ask of that node, so it is not one that they suspect.
+#[test]
+fn a_flood_gets_429s_while_a_replica_is_silent() {
+    flood_during(async |Simulation { cluster, .. }| cluster.hold(&[10], &[Frozen], 12 * SECOND).await);
+}
+
+#[test]
+fn a_flood_gets_429s_while_batches_are_turned_away_for_a_stager_that_has_restarted() {
+    flood_during(async |simulation @ Simulation { cluster, .. }| {
+        for _ in 0..3 {
+            sleep(SECOND).await;
+            let members = [Mute(vec![1, 5, 9])];
+            let restart = async {
+                sleep(SECOND / 2).await;
+                cluster.hold(&[10], &[Down], SECOND / 100).await;
+            };
+            join(cluster.hold(&[0, 4], &members, SECOND * 3 / 4), restart).await;
+        }
+        assert!(simulation.coverage().of(StagerRestarted) > 0);
+    });
+}
+
+#[test]
+fn a_flood_gets_429s_while_batches_are_turned_away_for_new_rules() {
+    flood_during(async |simulation @ Simulation { cluster, .. }| {
+        for rule in [UnknownFields::Refuse, UnknownFields::Ignore].repeat(3) {
+            sleep(SECOND).await;
+            let (objects, unknown_fields_in) = (vec!["box".into()], [("box".into(), rule)].into());
+            let change = MappingChange { objects, unknown_fields_in, ..Default::default() };
+            let remap =
+                async move |it: Gateway| it.remap(INDEX, |_| Ok(change.clone()), Default::default(), 5 * SECOND).await;
+            cluster.run_on(8, remap).unwrap().await.unwrap().unwrap();
+        }
+        assert!(simulation.coverage().of(TargetsChanged) > 0);
+    });
 }
 
 #[test]

@@ -49,8 +49,6 @@ pub(crate) struct BatchTask {
     requests: Vec<Request>,
     /// The latest of the requests' deadlines.
     deadline: Instant,
-    /// The requests that timed out before the first proposal. `None` until then.
-    withdrawn: Option<Vec<u32>>,
 }
 
 /// The batch cut up by partition, under one view of the indexes.
@@ -65,8 +63,6 @@ struct Sliced {
     shares: Vec<Share>,
     allowance: u64,
     targets: Vec<Target>,
-    /// From then on it may be sealed at any time, so its requests cannot be refused or sent in another way.
-    is_proposed: bool,
 }
 
 /// Why a batch has no epoch.
@@ -88,7 +84,7 @@ impl BatchTask {
     /// `turn` is given back as soon as the batch is sealed.
     pub async fn run(gateway: Arc<Shared>, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
         let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
-        BatchTask { gateway, requests, deadline, withdrawn: None }.see_through(turn).await
+        BatchTask { gateway, requests, deadline }.see_through(turn).await
     }
 
     async fn see_through(mut self, turn: Option<OwnedSemaphorePermit>) {
@@ -112,9 +108,8 @@ impl BatchTask {
     /// Goes on with each request as a batch of its own.
     fn split(self) {
         for request in self.requests {
-            // A batch that was turned away has claimed its requests, and has kept none that was withdrawn.
-            let (gateway, withdrawn) = (self.gateway.clone(), self.withdrawn.clone());
-            let alone = BatchTask { gateway, deadline: request.deadline, requests: vec![request], withdrawn };
+            let alone =
+                BatchTask { gateway: self.gateway.clone(), deadline: request.deadline, requests: vec![request] };
             self.gateway.host.spawn(alone.see_through(None)).detach();
         }
     }
@@ -129,9 +124,7 @@ impl BatchTask {
             let (roster, stagers) = match staged.unwrap_or_else(|_| Err(not_sealed().into())) {
                 Ok(staged) => staged,
                 Err(why) => {
-                    if !sliced.is_proposed {
-                        self.unstage(sliced);
-                    }
+                    self.unstage(sliced);
                     return Err(why);
                 }
             };
@@ -139,7 +132,6 @@ impl BatchTask {
                 self.gateway.queue.timing.observe(departed.elapsed());
             }
             let proposal = self.proposal(&sliced, roster, stagers);
-            sliced.is_proposed = true;
             match self.gateway.coordinator.propose(proposal, self.deadline).await {
                 Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
                     // This may take several more proposals, which other clients' writes must not wait for.
@@ -155,15 +147,24 @@ impl BatchTask {
                     return Err(outcome_unknown().into());
                 }
                 Ok(Verdict::Decided(decision)) => return Ok((sliced, decision)),
-                Ok(Verdict::StagerRestarted) => {}
-                Ok(Verdict::StagerMoved(roster)) => self.gateway.coordinator.learn_roster(Some(roster)),
+                Ok(Verdict::StagerRestarted) => self.reopen_claims(),
+                Ok(Verdict::StagerMoved(roster)) => {
+                    self.gateway.coordinator.learn_roster(Some(roster));
+                    self.reopen_claims();
+                }
                 Err(Unanswered::NeverSealed) => return Err(not_sealed().into()),
                 Err(Unanswered::Unknown) => return Err(outcome_unknown().into()),
             }
         }
     }
 
-    /// Only for a batch that was never proposed. Left to their deadline, the slices of those that time out in a flood
+    /// Only for a batch that was turned away for its stagers. No copy of that proposal was sealed, or its decision would have
+    /// been the answer. None will be, as incarnations and rosters never go back. So its requests can be refused again.
+    fn reopen_claims(&self) {
+        self.requests.iter().for_each(|request| _ = request.claim.reopen());
+    }
+
+    /// Only for a batch of which no proposal can be sealed. Left to their deadline, the slices of those that time out in a flood
     /// would take all the room, and later batches would time out for want of it.
     fn unstage(&self, Sliced { id: batch, slices, .. }: Sliced) {
         let gateway = self.gateway.clone();
@@ -182,11 +183,9 @@ impl BatchTask {
 
     /// Only for a batch that was turned away. A request that cannot be aimed fails alone, and leaves it.
     async fn aim_again(&mut self) {
-        let withdrawn = self.withdrawn.replace(Vec::new()).unwrap_or_default();
-        let numbered = std::mem::take(&mut self.requests).into_iter().zip(0..);
-        let awaited = numbered.filter(|(_, number)| !withdrawn.contains(number));
+        let awaited = std::mem::take(&mut self.requests).into_iter().filter(|request| request.claim.reopen());
         let gateway = &self.gateway;
-        let aims = awaited.map(|(request, _)| async move {
+        let aims = awaited.map(|request| async move {
             match gateway.aim(&request.writes, request.keyed.as_ref(), &request.account, true, request.deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {
@@ -257,7 +256,6 @@ impl BatchTask {
             deadline: proposal_deadline(view.time),
             version,
             after: view.epoch,
-            is_proposed: false,
             partitions,
             slices: slices.into_iter().map(|(partition, slice)| (partition, slice.encode())).collect(),
             shares: counts.into_iter().map(|((index, partition), writes)| Share { index, partition, writes }).collect(),
@@ -282,9 +280,6 @@ impl BatchTask {
                 Some(deferral) = deferred.recv() => deferral,
             };
             drop(turn.take());
-            if sliced.is_proposed {
-                continue;
-            }
             match deferral {
                 Deferral::DisksFull if self.requests.len() > 1 => return Err(Unsealed::Mixed),
                 Deferral::DisksFull if Instant::now() >= has_waited_for_disks => return Err(Unsealed::DisksFull),
@@ -295,7 +290,7 @@ impl BatchTask {
                 if self.requests.iter().all(|request| request.reply.is_closed()) {
                     return Err(not_sealed().into());
                 }
-                self.requests.iter().for_each(|request| request.claim.turned_away.notify_waiters());
+                self.requests.iter().for_each(|request| request.claim.note_no_room());
                 continue;
             };
             if self.requests.len() > 1 {
@@ -345,10 +340,9 @@ impl BatchTask {
         relay.ask_or(request, identity, STAGING_PATIENCE, directly).await
     }
 
-    fn proposal(&mut self, sliced: &Sliced, roster: u64, stagers: Vec<Incarnation>) -> Proposal {
+    fn proposal(&self, sliced: &Sliced, roster: u64, stagers: Vec<Incarnation>) -> Proposal {
         let numbered = || self.requests.iter().zip(0..);
-        let claim_all = || numbered().filter(|(request, _)| !request.claim.take()).map(|(_, number)| number).collect();
-        let withdrawn = self.withdrawn.get_or_insert_with(claim_all).clone();
+        let withdrawn = Vec::from_iter(numbered().filter(|(request, _)| !request.claim.propose()).map(|(_, it)| it));
         let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
         let keys = keyed.filter_map(|(request, number)| Some((number, request.key()?.at(sliced.version)))).collect();
         let requests = self.requests.len() as u32;

@@ -5,6 +5,7 @@
 //! as a batch of its own.
 
 mod batch;
+mod claim;
 mod patched;
 pub mod patience;
 mod rehearsal;
@@ -18,6 +19,7 @@ use crate::admin::outcome_unknown;
 use crate::admission::Work;
 use crate::tuning::batches::{FULL_BATCH_BYTES, SMALL_BATCHES_AT_ONCE};
 use crate::write::batch::BatchTask;
+use crate::write::claim::Claim;
 use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
 use crate::write::space::LastRefresh;
@@ -36,7 +38,7 @@ use epochal_replica::messages::LARGE_SLICE_BYTES;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{collections::VecDeque, future::poll_fn, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -48,7 +50,7 @@ const MEMORY_FOR_EACH_WRITE: usize = 512;
 const MAX_DEFERRED: usize = 32;
 /// The coordinator lets no more be under way.
 const AMPLIFIED_AT_ONCE: usize = 2;
-/// What a request that finds no room needs of its time: a second's wait at the partition, and as long for its epoch.
+/// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
 const TIME_AFTER_NO_ROOM: Duration = Duration::from_secs(2);
 
 pub(crate) struct Queue {
@@ -85,31 +87,6 @@ pub(crate) struct Request {
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
     pub account: Account,
-}
-
-/// Settles the race between a request's timeout, which wants to say "never applied", and its batch, which wants to
-/// propose it. Only the first to claim it may.
-#[derive(Default)]
-pub(crate) struct Claim {
-    is_taken: AtomicBool,
-    /// Told each time that a partition has no room for the batch.
-    pub turned_away: Notify,
-}
-
-impl Claim {
-    pub fn take(&self) -> bool {
-        !self.is_taken.swap(true, SeqCst)
-    }
-
-    /// Takes it, if the batch is turned away after this time. Otherwise it never returns.
-    async fn withdraw_if_turned_away(&self, after: Instant) {
-        loop {
-            self.turned_away.notified().await;
-            if Instant::now() >= after && self.take() {
-                return;
-            }
-        }
-    }
 }
 
 /// A request's part of the queue's `unanswered_bytes`, given back when this is dropped.
@@ -264,7 +241,7 @@ impl Gateway {
             tokio::select! {
                 biased;
                 replied = replied => replied,
-                () = claim.withdraw_if_turned_away(deadline - TIME_AFTER_NO_ROOM.min(timeout / 2)) => {
+                () = claim.withdraw_for_want_of_room(deadline - TIME_AFTER_NO_ROOM.min(timeout / 2)) => {
                     Ok(Err(ErrorKind::Overloaded.because("the replicas are being sent more than their memory allows")))
                 }
             }
@@ -272,7 +249,7 @@ impl Gateway {
         match punctual::by(deadline, pin!(replied)).await {
             Some(Ok(outcomes)) => outcomes.inspect(|_| ticket.finish()),
             // Partitions stage nothing that their disks have no room for.
-            _ if claim.take() => Err(self.0.refusal_by(Roster::write_block).unwrap_or_else(|| {
+            _ if claim.withdraw() => Err(self.0.refusal_by(Roster::write_block).unwrap_or_else(|| {
                 ErrorKind::Unavailable.because(format!(
                     "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
                 ))

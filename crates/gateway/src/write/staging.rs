@@ -9,17 +9,20 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, time::Duration};
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const STAGE_AGAIN: Duration = Duration::from_millis(25);
+/// If one replica has no room and the others have made no majority in this time, one of them is silent, catching up or
+/// about to refuse as well. There is no telling which.
+const TIME_FOR_THE_OTHERS: Duration = Duration::from_millis(100);
 
 /// News that a slice has been put off.
 pub(crate) enum Deferral {
     /// A replica finds a request in it costly. With the least that it has to wait, if no majority will take it sooner.
     Costly(Option<Duration>),
-    /// No majority has room for it.
+    /// A replica has no room for it, and the others do not make up for that.
     NoRoom,
-    /// Likewise, and some replica says that it is the disks that lack it.
+    /// No majority has room for it, and some replica says that it is the disks that lack it.
     DisksFull,
 }
 
@@ -55,6 +58,7 @@ async fn stage_slice(
     let needed = majority(replicas.len());
     // They could not keep up if they had to fetch every slice.
     roster.moves_of(set).for_each(|it| drop(send(rpc, roster.peer(it.bystander()), stage.slice.len(), stage)));
+    let began = Instant::now();
     let deferring = &Mutex::new(BTreeSet::new());
     // While one replica is silent, it takes only one more to leave a slice without its majority.
     let is_out = &|node| deferring.lock().contains(&node) || !rpc.is_responsive(coordinator.roster().peer(node));
@@ -75,12 +79,12 @@ async fn stage_slice(
                         let _ = deferrals.send(Deferral::Costly(is_decisive.then_some(wait)));
                         // If it asked less often as it waited, each turn would go to a newcomer.
                         pause = wait.max(if stage.slice.len() < LARGE_SLICE_BYTES { STAGE_AGAIN } else { pause });
+                    } else if refusal == Refusal::NO_ROOM {
+                        if is_decisive || began.elapsed() >= TIME_FOR_THE_OTHERS {
+                            let _ = deferrals.send(Deferral::NoRoom);
+                        }
                     } else if replicas.iter().filter(|&&node| is_out(node)).count() + needed > replicas.len() {
-                        let _ = deferrals.send(if refusal == Refusal::NO_ROOM {
-                            Deferral::NoRoom
-                        } else {
-                            Deferral::DisksFull
-                        });
+                        let _ = deferrals.send(Deferral::DisksFull);
                     }
                 }
                 _ => {}
