@@ -25,4 +25,4 @@ for its epoch. Groups would have to build their part beforehand too. That was no
 
 ## What it cost
 
-One more connection from a gateway to each node that it sends a large slice to. A bulk is still staged anew at each hand-over, so it may itself be slow while replicas move.
+One more connection from a gateway to each node that it sends a large slice to.

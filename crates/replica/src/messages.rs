@@ -19,6 +19,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 requests! {
     300 => Stage -> Result<Incarnation, Refusal>,
     319 => Unstage -> (),
+    320 => Restage -> Result<Incarnation, Refusal>,
     301 => ReadSlice -> Result<Bytes, Refusal>,
     302 => ReadFeed -> Result<Vec<Feed>, Refusal>,
     352 => ReadRelayed -> Result<Vec<Bytes>, Refusal>,
@@ -41,6 +42,15 @@ requests! {
     395 => ListOld -> Result<OldDocuments, Refusal>,
     396 => MeasureRows -> Result<Measurement, Refusal>,
     397 => ReadParcels -> Result<Vec<Parcel>, Refusal>,
+}
+
+/// Stands for a [`Stage`] of a slice that the replica still holds. Not sent before cluster version 7.
+#[derive(Serialize, Deserialize)]
+pub struct Restage {
+    /// Whose slice.
+    pub partition: PartitionId,
+    /// Which batch.
+    pub batch: ProposalId,
 }
 
 /// Tells a replica that a batch has not been sealed and never will be, so that it can drop its slice.

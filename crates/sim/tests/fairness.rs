@@ -295,6 +295,29 @@ fn a_flood_gets_429s_while_batches_are_turned_away_for_new_rules() {
 }
 
 #[test]
+fn a_bulk_is_sent_once_to_each_node_however_many_replicas_are_handed_over() {
+    const BULK_BYTES: usize = 20 << 20;
+    let shape = Shape::new(["g gc d t +d", "c d t", "c d t"]).with_sets(4);
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        let (far, near, old, new) = (0, 1, 2, 4);
+        create_index(cluster).await;
+        let slow = cluster.impose(&[far], &[SlowNetwork(SECOND / 5)]);
+        let before = cluster.bytes_sent(&[far]);
+        let writes = (0..80).map(|id| put(&id.to_string(), BULK_BYTES / 80)).collect();
+        let bulk = cluster.run_on(far, async |it: Gateway| it.write(writes, None, 25 * SECOND).await).unwrap();
+        sleep(SECOND).await;
+        cluster.switch_on(new);
+        assert!(cluster.comes_to_serve(new).await);
+        cluster.remove(near, old).await.unwrap().unwrap();
+        assert!(bulk.await.unwrap().unwrap().iter().all(|outcome| outcome.result.is_ok()));
+        sleep(20 * SECOND).await;
+        let copies = (cluster.bytes_sent(&[far]) - before) as f64 / BULK_BYTES as f64;
+        assert!((3.5..4.5).contains(&copies), "four nodes were sent {copies} copies");
+        cluster.lift(slow);
+    });
+}
+
+#[test]
 fn a_few_writers_of_one_large_document_all_get_their_turns() {
     Simulation::run(0, shape(16), async |Simulation { cluster, .. }| {
         create_index(cluster).await;

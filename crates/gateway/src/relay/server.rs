@@ -3,7 +3,7 @@
 use super::{FetchPage, ReadAllResults, ReadHeld, ReadView, StageAll};
 use crate::read::joint_fetch::{self, JointFetches};
 use crate::watermark::{View, Watermarks};
-use crate::write::staging::stage_all;
+use crate::write::staging::{Uploads, stage_all};
 use epochal_compat::Since;
 use epochal_coordinator::{Client, Incarnation, Watermark};
 use epochal_model::{Document, Epoch, Pool, ReplicaSet};
@@ -108,9 +108,11 @@ impl Server {
         let roster = Some(self.coordinator.roster()).filter(|roster| roster.version == request.roster)?;
         sleep_until(self.next_departure()).await;
         let (deferrals, mut deferred) = tokio::sync::mpsc::unbounded_channel();
+        let uploads = Uploads::default();
+        let staging = stage_all(&self.rpc, &self.coordinator, &roster, &request.stages, &uploads, &deferrals);
         tokio::select! {
             biased;
-            stagers = stage_all(&self.rpc, &self.coordinator, &roster, &request.stages, &deferrals) => Some(stagers),
+            stagers = staging => Some(stagers),
             // The gateway then asks the partitions, and hears of it from them.
             _ = deferred.recv() => None,
         }

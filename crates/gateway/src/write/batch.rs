@@ -4,7 +4,7 @@ use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
 use crate::write::retries::{Retry, outcomes};
-use crate::write::staging::{Deferral, send, stage_all};
+use crate::write::staging::{Deferral, Uploads, send, stage_all};
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
@@ -63,6 +63,7 @@ struct Sliced {
     shares: Vec<Share>,
     allowance: u64,
     targets: Vec<Target>,
+    uploads: Uploads,
 }
 
 /// Why a batch has no epoch.
@@ -256,6 +257,7 @@ impl BatchTask {
             deadline: proposal_deadline(view.time),
             version,
             after: view.epoch,
+            uploads: Uploads::default(),
             partitions,
             slices: slices.into_iter().map(|(partition, slice)| (partition, slice.encode())).collect(),
             shares: counts.into_iter().map(|((index, partition), writes)| Share { index, partition, writes }).collect(),
@@ -332,7 +334,7 @@ impl BatchTask {
             deadline: sliced.deadline,
             slice: slice.clone(),
         }));
-        let directly = stage_all(rpc, coordinator, roster, &stages, deferrals);
+        let directly = stage_all(rpc, coordinator, roster, &stages, &sliced.uploads, deferrals);
         if !sliced.is_small() {
             return directly.await;
         }

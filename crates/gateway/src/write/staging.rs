@@ -1,13 +1,15 @@
 //! Has a batch's slices synced by their partitions.
 
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Incarnation, Roster, majority};
-use epochal_model::{NodeId, ReplicaSet};
+use epochal_model::{NodeId, PartitionId, ReplicaSet};
 use epochal_platform::rpc::{Call, Peer, Request, Rpc};
-use epochal_replica::messages::{LARGE_SLICE_BYTES, Refusal, Stage};
-use futures::future::join_all;
-use futures::{StreamExt, stream::FuturesUnordered};
+use epochal_replica::messages::{LARGE_SLICE_BYTES, Refusal, Restage, Stage};
+use futures::future::{Shared, join_all};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep};
 
@@ -26,15 +28,37 @@ pub(crate) enum Deferral {
     DisksFull,
 }
 
+/// The last copy of each large slice that a batch has sent to each node. When the batch has to be staged anew, as at every
+/// hand-over, those that have arrived or are on their way are not sent again.
+#[derive(Default)]
+pub(crate) struct Uploads(Mutex<BTreeMap<(PartitionId, NodeId), Upload>>);
+
+type Upload = Shared<Call<Stage>>;
+
+impl Uploads {
+    fn send(&self, rpc: &Rpc, roster: &Roster, node: NodeId, stage: &Stage) -> Upload {
+        let call = send(rpc, roster.peer(node), stage.slice.len(), stage).shared();
+        if stage.slice.len() >= LARGE_SLICE_BYTES && roster.cluster_version >= ClusterVersion::V7 {
+            self.0.lock().insert((stage.partition, node), call.clone());
+        }
+        call
+    }
+
+    fn to(&self, node: NodeId, stage: &Stage) -> Option<Upload> {
+        self.0.lock().get(&(stage.partition, node)).cloned()
+    }
+}
+
 /// Waits for a majority of each partition, however long that takes, and says who they were.
 pub(crate) async fn stage_all(
     rpc: &Rpc,
     coordinator: &Client,
     roster: &Roster,
     stages: &[Stage],
+    uploads: &Uploads,
     deferrals: &UnboundedSender<Deferral>,
 ) -> Vec<Incarnation> {
-    let staged = stages.iter().map(|stage| stage_slice(rpc, coordinator, roster, stage, deferrals));
+    let staged = stages.iter().map(|stage| stage_slice(rpc, coordinator, roster, stage, uploads, deferrals));
     let mut stagers = join_all(staged.collect::<Vec<_>>()).await.concat();
     stagers.sort();
     stagers.dedup();
@@ -51,20 +75,30 @@ async fn stage_slice(
     coordinator: &Client,
     roster: &Roster,
     stage: &Stage,
+    uploads: &Uploads,
     deferrals: &UnboundedSender<Deferral>,
 ) -> Vec<Incarnation> {
     let set = ReplicaSet::Partition(stage.partition);
     let replicas = roster.replicas(set);
     let needed = majority(replicas.len());
     // They could not keep up if they had to fetch every slice.
-    roster.moves_of(set).for_each(|it| drop(send(rpc, roster.peer(it.bystander()), stage.slice.len(), stage)));
+    let bystanders = roster.moves_of(set).map(|it| it.bystander()).filter(|&node| uploads.to(node, stage).is_none());
+    bystanders.for_each(|node| drop(uploads.send(rpc, roster, node, stage)));
     let began = Instant::now();
     let deferring = &Mutex::new(BTreeSet::new());
     // While one replica is silent, it takes only one more to leave a slice without its majority.
     let is_out = &|node| deferring.lock().contains(&node) || !rpc.is_responsive(coordinator.roster().peer(node));
     let stage_on = |node: NodeId| async move {
+        if let Some(upload) = uploads.to(node, stage) {
+            // Its answer is no proof any more: the node may have restarted since, or given the partition away and got it back.
+            let _ = upload.await;
+            let restage = Restage { partition: stage.partition, batch: stage.batch };
+            if let Ok(Ok(stager)) = rpc.call_bulk(coordinator.roster().peer(node), &restage).await {
+                return stager;
+            }
+        }
         for attempt in 1.. {
-            let call = send(rpc, coordinator.roster().peer(node), stage.slice.len(), stage);
+            let call = uploads.send(rpc, &coordinator.roster(), node, stage);
             let mut pause = STAGE_AGAIN * attempt.min(8);
             match call.await {
                 // An older build answers for whichever node had its address.

@@ -89,6 +89,10 @@ impl Replicas {
             self,
             |this, r: Stage| async move { this.partition(r.partition)?.stage(&this.context, r).await },
         );
+        rpc.serve_with(
+            self,
+            |this, r: Restage| async move { this.partition(r.partition)?.restage(&this.context, r).await },
+        );
         rpc.serve_with(self, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
         rpc.serve_with(self, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
         rpc.serve_with(self, |this, r: ReadKeptResults| async move {

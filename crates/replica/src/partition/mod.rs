@@ -370,6 +370,10 @@ impl Partition {
         synced.map(|()| self.incarnation)
     }
 
+    pub async fn restage(&self, context: &Context, Restage { batch, .. }: Restage) -> Result<Incarnation, Refusal> {
+        self.stage(context, self.staging.find(batch).ok_or(Refusal::Collected)?).await
+    }
+
     /// Turns a costly slice away, unless it is its turn. Tells whether the slice was examined and found ordinary.
     async fn screen(&self, stage: &Stage) -> Result<bool, Refusal> {
         let throttle = &self.staging.throttle;

@@ -121,9 +121,9 @@ impl Staging {
 
     /// Returns once the slice is on disk.
     pub async fn stage(&self, stage: Stage, is_vouched: bool) -> Result<(), Refusal> {
-        // A slice that is turned away comes again and again, and must not be charged for each time.
+        // A slice that is turned away, or staged anew, comes again and again, and must not be charged for each time.
         let is_full = self.held.lock().is_full_for(&stage, self.max_bytes);
-        if is_full || !self.throttle.admit(stage.slice.len()).await {
+        if is_full || self.slice(stage.batch).is_none() && !self.throttle.admit(stage.slice.len()).await {
             return Err(Refusal::NO_ROOM);
         }
         let checksum = copying(stage.slice.len(), || xxh3_64(&stage.slice));
@@ -169,6 +169,10 @@ impl Staging {
         self.held.lock().remove(batch);
     }
 
+    pub fn find(&self, batch: ProposalId) -> Option<Stage> {
+        self.held.lock().slices.get(&batch).cloned()
+    }
+
     pub fn slice(&self, batch: ProposalId) -> Option<Bytes> {
         self.held.lock().slices.get(&batch).map(|stage| stage.slice.clone())
     }
@@ -200,11 +204,16 @@ impl Staging {
 impl Held {
     /// Large slices may wait long for their epoch, and must leave room for the small ones that pass them.
     fn is_full_for(&self, stage: &Stage, max_bytes: usize) -> bool {
-        self.bytes > max_bytes && (stage.slice.len() >= LARGE_SLICE_BYTES || self.small_bytes > max_bytes / 4)
+        let is_full =
+            self.bytes > max_bytes && (stage.slice.len() >= LARGE_SLICE_BYTES || self.small_bytes > max_bytes / 4);
+        is_full && !self.slices.contains_key(&stage.batch)
     }
 
     fn insert(&mut self, stage: &Stage) {
+        // One that is staged anew keeps its room on the disk.
+        let room = self.room.remove_entry(&stage.batch);
         self.remove(stage.batch);
+        self.room.extend(room);
         self.bytes += stage.slice.len();
         self.small_bytes += if_small(stage.slice.len());
         self.slices.insert(stage.batch, stage.clone());
