@@ -62,7 +62,7 @@ impl Context {
             }
             tokio::select! {
                 biased;
-                reply = self.rpc.call_bulk(&peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
+                reply = self.rpc.download(&peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
                 () = self.falls_silent(&peer) => Err(Refusal::Behind),
             }
         };

@@ -170,6 +170,25 @@ fn a_small_write_does_not_queue_behind_a_bulk_on_a_slow_link() {
     });
 }
 
+/// The far node's replica gets its slice late, and so asks its peers for it.
+#[test]
+fn a_small_write_does_not_queue_behind_what_its_node_fetches_on_a_slow_link() {
+    Simulation::run(0, Shape::new(["gc gd t", "cd t", "cd t"]).with_sets(1), async |Simulation { cluster, .. }| {
+        let (near, far) = (0, 1);
+        create_index(cluster).await;
+        let slow = cluster.impose(&[far], &[SlowNetwork(SECOND / 10)]);
+        let small = || time(cluster, far, vec![put("small", 10)]);
+        small().await;
+        let alone = small().await;
+        time(cluster, near, (0..20).map(|id| put(&id.to_string(), 1 << 20)).collect()).await;
+        for _ in 0..3 {
+            let beside = small().await;
+            assert!(beside < alone + SECOND / 2, "{alone:?} alone, and {beside:?} after a bulk");
+        }
+        cluster.lift(slow);
+    });
+}
+
 /// Some 40 MB wait at any time, which is what a partition may take in 7 s.
 #[test]
 fn writes_that_a_partition_has_no_room_for_are_refused_and_leave_no_trace() {

@@ -84,13 +84,14 @@ struct Shared {
     links: Links,
     bulk_links: Links,
     upload_links: Links,
+    download_links: Links,
 }
 
 type Links = RwLock<HashMap<Peer, Arc<Link>>>;
 
 impl Shared {
     fn all_links(&self) -> impl Iterator<Item = &Links> {
-        [&self.links, &self.bulk_links, &self.upload_links].into_iter()
+        [&self.links, &self.bulk_links, &self.upload_links, &self.download_links].into_iter()
     }
 }
 
@@ -116,6 +117,7 @@ impl Rpc {
             links: Default::default(),
             bulk_links: Default::default(),
             upload_links: Default::default(),
+            download_links: Default::default(),
         }));
         host.spawn(server::accept(rpc.clone(), listener)).detach();
         Ok(rpc)
@@ -219,6 +221,11 @@ impl Rpc {
     /// Like [`Rpc::call_bulk`], on a third connection, for a request so large that small writes must not queue behind it.
     pub fn upload<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
         self.call_on(&self.0.upload_links, to, request)
+    }
+
+    /// Likewise on a fourth, for a request with so large a reply.
+    pub fn download<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
+        self.call_on(&self.0.download_links, to, request)
     }
 
     fn call_on<R: Request>(&self, links: &Links, to: &Peer, request: &R) -> Call<R> {

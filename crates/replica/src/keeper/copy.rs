@@ -185,7 +185,7 @@ impl Loan<'_> {
             let mut writer = host.blocking(move || dir.create(PARTIAL)).await?;
             while offset < file.length {
                 let began = host.now();
-                let call = self.context.rpc.call_bulk(peer, &ReadCopy { set: *set, id: offer.id, file: place, offset });
+                let call = self.context.rpc.download(peer, &ReadCopy { set: *set, id: offer.id, file: place, offset });
                 let Ok(Ok(Ok(chunk))) = timeout(PATIENCE, call).await else { return Err(CopyError::Interrupted) };
                 let bytes = chunk.len();
                 offset += bytes;

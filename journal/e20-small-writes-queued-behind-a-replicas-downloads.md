@@ -1,0 +1,22 @@
+# E20: Small writes queued behind what their node's replicas fetched
+
+## How it showed
+
+With seed 4301 of the check of promises, nine small writes got a 503 with no node down. All went through a gateway whose node was being given replicas, over slow links, while another took a bulk of 10 MB.
+
+## The cause
+
+A replica fetches slices, logs and copies from its peers. That shared a connection with the small slices of the gateway on the same node, whose answers then waited behind megabytes.
+The simulation shows this. That it was the cause in that run was read from the logs, and not proven.
+
+## The fix
+
+Those fetches have a connection of their own, `Rpc::download`.
+
+## The test
+
+`a_small_write_does_not_queue_behind_what_its_node_fetches_on_a_slow_link` in `crates/sim/tests/fairness.rs`. Without the fix, the write took 2.3 s after a bulk, and 0.6 s alone.
+
+## What it cost
+
+One more connection from a node to each peer that it has fetched from. No message has changed.
