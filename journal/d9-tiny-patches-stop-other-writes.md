@@ -14,7 +14,7 @@ What a request spends beyond what its size suggests is its *excess* (`replica/pa
 and half of the partition's time. While that is in debt, each slice is examined before it is staged: by what its documents' old versions cost, and in an index where costly requests have lately been, by a rehearsal of its writes.
 Ordinary slices pass. Costly ones come in one at a time, as the debt allows. Without a debt, small slices get only a glance at their old versions, so that a burst of the costliest takes turns too.
 
-A gateway whose batch is put off sends each request of it by itself, so only the costly ones wait. One whose turn would come too late gets a 429, and so does the 33rd that waits at a gateway.
+A gateway whose batch is put off sends each request of it by itself, so only the costly ones wait. One whose turn would come too late gets a 429, and so does the 257th that waits at a gateway.
 
 The examination goes by the documents as they are, and so can be fooled. What a slice makes after it has passed for ordinary is charged as before, to all small slices, so memory stays bounded.
 
@@ -41,6 +41,6 @@ by-query requests. None got a 429. `restore` was not tried.
 Now a small one asks every 25 ms, and the replica remembers that it is costly, so as not to examine it each time. The longest wait was then 2.6 s. In `a_few_writers_of_one_large_document_all_get_their_turns`
 it fell from 9.4 s to 2.4 s.
 
-Turns still go by chance. A queue by age would, in a flood, give each turn to the request that is about to time out. That document takes some 22 patches a second, and of 48 writers at one gateway many get a 429.
+Turns still went by chance, and of 48 writers at one gateway many got a 429. That was [E32](e32-writers-of-one-document-were-refused.md).
 
-Two stories in `upgrades.rs` were changed to send a refused patch again, without end. All tries of a patch now share the 60 s that its one try had.
+Two stories in `upgrades.rs` were changed to send a refused patch again, without end. Since E32 each patch has its one try again.

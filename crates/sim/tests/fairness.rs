@@ -353,3 +353,19 @@ fn a_few_writers_of_one_large_document_all_get_their_turns() {
         assert!(slowest.iter().all(|&took| took < 5 * SECOND), "{slowest:?}");
     });
 }
+
+#[test]
+fn dozens_of_writers_of_one_large_document_get_their_turns_in_order() {
+    Simulation::run(0, shape(16), async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        time(cluster, GATEWAYS[0], vec![put("large", 100_000)]).await;
+        let end = Instant::now() + 10 * SECOND;
+        let writers = (0..48).map(async |_| {
+            while Instant::now() < end {
+                let took = time(cluster, GATEWAYS[0], vec![patch("large")]).await;
+                assert!(took < 4 * SECOND, "{took:?}");
+            }
+        });
+        join_all(writers).await;
+    });
+}

@@ -6,15 +6,13 @@ use epochal_model::{Action, ErrorKind, IdempotencyKey, NodeState, Schema, Unknow
 use epochal_sim::{Cluster, Condition, PREVIOUS_BUILD, Shape, Simulation};
 use futures::future::{join, join_all};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const THREADS: u64 = 4;
 const ZONES: [&str; 4] = ["gcdt", "gcdt gdt", "gc d t", "gcd t t"];
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Of one large document, and more than an epoch pays for.
 const PATCHES: u64 = 40;
-/// So many costly writes may wait at a gateway. Only further ones may get a 429.
-const PLACES: u64 = 32;
 
 /// Set `SEEDS` to try more.
 #[test]
@@ -94,30 +92,15 @@ async fn put_large(cluster: &Cluster) {
 }
 
 /// Sends the same patches each time, at once and each with its key. Gives the versions that they made.
-///
-/// One that finds no place is sent again. If all could be, none might be under way at the moment that a story is about.
 async fn patch_large(cluster: &Cluster, gateway: usize) -> Vec<Result<u64, ErrorKind>> {
     let patch = async |gateway: Gateway, number: u64| {
         let update = Update { patch: format!(r#"{{"n":{number}}}"#).into(), upsert: None, detect_noop: false };
         let key = IdempotencyKey::new(&number.to_le_bytes(), &[]).of(1);
-        let (began, mut was_refused) = (Instant::now(), false);
-        let outcomes = loop {
-            let writes = write_to_large(Action::Update(update.clone()));
-            match gateway.write(writes, Some(key), PATIENCE.saturating_sub(began.elapsed())).await {
-                Err(error) if error.kind == ErrorKind::Overloaded && began.elapsed() < PATIENCE => {
-                    was_refused = true;
-                    sleep(Duration::from_secs(1)).await
-                }
-                outcomes => break outcomes.unwrap(),
-            }
-        };
-        (outcomes[0].result.as_ref().map(|written| written.version).map_err(|error| error.kind), was_refused)
+        let outcomes = gateway.write(write_to_large(Action::Update(update)), Some(key), PATIENCE).await.unwrap();
+        outcomes[0].result.as_ref().map(|written| written.version).map_err(|error| error.kind)
     };
     let all = |gateway: Gateway| join_all((0..PATCHES).map(move |number| patch(gateway.clone(), number)));
-    let (results, refusals): (Vec<_>, Vec<_>) =
-        cluster.run_on(gateway, all).unwrap().await.unwrap().into_iter().unzip();
-    let refused = refusals.into_iter().filter(|&was_refused| was_refused).count() as u64;
-    assert!(refused <= PATCHES - PLACES, "{refused} patches got a 429");
+    let results = cluster.run_on(gateway, all).unwrap().await.unwrap();
     let mut versions = Vec::from_iter(results.iter().flatten().copied());
     versions.sort();
     assert_eq!(versions, Vec::from_iter((2..).take(versions.len())), "each patch is applied once");

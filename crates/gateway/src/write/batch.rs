@@ -41,6 +41,8 @@ const RESULTS_PATIENCE: Duration = Duration::from_millis(200);
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 /// A costly request whose turn would leave it less than this is refused, rather than left with an unknown outcome.
 const TIME_TO_APPLY: Duration = Duration::from_millis(500);
+/// Likewise, one that would reach the front of its line with less.
+const TIME_AT_THE_FRONT: Duration = Duration::from_secs(1);
 /// How long a request waits for the room that is kept for others, which is more than they take.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -288,19 +290,23 @@ impl BatchTask {
                 Deferral::DisksFull => continue,
                 _ => {}
             }
-            let Deferral::Costly(wait) = deferral else {
+            let Deferral::Costly(partition, wait) = deferral else {
                 if self.requests.iter().all(|request| request.reply.is_closed()) {
                     return Err(not_sealed().into());
                 }
                 self.requests.iter().for_each(|request| request.claim.note_no_room());
                 continue;
             };
-            if self.requests.len() > 1 {
-                return Err(Unsealed::Mixed);
-            }
+            let [request] = &self.requests[..] else { return Err(Unsealed::Mixed) };
             let Some(wait) = wait else { continue };
-            place = place.or_else(|| self.gateway.queue.deferred.try_acquire().ok());
-            if place.is_none() || Instant::now() + wait + TIME_TO_APPLY > self.deadline {
+            let is_too_late = Instant::now() + wait + TIME_TO_APPLY > self.deadline;
+            if place.is_none() && !is_too_late {
+                request.claim.note_put_off();
+                // Its staging rests meanwhile.
+                let by = self.deadline - TIME_AT_THE_FRONT.min((self.deadline - Instant::now()) / 2);
+                place = self.gateway.queue.lines.reach_front(partition, by).await;
+            }
+            if place.is_none() || is_too_late {
                 let reason = "this request is costly, and the replicas are still busy with earlier costly ones";
                 return Err(ErrorKind::Overloaded.because(reason).into());
             }

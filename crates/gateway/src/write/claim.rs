@@ -10,6 +10,7 @@ pub(crate) struct Claim(watch::Sender<State>);
 struct State {
     holder: Option<Holder>,
     has_found_no_room: bool,
+    is_put_off: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +50,15 @@ impl Claim {
     /// Takes note that a partition has had no room for the request's batch.
     pub fn note_no_room(&self) {
         self.0.send_if_modified(|state| !std::mem::replace(&mut state.has_found_no_room, true));
+    }
+
+    /// Takes note that a partition finds the request costly, and has it wait for its turn.
+    pub fn note_put_off(&self) {
+        self.0.send_if_modified(|state| !std::mem::replace(&mut state.is_put_off, true));
+    }
+
+    pub async fn until_put_off(&self) {
+        let _ = self.0.subscribe().wait_for(|state| state.is_put_off).await;
     }
 
     /// Withdraws the request if, at this time or later, it has found no room and is not proposed. Otherwise it never returns.

@@ -6,6 +6,7 @@
 
 mod batch;
 mod claim;
+mod line;
 mod patched;
 pub mod patience;
 mod rehearsal;
@@ -16,10 +17,11 @@ mod targets;
 mod timing;
 
 use crate::admin::outcome_unknown;
-use crate::admission::Work;
+use crate::admission::{Ticket, Work};
 use crate::tuning::batches::{FULL_BATCH_BYTES, SMALL_BATCHES_AT_ONCE};
 use crate::write::batch::BatchTask;
 use crate::write::claim::Claim;
+use crate::write::line::Lines;
 use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
 use crate::write::space::LastRefresh;
@@ -37,17 +39,16 @@ use epochal_replica::ids;
 use epochal_replica::messages::LARGE_SLICE_BYTES;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::{collections::VecDeque, future::poll_fn, pin::pin, time::Duration};
+use std::{collections::VecDeque, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
 const MEMORY_FOR_EACH_WRITE: usize = 512;
-/// Many more costly requests that wait for their turn would pass for an overload, in which everybody's are refused.
-const MAX_DEFERRED: usize = 32;
 /// The coordinator lets no more be under way.
 const AMPLIFIED_AT_ONCE: usize = 2;
 /// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
@@ -66,8 +67,7 @@ pub(crate) struct Queue {
     window: Arc<Semaphore>,
     /// Held by the one write that is [sure to fit](Request::must_fit).
     turn_to_fit: Arc<Semaphore>,
-    /// Held by each costly request that a partition has put off.
-    deferred: Semaphore,
+    lines: Lines,
     /// Held by each request that its mapping [amplifies](rehearsal).
     amplified: Arc<Semaphore>,
     last_refresh: LastRefresh,
@@ -237,6 +237,7 @@ impl Gateway {
             queue.requests.lock().push_back(request);
             queue.arrived.notify_one();
         }
+        let mut ticket = Some(ticket);
         let replied = async {
             tokio::select! {
                 biased;
@@ -244,10 +245,13 @@ impl Gateway {
                 () = claim.withdraw_for_want_of_room(deadline - TIME_AFTER_NO_ROOM.min(timeout / 2)) => {
                     Ok(Err(ErrorKind::Overloaded.because("the replicas are being sent more than their memory allows")))
                 }
+                // Many that wait for their turn would pass for an overload, in which everybody's requests are refused.
+                never = claim.until_put_off().map(|()| ticket = None).then(|()| pending()) => never,
             }
         };
-        match punctual::by(deadline, pin!(replied)).await {
-            Some(Ok(outcomes)) => outcomes.inspect(|_| ticket.finish()),
+        let replied = punctual::by(deadline, pin!(replied)).await;
+        match replied {
+            Some(Ok(outcomes)) => outcomes.inspect(|_| ticket.into_iter().for_each(Ticket::finish)),
             // Partitions stage nothing that their disks have no room for.
             _ if claim.withdraw() => Err(self.0.refusal_by(Roster::write_block).unwrap_or_else(|| {
                 ErrorKind::Unavailable.because(format!(
@@ -288,7 +292,7 @@ impl Queue {
             window_bytes,
             window,
             turn_to_fit: Arc::new(Semaphore::new(1)),
-            deferred: Semaphore::new(MAX_DEFERRED),
+            lines: Lines::new(),
             amplified: Arc::new(Semaphore::new(AMPLIFIED_AT_ONCE)),
             last_refresh: LastRefresh::default(),
         }

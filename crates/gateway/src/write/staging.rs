@@ -21,7 +21,7 @@ const TIME_FOR_THE_OTHERS: Duration = Duration::from_millis(100);
 /// News that a slice has been put off.
 pub(crate) enum Deferral {
     /// A replica finds a request in it costly. With the least that it has to wait, if no majority will take it sooner.
-    Costly(Option<Duration>),
+    Costly(PartitionId, Option<Duration>),
     /// A replica has no room for it, and the others do not make up for that.
     NoRoom,
     /// No majority has room for it, and some replica says that it is the disks that lack it.
@@ -110,7 +110,7 @@ async fn stage_slice(
                     deferring.lock().insert(node);
                     let is_decisive = deferring.lock().len() + needed > replicas.len();
                     if refusal != Refusal::NO_ROOM && refusal != Refusal::DISK_FULL {
-                        let _ = deferrals.send(Deferral::Costly(is_decisive.then_some(wait)));
+                        let _ = deferrals.send(Deferral::Costly(stage.partition, is_decisive.then_some(wait)));
                         // If it asked less often as it waited, each turn would go to a newcomer.
                         pause = wait.max(if stage.slice.len() < LARGE_SLICE_BYTES { STAGE_AGAIN } else { pause });
                     } else if refusal == Refusal::NO_ROOM {
