@@ -44,3 +44,8 @@ it fell from 9.4 s to 2.4 s.
 Turns still went by chance, and of 48 writers at one gateway many got a 429. That was [E32](e32-writers-of-one-document-were-refused.md).
 
 Two stories in `upgrades.rs` were changed to send a refused patch again, without end. Since E32 each patch has its one try again.
+
+**Each part of the fix was taken out again,** to see which tests notice. Without the third account, `tiny_patches_of_a_large_document_keep_only_their_own_kind_waiting` fails.
+`a_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting` no longer does, nor without the rehearsal, most likely since its requests share slices that are paced as large.
+So `a_tiny_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting` was added, which fails without either. `a_few_writers_of_one_large_document_all_get_their_turns` passed with its
+slices asking less often, and E32's story is the stricter one.

@@ -150,6 +150,19 @@ fn a_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiti
     });
 }
 
+/// Nor does its size, so that even a batch of many makes a small slice.
+#[test]
+fn a_tiny_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting() {
+    Simulation::run(0, shape(16), async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        let words = Vec::from_iter((0..100).map(|number| format!("w{number}")));
+        let made = write("brief", Action::Index(format!(r#"{{"title":"{}"}}"#, words.join(" ")).into()));
+        let grown_and_gone = [vec![made], vec![patch("brief"); 20], vec![write("brief", Action::Delete)]];
+        let applied = flood_beside_a_bystander(cluster, grown_and_gone.concat()).await;
+        assert!(applied > 100, "{applied}");
+    });
+}
+
 /// A connection carries a megabyte in the time of its delay.
 #[test]
 fn a_small_write_does_not_queue_behind_a_bulk_on_a_slow_link() {
