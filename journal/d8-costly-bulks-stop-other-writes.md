@@ -29,8 +29,8 @@ In `crates/sim/tests/fairness.rs`: `a_small_write_waits_for_only_one_of_many_hea
 `large_slices_that_wait_for_their_epoch_leave_room_for_small_ones` is in `staging.rs`.
 
 The reproducer was run twice, with all three nodes on four cores of a busy machine. **It held once and failed once.** In the first run, each of the bystander's 318 writes got a 200, the slowest in 3.6 s. Of each 16 costly bulks, 11 were applied and 5 got a 429.
-The second was of a later build. There 22 of 307 writes beside costly bulks got a 504, and even the control's cheap bulks kept a write for 2.9 s, where they had for 1.7. Most likely one bulk alone then outlasted the 5 s,
-which is E6, but that was not measured. It has not been run on a quiet machine.
+The second was of a later build. There 22 of 307 writes beside costly bulks got a 504, and even the control's cheap bulks kept a write for 2.9 s, where they had for 1.7. Two more runs, of a release build, also held once and failed once.
+The cause was [another bug](d8-one-id-many-times-took-quadratic-time.md), which added seconds to each bulk. With that fixed it held, and the slowest write took 3.9 s. That is the wait for one costly bulk, E6.
 
 The check of promises, with seed 4205 and `--speculate`, still had 6 requests fail under `costly-bulks`, where it had 25 to 32. Each had a `timeout` of 2 s, and one bulk's epoch took that long: E6 again.
 
@@ -44,3 +44,5 @@ An index with analyzers of its own, a `flat_object`, three multi-fields on one f
 
 With the ordinary loads that are listed [for D9](d9-tiny-patches-stop-other-writes.md#attacked), which found nothing here. By reading only: a heavy bulk that waits for over 30 s gets a 504 though it was not applied.
 The contract allows that, and its gateway cannot tell, since an unanswered copy of the proposal might have been sealed and forgotten. A retry with its key is safe.
+
+**Each part of the fix was taken out again.** Without the sealer's bound both stories fail, without the gateway's rehearsal the second does, and without the room for small slices the test in `staging.rs` does.

@@ -251,3 +251,17 @@ async fn any_number_of_groups_leave_a_document_editable_but_later_fields_may_not
     widen(&mut partition, [again]);
     assert_eq!(partition.apply(&[vec![patch("a", json!({"n": 2}))]]).outcomes, [[TOO_COSTLY]]);
 }
+
+/// It goes by the time of its own thread, so a busy machine makes no difference.
+#[tokio::test(flavor = "multi_thread")]
+async fn writing_one_id_many_times_takes_no_longer_once_it_has_many_versions() {
+    const WRITES: u64 = 100_000;
+    let mut partition = Partition::new(json!({})).await;
+    let took = [1, 2, 3, 4].map(|round| {
+        let deletes = Vec::from_iter((0..WRITES).map(|_| item("1", Action::Delete)));
+        let (applied, took) = epochal_platform::cpu_time_of(|| partition.apply(&[deletes]));
+        assert_eq!(applied.outcomes[0].last(), Some(&Ok(round * WRITES)));
+        took
+    });
+    assert!(took[2].min(took[3]) < 5 * took[0], "{took:?}");
+}

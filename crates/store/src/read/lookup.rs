@@ -1,9 +1,23 @@
 //! Finding many rows at once.
 
-use super::{Row, Snapshot, part::Kind};
+use super::{Part, Row, Snapshot, part::Kind};
 use crate::Key;
 use epochal_model::Seq;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
+use std::{collections::BTreeMap, sync::OnceLock};
+
+/// Going through a list of this length takes about as long as finding it.
+const LONG_LIST: usize = 1024;
+
+/// What each long list has been found to end in, by its part's seqs and its term.
+///
+/// A memtable verifies all of a list each time that it is opened, and an id's list has a posting for each recent version.
+/// So a bulk that writes one document many times would otherwise take time by the square of that number.
+#[derive(Default)]
+pub(super) struct Found(OnceLock<Mutex<BTreeMap<Place, Option<Seq>>>>);
+
+type Place = ([Seq; 2], Vec<u8>);
 
 impl Snapshot {
     /// As [`find`](Self::find) for each of a few dozen terms, when the rows' blobs are wanted too. One lookup is a
@@ -28,7 +42,7 @@ impl Snapshot {
                 }
             }
             for &(place, key) in &likely {
-                rows[place] = part.postings(key).and_then(|postings| postings.find_last(|seq| Row::find(part, seq)));
+                rows[place] = self.find_in(part, key);
             }
             missing.retain(|&(place, _)| rows[place].is_none());
         }
@@ -36,7 +50,21 @@ impl Snapshot {
         rows
     }
 
-    /// The same for [`row`](Self::row).
+    /// The newest living row of a part that has a term.
+    pub(super) fn find_in<'a>(&self, part: Part<'a>, key: Key<'_>) -> Option<Row<'a>> {
+        let place = || ([part.seqs().start, part.seqs().end], key.bytes.to_vec());
+        if let Some(seq) = self.found.0.get().and_then(|found| found.lock().get(&place()).copied()) {
+            return Row::find(part, seq?);
+        }
+        let postings = part.postings(key)?;
+        let row = postings.find_last(|seq| Row::find(part, seq));
+        if postings.len() >= LONG_LIST {
+            self.found.0.get_or_init(Default::default).lock().insert(place(), row.map(|row| row.seq));
+        }
+        row
+    }
+
+    /// As [`find_all`](Self::find_all), for [`row`](Self::row).
     pub fn rows(&self, seqs: impl Iterator<Item = Seq>) -> Vec<Option<Row<'_>>> {
         let home = |seq| (seq, self.parts().find(|part| part.seqs().contains(&seq)));
         let homes: SmallVec<[_; 16]> = seqs.map(home).collect();

@@ -47,12 +47,13 @@ pub struct Snapshot {
     /// Of each of the table's memtables.
     extents: SmallVec<[Extent; 6]>,
     allowance: Arc<Allowance>,
+    found: lookup::Found,
 }
 
 impl Snapshot {
     pub(crate) fn new(table: Arc<Table>, epoch: Epoch, allowance: Arc<Allowance>) -> Snapshot {
         let extents = table.memtables.iter().map(|memtable| memtable.read().extent(epoch)).collect();
-        Snapshot { table, epoch, extents, allowance }
+        Snapshot { table, epoch, extents, allowance, found: Default::default() }
     }
 
     /// The epoch shown.
@@ -99,7 +100,7 @@ impl Snapshot {
     pub fn find(&self, term: &[u8]) -> Option<Row<'_>> {
         let key = Key::new(term);
         self.table.segments.iter().for_each(|settled| settled.segment.prefetch(key));
-        self.parts().rev().find_map(|part| part.postings(key)?.find_last(|seq| Row::find(part, seq)))
+        self.parts().rev().find_map(|part| self.find_in(part, key))
     }
 
     /// Every living row that has a term, newest first.
