@@ -16,13 +16,25 @@ The stall is in the design. All items of a bulk share an epoch, epochs are appli
 
 Large slices have a connection of their own. And a write now waits for only one large bulk, [not for six epochs of them](d8-costly-bulks-stop-other-writes.md).
 
-**The wait for that one is not fixed.** The contract allows 100 MB in one epoch, so the bulk can be neither refused nor cut up. The cure would be to analyse it while it is staged, and leave only the numbering of its versions
-for its epoch. Groups would have to build their part beforehand too. That was not tried.
+A partition used to apply even a huge epoch at the priority at which it gives way to searches, and a thread cannot take its priority back. A record of 1 MB or more now has the full priority.
+With four busy loops on the nodes' four cores, that cut the reproducer's longest write from 14.9 s to 6.1 s, in one run of each. Bulks that write one id many times [had a cause of their own](d8-one-id-many-times-took-quadratic-time.md).
+
+**The wait for one bulk is not fixed.** The contract allows 100 MB in one epoch, so the bulk can be neither refused nor cut up. A profile of the reproducer, on a release build, shows what work done beforehand could save:
+
+| Of the time that applying takes | Share | Could it be done while the bulk is staged? |
+| --- | --: | --- |
+| Parsing and analysing the documents | 7% | Yes |
+| The rest of deriving rows and feeds: lookups, postings, sorting | 54% | Only on a guess of the seqs, the old versions, the placements and the epoch's other writes, with the very same bytes on a replica that did not guess |
+| Putting them in the memtables of the partitions and the groups | 39% | No: a memtable's seqs ascend, and tell their epoch |
+
+So analysing beforehand would shorten a wait of 4.2 s to 3.9 s, and deriving everything would leave 1.6 s, or 4 s for 100 MB. Neither was built. A cure has to build the bulk's segments aside, at partitions and groups,
+and give them their seqs when its epoch comes, mending whatever was written to the same ids meanwhile. Holding other writes back with a 429 would spare them the 504, but stop them just the same.
 
 ## The test
 
 `a_small_write_does_not_queue_behind_a_bulk_on_a_slow_link` in `crates/sim/tests/fairness.rs`. Before, the write took 1.7 s beside the bulk and 0.66 s alone.
+The priority has no test, since a simulation has none.
 
 ## What it cost
 
-One more connection from a gateway to each node that it sends a large slice to.
+One more connection from a gateway to each node that it sends a large slice to. Where cores are short, searches now share them equally with the first large epoch of a load, as they did with the later ones.

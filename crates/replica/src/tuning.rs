@@ -70,6 +70,8 @@ pub mod applying {
     /// has begun.
     pub const MAX_TIME_BEHIND_READS: Duration = Duration::from_millis(150);
     pub const HURRY_FOR: Duration = Duration::from_secs(2);
+    /// So a record of this size never gives way. It may take seconds, for which every later write waits.
+    pub const LONG_RECORD_BYTES: usize = 1 << 20;
     /// A group applies a record of up to this much on the worker that fetched it. That is about ten milliseconds' work.
     pub const GROUP_INLINE_BYTES: usize = 512 << 10;
 }

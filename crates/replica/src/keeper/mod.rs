@@ -24,7 +24,9 @@ use crate::messages::{PassOn, ReadLog, Refusal};
 use crate::partition::digests::{Divergence, Doubt};
 use crate::replica::{Progress, Replica};
 use crate::routes::Hedge;
-use crate::tuning::applying::{GROUP_INLINE_BYTES, HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, MAX_TIME_BEHIND_READS};
+use crate::tuning::applying::{
+    GROUP_INLINE_BYTES, HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, LONG_RECORD_BYTES, MAX_TIME_BEHIND_READS,
+};
 use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, Receipt, Report};
@@ -260,10 +262,11 @@ impl Keeper<'_> {
         if record.len() <= self.context.host.limit(inline_bytes) && apply(&record, INLINE_COST)? {
             return Ok(());
         }
+        let is_long = record.len() >= LONG_RECORD_BYTES;
         let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "patience was unlimited"));
         let began = self.context.host.now();
         let is_late = sealed.0 >= self.next_epoch().0 + LATE || began < *self.replica.hurry_until.lock();
-        if is_partition && !is_late {
+        if is_partition && !is_late && !is_long {
             self.replica.jobs.run_behind_reads(job).await?;
             let now = self.context.host.now();
             if now > began + MAX_TIME_BEHIND_READS {
