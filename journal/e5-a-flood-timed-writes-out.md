@@ -37,6 +37,8 @@ Those 8 were 503s, which began as a killed node came back. Three causes were fou
 - **A batch that had once been proposed could never be refused,** though the coordinator had turned it away, for new rules or for a stager that had restarted or moved. If it then found no room, it timed out. It now gives its claims back.
 - **Only a refusal in the last 2 s counted.** A slice that was turned away until just before, and then kept for a second by the throttle, was proposed with too little time left. An earlier one now counts too.
 
+The witness then passed with `--overload` on two cores, in one run of seed 1 and one of seed 2.
+
 No refused write was found to be applied. The stories `a_flood_gets_429s_…` compare the documents' versions with the number of successes, also while stagers restart, and so does the witness.
 
 A write that is let in can still get a 504 on a machine that takes over 2 s for its epoch, which is [E6](e6-a-bulk-holds-up-other-writes.md).
