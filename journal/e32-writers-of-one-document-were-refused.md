@@ -17,6 +17,7 @@ One that has not come so far with a second left gets a 429.
 ## The test
 
 `dozens_of_writers_of_one_large_document_get_their_turns_in_order` in `crates/sim/tests/fairness.rs`, which got a 429 without the line.
+On a build whose line gave up with 2 s left, the reproducer's load had no 429 at 8G, and 76 of 332 at 1G, where a turn comes every 3.4 s. Hence the one second.
 
 ## What it cost
 
