@@ -60,4 +60,8 @@ pub mod sweeping {
     /// Among many other writes, each batch takes long. They are then made larger, until reissues are this share of all.
     pub const SHARE_OF_WRITES: f64 = 0.04;
     pub const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
+    /// A sweep may last for minutes, and its pauses between batches are too short to see. So it rests after each spell,
+    /// and a node that stays busy through a rest is known to have other work.
+    pub const SPELL: Duration = Duration::from_secs(3);
+    pub const REST: Duration = Duration::from_secs(1);
 }

@@ -1,11 +1,13 @@
 //! Terms that are split and moved while they are read. Every call is checked as in a random run.
 
-use epochal_model::ErrorKind;
+use epochal_gateway::{Gateway, ReadOptions, Reader};
+use epochal_model::{Action, ErrorKind, Expect, Field, FieldId, FieldKind, Schema, Term, Write};
 use epochal_sim::Condition::{Down, Frozen};
 use epochal_sim::Landmark::{PinnedSplitRead, Reissued, TermSettled};
 use epochal_sim::{Shape, Simulation};
+use futures::future::try_join_all;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const GATEWAYS: [usize; 3] = [0, 3, 6];
 const HOUR: Duration = Duration::from_secs(3600);
@@ -100,4 +102,41 @@ fn a_placement_is_not_settled_while_writes_that_came_before_it_are_yet_to_be_vis
             },
         );
     }
+}
+
+/// `tools/amplify` wants the nodes to rest within ten seconds of a read's timeout, whatever else is going on.
+#[test]
+fn a_long_sweep_rests_every_few_seconds() {
+    const TERMS: usize = 150;
+    const SECOND: Duration = Duration::from_secs(1);
+    Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(2), async |simulation @ Simulation { cluster, .. }| {
+        let place_all = async |gateway: Gateway| {
+            let schema = Schema { fields: vec![Field::new("tag", FieldKind::Keyword)], ..Schema::default() };
+            gateway.create_index("tags", 2, schema, 5 * SECOND).await?;
+            let put = |number| {
+                let action = Action::Index(format!(r#"{{"tag":"{number}"}}"#).into());
+                Write { index: "tags".into(), expect: Expect::Index, id: None, action, if_seq: None, extras: None }
+            };
+            gateway.write((0..TERMS).map(put).collect(), None, 5 * SECOND).await?;
+            let options = ReadOptions { min_epoch: None, pin: None, timeout: SECOND };
+            let id_of = async |reader: Reader| Ok(reader.indexes().iter().find(|it| it.name == "tags").unwrap().id);
+            let index = gateway.read(options, id_of).await?.value;
+            let terms = (0..TERMS).map(|number| Term::new(FieldId(0), number.to_string().as_bytes()));
+            try_join_all(terms.map(|term| gateway.place_term(index, term, vec![0, 1]))).await
+        };
+        cluster.run_on(GATEWAYS[0], place_all).unwrap().await.unwrap().unwrap();
+
+        let settled = || simulation.coverage().of(TermSettled) as usize;
+        let (began, mut rested, mut changed, mut seen) = (Instant::now(), Instant::now(), Instant::now(), 0);
+        while seen < TERMS {
+            sleep(SECOND / 20).await;
+            if std::mem::replace(&mut seen, settled()) < seen {
+                changed = Instant::now();
+            } else if changed.elapsed() > SECOND * 3 / 4 {
+                rested = Instant::now();
+            }
+            assert!(rested.elapsed() < 5 * SECOND && began.elapsed() < 60 * SECOND, "{seen} terms are settled");
+        }
+        assert!(began.elapsed() > 6 * SECOND, "the sweep was too short to show anything");
+    });
 }

@@ -4,7 +4,7 @@
 //! posting goes where the newest placement says. So every epoch on the way is exact, and pins keep what they need.
 
 use super::{TIMEOUT, WriteRates};
-use crate::tuning::sweeping::{BETWEEN_BATCHES, MAX_BATCH, MIN_BATCH, SHARE_OF_WRITES};
+use crate::tuning::sweeping::{BETWEEN_BATCHES, MAX_BATCH, MIN_BATCH, REST, SHARE_OF_WRITES, SPELL};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::Intent;
 use epochal_events::{Event, emit};
@@ -17,17 +17,19 @@ const BATCHES_A_TURN: usize = 100;
 const IDLE: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(gateway: &Gateway, rates: &WriteRates) {
+    let mut spell = Spell::default();
     loop {
         sleep(IDLE).await;
         let Ok(view) = gateway.0.watermarks.good_enough().await else { continue };
         if view.catalog.current().all(|index| index.splits.iter().all(|split| split.unsettled() == 0)) {
+            spell = Spell::default();
             continue;
         }
         // The catalog may be ahead of the watermark, and a sweep must see every version before the placements in it.
         gateway.0.watermarks.confirm(view.sealed).await;
         for index in view.catalog.current() {
             for split in index.splits.iter().filter(|split| split.unsettled() > 0) {
-                if let Err(error) = sweep(gateway, rates, index, &split.term, split.newest().from).await {
+                if let Err(error) = sweep(gateway, rates, &mut spell, index, &split.term, split.newest().from).await {
                     tracing::debug!("the sweep of {:?} is put off: {error}", split.term);
                     sleep(IDLE).await;
                 }
@@ -36,14 +38,35 @@ pub(super) async fn run(gateway: &Gateway, rates: &WriteRates) {
     }
 }
 
+/// When sweeping last began after a rest, whichever terms it has been at since.
+#[derive(Default)]
+struct Spell(Option<Instant>);
+
+impl Spell {
+    async fn rest_if_over(&mut self) {
+        if self.0.take_if(|began| began.elapsed() > SPELL).is_some() {
+            sleep(REST).await;
+        }
+        self.0.get_or_insert_with(Instant::now);
+    }
+}
+
 /// Reissues versions below a seq that have a term, and tells the coordinator if there are none.
 ///
 /// All of those were written before the placement that starts at that seq, which is visible. So a fresh read sees
 /// them, and if it sees none, then no later epoch has any.
-async fn sweep(gateway: &Gateway, rates: &WriteRates, index: &Index, term: &Term, below: Seq) -> Result<(), Error> {
+async fn sweep(
+    gateway: &Gateway,
+    rates: &WriteRates,
+    spell: &mut Spell,
+    index: &Index,
+    term: &Term,
+    below: Seq,
+) -> Result<(), Error> {
     let mut unswept = below;
     let mut batch = MIN_BATCH;
     for _ in 0..BATCHES_A_TURN {
+        spell.rest_if_over().await;
         let began = Instant::now();
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
         match gateway.read(options, |reader| holders(reader, index, term, unswept, batch)).await?.value {
