@@ -1,5 +1,7 @@
 # E4: `amplify` took its own bystander for work after a timeout
 
+**The changes to the check that this describes have all been [undone](#as-it-was-before).**
+
 **How it showed.** On `438c8c9` with 20 cores, `amplify --short` reported "work went on for 50s after the timeout" in cases 0 and 1. It had passed on `0b97833` with 12.
 
 **The cause.** The check asked that each node use under half a core, while its bystander went on making 50 epochs a second. On that machine such traffic alone, with no hostile request
@@ -45,5 +47,13 @@ It is weaker than before `a403079` in just these places:
 1. In `--short`, at a baseline of 45 to 50%, up to a tenth of a core passes if it stops with the bystander. The old check passed up to 5% there, and failed by noise.
 2. From 50%, where the old check always failed, the same passes. The baseline is the busiest node's, so on another node more can.
 3. During reissuing, which the old check took for a finding, work is missed if only a read's first copy leaves it and it ends before the reissuing does. A node's CPU time cannot tell the two apart.
+
+## As it was before
+
+No excuse could be made as strict as having none. So `comes_to_rest`, its caller and the bystander are again those of the commit before `a403079`, to the letter. The two reasons for the excuses were dealt with outside the check.
+
+- **Reissuing kept the nodes busy for minutes on end.** It now rests for a second after every three (`gateway/src/heat/sweep.rs`). Work that a read has left goes on through such a rest, and is a finding.
+  The test is `a_long_sweep_rests_every_few_seconds`. It costs a quarter of the speed at which a hot term is moved.
+- **The bystander alone took half a core where there were twenty,** and 27% on four. CI now runs `amplify --short` on four. A machine on which it takes half fails the check, as it always did.
 
 [The other findings of E4](e4-bursts-of-steps-held-the-workers.md) have an entry of their own.

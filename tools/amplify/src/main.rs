@@ -44,7 +44,7 @@ struct Cli {
     /// Each of the three nodes' budget, in megabytes. All are killed as soon as one passes it
     #[arg(long, default_value_t = 1024)]
     memory: u64,
-    /// The first of twelve ports
+    /// The first of six ports
     #[arg(long, default_value_t = 19400)]
     port: u16,
     /// The binary to test [default: the one beside this program]

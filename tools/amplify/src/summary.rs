@@ -8,8 +8,6 @@ pub struct Summary {
     pub cases: u64,
     pub peaks: Peaks,
     pub findings: Vec<String>,
-    /// Reads that timed out while a hot term's documents were being reissued.
-    pub reads_sent_again: u64,
     /// How often each kind of request got each status.
     statuses: BTreeMap<&'static str, BTreeMap<u16, u64>>,
     largest_answer_bytes: usize,
@@ -47,7 +45,6 @@ impl Summary {
             self.largest_answer_bytes >> 20,
             self.peaks.standstill,
         );
-        println!("{} reads were sent again, to judge their work apart from reissuing", self.reads_sent_again);
         println!("{} findings", self.findings.len());
         self.findings.iter().for_each(|finding| println!("  {finding}"));
     }

@@ -19,13 +19,7 @@ const HOUSEKEEPING_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DISK_BYTES: u64 = 3 << 30;
 /// A node is at rest if it uses less than half a core for this long.
 const REST: Duration = Duration::from_millis(300);
-/// What is left for noise, where the bystander is heavy.
-const MARGIN: Duration = REST.checked_div(10).unwrap();
-const REISSUING_PATIENCE: Duration = Duration::from_secs(180);
-const MIN_TIMEOUT: Duration = Duration::from_millis(10);
 const FURTHER_PAGES: usize = 2;
-/// Of one cluster.
-const PORTS: u16 = 6;
 
 /// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
 struct Launch<'a> {
@@ -35,36 +29,16 @@ struct Launch<'a> {
 
 struct Trial<'a> {
     cli: &'a Cli,
-    epochal: &'a Path,
     limits: Limits,
     cluster: &'a Cluster,
     gateways: Vec<Node>,
     watch: &'a Watch<'a>,
-    /// What the bystander alone makes the busiest node use in a [`REST`].
-    baseline: Duration,
 }
 
 /// Starts a cluster, and takes cases until they run out or the cluster has to be replaced.
 pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, summary: &mut Summary) -> Result<()> {
-    with_cluster(cli, epochal, cli.port, |launch, trial| {
-        println!("The bystander alone takes {:?} of a node's CPU in {REST:?}.", trial.baseline);
-        for number in cases {
-            if let Some(finding) = trial.run_case(number, summary) {
-                summary.note_finding(cli.seed, number, finding);
-                launch.show_complaints();
-                break;
-            }
-            if trial.cluster.usage().disk > MAX_DISK_BYTES {
-                break;
-            }
-        }
-    })
-}
-
-/// Starts a cluster and its bystander, and measures what that alone takes.
-fn with_cluster<T>(cli: &Cli, epochal: &Path, port: u16, work: impl FnOnce(&Launch, &Trial) -> T) -> Result<T> {
     let launch = Launch { epochal, dir: TempDir::with_prefix("amplify-")? };
-    launch.run(&["up", "--port", &port.to_string(), "--memory", &format!("{}M", cli.memory)])?;
+    launch.run(&["up", "--port", &cli.port.to_string(), "--memory", &format!("{}M", cli.memory)])?;
     let cluster = Cluster::open(launch.dir.path())?;
     let gateways: Vec<Node> =
         cluster.nodes.iter().flat_map(|node| &node.url).map(|url| Node::new(url)).collect::<Result<_>>()?;
@@ -72,28 +46,21 @@ fn with_cluster<T>(cli: &Cli, epochal: &Path, port: u16, work: impl FnOnce(&Laun
 
     let limits = cli.limits();
     let watch = Watch::new(&cluster, limits);
+    let trial = Trial { cli, limits, cluster: &cluster, gateways, watch: &watch };
     std::thread::scope(|scope| {
         let _watching = watch.start(scope)?;
-        let mut samples: [Duration; 5] = std::array::from_fn(|_| most_cpu_used(&cluster));
-        samples.sort();
-        let baseline = samples[samples.len() / 2];
-        Ok(work(&launch, &Trial { cli, epochal, limits, cluster: &cluster, gateways, watch: &watch, baseline }))
+        for number in cases {
+            if let Some(finding) = trial.run_case(number, summary) {
+                summary.note_finding(cli.seed, number, finding);
+                launch.show_complaints();
+                break;
+            }
+            if cluster.usage().disk > MAX_DISK_BYTES {
+                break;
+            }
+        }
+        Ok(())
     })
-}
-
-/// Whether so much CPU time in a [`REST`] may be that of a bystander which takes `baseline`.
-fn may_be_bystanders(used: Duration, baseline: Duration, is_short: bool) -> bool {
-    // Below this nothing is excused. `--short` must never fail by chance, so it begins before noise can reach half a core.
-    let heavy = if is_short { REST / 2 - MARGIN / 2 } else { REST / 2 };
-    baseline >= heavy && used < baseline + MARGIN
-}
-
-/// By any one node, during a [`REST`].
-fn most_cpu_used(cluster: &Cluster) -> Duration {
-    let cpu_times = || cluster.nodes.iter().map(|node| node.cpu_time().unwrap_or_default());
-    let before: Vec<Duration> = cpu_times().collect();
-    std::thread::sleep(REST);
-    cpu_times().zip(before).map(|(after, before)| after.saturating_sub(before)).max().unwrap_or_default()
 }
 
 impl Trial<'_> {
@@ -101,7 +68,6 @@ impl Trial<'_> {
         summary.cases += 1;
         let mut story = String::new();
         let shots = generate::case(self.cli.seed, number, self.gateways.len());
-        let shots = shots.take(if self.cli.short { generate::ORDINARY_REQUESTS } else { usize::MAX });
         for shot in shots.filter(|shot| !self.cli.skip.iter().any(|kind| kind == shot.kind.name)) {
             let outcome = self.fire(&shot, summary);
             self.watch.wait_for_bystander();
@@ -133,8 +99,15 @@ impl Trial<'_> {
 
     /// Sends all the copies at once, and tells how the slowest fared.
     fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
-        let answers = self.send_copies(shot, summary);
-        if shot.kind.only_reads && has_timed_out(&answers) && !self.work_stops(shot, summary) {
+        let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).ok();
+        let answers: Vec<Answer> = std::thread::scope(|scope| {
+            let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
+            clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
+        });
+        for answer in &answers {
+            summary.note_answer(shot.kind.name, answer.status, answer.bytes);
+        }
+        if shot.kind.only_reads && answers.iter().any(|answer| answer.status == 503) && !self.comes_to_rest() {
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
         }
         match answers.iter().max_by_key(|answer| answer.took) {
@@ -145,68 +118,12 @@ impl Trial<'_> {
         }
     }
 
-    fn send_copies(&self, shot: &Shot, summary: &mut Summary) -> Vec<Answer> {
-        let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).ok();
-        let answers: Vec<Answer> = std::thread::scope(|scope| {
-            let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
-            clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
-        });
-        for answer in &answers {
-            summary.note_answer(shot.kind.name, answer.status, answer.bytes);
-        }
-        answers
-    }
-
-    /// Whether the work of a read that has just timed out stops.
-    fn work_stops(&self, shot: &Shot, summary: &mut Summary) -> bool {
-        // Asked beforehand too, as it may end just when the time for coming to rest does.
-        let was_reissuing = self.is_reissuing();
-        if self.comes_to_rest() {
-            return true;
-        }
-        // Reissuing keeps the nodes busy too. Once it has ended they must rest, and then the read is judged alone.
-        if !((was_reissuing || self.is_reissuing()) && self.ends_reissuing() && self.comes_to_rest()) {
-            return false;
-        }
-        summary.reads_sent_again += 1;
-        // With the nodes to itself, it may need less time to run out.
-        let timeouts = std::iter::successors(Some(shot.timeout), |timeout| Some(*timeout / 2));
-        let times_out = |timeout| has_timed_out(&self.send_copies(&shot.with_timeout(timeout), summary));
-        timeouts.take_while(|timeout| *timeout >= MIN_TIMEOUT).any(times_out) && self.comes_to_rest()
-    }
-
-    /// Whether a hot term has been split, and its documents are still being moved to the pieces.
-    fn is_reissuing(&self) -> bool {
-        #[derive(Deserialize)]
-        struct Status {
-            split_terms: Vec<Split>,
-        }
-        #[derive(Deserialize)]
-        struct Split {
-            reissuing: bool,
-        }
-        let response = succeed(&self.gateways[0], &Request::new("GET", "/_epochal/status", ""));
-        let status = response.ok().and_then(|response| serde_json::from_slice::<Status>(&response.body).ok());
-        status.is_some_and(|status| status.split_terms.iter().any(|split| split.reissuing))
-    }
-
-    fn ends_reissuing(&self) -> bool {
-        let began = Instant::now();
-        while began.elapsed() < REISSUING_PATIENCE {
-            std::thread::sleep(REST);
-            if !self.is_reissuing() {
-                return true;
-            }
-        }
-        false
-    }
-
     /// Sends one copy. If that begins a scroll, it asks for some further pages, and tells how the last fared.
     fn converse(&self, shot: &Shot) -> Result<Answer, String> {
         let mut answer = self.exchange(shot, &shot.request)?;
         for _ in 0..FURTHER_PAGES {
             let Some(id) = answer.scroll_id.take() else { break };
-            let path = format!("/_search/scroll?timeout={}ms", shot.timeout.as_millis());
+            let path = format!("/_search/scroll?timeout={}s", shot.timeout.as_secs());
             let body = serde_json::json!({"scroll_id": id}).to_string();
             answer = self.exchange(shot, &Request::new("POST", path, body))?;
         }
@@ -247,30 +164,17 @@ impl Trial<'_> {
         Ok(Answer { status, bytes, took, reason, scroll_id })
     }
 
-    /// On some machines the bystander alone takes half a core of each node. There the nodes are also at rest if they
-    /// use hardly more than it does, and are all but idle without it.
     fn comes_to_rest(&self) -> bool {
         let began = Instant::now();
-        // The least that nodes used with the bystander, just before they were idle without it.
-        let mut least = Duration::MAX;
+        let cpu_times = || self.cluster.nodes.iter().map(|node| node.cpu_time().unwrap_or_default());
         while began.elapsed() < self.limits.overrun {
-            let used = most_cpu_used(self.cluster);
-            if used < REST / 2 {
-                return true;
-            }
-            // A stall may have made the first baseline far too low, so anything under one core is worth it.
-            let is_worth_a_pause =
-                used < least.min(REST.max(2 * self.baseline)) && began.elapsed() < self.limits.overrun;
-            if is_worth_a_pause && self.watch.without_bystander(|| most_cpu_used(self.cluster)) < MARGIN {
-                least = used;
-            }
-            if may_be_bystanders(least, self.baseline, self.cli.short) {
+            let before: Vec<Duration> = cpu_times().collect();
+            std::thread::sleep(REST);
+            if cpu_times().zip(before).all(|(after, before)| after.saturating_sub(before) < REST / 2) {
                 return true;
             }
         }
-        // The machine may have become slower since. A new cluster tells, as it has been sent nothing else.
-        let baseline_now = || with_cluster(self.cli, self.epochal, self.cli.port + PORTS, |_, new| new.baseline);
-        least < Duration::MAX && baseline_now().is_ok_and(|baseline| may_be_bystanders(least, baseline, self.cli.short))
+        false
     }
 
     fn delete_indexes(&self) -> Result<()> {
@@ -332,10 +236,6 @@ fn send_gzip(
         .exchange_bytes(&[format!("{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes(), gzip].concat())?)
 }
 
-fn has_timed_out(answers: &[Answer]) -> bool {
-    answers.iter().any(|answer| answer.status == 503)
-}
-
 fn succeed(gateway: &Node, request: &Request) -> Result<Response> {
     let what = format!("{} {}", request.method, request.path);
     let response = gateway.call(request, HOUSEKEEPING_PATIENCE).map_err(|failure| anyhow!("{what}: {failure}"))?;
@@ -370,14 +270,4 @@ impl Drop for Launch<'_> {
             eprintln!("{error:#}");
         }
     }
-}
-
-#[test]
-fn only_a_heavy_bystander_excuses_half_a_core_and_only_up_to_a_tenth_more() {
-    let excuses = |used: u32, baseline: u32| {
-        [false, true].map(|is_short| may_be_bystanders(REST * used / 100, REST * baseline / 100, is_short))
-    };
-    assert_eq!([excuses(55, 50), excuses(70, 63), excuses(120, 115)], [[true; 2]; 3]);
-    assert_eq!([excuses(50, 45), excuses(50, 49)], [[false, true]; 2]);
-    assert_eq!([excuses(50, 44), excuses(73, 63)], [[false; 2]; 2]);
 }

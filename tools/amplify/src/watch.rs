@@ -20,7 +20,6 @@ pub struct Watch<'a> {
     cluster: &'a Cluster,
     limits: Limits,
     is_over: AtomicBool,
-    holds_bystander: AtomicBool,
     seen: Mutex<Seen>,
 }
 
@@ -64,13 +63,7 @@ impl<'a> Watch<'a> {
             served: Vec::new(),
             peaks: Peaks::default(),
         };
-        Watch {
-            cluster,
-            limits,
-            is_over: AtomicBool::new(false),
-            holds_bystander: AtomicBool::new(false),
-            seen: Mutex::new(seen),
-        }
+        Watch { cluster, limits, is_over: AtomicBool::new(false), seen: Mutex::new(seen) }
     }
 
     pub fn start<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> Result<Watching<'scope>> {
@@ -119,15 +112,6 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// Takes a brief measurement while the bystander sends nothing. The clocks of its starvation and of a standstill run on.
-    pub fn without_bystander<T>(&self, measure: impl FnOnce() -> T) -> T {
-        self.holds_bystander.store(true, Relaxed);
-        sleep(BYSTANDER_PAUSE);
-        let measurement = measure();
-        self.holds_bystander.store(false, Relaxed);
-        measurement
-    }
-
     fn look(&self) -> Option<String> {
         let mut largest = (0, "");
         for node in &self.cluster.nodes {
@@ -170,9 +154,6 @@ impl<'a> Watch<'a> {
                 }
             }
             sleep(BYSTANDER_PAUSE);
-            while self.holds_bystander.load(Relaxed) {
-                sleep(LOOK_EVERY);
-            }
         }
     }
 }

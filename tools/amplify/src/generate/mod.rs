@@ -49,21 +49,6 @@ pub struct Shot {
     pub sizes: String,
 }
 
-impl Shot {
-    pub fn with_timeout(&self, timeout: Duration) -> Shot {
-        let Request { method, path, body, .. } = &self.request;
-        let old = format!("?timeout={}s", self.timeout.as_secs());
-        let path = path.replacen(&old, &format!("?timeout={}ms", timeout.as_millis()), 1);
-        Shot {
-            request: Request::new(method, path, body.clone()),
-            gzip: self.gzip.clone(),
-            timeout,
-            sizes: self.sizes.clone(),
-            ..*self
-        }
-    }
-}
-
 pub struct Kind {
     pub name: &'static str,
     /// The work of a write goes on after its timeout, once it is sealed.
