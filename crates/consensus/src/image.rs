@@ -76,6 +76,15 @@ impl Image {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
     }
 
+    /// Those from index `last` backwards, for as long as their commands fit in so many bytes.
+    pub fn entries_within(&self, last: u64, mut bytes: usize) -> impl Iterator<Item = &Entry> {
+        (0..=last).rev().map_while(move |index| {
+            let entry = self.entry(index)?;
+            bytes = bytes.checked_sub(entry.command.as_ref().map_or(0, Bytes::len))?;
+            Some(entry)
+        })
+    }
+
     /// Replaces the log from index `first` on.
     pub fn write(&mut self, first: u64, entries: impl IntoIterator<Item = Entry>) -> io::Result<()> {
         let open = self.snapshot.last.index + 1..=self.last().index + 1;

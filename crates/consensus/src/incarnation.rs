@@ -89,6 +89,8 @@ async fn live<S: StateMachine>(
 
     let (writes, writer) = disk.clone().writer();
     let replica = Replica::new(context, image, writes, applier)?;
+    // It would soon be a second copy of all the state. The replica leaves its own when it ends.
+    *known = None;
     // The next incarnation must not open the files while this one's writes are still under way.
     let take_part = async {
         let (error, image) = replica.run(inbox, &disk).await;

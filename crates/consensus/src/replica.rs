@@ -24,8 +24,8 @@ use crate::inbox::{Event, Inbox, Proposer};
 use crate::links::Links;
 use crate::machine::{ProposeError, StateMachine};
 use crate::tuning::{
-    CANDIDATE_PATIENCE, ELECTION_TICKS, HEARTBEAT_TICKS, KEPT_ENTRIES, LEASE_TICKS, STAGGER_TICKS, STALLED_DISK_TICKS,
-    TICK,
+    CANDIDATE_PATIENCE, ELECTION_TICKS, HEARTBEAT_TICKS, KEPT_BYTES, KEPT_ENTRIES, LEASE_TICKS, STAGGER_TICKS,
+    STALLED_DISK_TICKS, TICK,
 };
 use crate::wire::{Envelope, peer_of, raft_id};
 
@@ -298,7 +298,8 @@ impl<'a, S: StateMachine> Replica<'a, S> {
 
         let image = &mut log.store.image;
         if let Some(snapshot) = self.applier.snapshot_if_due(&self.context.host, image.snapshot()) {
-            let kept = self.context.host.limit(KEPT_ENTRIES) as u64;
+            let kept = image.entries_within(log.applied, KEPT_BYTES).take(self.context.host.limit(KEPT_ENTRIES)).count()
+                as u64;
             // The library looks an entry up once more when it hears that it is durable.
             image.compact(snapshot, log.applied.saturating_sub(kept).min(log.persisted));
             self.writes.push(Write::Compact(image.clone()));

@@ -28,6 +28,8 @@ pub const UNREACHABLE_TICKS: u64 = 160;
 pub const STALLED_DISK_TICKS: u64 = 160;
 /// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
 pub const KEPT_ENTRIES: usize = 256;
+/// Fewer if they are large, or they would be a second copy of what the snapshot has.
+pub const KEPT_BYTES: usize = 16 << 20;
 /// A snapshot is due once the entries since the last one outweigh both this and that snapshot. So a restart replays a
 /// bounded tail, and snapshots take no more than about half of the bytes written.
 pub const MIN_TAIL_BYTES: usize = 512 << 10;

@@ -197,7 +197,7 @@ impl Dir {
 
     /// Stores a value atomically and durably. A crash may leave `<name>.new` behind.
     pub fn save<T: Serialize>(&self, name: &str, value: &T) -> io::Result<()> {
-        self.replace(name, &SAVED.wrap(&epochal_compat::encode(value)))
+        self.replace(name, &SAVED.wrap(epochal_compat::encode(value)))
     }
 
     /// The value last saved under this name, if any.

@@ -20,8 +20,11 @@ impl Envelope {
     /// The bytes that wrapping adds.
     pub const BYTES: usize = 20;
 
-    pub fn wrap(&self, body: &[u8]) -> Vec<u8> {
-        let mut bytes = [&self.magic[..], &self.version.to_le_bytes(), body].concat();
+    /// In place, since the body may be all of the coordinator's state.
+    pub fn wrap(&self, body: impl Into<Vec<u8>>) -> Vec<u8> {
+        let mut bytes = body.into();
+        bytes.reserve_exact(Self::BYTES);
+        bytes.splice(..0, self.magic.into_iter().chain(self.version.to_le_bytes()));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
     }

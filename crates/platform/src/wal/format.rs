@@ -53,7 +53,7 @@ impl Format {
     }
 
     pub fn header(self) -> Vec<u8> {
-        HEADER.wrap(&self.first.to_le_bytes())
+        HEADER.wrap(self.first.to_le_bytes())
     }
 
     fn checksum(self, offset: u64, bytes: &[u8]) -> [u8; 8] {
