@@ -19,5 +19,32 @@ Even at 768M that is more than the ordinary limits allow, so only a backup of ve
 - **`_meta`, dynamic templates and settings weighed nothing in a change.** One request gave 60 KB to each index of an alias, past this limit and that on one proposal.
   `dynamic_templates_weigh_for_each_index_that_is_given_them` failed before.
 
-**Still open:** a backup with more than a sixteenth of `--memory` in mappings needs larger nodes, and one with over 512 MB cannot be restored whole: `tools/reproducers/heavy_backup_needs_larger_nodes.py`. Only version 6 could make one.
-Every node holds all mappings, so to lift the limit is to pass `--memory` again. Fewer copies of the catalog would raise it.
+## What version 6 could hold
+
+**How it showed.** A backup with 52 MB of mappings was refused by nodes of 768M (`tools/reproducers/heavy_backup_needs_larger_nodes.py`).
+
+**The cause.** Nodes kept needless copies of the catalog. And the limit went by weight, though a field with a long name takes much less memory for its weight than one with a short name.
+
+**The fix.** Three copies are gone: the entries that the coordinator's log keeps behind a snapshot are bounded by bytes, a member lets go of the image that it started from, and a saved value is wrapped in place.
+Names and other text now count for two thirds (`Schema::weight_in_memory`). So 768M restores 69 MB of the longest names, where it took 48.
+
+This is the most that any node of 768M took, while indexes of 990 fields were made or when all three were then restarted. They were release builds, and each was run once.
+
+| Names | Weight | `de33e19` | Now |
+| --- | --- | --- | --- |
+| 250 bytes | 12 MB | 483 MB | |
+| | 25 MB | **919 MB** | |
+| | 38 MB | **1,407 MB** | |
+| | 44 MB | | 456 MB |
+| | 66 MB | | 587 MB |
+| | 88 MB, with text counted half, which was not kept | | **877 MB** |
+| 3 bytes | 5 MB | 576 MB | |
+| | 7 MB | **815 MB** | |
+| | 45 MB | | 579 MB, before the copies went |
+
+So whatever version 6 held within its `--memory` restores into nodes of the same size, with room for over twice as much. A cluster that was far past its `--memory` needs that flag to be raised, since to take its backup
+would be [D1](d1-mappings-stopped-the-cluster.md) again. The bound of 512 MB stays: D1 shows that three nodes of version 6 stopped for good at 130 MB. A single node of `serve` was not measured.
+
+**The test.** `a_restore_is_held_to_what_the_nodes_have_memory_for` now makes 128 wide indexes. The build before refused the 94th.
+
+**What it cost.** A member that is over 16 MB of commands behind at a snapshot is sent the snapshot, where 256 entries of any size were kept for it.

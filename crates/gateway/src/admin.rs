@@ -500,11 +500,12 @@ fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(),
     /// All of it must fit in one frame.
     const MAX_WEIGHT: usize = 512 << 20;
     let (mappings, templates) = match intent {
-        Intent::CreateIndex(_, _, schema, _) => (schema.weight(), 0),
+        Intent::CreateIndex(_, _, schema, _) => (schema.weight_in_memory(), 0),
         // A restore repeats all of a mapping to add to it.
         Intent::Remap(target, change) => {
             let growth = |old: &Schema| {
-                Some(old.changed(change.clone(), Epoch::default()).ok()?.weight().saturating_sub(old.weight()))
+                let new = old.changed(change.clone(), Epoch::default()).ok()?;
+                Some(new.weight_in_memory().saturating_sub(old.weight_in_memory()))
             };
             let growth = catalog.target(&target.name).ok().and_then(|(_, index)| growth(&index.schema));
             (growth.unwrap_or_else(|| change.weight()), 0)

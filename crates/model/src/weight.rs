@@ -20,6 +20,15 @@ impl Schema {
         self.weight_beyond(Extent::default()) + self.analyzers.weight() + rules
     }
 
+    /// What counts against the memory of the nodes that it is restored into. It is no rule of the coordinator.
+    ///
+    /// Each field and each synonym takes several times its weight once it is decoded. Names and other text take no more
+    /// than theirs, and so count for two thirds.
+    pub fn weight_in_memory(&self) -> usize {
+        let paths = 2 * WEIGHT_OF_A_STRING * (self.fields.len() + self.objects.len());
+        (2 * self.weight() + paths + self.analyzers.weight()) / 3
+    }
+
     /// Of the fields and objects beyond an extent.
     pub fn weight_beyond(&self, extent: Extent) -> usize {
         of_paths(&self.fields[extent.fields..], &self.objects[extent.objects..])

@@ -78,7 +78,7 @@ impl Catalog {
     /// What counts against a restore's limit, with so much more in mappings and in templates. It leaves out the room
     /// that any client may take later, so a catalog that was restored once can be restored again, however it has grown.
     pub fn weight_to_restore(&self, more_mappings: usize, more_templates: usize) -> usize {
-        let weights = self.current().map(|index| index.schema.weight());
+        let weights = self.current().map(|index| index.schema.weight_in_memory());
         let (all, shared) = weights.fold((0, 0), |(all, shared), weight| (all + weight, shared + shared_part(weight)));
         let templates: usize = self.templates.iter().map(|template| template.weight()).sum();
         (shared + more_mappings).max(SHARED_WEIGHT)

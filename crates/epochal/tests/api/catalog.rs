@@ -52,9 +52,9 @@ fn a_restore_is_held_to_what_the_nodes_have_memory_for() {
     let restoring = client.with_header("Epochal-Restoring", "true");
     let definition = json!({"mappings": wide_mapping()});
     let create = |number| restoring.put(&format!("/big-{number}?timeout=60s"), definition.clone());
-    // A sixteenth of 768M has room for about ninety.
-    (0..85).for_each(|number| drop(create(number).ok()));
-    let refusal = (85..100).map(create).find(|reply| reply.status != 200);
+    // A sixteenth of 768M has room for about 135, since long names count for two thirds.
+    (0..128).for_each(|number| drop(create(number).ok()));
+    let refusal = (128..143).map(create).find(|reply| reply.status != 200);
     refused(refusal.expect("a limit is met"), 400, ILLEGAL, "--memory");
 
     // Any client may still add templates, so a backup of this cluster may have them.
