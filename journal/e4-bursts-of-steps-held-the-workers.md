@@ -20,17 +20,24 @@ In four more bursts of each input, the watermark stood for 0.2 to 0.3 s.
 - **Case 282 of seed 1, work after the timeout.** Replayed, its one search that times out does so while six hot terms of its 15 MB of documents are being reissued, which took 25 s. The search leaves nothing that can be told from that.
   The check asked the status whether any shard was `emptying`, and three of the six had none, since their old shard was among the new pieces. The status now says `reissuing`, and the check goes by that.
 - **Case 543, 21 bulks of tiny updates,** is [D9](d9-tiny-patches-stop-other-writes.md).
-- **Three inputs after which the nodes were still busy** were not named in the record, and did not recur in 266 inputs on `a14b2f4`. So they are not explained. The script now says which terms are being reissued at such a finding, and excuses nothing.
+- **Three inputs after which the nodes were still busy** were not named in the record. [Their likely cause](#the-nodes-that-were-still-busy) is reissuing.
 - **Two costly writes** had findings in one of three later runs, at a load of about 200 on 32 cores: "store: objects in 50 arrays" and "store: a script that gives each 10,000 objects". [See below](#attacked).
 
 ## Attacked
 
 These ran in release builds on four cores of a busy machine.
 
-- **The bystander's 429s are new, and open:** `tools/reproducers/costly_searches_get_others_refused.py`. Under 120 costly clients half of its searches were refused. Before slow steps waited in line, none was, though they took over 100 ms.
-  The fix stays, since without it everybody's writes stood for seconds. Sparing steps whose estimated effort is under a quarter of that of the others was tried, and changed nothing.
-  What is left to try is for a step to carry whose search it belongs to, or the work that search has done so far, and for the line to refuse by that.
+- **The bystander got 429s,** which was new. [That is fixed](e4-costly-searches-got-others-refused.md).
 - **Ordinary load gets no new 429.** Matches, sorts, buckets and edits from 8 and from 48 clients got none, as on `a14b2f4`. From 200 both refused most. But in five pairs of runs about a quarter fewer requests were answered than
   on `a14b2f4`. It is not the waiting in line, as a build without that was as slow. Which other change costs it was not found.
 - **The two costly writes** did not recur at a load of 100, where all 37 inputs under "store" passed. "Objects in 50 arrays" is a few hundred bytes and was answered in under 0.1 s, so it cannot itself have stood the watermark.
   The script writes 10,000 objects into each document until its timeout, and stood it for 0.7 s. That is the open bug E6, where writes wait while a costly bulk is applied. That E6 or the machine's load caused the two findings is likely, and not shown.
+
+## The nodes that were still busy
+
+`de33e19` has the same server as `e7c31a6`, on which `by_hand/run` had those three findings. All 266 inputs were sent to it again, on four cores, with a note of what was being reissued whenever the nodes stayed busy for over 2 s.
+
+That happened four times. Once it was the 60 clients' buckets, above. **The other three times it was reissuing,** of hot terms that earlier writes had left: for 5.8 s after "write: 900 fields against those templates", and for 2.9 and 2.3 s
+after two "geo" inputs that were refused at once, and so had no work of their own. No read that timed out left any. None lasted the 10 s of a finding, so it is not proved that these are the same three.
+
+Reissuing [now rests](e4-the-bystander-passed-for-work-after-a-timeout.md#as-it-was-before) every few seconds, and the script's check is unchanged.

@@ -342,6 +342,17 @@ pub struct RunStep {
     pub insistence: Insistence,
     /// Nodes that its gateway has found silent, and that a pass should ask last.
     pub silent_nodes: Vec<NodeId>,
+    /// Whose work it is.
+    pub origin: Since<7, Origin>,
+}
+
+/// Where a step comes from. The numbers are digests, which are only ever compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    /// Of its gateway, and of its API key if there are several.
+    pub client: u32,
+    /// Of its client, its index, and what its search has in common with others that cost about the same.
+    pub shape: u32,
 }
 
 /// When a replica is to take a step on.
@@ -349,7 +360,7 @@ pub struct RunStep {
 pub enum Insistence {
     /// If it can begin soon. Otherwise another replica will be asked.
     UnlessBusy,
-    /// Unless its queue has been long for a while. Then the search is refused.
+    /// Unless its queue has been long for a while, and its origin has much of the work. Then the search is refused.
     UnlessOverloaded,
     /// However long its queue is.
     Always,

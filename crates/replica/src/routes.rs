@@ -3,7 +3,7 @@
 mod patience;
 mod steps;
 
-use crate::messages::Refusal;
+use crate::messages::{Origin, Refusal};
 use crate::tuning::hedging::{HEDGE_COST, ROUNDS_FOR_THE_BUSY, SHUN};
 use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
@@ -36,6 +36,8 @@ pub struct Routes {
     busy_until: Mutex<BTreeMap<NodeId, Duration>>,
     /// The groups that have lately refused a step.
     refusing_until: Mutex<BTreeMap<GroupId, Instant>>,
+    /// Whose steps they have refused just now.
+    refused_until: Mutex<BTreeMap<(GroupId, Origin), Instant>>,
     /// The nodes that have let a request down, and have not been heard from since.
     silent: Mutex<Replicas>,
     credits: AtomicU32,
@@ -74,6 +76,7 @@ impl Routes {
             shunned_until: Mutex::default(),
             busy_until: Mutex::default(),
             refusing_until: Mutex::default(),
+            refused_until: Mutex::default(),
             silent: Mutex::default(),
             credits: AtomicU32::new(MAX_CREDITS),
             patience: Patience::default(),

@@ -36,6 +36,17 @@ pub mod scheduler {
     pub const BURST: Duration = Duration::from_millis(50);
     /// One costly search is seldom alone, so for this long after a slow stretch others are expected.
     pub const SLOW_SPELL: Duration = Duration::from_secs(1);
+    /// Of the work that counts against a client, or against a shape of search.
+    pub const HALF_LIFE: Duration = Duration::from_secs(1);
+    /// Whoever has less is forgotten.
+    pub const NEGLIGIBLE_WORK: Duration = Duration::from_micros(100);
+    /// Light clients may have one of so many parts of the work, and light shapes another. The rest is left to the line, so
+    /// that it moves.
+    pub const LIGHT_PARTS: u32 = 3;
+    /// To find who is light takes a sort of all their loads.
+    pub const BAR_LASTS: Duration = Duration::from_millis(20);
+    /// A spared step that has run for so long is not cheap after all, and takes its place in line.
+    pub const MAX_SPARED_WORK: Duration = Duration::from_millis(20);
 }
 
 /// When a second replica is asked.

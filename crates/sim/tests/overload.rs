@@ -137,6 +137,24 @@ fn groups_that_can_hardly_keep_up_refuse_few_searches() {
     assert!((1..500).contains(&refused), "refused {refused}");
 }
 
+#[test]
+fn a_flood_through_one_gateway_gets_no_search_through_another_refused() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        simulation.expect_overload();
+        let slow = cluster.impose(&[2, 5, 8], &[SlowSteps(SECOND / 50)]);
+        let bystander = async {
+            let mut client = simulation.client();
+            for _ in 0..25 {
+                client.read(3).await.unwrap();
+                sleep(SECOND / 10).await;
+            }
+        };
+        let [refused, _] = join(offer(simulation, 400, 5), bystander).await.0;
+        assert!(refused > 100, "refused {refused}");
+        cluster.lift(slow);
+    });
+}
+
 /// Gives how many of 1,900 searches were refused while each step took this long. None is refused afterwards.
 fn overload_groups(step: Duration) -> usize {
     let mut refused = 0;

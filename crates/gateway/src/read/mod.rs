@@ -9,6 +9,7 @@ mod backup;
 pub mod clock;
 pub mod joint_fetch;
 mod metering;
+mod origin;
 pub mod renewal;
 pub mod timeline;
 
@@ -22,14 +23,14 @@ use crate::relay::{FetchPage, READ_PATIENCE};
 use crate::watermark::{Arrival, View};
 use crate::{Gateway, Pin, Shared, deadline, opening, punctual};
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
     Account, Alias, Document, Epoch, Error, ErrorKind, Found, Fuzzy, GroupId, Hit, Index, IndexId, PartitionId,
     Partitioning, Query, ReplicaSet, Search, Seq, Slot, SourceFilter, Term, WallTime,
 };
 use epochal_platform::Deadline;
-use epochal_replica::messages::{Fetch, Insistence, Refusal, RunStep, StepReply, Wanted};
+use epochal_replica::messages::{Fetch, Insistence, Origin, Refusal, RunStep, StepReply, Wanted};
 use epochal_replica::{Hedge, Phase, Timing};
 use epochal_search::{Answer, Groups, Limits, Plan, Profile, Spelling, Step, Watched};
 use futures::FutureExt;
@@ -524,13 +525,13 @@ impl Reader {
 
     /// The best matches, without their documents.
     pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
-        let groups = IndexAtEpoch::new(self, index);
+        let groups = IndexAtEpoch::new(self, index, Some(search));
         self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
     }
 
     /// The same, adding what it cost to a profile.
     pub async fn profile(&self, index: &Index, search: &Search, profile: &Mutex<Profile>) -> Result<Found, Error> {
-        let groups = Watched { groups: IndexAtEpoch::new(self, index), index, profile };
+        let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
         self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
     }
 
@@ -541,7 +542,7 @@ impl Reader {
         query: &Query,
         profile: Option<&Mutex<Profile>>,
     ) -> Result<Query, Error> {
-        let groups = IndexAtEpoch::new(self, index);
+        let groups = IndexAtEpoch::new(self, index, None);
         let estimates = &self.gateway.estimates;
         match profile {
             None => epochal_search::rewrite(&groups, estimates, index, query).await,
@@ -553,7 +554,7 @@ impl Reader {
 
     /// The words that a fuzzy one could stand for, and how common each is.
     pub async fn spellings(&self, index: &Index, fuzzy: &Fuzzy) -> Result<Vec<Spelling>, Error> {
-        let groups = IndexAtEpoch::new(self, index);
+        let groups = IndexAtEpoch::new(self, index, None);
         let spellings = epochal_search::spellings(&groups, &self.gateway.estimates, index, fuzzy).await?;
         self.account().charge(spellings.iter().map(|it| size_of::<Spelling>() + it.word.len()).sum())?;
         Ok(spellings)
@@ -564,8 +565,8 @@ impl Reader {
     }
 
     pub(crate) async fn holders(&self, index: &Index, term: &Term, below: Seq, most: usize) -> Result<Vec<Hit>, Error> {
-        epochal_search::holders(&IndexAtEpoch::new(self, index), &self.gateway.estimates, index, term, below, most)
-            .await
+        let groups = IndexAtEpoch::new(self, index, None);
+        epochal_search::holders(&groups, &self.gateway.estimates, index, term, below, most).await
     }
 
     /// The documents of some hits, in order.
@@ -692,11 +693,13 @@ struct IndexAtEpoch<'a> {
     /// For the search's working memory.
     account: Account,
     replies: Replies,
+    origin: Origin,
 }
 
 impl<'a> IndexAtEpoch<'a> {
-    fn new(reader: &'a Reader, index: &'a Index) -> IndexAtEpoch<'a> {
-        IndexAtEpoch { reader, index, account: reader.account().part(), replies: Replies::new(reader.account()) }
+    fn new(reader: &'a Reader, index: &'a Index, search: Option<&Search>) -> IndexAtEpoch<'a> {
+        let (account, origin) = (reader.account(), reader.origin(index, search));
+        IndexAtEpoch { reader, index, account: account.part(), replies: Replies::new(account), origin }
     }
 }
 
@@ -713,6 +716,7 @@ impl Groups for IndexAtEpoch<'_> {
             is_long: false,
             insistence: Insistence::UnlessOverloaded,
             silent_nodes: self.reader.gateway.routes.silent_nodes(),
+            origin: Since(self.origin),
         };
         loop {
             let mark = timeline.begin_step();

@@ -12,11 +12,17 @@
 //!
 //! How overdue the first in line is tells how long a new step would wait. Above [`BUSY`] the step is better off at
 //! another replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
+//!
+//! That is for those who make the work. A step whose origin is light, by the [`shares`], is *spared* so long a line:
+//! it is taken on, and goes ahead of the others.
 
-use crate::messages::Insistence;
+mod shares;
+
+use crate::group::scheduler::shares::Shares;
+use crate::messages::{Insistence, Origin};
 use crate::tuning::scheduler::{
-    BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, OVERLOADED, OVERLOADED_FOR, RECOVERY,
-    SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
+    BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_WORK, OVERLOADED, OVERLOADED_FOR,
+    RECOVERY, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
@@ -27,11 +33,12 @@ use tokio::time::Instant;
 /// The mean work of a step is over about so many.
 const STEPS_REMEMBERED: u32 = 64;
 
-/// The two kinds of step.
+/// The two kinds of step, and the line for those of either kind that are spared.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Class {
     Brief,
     Pass,
+    Spared,
 }
 
 pub(crate) struct Scheduler(Mutex<State>);
@@ -40,8 +47,9 @@ struct State {
     workers: usize,
     taken_slots: usize,
     /// By [`Class`].
-    queues: [BTreeMap<Place, oneshot::Sender<()>>; 2],
-    mean_work: [Duration; 2],
+    queues: [BTreeMap<Place, oneshot::Sender<()>>; 3],
+    mean_work: [Duration; 3],
+    shares: Shares,
     arrivals: u64,
     /// Since when every step has had to wait for longer than [`OVERLOADED`].
     standing_since: Option<Instant>,
@@ -70,6 +78,18 @@ impl Burst {
 /// When a step is due, before any head start, and a number that breaks ties.
 type Place = (Instant, u64);
 
+/// A step that has been taken on. Its work counts against its origin when this is dropped, however it has ended.
+pub(crate) struct Admitted<'a> {
+    scheduler: &'a Scheduler,
+    class: Class,
+    origin: Origin,
+    expected: Duration,
+    /// That of its origin, if it was spared.
+    light_load: Option<Duration>,
+    /// For how long it has run here.
+    pub ran: Duration,
+}
+
 /// The right to run.
 pub(crate) struct Slot<'a>(&'a Scheduler);
 
@@ -86,6 +106,7 @@ impl Scheduler {
         Scheduler(Mutex::new(State {
             workers,
             mean_work: Default::default(),
+            shares: Shares::default(),
             taken_slots: 0,
             queues: Default::default(),
             arrivals: 0,
@@ -99,7 +120,13 @@ impl Scheduler {
     }
 
     /// Decides whether a new step is taken on. If not, it gives the time that the step would have waited.
-    pub fn admit(&self, class: Class, insistence: Insistence, now: Instant) -> Result<(), Duration> {
+    pub fn admit(
+        &self,
+        class: Class,
+        insistence: Insistence,
+        origin: Origin,
+        now: Instant,
+    ) -> Result<Admitted<'_>, Duration> {
         let mut state = self.0.lock();
         let mut wait = state.expected_wait(class, now);
         let queued_work = state.queued_work(class);
@@ -116,7 +143,14 @@ impl Scheduler {
         if is_overloaded && wait > OVERLOADED {
             state.refusing_until = Some(now + RECOVERY);
         }
-        if is_declined { Err(wait) } else { Ok(()) }
+        let expected = state.shares.expect(origin, state.mean_work[class as usize]);
+        let is_long = wait.max(queued_work) > OVERLOADED;
+        let light_load = is_long.then(|| state.shares.light_load(origin, expected, now)).flatten();
+        if is_declined && light_load.is_none() {
+            return Err(wait);
+        }
+        state.shares.open(origin, expected, now);
+        Ok(Admitted { scheduler: self, class, origin, expected, light_load, ran: Duration::ZERO })
     }
 
     /// Is told for how long a step ran in all.
@@ -195,6 +229,7 @@ impl State {
         match class {
             Class::Brief => overdue(Class::Brief).max(overdue(Class::Pass).saturating_sub(HEAD_START)),
             Class::Pass => overdue(Class::Brief).max(overdue(Class::Pass)),
+            Class::Spared => overdue(Class::Spared),
         }
     }
 
@@ -217,6 +252,7 @@ impl State {
         self.taken_slots -= 1;
         while self.taken_slots < self.slots() {
             let class = match (self.first_due(Class::Brief), self.first_due(Class::Pass)) {
+                _ if self.first_due(Class::Spared).is_some() => Class::Spared,
                 (None, None) => {
                     self.standing_since = None;
                     return;
@@ -241,6 +277,22 @@ impl State {
     }
 }
 
+impl Admitted<'_> {
+    /// The line in which it waits, and when it is due there. Of those that are spared, the lightest go first.
+    pub fn place(&self, due: Instant) -> (Class, Instant) {
+        match self.light_load {
+            Some(load) if self.ran < MAX_SPARED_WORK => (Class::Spared, due + load),
+            _ => (self.class, due),
+        }
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.scheduler.0.lock().shares.close(self.origin, self.expected, self.ran);
+    }
+}
+
 impl<'a> Slot<'a> {
     /// Lets other tasks run, and the steps that are due before a pass is.
     pub async fn give_way(self, due: Instant) -> Slot<'a> {
@@ -248,6 +300,7 @@ impl<'a> Slot<'a> {
         let waiter = {
             let mut state = scheduler.0.lock();
             let is_first = state.taken_slots <= state.slots()
+                && state.first_due(Class::Spared).is_none()
                 && state.first_due(Class::Brief).is_none()
                 && state.first_due(Class::Pass).is_none_or(|first| due <= first);
             (!is_first).then(|| scheduler.enqueue(&mut state, Class::Pass, due))

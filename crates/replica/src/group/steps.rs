@@ -6,7 +6,7 @@
 //!
 //! The search itself is [`epochal_search::answer`]. [`Running`] is its way to the other groups.
 
-use crate::group::scheduler::{self, Class, Scheduler, Slot};
+use crate::group::scheduler::{self, Admitted, Class, Scheduler, Slot};
 use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::replica::Replica;
 use crate::routes::{Hedge, Routes};
@@ -16,6 +16,7 @@ use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSe
 use epochal_platform::{Deadline, cpu_time_of, off_the_workers};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -38,7 +39,7 @@ pub(crate) async fn run_step(
 ) -> Result<StepReply, Refusal> {
     let arrived = Instant::now();
     let class = if request.step.is_pass() { Class::Pass } else { Class::Brief };
-    scheduler.admit(class, request.insistence, arrived).map_err(Refusal::Busy)?;
+    let admitted = scheduler.admit(class, request.insistence, request.origin.0, arrived).map_err(Refusal::Busy)?;
 
     let running = Running {
         routes,
@@ -46,12 +47,11 @@ pub(crate) async fn run_step(
         filters,
         replica,
         request: &request,
-        class,
         deadline: Deadline::after(request.time_left),
         account: pool.open_for_step(request.is_long),
         is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
-        state: Mutex::new(State::new(arrived)),
+        state: Mutex::new(State::new(admitted, arrived)),
     };
     // By the time of this refusal, the gateway has given up too.
     let answer = timeout_at(running.deadline.instant(), running.run()).await.map_err(|_| Refusal::Behind)?;
@@ -61,9 +61,9 @@ pub(crate) async fn run_step(
     let mut state = running.state.lock();
     scheduler.note_stretch(state.end(Phase::Working));
     if state.slot.is_some() {
-        scheduler.note_work(class, state.ran);
+        scheduler.note_work(class, state.admitted.ran);
     }
-    Ok(StepReply { answer: answer?, timing: state.timing, work: state.ran + state.others_ran })
+    Ok(StepReply { answer: answer?, timing: state.timing, work: state.admitted.ran + state.others_ran })
 }
 
 /// One step on its way.
@@ -73,7 +73,6 @@ struct Running<'a> {
     filters: &'a FilterCache,
     replica: &'a Replica,
     request: &'a RunStep,
-    class: Class,
     deadline: Deadline,
     account: Account,
     /// Whether it runs off the workers. The gateway may say so, or it may turn out on the way.
@@ -87,8 +86,8 @@ struct State<'a> {
     slot: Option<Slot<'a>>,
     /// Its place in the scheduler's line.
     due: Instant,
-    /// For how long it has run here. Its timing has the work of its ranges too.
-    ran: Duration,
+    /// It has the work that was done here. The timing has that of the step's ranges too.
+    admitted: Admitted<'a>,
     /// For how long the steps that it asked for have run, all together.
     others_ran: Duration,
     /// The steps that it is waiting for.
@@ -97,12 +96,12 @@ struct State<'a> {
     phase_began: Instant,
 }
 
-impl State<'_> {
-    fn new(now: Instant) -> Self {
+impl<'a> State<'a> {
+    fn new(admitted: Admitted<'a>, now: Instant) -> Self {
         State {
             slot: None,
             due: now,
-            ran: Duration::ZERO,
+            admitted,
             others_ran: Duration::ZERO,
             asked: 0,
             timing: Timing::default(),
@@ -117,7 +116,7 @@ impl State<'_> {
         self.timing.add(phase, lasted);
         match phase {
             Phase::Working => {
-                self.ran += lasted;
+                self.admitted.ran += lasted;
                 self.due = scheduler::postpone(self.due, lasted);
             }
             // It keeps its place in line, but is no more overdue for having waited for something else.
@@ -191,15 +190,16 @@ impl Running<'_> {
 
     /// Waits until the step may run: for a slot, and for whatever must come after that.
     async fn resume(&self, with_slot: impl Future<Output = ()>) {
-        let (slot, due) = {
+        let (slot, (class, due)) = {
             let mut state = self.state.lock();
-            (state.slot.take(), state.due)
+            (state.slot.take(), state.admitted.place(state.due))
         };
         let slot = match slot {
             // It runs off the workers, and might keep a slot for long without pausing.
             _ if self.is_long() => None,
+            Some(slot) if class == Class::Spared => tokio::task::yield_now().map(|()| Some(slot)).await,
             Some(slot) => Some(slot.give_way(due).await),
-            None => Some(self.scheduler.acquire(self.class, due).await),
+            None => Some(self.scheduler.acquire(class, due).await),
         };
         with_slot.await;
         self.state.lock().end(Phase::ReplicaQueue);
@@ -208,7 +208,7 @@ impl Running<'_> {
     }
 
     async fn send(&self, group: GroupId, step: Step) -> StepReply {
-        let RunStep { index, epoch, is_long, .. } = *self.request;
+        let RunStep { index, epoch, is_long, origin, .. } = *self.request;
         let is_range = step.is_pass();
         let hedge = if is_long || is_range { Hedge::IfSilent } else { Hedge::Soon };
         // To refuse one range would waste the others.
@@ -216,7 +216,7 @@ impl Running<'_> {
         let silent_nodes = self.request.silent_nodes.clone();
         silent_nodes.iter().for_each(|&node| self.routes.shun(ReplicaSet::Group(group), node));
         let time_left = self.deadline.left();
-        let mut request = RunStep { group, index, epoch, step, time_left, is_long, insistence, silent_nodes };
+        let mut request = RunStep { group, index, epoch, step, time_left, is_long, insistence, silent_nodes, origin };
         let reply = self.routes.run_step(&mut request, hedge).await.unwrap_or_else(|| {
             self.is_collected.store(true, Relaxed);
             let error = ErrorKind::Unavailable.because(format!("group {} has collected epoch {epoch}", group.0));

@@ -1,7 +1,7 @@
 //! Finds a replica for a step of a search: the nearest, unless it is busy and another may not be.
 
 use super::{Hedge, Routes};
-use crate::messages::{Insistence, Refusal, RunStep, StepReply};
+use crate::messages::{Insistence, Origin, Refusal, RunStep, StepReply};
 use crate::timing::{Phase, Timing};
 use epochal_model::{ErrorKind, GroupId, Grouping, NodeId, ReplicaSet};
 use epochal_platform::rpc::Peer;
@@ -10,7 +10,8 @@ use tokio::time::Instant;
 
 /// A replica is taken to be busy for as long as it says that its queue is, up to this.
 const MAX_BUSY: Duration = Duration::from_millis(100);
-/// After a group has refused a pass, others are refused for this long without asking it. Its queue lasts far longer.
+/// After a group has refused a pass, others of its origin are refused for this long without asking. Its queue lasts far
+/// longer.
 const REFUSAL_HOLDS: Duration = Duration::from_millis(5);
 /// A group that is overloaded refuses far more often than this.
 const REFUSAL_IS_RECENT: Duration = Duration::from_secs(1);
@@ -21,10 +22,10 @@ impl Routes {
     pub async fn run_step(&self, request: &mut RunStep, hedge: Hedge) -> Option<StepReply> {
         let began = Instant::now();
         let time_allowed = request.time_left;
-        let group = request.group;
+        let (group, origin) = (request.group, request.origin.0);
         let utmost = request.insistence;
         let is_new_pass = request.step.is_pass() && utmost == Insistence::UnlessOverloaded;
-        if is_new_pass && self.refusing_until.lock().get(&group).is_some_and(|&until| began < until) {
+        if is_new_pass && self.refused_until.lock().get(&(group, origin)).is_some_and(|&until| began < until) {
             return Some(overloaded(group, began));
         }
         let set = ReplicaSet::Group(group);
@@ -48,12 +49,20 @@ impl Routes {
                 }
                 Err(Refusal::Busy(_)) if may_spill => declined += 1,
                 Err(Refusal::Busy(_)) => {
-                    self.refusing_until.lock().insert(group, Instant::now() + REFUSAL_HOLDS);
+                    self.note_refusal(group, origin);
                     return Some(overloaded(group, began));
                 }
                 Err(_) => return None,
             }
         }
+    }
+
+    fn note_refusal(&self, group: GroupId, origin: Origin) {
+        let now = Instant::now();
+        self.refusing_until.lock().insert(group, now + REFUSAL_HOLDS);
+        let mut refused = self.refused_until.lock();
+        refused.retain(|_, until| now < *until);
+        refused.insert((group, origin), now + REFUSAL_HOLDS);
     }
 
     /// Whether most of some groups have lately refused a step from this node.

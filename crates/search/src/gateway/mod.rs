@@ -21,6 +21,7 @@ pub use estimates::Estimates;
 pub use phrase::{occurrences, with_words};
 pub use plan::Plan;
 pub use profile::{Profile, Watched};
+pub use rewrite::holds_throughout;
 pub use spellings::Spelling;
 
 use crate::Limits;

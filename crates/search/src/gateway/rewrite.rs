@@ -40,7 +40,7 @@ fn can_be_context(index: &Index, query: &Query) -> bool {
 }
 
 /// Whether something is true of a query and of every query inside it.
-fn holds_throughout(query: &Query, holds: &impl Fn(&Query) -> bool) -> bool {
+pub fn holds_throughout(query: &Query, holds: &impl Fn(&Query) -> bool) -> bool {
     let within = |part| holds_throughout(part, holds);
     let holds_within = match query {
         Query::Constant(inner) | Query::Boost(inner, _) => within(inner),

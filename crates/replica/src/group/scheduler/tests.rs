@@ -2,7 +2,7 @@
 
 use super::*;
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use std::sync::Arc;
 use tokio::time::sleep;
 
@@ -14,17 +14,29 @@ fn play<F: Future<Output = ()>>(story: impl FnOnce(Scheduler) -> F) {
 
 /// Sends a step of so many milliseconds' work, and gives how long it took, unless it was declined.
 async fn step(scheduler: &Scheduler, class: Class, insistence: Insistence, millis: u32) -> Option<Duration> {
+    step_from(Origin::default(), scheduler, class, insistence, millis).await
+}
+
+async fn step_from(
+    origin: Origin,
+    scheduler: &Scheduler,
+    class: Class,
+    insistence: Insistence,
+    millis: u32,
+) -> Option<Duration> {
     let began = Instant::now();
-    scheduler.admit(class, insistence, began).ok()?;
+    let mut admitted = scheduler.admit(class, insistence, origin, began).ok()?;
     let mut due = began;
-    let mut slot = scheduler.acquire(class, due).await;
+    let (line, place) = admitted.place(due);
+    let mut slot = scheduler.acquire(line, place).await;
     for _ in 1..millis {
         sleep(MILLI).await;
         due = postpone(due, MILLI);
         slot = slot.give_way(due).await;
     }
     sleep(MILLI).await;
-    scheduler.note_work(class, millis * MILLI);
+    admitted.ran = millis * MILLI;
+    scheduler.note_work(class, admitted.ran);
     Some(began.elapsed())
 }
 
@@ -78,6 +90,78 @@ fn at_three_times_the_capacity_no_work_is_lost_and_the_queue_stays_short() {
 
         sleep(RECOVERY).await;
         assert!(offer(&scheduler, 100, Duration::ZERO).await.iter().all(Option::is_some));
+    });
+}
+
+/// Floods at three times the capacity for 6 s. Meanwhile a bystander's cheap passes must neither be refused nor wait.
+fn flood_beside(bystander: Origin, origin_of: fn(u32) -> Origin) {
+    play(async |scheduler| {
+        let pass = |origin, millis| step_from(origin, &scheduler, Class::Pass, Insistence::UnlessOverloaded, millis);
+        let began = Instant::now();
+        let flood = join_all((0..9000).map(|number| async move {
+            sleep(2 * MILLI / 3 * number).await;
+            pass(origin_of(number), 4).await
+        }));
+        let look = async {
+            sleep(200 * MILLI).await;
+            for _ in 0..250 {
+                let took = pass(bystander, 1).await.expect("the bystander was refused");
+                assert!(took <= OVERLOADED + 10 * MILLI, "{took:?}");
+                sleep(20 * MILLI).await;
+            }
+        };
+        let outcomes = join(flood, look).await.0;
+        let done = outcomes.iter().flatten().count() as u32;
+        assert!(2 * MILLI * done >= began.elapsed().mul_f64(0.85), "{done} in {:?}", began.elapsed());
+        let late = outcomes[6000..].iter().flatten().max().unwrap();
+        assert!(*late <= 4 * OVERLOADED, "{late:?}");
+    });
+}
+
+#[test]
+fn a_flood_is_refused_and_another_client_is_not() {
+    let bystander = Origin { client: 100, shape: u32::MAX };
+    flood_beside(bystander, |_| Origin::default());
+    flood_beside(bystander, |number| Origin { client: number % 20, shape: number % 20 });
+    flood_beside(bystander, |number| Origin { client: 0, shape: number });
+}
+
+#[test]
+fn a_flood_is_refused_and_cheap_searches_of_what_seems_the_same_client_are_not() {
+    flood_beside(Origin { client: 0, shape: 100 }, |number| Origin { client: 0, shape: number % 5 });
+}
+
+#[test]
+fn a_flood_that_passed_for_light_at_first_has_nobody_else_refused() {
+    play(async |scheduler| {
+        let pass = |client, millis| {
+            step_from(Origin { client, shape: client }, &scheduler, Class::Pass, Insistence::UnlessOverloaded, millis)
+        };
+        let newcomer = async {
+            sleep(2000 * MILLI).await;
+            pass(1, 1).await;
+            join_all((0..300).map(|_| pass(1, 15))).await;
+        };
+        let look = async {
+            for _ in 0..200 {
+                pass(2, 1).await.expect("the bystander was refused");
+                sleep(20 * MILLI).await;
+            }
+        };
+        join3(offer(&scheduler, 9000, 2 * MILLI / 3), newcomer, look).await;
+    });
+}
+
+#[test]
+fn a_flood_that_never_has_the_same_origin_is_still_refused() {
+    play(async |scheduler| {
+        let outcomes = join_all((0..9000).map(async |number| {
+            sleep(2 * MILLI / 3 * number).await;
+            let origin = Origin { client: number, shape: number };
+            step_from(origin, &scheduler, Class::Pass, Insistence::UnlessOverloaded, 4).await
+        }));
+        let late = *outcomes.await[6000..].iter().flatten().max().unwrap();
+        assert!(late <= 8 * OVERLOADED, "{late:?}");
     });
 }
 

@@ -1,0 +1,113 @@
+//! Tells who makes the work, so that they are the ones who pay for a long line.
+//!
+//! Work is added up for each client, and for each shape of a client's searches. Going up from those with the least,
+//! all are *light* until they have a part of the whole together. So a flood is never light but for that part, however
+//! it is divided, and whoever asks less than its makers always is.
+
+use crate::messages::Origin;
+use crate::tuning::scheduler::{BAR_LASTS, HALF_LIFE, LIGHT_PARTS, NEGLIGIBLE_WORK};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Shares {
+    /// Each has a bar of its own, so a client cannot lower that of the others by varying its searches.
+    clients: Loads,
+    shapes: Loads,
+    halved: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Loads {
+    by_digest: BTreeMap<u32, Load>,
+    /// The least load that is not light, and when it was found.
+    bar: Option<(Duration, Instant)>,
+}
+
+#[derive(Default)]
+struct Load {
+    /// By steps that have ended. It halves in each [`HALF_LIFE`].
+    done: Duration,
+    /// Of those in hand.
+    expected: Duration,
+    /// Of the last few steps.
+    mean: Option<Duration>,
+}
+
+impl Shares {
+    /// What a step is expected to take: as much as others of its shape, if there have been any.
+    pub fn expect(&self, origin: Origin, guess: Duration) -> Duration {
+        let mean = self.shapes.by_digest.get(&origin.shape).and_then(|load| load.mean);
+        // Never nothing, so that a load is kept while it has a step in hand.
+        mean.unwrap_or(guess).max(Duration::from_micros(1))
+    }
+
+    /// The load of a step's client or else of its shape, if that is light even with the step.
+    pub fn light_load(&mut self, origin: Origin, expected: Duration, now: Instant) -> Option<Duration> {
+        self.fade(now);
+        let of_client = self.clients.light_load(origin.client, expected, now);
+        of_client.or_else(|| self.shapes.light_load(origin.shape, expected, now))
+    }
+
+    pub fn open(&mut self, origin: Origin, expected: Duration, now: Instant) {
+        self.fade(now);
+        self.loads(origin).into_iter().for_each(|load| load.expected += expected);
+    }
+
+    pub fn close(&mut self, origin: Origin, expected: Duration, ran: Duration) {
+        for load in self.loads(origin) {
+            load.expected -= expected;
+            load.done += ran;
+            // One that was given up in line says nothing of the next.
+            if !ran.is_zero() {
+                load.mean = Some(load.mean.map_or(ran, |mean| (3 * mean + ran) / 4));
+            }
+        }
+    }
+
+    fn loads(&mut self, Origin { client, shape }: Origin) -> [&mut Load; 2] {
+        [self.clients.by_digest.entry(client).or_default(), self.shapes.by_digest.entry(shape).or_default()]
+    }
+
+    fn fade(&mut self, now: Instant) {
+        let halved = self.halved.get_or_insert(now);
+        let halvings = (now - *halved).div_duration_f64(HALF_LIFE) as u32;
+        if halvings > 0 {
+            *halved = now;
+            for loads in [&mut self.clients, &mut self.shapes] {
+                loads.bar = None;
+                loads.by_digest.retain(|_, load| {
+                    load.done /= 2_u32.saturating_pow(halvings);
+                    load.done > NEGLIGIBLE_WORK || !load.expected.is_zero()
+                });
+            }
+        }
+    }
+}
+
+impl Loads {
+    fn light_load(&mut self, digest: u32, more: Duration, now: Instant) -> Option<Duration> {
+        self.bar.take_if(|(_, found)| now > *found + BAR_LASTS);
+        let (bar, _) =
+            *self.bar.get_or_insert_with(|| (find_bar(self.by_digest.values().map(Load::sum).collect()), now));
+        let load = self.by_digest.get(&digest).map_or(Duration::ZERO, Load::sum) + more;
+        (load < bar).then_some(load)
+    }
+}
+
+impl Load {
+    fn sum(&self) -> Duration {
+        self.done + self.expected
+    }
+}
+
+fn find_bar(mut loads: Vec<Duration>) -> Duration {
+    loads.sort_unstable();
+    let part = loads.iter().sum::<Duration>() / LIGHT_PARTS;
+    let mut sum = Duration::ZERO;
+    let first_beyond = loads.into_iter().find(|&load| {
+        sum += load;
+        sum > part
+    });
+    first_beyond.unwrap_or_default().min(part)
+}

@@ -1,0 +1,18 @@
+# E4: Costly searches got other clients' cheap ones refused
+
+**How it showed.** While 120 clients flooded the groups, half to two thirds of a bystander's searches got a 429 (`tools/reproducers/costly_searches_get_others_refused.py`).
+It came with [the cure for bursts of steps](e4-bursts-of-steps-held-the-workers.md), since which the scheduler sees their line.
+
+**The cause.** A replica refused whichever step came while its line was too long, and a step did not say whose it was. Nor did the gateway's note of a refusal, by which it refuses others for 5 ms without asking.
+
+**The fix.** A step carries its *origin*: a digest of its gateway and API key, and one of the shape of its search (`gateway/src/read/origin.rs`). Probes inherit it. The scheduler adds up the work that each has had done or has in hand.
+Going up from the least, all are light until they have a third of the work together (`replica/src/group/scheduler/shares.rs`). Where the line is long, a light step is taken on and goes first.
+
+A first version gave the spared steps one budget between them. A flood that looked light at first used it up, and the bystander still got a 429 now and then. The bar now depends only on those who are lighter.
+
+**The tests.** `a_flood_through_one_gateway_gets_no_search_through_another_refused` in the simulation, and the scheduler's four that begin with `a_flood_`. In release builds the reproducer's bystander was refused
+in none of four runs, and in none of two more where it used the flood's own gateway and index.
+
+**What it cost.** Up to ten bytes in each step, from cluster version 7. Until an upgrade is finished, all steps have one origin and are treated alike. Each step takes the scheduler's lock once more, which was not measured.
+
+Clients that share a gateway and a key, and send searches of one shape, cannot be told apart. And a gateway that is itself overloaded still refuses all its clients alike, [as it always has](../docs/overload.md#when-requests-are-refused).
