@@ -1,4 +1,4 @@
-# E32: Of 48 writers of one document, many got a 429
+# E32: Of 48 writers of one document, many got a 429 (partly open)
 
 ## How it showed
 
@@ -18,6 +18,8 @@ One that has not come so far with a second left gets a 429.
 
 `dozens_of_writers_of_one_large_document_get_their_turns_in_order` in `crates/sim/tests/fairness.rs`, which got a 429 without the line.
 On a build whose line gave up with 2 s left, the reproducer's load had no 429 at 8G, and 76 of 332 at 1G, where a turn comes every 3.4 s. Hence the one second.
+With that, a debug build had no 429 in 3,406 patches at 8G, and **3 in 265 at 1G, so the reproducer is still expected to fail.** The cure would be to give costly writes the whole rate while nobody else wants it.
+That was not tried, since the throttle is what bounds the memory.
 
 ## What it cost
 
