@@ -13,3 +13,9 @@
 **What it cost.** That refusal. No format changes.
 
 **Not copied.** OpenSearch refuses some mappings that have both `a` and `a.b`, which are taken here. And it finds nothing for a `match_phrase_prefix` of a text that is not indexed, which is a 400 here like the other kinds.
+
+## Attacked
+
+221 searches were put to OpenSearch 3.9: unquoted numbers in 14 keywords that are named like words of the API, texts without words, and filters under odd labels.
+**The fix had broken filters without labels.** In `"filters": [{"ids": {"values": [1.10]}}]` it took `ids` for a label, so the bucket counted the document `1.1`; likewise for `prefix` and `query_string`.
+The items of a list now have no labels, which `names_and_long_integers_keep_their_digits` checks. The only difference left is older: `term` of `_id` with an unquoted `1.10` finds that id here, and `1.1` there.

@@ -210,9 +210,13 @@ impl<'de> Visitor<'de> for &mut Builder<'_> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> std::result::Result<Json, A::Error> {
         self.take(CONTAINER_BYTES)?;
         let mut items = Vec::new();
+        let role = self.role;
+        // Filters in a list have no labels.
+        self.role = if role == Role::Chosen { Role::Any } else { role };
         while let Some(item) = input.next_element_seed(&mut *self)? {
             items.push(item);
         }
+        self.role = role;
         Ok(Json::Array(items))
     }
 
@@ -240,5 +244,7 @@ fn names_and_long_integers_keep_their_digits() {
         r#"{"7\"1\\":[-1,2.50,true,"3"],"ids":{"values":[1.10,4,1E2,-0,1.5],"boost":1.10},"n":18446744073709551616}"#;
     let kept = r#"{"7\"1\\":[-1,2.5,true,"3"],"ids":{"values":["1.10",4,"1E2","-0",1.5],"boost":1.1},"n":"18446744073709551616"}"#;
     assert_eq!(built(given).unwrap(), kept);
+    let unlabelled = built(r#"{"filters":{"filters":[{"ids":{"values":[1.10]}},{"prefix":{"code":1.10}}]}}"#);
+    assert_eq!(unlabelled.unwrap().matches(r#""1.10""#).count(), 2);
     assert!(built(r#"{"_meta":{"a":[18446744073709551616]}}"#).unwrap_err().reason.contains("quote it"));
 }
