@@ -22,3 +22,8 @@ left out the age of a request or the bookmark of a batch: `a_retry_is_judged_by_
 
 **What it cost.** Fields of keys, bookmarks and receipts in version 7. A request with a key that lies in a gateway for 15 s before anybody looks at it gets a 503, even if it is the first attempt.
 Nobody can tell how long a request was in the network, so that has 15 s at the end of the ten minutes, as before.
+
+## Attacked
+
+On real processes, keyed writes were taken after an upload of 21 s and on a connection that had been idle as long. One that was pipelined behind a search of 17 s got the 503 above, which is the cost of not knowing a first attempt from a retry.
+Writes with ids of the cluster's making were repeated at gateways of `de33e19` and of this build, before and after the upgrade was finished. Each was applied once. Nothing was changed.

@@ -11,3 +11,8 @@ It waits for 2 s at most, and for twice as long whenever that was too short, up 
 **The tests.** `writes_and_changes_of_their_mappings_rules_take_turns`, a story, failed first. `changes_wait_for_longer_each_time_that_a_batch_has_come_too_late` checks the times.
 
 **What it cost.** A change of rules that closely follows another waits for the writes that the first turned away. Behind a huge bulk, that can outlast its `timeout`. It is no rule of the log, so it holds as soon as the leader is upgraded.
+
+## Attacked
+
+On three processes a client changed the rules up to 11 times a second, with the usual timeout. Beside 16 writers of small bulks no change took over 0.1 s, as at `de33e19`. Beside bulks of 30,000 documents with new fields
+the slowest took 2.1 s, and so it did while their gateway was killed again and again. None of 703 timed out. Nothing was changed.
