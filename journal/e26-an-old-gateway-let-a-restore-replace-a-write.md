@@ -4,11 +4,18 @@
 
 **The cause.** A restore's `index` actions only create because of [a header](a1-a-restore-took-a-clients-index-for-its-own.md), which that gateway ignores.
 
-**The fix.** The bulks also have a parameter, which it refuses. The command then tries its other gateways. If all are old, it sends `create` actions. Those take no version there, but count on from a deletion's.
-A deletion with a version takes no condition either, so each id is first given an empty document with a random routing. That fails if a client was first, and otherwise no client's write can replace it.
+**The fix.** The bulks also have a parameter, which that gateway refuses. `restore` and `import --from` first try it on each gateway, leave out the old ones, and stop before they change anything if they have no other.
+A bulk that meets an old one all the same, as behind a load balancer, is sent again with its key.
 
-**The test.** `a_gateway_of_the_last_release_lets_no_restore_replace_a_clients_write` writes before each request in turn, behind a proxy that drops the header. It failed first. By hand, `de33e19` itself
-passed the same trial, and took 100,000 documents, of which every seventeenth was checked for its version.
+**The tests.** `a_gateway_of_the_last_release_lets_no_restore_replace_a_clients_write` writes before each request in turn, behind a proxy that drops the header. `a_restore_or_a_copy_needs_an_upgraded_gateway_and_keeps_to_that` failed first.
 
-**What it cost.** Only where every gateway is old: three writes for a document whose version is above 1, an empty document that a search can find between two of them, and a 409 for a client's write in that moment.
-A version of 0 becomes 1. A request by a query goes by a match's own routing, so one that hits an empty document can still be overwritten, or lift the guard. One upgraded gateway avoids all of this.
+**What it cost.** This build's two commands need one upgraded gateway. A cluster that has none is restored with its own release's command, which reads the same backups.
+
+## Attacked
+
+The first fix went on through old gateways. As those take no version for a `create`, it gave each id an empty document and deleted that with a version. On three real processes that was worse than the bug:
+
+- A restore into `de33e19` that was killed left 7,597 empty documents which had never existed, and searches found them.
+- In a mixed cluster, the one new gateway was restarted during a restore. The command fell back to the old ones under new keys, and reported 6,629 documents as refused which it had written itself.
+
+So the empty documents are gone, and the command waits for an upgraded gateway. The test above used to have every request meet an old gateway; now each in turn does, and the second test has all of them do so.

@@ -219,14 +219,23 @@ impl Gateways {
         self.clients.iter_mut().for_each(|client| client.is_restoring = true);
     }
 
-    /// How many there are.
-    pub fn count(&self) -> usize {
-        self.clients.len()
-    }
-
-    /// Goes on to the next one.
-    pub fn pass_on(&mut self) {
-        self.next += 1;
+    /// Leaves out those of the last release, through which a restore would replace what clients have written.
+    pub fn keep_to_upgraded(&mut self) -> Result<()> {
+        // Any other misses the body of this request, and says so.
+        let is_outdated = |client: &Client| {
+            let client = Client { is_restoring: true, ..client.clone() };
+            let error = client.send::<IgnoredAny>("POST", "/_bulk?restoring", "").err()?;
+            error.downcast_ref().filter(|it: &&Refused| it.status == 400).map(Refused::is_of_outdated_gateway)
+        };
+        let answers = Vec::from_iter(self.clients.iter().map(is_outdated));
+        ensure!(
+            answers.contains(&Some(false)) || !answers.contains(&Some(true)),
+            "these gateways are of the last release, and would let this command replace what clients write meanwhile. \
+             Nothing was changed: give it an upgraded gateway, or use that release's own command"
+        );
+        let mut answers = answers.into_iter();
+        self.clients.retain(|_| answers.next() != Some(Some(true)));
+        Ok(())
     }
 
     /// The one that it keeps to, for what is not worth a second attempt.
@@ -251,7 +260,8 @@ impl Gateways {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            if error.downcast_ref().is_some_and(|it: &Refused| !matches!(it.status, 421 | 429 | 502..=504)) {
+            let is_final = |it: &Refused| !matches!(it.status, 421 | 429 | 502..=504) && !it.is_of_outdated_gateway();
+            if error.downcast_ref().is_some_and(is_final) {
                 return Err(error);
             }
             // The time is looked at last: this process may have been stopped for longer than the key is remembered.
@@ -259,7 +269,7 @@ impl Gateways {
             if began.elapsed() > PATIENCE {
                 return Err(error.context(format!("giving up after {} s", began.elapsed().as_secs())));
             }
-            self.pass_on();
+            self.next += 1;
             pause = (2 * pause).min(MAX_PAUSE);
         }
     }
@@ -297,6 +307,11 @@ pub fn segment(name: &str) -> String {
 }
 
 impl Refused {
+    /// It would ignore the header of a restore's bulk, so that has a parameter too.
+    fn is_of_outdated_gateway(&self) -> bool {
+        self.status == 400 && self.reason == "request contains unrecognized parameter: [restoring]"
+    }
+
     pub fn new(status: u16, answer: &[u8]) -> Refused {
         let json: serde_json::Value = serde_json::from_slice(answer).unwrap_or_default();
         let reason = json["error"]["reason"].as_str().map_or(String::from_utf8_lossy(answer), Into::into);

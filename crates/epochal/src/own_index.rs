@@ -1,7 +1,7 @@
 //! The indexes that a restore or a copy makes. Their names may pass to others at any moment.
 //!
 //! So each is made with an alias that nobody else would use, and is written to and changed only by that. An alias goes
-//! with its index, and the coordinator looks it up in the very epoch of a change. Gateways of every release do the same.
+//! with its index, and the coordinator looks it up in the very epoch of a change.
 
 use crate::client::{Gateways, Refused, new_key, random_name, segment};
 use anyhow::{Context, Result, ensure};
@@ -83,7 +83,8 @@ struct Portion<'a> {
 pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Value>)]) -> Result<()> {
     let mut portions = Vec::new();
     for &(index, aliases) in indexes {
-        let mut left = aliases.iter().peekable();
+        // A gateway of the last release shows those of other restores.
+        let mut left = aliases.iter().filter(|(alias, _)| !Alias::is_of_a_restore(alias)).peekable();
         loop {
             let mut portion = Portion { index, aliases: Vec::new(), actions: Vec::new() };
             portion.actions.push(json!({"remove": index.action(&index.alias, &json!({"must_exist": true}))}));
@@ -143,5 +144,5 @@ fn is_not_found(error: &anyhow::Error) -> bool {
 }
 
 pub fn deleted(index: &str) -> String {
-    format!("the index {index} was deleted meanwhile, and whatever has its name now is somebody else's")
+    format!("the index {index} was deleted meanwhile, or lost its alias, so whatever has its name now is left alone")
 }

@@ -17,6 +17,19 @@ pub struct Alias {
 impl Alias {
     /// How the name begins by which a restore knows an index for its own, until that is complete.
     pub const OF_A_RESTORE: &str = ".restoring-";
+
+    /// Whether a restore has made this name up: 32 random hexadecimal digits follow, and the number of the index.
+    pub fn is_of_a_restore(name: &str) -> bool {
+        let parts = name.strip_prefix(Alias::OF_A_RESTORE).and_then(|rest| rest.split_once('-'));
+        parts.is_some_and(|(random, number)| {
+            random.len() == 32 && random.bytes().all(|it| it.is_ascii_hexdigit()) && number.parse::<usize>().is_ok()
+        })
+    }
+
+    /// Only a pattern that asks for a restore's alias finds it. Otherwise `*-1` would stand for any index that is being restored.
+    pub fn is_hidden_from(&self, pattern: &str) -> bool {
+        Alias::is_of_a_restore(&self.name) && !pattern.starts_with(Alias::OF_A_RESTORE)
+    }
 }
 
 /// One of several changes that happen in one epoch. Indexes, and aliases to be removed, are given as patterns.

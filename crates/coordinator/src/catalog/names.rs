@@ -230,7 +230,10 @@ impl Catalog {
                     let ids = self.ids_fitting(indexes)?;
                     let pattern = Pattern::new(aliases);
                     let found = self.unlink(epoch, &ids, hashes.candidates(aliases), |place, link| {
-                        let counts = if goes_by_the_start { is_old[place] } else { link.removed.is_none() };
+                        let counts = match goes_by_the_start {
+                            true => is_old[place] && !link.alias.is_hidden_from(aliases),
+                            false => link.removed.is_none(),
+                        };
                         counts && pattern.fits(&link.alias.name)
                     });
                     let must_exist = matches!(change, AliasChange::RemoveExisting(..));
@@ -285,7 +288,7 @@ impl Catalog {
 
     /// Those that a restore needs meanwhile are counted by themselves, or a backup with all the others would not fit.
     fn check_number_of_aliases(&self, added: &Alias, version: ClusterVersion) -> Result<(), Error> {
-        let is_apart = |alias: &Alias| version >= ClusterVersion::V7 && alias.name.starts_with(Alias::OF_A_RESTORE);
+        let is_apart = |alias: &Alias| version >= ClusterVersion::V7 && Alias::is_of_a_restore(&alias.name);
         let alike = self.links.iter().filter(|link| is_apart(&link.alias) == is_apart(added));
         if self.links.len() > MAX_ALIASES && alike.count() > MAX_ALIASES {
             return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MAX_ALIASES} aliases")));
@@ -344,7 +347,7 @@ fn the_aliases_of_a_restore_are_counted_apart_from_version_7() {
         added: Epoch(1),
         removed: None,
     };
-    let (plain, own) = (link("live".into()), link(format!("{}1", Alias::OF_A_RESTORE)));
+    let (plain, own) = (link("live".into()), link(format!("{}{:032x}-1", Alias::OF_A_RESTORE, 7)));
     let mut catalog = Catalog { links: vec![plain.clone(); MAX_ALIASES], ..Catalog::default() };
     catalog.links.push(own.clone());
     let fit = |catalog: &Catalog, version| {

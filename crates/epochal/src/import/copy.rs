@@ -62,6 +62,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         return loader.ensure_none_refused().and_then(|()| loader.ensure_all_are_there());
     };
     ensure!(!exists, "the cluster already has {index}; delete it, name another index, or add --documents-only");
+    gateways.keep_to_upgraded()?;
     let mut scroll = open()?;
     ensure!(
         remote.definition(&source)?.1["mappings"] == definition["mappings"],

@@ -43,10 +43,6 @@ impl Action {
         32 + self.id.iter().chain(&self.routing).map(String::len).sum::<usize>()
     }
 
-    pub fn version(&self) -> Option<u64> {
-        self.version
-    }
-
     /// Has it replace a document whatever that one's version is. False if it would already.
     pub fn drop_version(&mut self) -> bool {
         self.version_type = None;

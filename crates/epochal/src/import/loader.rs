@@ -6,11 +6,11 @@
 
 use super::line::{self, Action, Line, Reading};
 use super::records::{Place, Record, Records};
-use crate::client::{Gateways, Refused, new_key, random_name, segment};
+use crate::client::{Gateways, Refused, new_key, segment};
 use crate::own_index::{OwnIndex, deleted};
 use anyhow::{Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -49,15 +49,6 @@ struct Document {
     source: Vec<u8>,
 }
 
-/// The body of a `_bulk`.
-struct Body<'a> {
-    /// Where its actions go, whatever index the URL names.
-    alias: Option<&'a str>,
-    key: String,
-    text: Vec<u8>,
-    actions: usize,
-}
-
 #[derive(Deserialize)]
 struct Answer {
     items: Vec<Item>,
@@ -83,13 +74,11 @@ struct Lookup {
 
 #[derive(Deserialize)]
 struct Item {
-    #[serde(alias = "create", alias = "delete")]
     index: Outcome,
 }
 
 #[derive(Deserialize)]
 struct Outcome {
-    _version: Option<u64>,
     error: Option<Cause>,
 }
 
@@ -250,8 +239,8 @@ impl<'a> Loader<'a> {
     }
 
     /// Gives back those that are to be sent again, in their order. None is given back twice for going alone.
-    fn deliver(&self, gateways: &mut Gateways, mut documents: Vec<Document>) -> Result<Vec<Document>> {
-        let causes = self.send_bulk(gateways, &mut documents)?;
+    fn deliver(&self, gateways: &mut Gateways, documents: Vec<Document>) -> Result<Vec<Document>> {
+        let causes = self.send(gateways, &self.path_of_bulks(), &documents)?;
         let is_alone = documents.len() == 1;
         let mut again = Vec::new();
         // A later line with the id of one that goes again must still win, so it goes again too.
@@ -277,7 +266,7 @@ impl<'a> Loader<'a> {
                 }
                 Some(cause) if cause.may_be_of_bulk() || self.is_of_backup => {
                     // A gateway of an earlier release has no path for restoring, which says nothing of the document.
-                    self.try_alone(gateways, &mut document)?.map(|last| if last.is_of_request { cause } else { last })
+                    self.try_alone(gateways, &document)?.map(|last| if last.is_of_request { cause } else { last })
                 }
                 cause => cause,
             };
@@ -293,112 +282,49 @@ impl<'a> Loader<'a> {
         }
     }
 
-    fn try_alone(&self, gateways: &mut Gateways, document: &mut Document) -> Result<Option<Cause>> {
+    fn try_alone(&self, gateways: &mut Gateways, document: &Document) -> Result<Option<Cause>> {
+        let path =
+            if self.is_of_backup { format!("/_epochal/restore/{}", segment(self.index)) } else { self.path_of_bulks() };
         let _turn = self.last_try.lock().expect("a lane does not panic");
-        if !self.is_of_backup {
-            return Ok(self.send_bulk(gateways, std::slice::from_mut(document))?.remove(0));
-        }
-        let mut body = self.body(new_key()?);
-        body.push("index", &document.action, Some(&document.source))?;
-        Ok(body.send(gateways, &format!("/_epochal/restore/{}", segment(self.index)))?.remove(0).error)
+        Ok(self.send(gateways, &path, std::slice::from_ref(document))?.remove(0))
+    }
+
+    fn path_of_bulks(&self) -> String {
+        // A gateway of the last release would take a restore's actions for what they say, but refuses the parameter.
+        format!("/{}/_bulk{}", segment(self.index), if self.alias.is_some() { "?restoring" } else { "" })
     }
 
     /// Tells of each document why it failed, if it did.
-    fn send_bulk(&self, gateways: &mut Gateways, documents: &mut [Document]) -> Result<Vec<Option<Cause>>> {
-        let path = format!("/{}/_bulk", segment(self.index));
-        let send = |gateways: &mut Gateways, path: &str, key, verb, documents: &[Document]| {
-            let mut body = self.body(key);
-            documents.iter().try_for_each(|it| body.push(verb, &it.action, Some(&it.source)))?;
-            Ok(Vec::from_iter(body.send(gateways, path)?.into_iter().map(|outcome| outcome.error)))
+    fn send(&self, gateways: &mut Gateways, path: &str, documents: &[Document]) -> Result<Vec<Option<Cause>>> {
+        let mut body = Vec::new();
+        for Document { action, source, .. } in documents {
+            let mut action = serde_json::to_value(action)?;
+            if let Some(alias) = self.alias {
+                action["_index"] = alias.into();
+                action["require_alias"] = true.into();
+            }
+            writeln!(body, r#"{{"index":{action}}}"#)?;
+            body.extend(source);
+            body.push(b'\n');
+        }
+        let answer = match gateways.insist("POST", path, Some(&new_key()?), &body) {
+            Ok(answer) => answer,
+            Err(error) => {
+                let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
+                let cause = |_| Some(Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true });
+                return Ok(documents.iter().map(cause).collect());
+            }
         };
-        let key = new_key()?;
-        if self.alias.is_none() {
-            return send(gateways, &path, key, "index", documents);
-        }
-        // A gateway of the last release would take these actions for what they say, but refuses the parameter.
-        for _ in 0..gateways.count() {
-            let causes = send(gateways, &format!("{path}?restoring"), key.clone(), "index", documents)?;
-            if !causes[0].as_ref().is_some_and(|it| it.is_of_request && it.reason.contains("[restoring]")) {
-                return Ok(causes);
-            }
-            gateways.pass_on();
-        }
-        self.leave_tombstones(gateways, &path, documents)?;
-        send(gateways, &path, new_key()?, "create", documents)
-    }
-
-    /// The last release takes no version for a `create`, but counts on from that of a deletion. A deletion that has a version
-    /// takes no condition, so each id is first given an empty document, which its routing keeps clients from replacing.
-    fn leave_tombstones(&self, gateways: &mut Gateways, path: &str, documents: &mut [Document]) -> Result<()> {
-        let routing = random_name()?;
-        let versioned = documents.iter().filter_map(|it| Some((&it.action.id, it.action.version()?.checked_sub(1)?)));
-        let wanted = Vec::from_iter(versioned.filter(|&(_, version)| version > 0));
-        let (mut placeholders, mut deletions) = (self.body(new_key()?), self.body(new_key()?));
-        for (id, _) in &wanted {
-            placeholders.push("create", &json!({"_id": id, "routing": routing}), Some(b"{}"))?;
-        }
-        for ((id, version), outcome) in wanted.iter().zip(placeholders.send(gateways, path)?) {
-            match outcome.error {
-                // The document itself will be refused alike.
-                Some(cause) if !cause.may_be_of_bulk() => {}
-                Some(cause) => bail!(cause.reason),
-                None => {
-                    let version = outcome._version.max(Some(*version));
-                    let action =
-                        json!({"_id": id, "routing": routing, "version": version, "version_type": "external_gte"});
-                    deletions.push("delete", &action, None)?;
-                }
-            }
-        }
-        if let Some(cause) = deletions.send(gateways, path)?.into_iter().find_map(|outcome| outcome.error) {
-            bail!(cause.reason);
-        }
-        documents.iter_mut().for_each(|document| _ = document.action.drop_version());
-        Ok(())
-    }
-
-    fn body(&self, key: String) -> Body<'a> {
-        Body { alias: self.alias, key, text: Vec::new(), actions: 0 }
+        let Answer { items } = serde_json::from_slice(&answer)?;
+        let sent = documents.len();
+        ensure!(items.len() == sent, "{sent} documents were sent, and {} answered", items.len());
+        Ok(items.into_iter().map(|item| item.index.error).collect())
     }
 
     fn refuse(&self, place: &Place, fault: &str) {
         self.refused.fetch_add(1, Relaxed);
         // The count is reported too, so a closed output hides nothing.
         let _ = self.progress.suspend(|| writeln!(stderr(), "{place}: {fault}"));
-    }
-}
-
-impl Body<'_> {
-    fn push(&mut self, verb: &str, action: &impl Serialize, source: Option<&[u8]>) -> Result<()> {
-        let mut action = serde_json::to_value(action)?;
-        if let Some(alias) = self.alias {
-            action["_index"] = alias.into();
-            action["require_alias"] = true.into();
-        }
-        writeln!(self.text, r#"{{"{verb}":{action}}}"#)?;
-        if let Some(source) = source {
-            self.text.extend(source);
-            self.text.push(b'\n');
-        }
-        self.actions += 1;
-        Ok(())
-    }
-
-    fn send(self, gateways: &mut Gateways, path: &str) -> Result<Vec<Outcome>> {
-        if self.actions == 0 {
-            return Ok(Vec::new());
-        }
-        let answer = match gateways.insist("POST", path, Some(&self.key), &self.text) {
-            Ok(answer) => answer,
-            Err(error) => {
-                let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
-                let cause = || Some(Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true });
-                return Ok((0..self.actions).map(|_| Outcome { _version: None, error: cause() }).collect());
-            }
-        };
-        let Answer { items } = serde_json::from_slice(&answer)?;
-        ensure!(items.len() == self.actions, "{} documents were sent, and {} answered", self.actions, items.len());
-        Ok(items.into_iter().map(|item| item.index).collect())
     }
 }
 

@@ -99,7 +99,7 @@ fn before_each_request(
 }
 
 fn assert_is_restored(client: &Client) {
-    assert_eq!(client.get("/_alias").ok(), json!({"shop": {"aliases": {"live": {}}}}));
+    assert_eq!(client.get("/_alias/*,.restoring-*").ok(), json!({"shop": {"aliases": {"live": {}}}}));
     for (path, version) in [("1", 5), ("2?routing=r", 7), ("3", 1)] {
         let document = client.get(&format!("/shop/_doc/{path}")).ok();
         assert_eq!((&document["_version"], &document["_source"]), (&json!(version), &json!({"price": 1})));
@@ -139,13 +139,56 @@ fn a_gateway_of_the_last_release_lets_no_restore_replace_a_clients_write() {
         if is_due {
             is_written.store(client.put("/shop/_doc/1", json!({"price": 2})).status < 300, Relaxed);
         }
-        Fate::PassAsBefore
+        // One address may stand for several gateways.
+        if is_due { Fate::PassAsBefore } else { Fate::Pass }
     };
     before_each_request(ClusterVersion::V6, write, |client, _| {
         let price = if is_written.load(Relaxed) { 2 } else { 1 };
         assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": price}));
-        assert!(!client.get("/_alias").text.contains("restoring"));
+        assert_eq!(client.get("/_alias/.restoring-*").ok(), json!({}));
     });
+}
+
+#[test]
+fn a_restore_or_a_copy_needs_an_upgraded_gateway_and_keeps_to_that() {
+    let servers = [Server::start(), Server::start_at(ClusterVersion::V6)];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    source.put("/shop/_doc/1?version=5&version_type=external", json!({"price": 1})).ok();
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    let from = format!("{}/shop", source.url);
+    for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
+        let bulks = AtomicUsize::new(0);
+        let count = |path: &str| {
+            bulks.fetch_add(path.starts_with("/shop/_bulk").into(), Relaxed);
+            Fate::PassAsBefore
+        };
+        let run = |urls: &str| epochal().args(command).args(["--url", urls]).output().unwrap();
+        assert!(complaint(through(&target, count, run)).contains("upgraded gateway"));
+        assert_eq!(target.get("/shop").status, 404);
+        stdout(through(&target, count, |old| run(&format!("{old},{}", target.url))));
+        assert_eq!((&target.get("/shop/_doc/1").ok()["_version"], bulks.into_inner()), (&json!(5), 0));
+        target.delete("/shop").ok();
+    }
+}
+
+#[test]
+fn the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it() {
+    let server = Server::start();
+    let client = server.client();
+    let alias = format!(".restoring-{:032x}-1", 7);
+    client.put("/shop", json!({"aliases": {&alias: {}, ".restoring-of-a-client": {}}})).ok();
+    client.put("/shop/_doc/1", json!({})).ok();
+    client.put("/logs-1/_doc/1", json!({})).ok();
+    assert_eq!(client.post("/*-1/_delete_by_query", json!({"query": {"match_all": {}}})).ok()["deleted"], 1);
+    let dir = tempfile::tempdir().unwrap();
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &client.url]).output().unwrap());
+    let manifest = std::fs::read_to_string(dir.path().join("manifest.json")).unwrap();
+    for listing in ["/_alias", "/_cat/aliases", "/shop"].map(|path| client.get(path).text).iter().chain([&manifest]) {
+        assert!(listing.contains("of-a-client") && !listing.contains(&alias), "{listing}");
+    }
+    client.delete("/*/_alias/*").ok();
+    assert_eq!(client.get("/_alias/.restoring-*").ok(), json!({"shop": {"aliases": {&alias: {}}}}));
 }
 
 #[test]

@@ -62,12 +62,14 @@ pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Opt
 pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, Vec<&'a Alias>>> {
     let meter = Meter::of(reader);
     meter.in_turn(work_of_matching(names, reader.aliases().map(|(alias, _)| alias.name.as_str())), || {
-        let parse = |part: &str| (Pattern::new(part.strip_prefix('-').unwrap_or(part)), !part.starts_with('-'));
-        let patterns = Vec::from_iter(indexes::patterns(names).map(parse));
+        let parse = |part: &str| Pattern::new(part.strip_prefix('-').unwrap_or(part));
+        let patterns = Vec::from_iter(indexes::patterns(names).map(|part| (parse(part), part)));
         let mut chosen = BTreeMap::<_, Vec<_>>::new();
         for (alias, index) in reader.aliases() {
             meter.check_time()?;
-            if patterns.iter().rfind(|(pattern, _)| pattern.fits(&alias.name)).is_some_and(|&(_, includes)| includes) {
+            let last =
+                patterns.iter().rfind(|(pattern, part)| pattern.fits(&alias.name) && !alias.is_hidden_from(part));
+            if last.is_some_and(|(_, part)| !part.starts_with('-')) {
                 chosen.entry(index).or_default().push(alias);
             }
         }

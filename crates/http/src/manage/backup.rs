@@ -110,7 +110,8 @@ pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &s
 
 /// An index as a backup's manifest describes it, given the aliases of all indexes.
 pub fn definition<'a>(index: &Index, aliases: impl Iterator<Item = (&'a Alias, IndexId)>, copies: usize) -> Json {
-    let own = Vec::from_iter(aliases.filter(|&(_, id)| id == index.id).map(|(alias, _)| alias));
+    let own = aliases.filter(|&(alias, id)| id == index.id && !Alias::is_of_a_restore(&alias.name));
+    let own = Vec::from_iter(own.map(|(alias, _)| alias));
     let mut definition = indexes::description(&own, index, copies, Part::All);
     if let Some(settings) = definition["settings"]["index"].as_object_mut() {
         settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));

@@ -75,8 +75,8 @@ impl Selection {
             let pattern = Pattern::new(name);
             let fits = |name: &str| (self.expands_wildcards || !is_wildcard) && pattern.fits(name);
             let named = indexes.iter().filter(|index| fits(&index.name)).map(|index| index.id);
-            let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name)).map(|(_, id)| id);
-            let ids = BTreeSet::from_iter(named.chain(aliased));
+            let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name) && !alias.is_hidden_from(name));
+            let ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)));
             // An exclusion must exist too, or one that is misspelt would widen the choice.
             if ids.is_empty() && is_wildcard && !self.allow_no_indices {
                 return Err(missing(name));
