@@ -2,7 +2,8 @@
 
 use epochal_gateway::{Gateway, Terms};
 use epochal_model::{
-    Action, Alias, AliasChange, ErrorKind, Expect, IndexTemplate, MappingChange, Schema, Sharding, TemplateKind, Write,
+    Action, Alias, AliasChange, ErrorKind, Expect, IndexTemplate, MappingChange, Schema, Sharding, TemplateKind,
+    UnknownFields, Write,
 };
 use epochal_sim::Condition::{Frozen, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
@@ -185,4 +186,31 @@ fn writes_and_changes_of_their_mappings_rules_take_turns() {
             join(change, write).await;
         });
     }
+}
+
+/// It never comes again, since the new rules refuse it.
+#[test]
+fn a_write_that_a_change_has_turned_away_for_good_holds_up_no_other_change() {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;
+        ask(cluster, GATEWAYS[0], create).await.unwrap();
+        let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
+        let set = async |rule| {
+            let change = MappingChange { unknown_fields: Some(rule), ..MappingChange::default() };
+            let remap =
+                async move |it: Gateway| it.remap("shop", |_| Ok(change.clone()), Terms::default(), SECOND).await;
+            ask(cluster, GATEWAYS[1], remap).await.unwrap();
+        };
+        for number in 0..20 {
+            let action = Action::Index(format!(r#"{{"f{number}": 1}}"#).into());
+            let write = Write { action, ..Write::reissue("shop", "1".into()) };
+            let send = async |it: Gateway| it.write(vec![write], None, 10 * SECOND).await;
+            let forbid = async {
+                sleep(number * SECOND / 20).await;
+                set(UnknownFields::Refuse).await;
+            };
+            join(ask(cluster, GATEWAYS[0], send), forbid).await.0.unwrap();
+            set(UnknownFields::Add).await;
+        }
+    });
 }

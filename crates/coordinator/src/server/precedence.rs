@@ -1,30 +1,35 @@
 //! Has writes and changes of their mappings' rules take turns.
 //!
 //! Such a change turns away every batch that was aimed before it, and every field that was discovered before it. A large
-//! request takes a while to come again, and frequent changes would keep it out for good. So once it has been turned away,
-//! the rules of its index stay as they are until it is in. Nobody knows how long that takes, or whether its client is still
-//! there, so they wait for a time that doubles whenever it was too short.
+//! request takes a while to come again, and frequent changes would keep it out for good. So once it has been turned away
+//! twice, the rules of its index stay as they are until it is in. It may never come again, as when the new rules refuse it,
+//! so they wait for no more than twice as long as it has ever taken.
 
 use crate::catalog::Catalog;
 use crate::{Intent, Outcome, Proposal, Target, Verdict};
-use epochal_model::{IndexId, MappingChange};
+use epochal_model::{Epoch, IndexId, MappingChange};
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-/// Well within a change's usual timeout.
-const FIRST_WAIT: Duration = Duration::from_secs(2);
+/// At most, in case two requests were taken for one. It is well within a change's usual timeout.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+/// By so much the next wait may be longer.
+const GROWTH: u32 = 4;
 const MAX_WAIT: Duration = Duration::from_secs(32);
 
 #[derive(Default)]
 pub(super) struct Precedence(BTreeMap<Likeness, Turn>);
 
-/// A proposal comes again under a new id, but from the same gateway and with as many writes.
-type Likeness = (u64, u64);
+/// A proposal comes again under a new id, but from the same gateway and with the same shares or fields. This is their hash.
+type Likeness = u64;
 
 struct Turn {
     indexes: Vec<IndexId>,
+    /// When it was last turned away.
+    epoch: Epoch,
+    since: Duration,
     wait: Duration,
-    until: Duration,
 }
 
 /// A proposal that a change of rules would turn away.
@@ -35,12 +40,21 @@ pub(super) struct Dependent {
 
 impl Dependent {
     pub fn of(proposal: &Proposal, catalog: &Catalog) -> Option<Dependent> {
-        let (writes, targets) = match &proposal.intent {
-            Intent::Write(batch) => (batch.shares.iter().map(|it| u64::from(it.writes)).sum(), batch.targets.clone()),
-            Intent::Remap(target, change) if !changes_rules(catalog, target, change) => (0, vec![target.clone()]),
+        let mut likeness = DefaultHasher::new();
+        proposal.id.gateway.hash(&mut likeness);
+        let targets = match &proposal.intent {
+            Intent::Write(batch) => {
+                batch.shares.iter().for_each(|it| (it.index, it.partition, it.writes).hash(&mut likeness));
+                batch.targets.clone()
+            }
+            Intent::Remap(target, change) if !changes_rules(catalog, target, change) => {
+                (target.index, &change.objects).hash(&mut likeness);
+                change.fields.iter().for_each(|field| field.path.hash(&mut likeness));
+                vec![target.clone()]
+            }
             _ => return None,
         };
-        Some(Dependent { likeness: (proposal.id.gateway, writes), targets })
+        Some(Dependent { likeness: likeness.finish(), targets })
     }
 }
 
@@ -48,16 +62,19 @@ impl Precedence {
     /// Tells whether changes that have waited may now go on.
     pub fn note(&mut self, dependent: Dependent, verdict: &Verdict, catalog: &Catalog, now: Duration) -> bool {
         let Verdict::Decided(decision) = verdict else { return false };
+        // A gateway may send a proposal several times, and each copy gets the first one's decision.
+        if self.0.get(&dependent.likeness).is_some_and(|last| decision.epoch <= last.epoch) {
+            return false;
+        }
         let last = self.0.remove(&dependent.likeness);
         let has_new_rules = |target: &&Target| catalog.entry(target.index).is_some_and(|it| it.rules != target.rules);
         if matches!(decision.outcome, Ok(Outcome::Outdated)) && dependent.targets.iter().any(|it| has_new_rules(&it)) {
-            let wait = match &last {
-                Some(last) if last.until < now => MAX_WAIT.min(2 * last.wait),
-                Some(last) => last.wait,
-                None => FIRST_WAIT,
-            };
+            let wait = last.map_or(Duration::ZERO, |last| {
+                let longest = (GROWTH * last.wait).clamp(FIRST_WAIT, MAX_WAIT);
+                (2 * now.saturating_sub(last.since)).clamp(last.wait, longest)
+            });
             let indexes = dependent.targets.iter().map(|target| target.index).collect();
-            self.0.insert(dependent.likeness, Turn { indexes, wait, until: now + wait });
+            self.0.insert(dependent.likeness, Turn { indexes, epoch: decision.epoch, since: now, wait });
             return false;
         }
         last.is_some()
@@ -65,8 +82,8 @@ impl Precedence {
 
     /// Tells of each proposal for the next epoch whether it has to wait.
     pub fn holds_back<'a>(&mut self, catalog: &'a Catalog, now: Duration) -> impl Fn(&Intent) -> bool + use<'a> {
-        self.0.retain(|_, turn| now < turn.until + MAX_WAIT);
-        let turns = self.0.values().filter(|turn| now < turn.until);
+        self.0.retain(|_, turn| now < turn.since + turn.wait + MAX_WAIT);
+        let turns = self.0.values().filter(|turn| now < turn.since + turn.wait);
         let kept = BTreeSet::from_iter(turns.flat_map(|turn| turn.indexes.iter().copied()));
         move |intent| {
             let waits =
@@ -94,7 +111,7 @@ fn changes_wait_for_longer_each_time_that_a_batch_has_come_too_late() {
     let proposal =
         Proposal::new(crate::ProposalId { gateway: 1, number: 1 }, Default::default(), Intent::Write(batch()));
     let note = |precedence: &mut Precedence, outcome, now| {
-        let verdict = Verdict::Decided(crate::Decision { epoch: Default::default(), outcome: Ok(outcome) });
+        let verdict = Verdict::Decided(crate::Decision { epoch: Epoch(now), outcome: Ok(outcome) });
         precedence.note(Dependent::of(&proposal, catalog).unwrap(), &verdict, catalog, Duration::from_secs(now))
     };
     let waits = |precedence: &mut Precedence, change: &MappingChange, now| {
@@ -104,11 +121,13 @@ fn changes_wait_for_longer_each_time_that_a_batch_has_come_too_late() {
     let lax = MappingChange { unknown_fields: Some(epochal_model::UnknownFields::Add), ..Default::default() };
     let growth = MappingChange { objects: vec!["new".into()], ..Default::default() };
     let precedence = &mut Precedence::default();
-    for (now, wait) in [(0, 2), (3, 4), (10, 8)] {
+    note(precedence, Outcome::Outdated, 0);
+    assert!(!waits(precedence, &lax, 0));
+    for (now, wait) in [(5, 1), (10, 4), (15, 10), (16, 10)] {
         note(precedence, Outcome::Outdated, now);
         assert!(!waits(precedence, &growth, now));
         assert!(waits(precedence, &lax, now + wait - 1) && !waits(precedence, &lax, now + wait));
     }
-    assert!(note(precedence, Outcome::Written(Vec::new()), 11));
-    assert!(!waits(precedence, &lax, 11));
+    assert!(note(precedence, Outcome::Written(Vec::new()), 20));
+    assert!(!waits(precedence, &lax, 20));
 }
