@@ -45,3 +45,5 @@ In the simulation, `--take-back` and the wait for a successor were tried with a 
 - **A member that was only cut off for five minutes lost its seat** to the emptied machine that it had replaced. Nobody had asked for that, and two running processes then had one seat, which the guarantees do not cover.
   The wait had ended once the successor was `lost`. Now only `--take-back` ends it, for any node. The test is `a_member_that_is_cut_off_until_it_is_lost_keeps_its_seat_from_the_machine_that_it_replaced`.
   The end of `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down` had asked for just that takeover, and now shows that a lost data node keeps its name too.
+
+A member and a data node that had moved then lost their disks. Each came back unasked at its present address, and with `--take-back` at its former one: `a_node_that_has_moved_gets_its_name_back_when_it_loses_its_disk`. That found nothing.

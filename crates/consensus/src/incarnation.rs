@@ -110,8 +110,12 @@ fn check_place<S: StateMachine>(context: &Context, image: &Image) -> io::Result<
 /// Whether this replica is new at its address, and its peers can record that without it.
 fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &Image) -> bool {
     let Context { config, rpc, .. } = context;
-    let is_new_at =
-        |place, address: &str| S::changes_hands(place, address, &adopted.snapshot().state, adopted.commands());
+    let is_new_at = |place, address: &str| {
+        // Our own disk has only what we took part in, which was after the peers had recorded the change.
+        let has_it = |image: &Image| S::is_held_at(place, address, &image.snapshot().state, image.commands());
+        S::changes_hands(place, address, &adopted.snapshot().state, adopted.commands())
+            && !(has_it(own) && has_it(adopted))
+    };
     // Replicas that have moved together, with their disks, would wait for each other.
     let has_peers_in_place = || {
         let has_moved = |peer: usize| is_new_at(peer, rpc.resolve(&config.peers[peer]).address());

@@ -63,6 +63,11 @@ pub trait StateMachine: Send + Sync + 'static {
         false
     }
 
+    /// Whether such a log ends with this place among the peers at this address.
+    fn is_held_at(_place: usize, _address: &str, _snapshot: &[Bytes], _: impl Iterator<Item = Self::Command>) -> bool {
+        true
+    }
+
     /// Encodes the effect of everything applied, in any number of parts. A part that the machine holds anyway is not
     /// copied.
     fn snapshot(&self) -> Vec<Bytes>;

@@ -321,6 +321,33 @@ fn a_machine_that_a_node_has_moved_from_does_not_take_its_name_while_it_is_down(
     });
 }
 
+/// At its own address or a new one it needs nobody's word, and at one that it has moved from only the operator's.
+#[test]
+fn a_node_that_has_moved_gets_its_name_back_when_it_loses_its_disk() {
+    for (seed, (first, second)) in (0..).zip([("c", "other-c"), ("c-data", "other-c-data")]) {
+        World::run(seed, async |world| {
+            let start_at = |name: &'static str, takes_back| {
+                let is_seed = name.ends_with('c');
+                let roles = Roles { gateway: true, coordinator: is_seed, documents: !is_seed, terms: !is_seed };
+                let seeds = if is_seed { ["a", "b", name] } else { SEEDS };
+                boot(&world, name, Config { takes_back, ..config_as(name, seeds, roles, 6) })
+            };
+            start_apart(&world, SEEDS).await;
+            start_apart(&world, DATA_NODES).await;
+            sleep(10 * SECOND).await;
+            move_disk(&world, first, second);
+            start_at(second, false).await;
+            sleep(10 * SECOND).await;
+            for (name, takes_back) in [(second, false), (first, true), (first, false)] {
+                [first, second].iter().for_each(|name| world.machine(name).wipe());
+                let node = start_at(name, takes_back).await;
+                sleep(20 * SECOND).await;
+                assert_eq!(node.health().state, NodeState::Serving, "{name}");
+            }
+        });
+    }
+}
+
 /// Silence does not show that it is dead, and two processes in one seat could each make a majority.
 #[test]
 fn a_member_that_is_cut_off_until_it_is_lost_keeps_its_seat_from_the_machine_that_it_replaced() {
@@ -353,6 +380,12 @@ fn a_node_with_an_empty_disk_gets_its_name_back_over_a_slow_link() {
         sleep(30 * SECOND).await;
         assert_eq!(gateway.health().state, NodeState::Serving);
     });
+}
+
+fn move_disk(world: &World, from: &str, to: &str) {
+    world.machine(from).kill();
+    world.machine(to).restore_disk(&world.machine(from).copy_disk());
+    world.machine(from).wipe();
 }
 
 fn isolate(world: &World, machine: &str) {
@@ -439,9 +472,15 @@ fn a_successor_decides_nothing_until_both_of_its_peers_know_of_it() {
     let new_seeds = ["a", "b", "other-c"];
     // Whether b's disk will be emptied and not put back to an older copy, and whether the successor is given c's disk.
     let cases = [(false, false), (true, false), (false, true)];
-    for (seed, (is_emptied, is_moved)) in (0..9).zip(cases.into_iter().cycle()) {
+    for (seed, (is_emptied, is_moved)) in (0..18).zip(cases.into_iter().cycle()) {
         World::run(seed, async |world| {
             found(&world, SEEDS).await;
+            // That a peer has moved before, and come back, must not pass for its moving together with this one.
+            for (from, to) in [("a", "other-a"), ("other-a", "a")].into_iter().filter(|_| seed >= 9) {
+                move_disk(&world, from, to);
+                start(&world, to, [to, "b", "c"]).await;
+                sleep(10 * SECOND).await;
+            }
             SEEDS.iter().for_each(|name| world.machine(name).power_cut());
             let older = world.machine("b").copy_disk();
             if is_moved {
@@ -477,6 +516,59 @@ fn a_successor_decides_nothing_until_both_of_its_peers_know_of_it() {
             sleep(30 * SECOND).await;
             assert_eq!(successor.health().state, NodeState::Serving);
             assert_eq!(create(&nodes[0], "shop").await.map_err(|error| error.contains("already exists")), Err(true));
+        });
+    }
+}
+
+/// Its peers have long had its registration, so it need not wait for them to commit by themselves, which they cannot.
+#[test]
+fn a_successor_restarts_like_any_member_while_a_peers_disk_is_full() {
+    let new_seeds = ["a", "b", "other-c"];
+    for (seed, is_moved) in (0..4).zip([false, true].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let nodes = found(&world, SEEDS).await;
+            world.machine("c").kill();
+            if is_moved {
+                world.machine("other-c").restore_disk(&world.machine("c").copy_disk());
+            }
+            start(&world, "other-c", new_seeds).await;
+            sleep(10 * SECOND).await;
+            world.machine("a").set_disk_full(true);
+            create_index(&nodes[1], "before").await;
+
+            start(&world, "other-c", new_seeds).await;
+            sleep(20 * SECOND).await;
+            create_index(&nodes[1], "after").await;
+        });
+    }
+}
+
+/// Any of the members get new addresses while the cluster is down, and one of the three may have lost its disk.
+#[test]
+fn members_move_and_are_replaced_in_every_combination_while_the_cluster_is_down() {
+    let cases = (0..8).flat_map(|moved| [None, Some(0), Some(2)].map(|emptied| (moved, emptied)));
+    for (seed, (moved, emptied)) in (0..).zip(cases) {
+        World::run(seed, async |world| {
+            let nodes = found(&world, SEEDS).await;
+            create_index(&nodes[0], "shop").await;
+            let new_seeds = [0, 1, 2].map(|seat| if moved >> seat & 1 == 1 { OTHER_SEEDS[seat] } else { SEEDS[seat] });
+            // To take a seat back with an empty disk, the peers must be running.
+            let may_return = emptied.is_none_or(|seat| new_seeds[seat] == SEEDS[seat]);
+            for (from, to) in [(SEEDS, new_seeds)].into_iter().chain(may_return.then_some((new_seeds, SEEDS))) {
+                from.iter().for_each(|name| world.machine(name).power_cut());
+                for seat in 0..3 {
+                    let disk = world.machine(from[seat]).copy_disk();
+                    world.machine(from[seat]).wipe();
+                    if emptied != Some(seat) {
+                        world.machine(to[seat]).restore_disk(&disk);
+                    }
+                }
+                let nodes = join_all(to.map(|name| start(&world, name, to))).await;
+                sleep(30 * SECOND).await;
+                let states = Vec::from_iter(nodes.iter().map(|node| node.health().state));
+                assert_eq!(states, [const { NodeState::Serving }; 3], "{from:?} to {to:?}, {emptied:?} emptied");
+                assert!(create(&nodes[1], "shop").await.is_err_and(|error| error.contains("already exists")));
+            }
         });
     }
 }

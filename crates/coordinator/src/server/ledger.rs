@@ -204,6 +204,11 @@ impl StateMachine for Ledger {
                 .any(|it| matches!(it, Command::Register(it) if it.seat == Some(seat) && it.member.address != address))
     }
 
+    fn is_held_at(seat: usize, address: &str, snapshot: &[Bytes], commands: impl Iterator<Item = Command>) -> bool {
+        let Some(State { roster, .. }) = State::registered_by(snapshot, commands) else { return false };
+        roster.seats.get(&seat).is_some_and(|&node| roster.member(node).address == address)
+    }
+
     fn snapshot(&self) -> Vec<Bytes> {
         self.state.lock().snapshot()
     }
