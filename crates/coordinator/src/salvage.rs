@@ -2,13 +2,14 @@
 
 use crate::server::ledger::Ledger;
 use crate::state::Command;
-use crate::{Catalog, Sealed};
+use crate::{Catalog, Fingerprint, Sealed};
 use bytes::Bytes;
 use epochal_consensus::StateMachine;
 use epochal_model::{Epoch, IndexId, Layout};
 use epochal_platform::Host;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc};
 
 /// The state at the end of the best log that has survived. The cluster may have gone further.
 pub struct Remains {
@@ -28,23 +29,31 @@ pub struct Remains {
     pub last_index: IndexId,
     /// The indexes and aliases.
     pub catalog: Arc<Catalog>,
+    /// Where epochs were sealed twice, those of the history that is given up.
+    pub abandoned: BTreeSet<Fingerprint>,
 }
 
 impl Remains {
     /// `None` if none of the disks has the log of a cluster that was laid out.
     pub async fn read(hosts: &[Host]) -> io::Result<Option<Remains>> {
-        let replay = Arc::new(Replay::default());
+        Remains::read_through(hosts, Epoch(u64::MAX)).await
+    }
+
+    /// As if the log ended with this epoch. If its snapshot is later, that is still where the indexes come from.
+    pub async fn read_through(hosts: &[Host], last: Epoch) -> io::Result<Option<Remains>> {
+        let replay = Arc::new(Replay { last, ..Replay::default() });
         epochal_consensus::salvage(hosts, replay.clone()).await?;
         let state = replay.ledger.state.lock();
         Ok(state.founding.zip(state.roster.layout.as_ref()).map(|(founding, layout)| Remains {
             cluster: founding.cluster,
             origin: founding.size.origin,
-            sealed: state.sealed,
+            sealed: state.sealed.min(last),
             horizon: state.horizon,
             epochs: std::mem::take(&mut replay.epochs.lock()),
             layout: layout.clone(),
             last_index: IndexId(state.last_index),
             catalog: state.catalog.clone(),
+            abandoned: BTreeSet::new(),
         }))
     }
 }
@@ -53,6 +62,8 @@ impl Remains {
 #[derive(Default)]
 struct Replay {
     ledger: Ledger,
+    /// Nothing is applied after this.
+    last: Epoch,
     epochs: Mutex<BTreeMap<Epoch, Arc<Sealed>>>,
 }
 
@@ -62,6 +73,7 @@ impl Replay {
         let mut epochs = self.epochs.lock();
         let known = epochs.keys().next_back().map_or(state.horizon, |&last| last.max(state.horizon));
         let new = state.history(known.next()).into_iter().flatten();
+        let new = new.take_while(|sealed| sealed.head.epoch <= self.last);
         epochs.extend(new.map(|sealed| (sealed.head.epoch, sealed.clone())));
     }
 }
@@ -71,8 +83,10 @@ impl StateMachine for Replay {
     type Output = ();
 
     fn apply(&self, command: Command) {
-        self.ledger.apply(command);
-        self.note_epochs();
+        if self.ledger.state.lock().sealed < self.last {
+            self.ledger.apply(command);
+            self.note_epochs();
+        }
     }
 
     fn check(&self) -> io::Result<()> {

@@ -1,8 +1,11 @@
 //! Addresses that have changed hands, wrong seeds, and other clusters: no process may pass for another.
 
-use epochal_model::{Epoch, ErrorKind::Unavailable, Member, NodeState, Order, Roles, Schema, Size};
+use epochal_model::{
+    Action, Epoch, ErrorKind::Unavailable, Member, NodeState, Order, ReplicaSet, Roles, Schema, Size, Write,
+};
 use epochal_node::{Config, Node};
-use epochal_platform::sim::World;
+use epochal_platform::{Host, sim::World};
+use epochal_replica::{Survivor, read_remains};
 use epochal_sim::Condition::{self, AddressTaken, Down};
 use epochal_sim::{Client, Shape, Simulation};
 
@@ -687,7 +690,16 @@ fn a_leader_that_never_restarted_says_so_too() {
 
 /// Has the coordinator lose its last few epochs while the data nodes are down, and gives its members. The one that is `away`
 /// misses those epochs because it is frozen, or else stopped.
-async fn lose_a_few_epochs(world: &World, [wiped, older, away]: [&str; 3], is_frozen: bool) -> Vec<Arc<Node>> {
+async fn lose_a_few_epochs(world: &World, order: [&str; 3], is_frozen: bool) -> Vec<Arc<Node>> {
+    lose_the_epochs_of(world, order, is_frozen, async |node| create_index(node, "lost").await).await
+}
+
+async fn lose_the_epochs_of(
+    world: &World,
+    [wiped, older, away]: [&str; 3],
+    is_frozen: bool,
+    requests: impl AsyncFnOnce(&Node),
+) -> Vec<Arc<Node>> {
     let mut members = start_apart(world, [wiped, older, away]).await;
     let nodes = start_apart(world, DATA_NODES).await;
     while nodes.iter().any(|node| node.health().state != NodeState::Serving) {
@@ -701,7 +713,7 @@ async fn lose_a_few_epochs(world: &World, [wiped, older, away]: [&str; 3], is_fr
     } else {
         world.machine(away).kill();
     }
-    create_index(&nodes[0], "lost").await;
+    requests(&nodes[0]).await;
     DATA_NODES.iter().for_each(|name| world.machine(name).power_cut());
     if is_frozen {
         // Otherwise it would find the epochs in its sockets.
@@ -779,6 +791,54 @@ fn lost_epochs_that_were_sealed_again_are_told_from_those_that_the_replicas_have
             }
         });
     }
+}
+
+/// The data node that missed a write applies the epochs that were sealed in its place, and so gets further than the others.
+#[test]
+fn a_salvage_prefers_lost_epochs_to_those_that_were_sealed_in_their_place() {
+    const DOCUMENTS: usize = 40;
+    let orders = [["a", "b", "c"], ["b", "c", "a"], ["c", "a", "b"]];
+    for (seed, order) in (0..).zip(orders) {
+        World::run(seed, async |world| {
+            let write = async |node: &Node| {
+                world.machine("c-data").kill();
+                create_index(node, "lost").await;
+                let write =
+                    |id: usize| Write { action: Action::Index("{}".into()), ..Write::reissue("lost", id.to_string()) };
+                let outcomes =
+                    node.gateway().unwrap().write((0..DOCUMENTS).map(write).collect(), None, 5 * SECOND).await;
+                assert!(outcomes.unwrap().iter().all(|outcome| outcome.result.is_ok()));
+            };
+            lose_the_epochs_of(&world, order, true, write).await;
+            start_one_apart(&world, "c-data").await;
+            sleep(10 * SECOND).await;
+
+            let hosts = ["c-data", "a-data", "a", "b", "c"].map(|name| {
+                world.machine(name).power_cut();
+                world.machine(name).boot()
+            });
+            let (sender, found) = oneshot::channel();
+            let host = hosts[0].clone();
+            host.spawn(async move { sender.send(salvage(&hosts).await).unwrap() }).detach();
+            assert_eq!(found.await.unwrap(), DOCUMENTS);
+        });
+    }
+}
+
+/// How many documents are found on the first two of these machines, in indexes that the coordinator's log does not tell of.
+async fn salvage(hosts: &[Host]) -> usize {
+    let remains = read_remains(hosts).await.unwrap().unwrap();
+    let mut found = 0;
+    for set in remains.layout.sets() {
+        let ReplicaSet::Partition(id) = set else { continue };
+        let mut survivor = Survivor::new(id, remains.origin, Arc::default());
+        hosts[..2].iter().for_each(|host| drop(survivor.add(host, true, &remains).unwrap()));
+        survivor.fill_in(&remains).unwrap();
+        for (_, index) in survivor.indexes_after(remains.sealed).unwrap().into_values() {
+            found += survivor.scan(index.id, 0).unwrap().documents.len();
+        }
+    }
+    found
 }
 
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity-spare"];

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use epochal_coordinator::Remains;
 use epochal_model::{Action, Epoch, Index, IndexId, ReplicaSet, Slot, Update};
 use epochal_platform::Host;
-use epochal_replica::{SetAside, Survivor};
+use epochal_replica::{SetAside, Survivor, read_remains};
 use indicatif::ProgressBar;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -62,12 +62,15 @@ pub fn run(options: &Options) -> Result<()> {
 
 async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     let hosts = open_directories(from).await?;
-    let remains = Remains::read(&hosts).await?;
+    let remains = read_remains(&hosts).await?;
     let remains = remains.context("no directory has the coordinator's log, without which no index has a name")?;
     ensure!(
         from.iter().filter_map(|path| epochal_node::cluster_in(path)).all(|cluster| cluster == remains.cluster),
         "a directory that has lost its identity has another cluster's log, so leave it out"
     );
+    if !remains.abandoned.is_empty() {
+        writeln!(stdout(), "Some epochs were sealed twice. Only one of the two histories is followed.")?;
+    }
     writeln!(stdout(), "The coordinator's log reaches epoch {}.", remains.sealed)?;
     let (mut sources, mut whole_through) = survivors::choose(&remains, from, &hosts)?;
     let survivors = Vec::from_iter(sources.iter().map(|source| &source.survivor));

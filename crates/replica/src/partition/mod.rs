@@ -13,6 +13,7 @@ pub mod digests;
 mod documents;
 mod edit;
 mod footprint;
+mod histories;
 mod kept;
 mod prices;
 mod records;
@@ -30,7 +31,8 @@ mod witness;
 
 pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
-pub(crate) use records::{SealedEpochs, cluster_of};
+pub use histories::read_remains;
+pub(crate) use records::{SealedEpochs, cluster_of, fingerprints_of};
 pub use salvage::Survivor;
 pub use uncertain::SetAside;
 pub use witness::Witnesses;

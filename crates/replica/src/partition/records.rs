@@ -8,7 +8,8 @@ use crate::keeper::Upstream;
 use crate::messages::{Parcel, ReadSlice};
 use crate::{decode, encode};
 use bytes::Bytes;
-use epochal_coordinator::{ProposalId, Sealed};
+use epochal_compat::Since;
+use epochal_coordinator::{Fingerprints, ProposalId, Sealed};
 use epochal_model::{Epoch, ReplicaSet};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -30,6 +31,11 @@ pub(super) struct Record<B> {
 /// The cluster that a record names, if any.
 pub(crate) fn cluster_of(record: &[u8]) -> Option<u64> {
     decode::<Record<&[u8]>>(record).ok()?.sealed.cluster.0
+}
+
+/// Those of a record's epoch, which are read without the rest.
+pub(crate) fn fingerprints_of(record: &[u8]) -> Fingerprints {
+    decode::<Since<7, Fingerprints>>(record).unwrap_or_default().0
 }
 
 /// Makes a partition's records from the coordinator's epochs and the staged slices.

@@ -6,7 +6,7 @@
 //! [uncertain](super::uncertain).
 
 use super::digests::Digests;
-use super::records::{Record, cluster_of};
+use super::records::{Record, cluster_of, fingerprints_of};
 use super::staging::Staging;
 use super::uncertain::{Findings, SetAside, Uncertainty};
 use super::witness::{Case, Fate, Witnesses};
@@ -84,7 +84,10 @@ impl Survivor {
         if (!names_cluster || verdict == Some(Verdict::NAMELESS)) && self.contradicts(&log, remains)? {
             return Err(io::Error::other("it has other epochs than this cluster had, so leave that directory out"));
         }
-        for (epoch, record) in log {
+        let is_abandoned =
+            |record: &Bytes| fingerprints_of(record).own.is_some_and(|it| remains.abandoned.contains(&it));
+        let forked_at = log.iter().find(|(_, record)| is_abandoned(record)).map(|(&epoch, _)| epoch);
+        for (epoch, record) in log.into_iter().take_while(|&(epoch, _)| Some(epoch) != forked_at) {
             self.vote(epoch, record, usize::from(!is_outvoted));
         }
         for record in Wal::salvage(&home.staging)?.into_iter().flat_map(|stretch| stretch.records) {
@@ -95,7 +98,14 @@ impl Survivor {
             copy.flaws.cause = Some("the store's manifest is missing".into());
         }
         let cause = copy.flaws.cause.clone();
-        self.copies.push(Copy { is_outvoted, ..copy });
+        // The other history's records cannot be applied to such a checkpoint.
+        let has_forked = forked_at.is_some_and(|epoch| epoch <= copy.replica.store.checkpoint());
+        self.copies.push(Copy {
+            is_outvoted: is_outvoted || has_forked,
+            is_replayed: has_forked,
+            is_last_resort: has_forked,
+            ..copy
+        });
         self.measure_copies();
         Ok(cause)
     }

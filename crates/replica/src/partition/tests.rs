@@ -148,6 +148,7 @@ fn a_salvage_takes_the_record_that_most_replicas_have_logged_and_last_that_of_on
                 layout: Layout { partitionings: Vec::new(), groupings: Vec::new() },
                 last_index: INDEX,
                 catalog: Arc::default(),
+                abandoned: Default::default(),
             };
             let mut survivor = Survivor::new(ID, Epoch(0), Arc::default());
             for (name, &(logged, verdict)) in ["a", "b", "c"].into_iter().zip(logs) {
