@@ -36,3 +36,11 @@ replayed its log, and confirms nothing until it has read its file.
 around their expiry, and fails if the leader does not wait for the confirmations. `a_pin_expires_in_time_while_a_member_is_down` guards the other side.
 
 **What it cost.** A new request and a field in each seal, from version 7 on. A pit lasts up to a quarter of a second longer, and its expiry takes one more empty epoch in an idle cluster.
+
+## Attacked again
+
+**Found: busy clients could keep every pit from expiring.** A member confirmed an expiry only at a moment when it held no renewal of any overdue pit, and a closed one counts as such. With a leader 15 ms away,
+clients that open, search and close pits left it no such moment, and an abandoned pit outlived its `keep_alive` for as long as they went on. A member now waits only for the renewals that were overdue when it was asked.
+No more can be added to those. `a_pin_expires_in_time_while_others_are_used_and_closed_under_a_slow_leader` failed first. It cost nothing.
+
+By reading, no way was found for a pit to expire though a majority had taken its renewal.

@@ -81,8 +81,8 @@ pub(crate) struct HoldRenewal {
     pub keep_alive: Duration,
 }
 
-/// Asks a member whether it has got to this epoch, and holds no renewal of a pin that is overdue. It is sent from
-/// version 7 on.
+/// Asks a member whether it has got to this epoch, and holds no renewal of a pin that was overdue by then. It is sent
+/// from version 7 on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmExpiry(pub Epoch);
 

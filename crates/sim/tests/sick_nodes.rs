@@ -142,6 +142,29 @@ fn a_slow_leader_expires_no_pin_whose_renewal_the_other_members_hold() {
     });
 }
 
+/// The members then always hold the renewal of some pin that has just been closed.
+#[test]
+fn a_pin_expires_in_time_while_others_are_used_and_closed_under_a_slow_leader() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+        let _slow = cluster.impose(&[leader], &[SlowNetwork(Duration::from_millis(15))]);
+        let mut client = simulation.client();
+        let abandoned = client.open_pin(GATEWAYS[0], 2 * SECOND).await.unwrap();
+        let use_briefly = async |number| {
+            sleep(SECOND / 50 * number).await;
+            let mut client = simulation.client();
+            let pin = client.open_pin(GATEWAYS[0], 20 * SECOND).await.unwrap();
+            client.read_pinned(GATEWAYS[0], pin).await.unwrap();
+            client.close_pin(GATEWAYS[0], pin).await.unwrap();
+        };
+        let come_back = async {
+            sleep(7 * SECOND).await;
+            assert_eq!(client.read_pinned(GATEWAYS[1], abandoned).await.unwrap_err().kind, PinMissing);
+        };
+        join(join_all((0..400).map(use_briefly)), come_back).await;
+    });
+}
+
 #[test]
 fn a_pin_expires_in_time_while_a_member_is_down() {
     play(async |simulation @ Simulation { cluster, .. }| {

@@ -16,11 +16,13 @@ use futures::future::{join_all, join3, ready};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(50);
 const FILE: &str = "renewals";
 
 #[derive(Default)]
@@ -88,8 +90,24 @@ impl Coordinator {
 
     async fn confirm_expiry(self: Arc<Self>, ConfirmExpiry(epoch): ConfirmExpiry) -> bool {
         self.ledger.wait_until(|progress| progress.sealed >= epoch).await;
+        if self.ledger.state.lock().sealed < epoch {
+            return false;
+        }
+        // Other pins may be held and become overdue meanwhile, but only by a later time. If they counted, busy clients
+        // could keep every pin from expiring.
+        let mut awaited = self.overdue_among_held();
+        let passed_on = async {
+            while !awaited.is_empty() {
+                sleep(POLL).await;
+                awaited = &awaited & &self.overdue_among_held();
+            }
+        };
+        timeout(PATIENCE, passed_on).await.is_ok()
+    }
+
+    fn overdue_among_held(&self) -> BTreeSet<Pin> {
         let state = self.ledger.state.lock();
-        state.sealed >= epoch && !self.renewals.held.lock().0.keys().any(|&pin| state.is_overdue(pin))
+        self.renewals.held.lock().0.keys().copied().filter(|&pin| state.is_overdue(pin)).collect()
     }
 
     pub(super) async fn keep_renewals(self: Arc<Self>) {
