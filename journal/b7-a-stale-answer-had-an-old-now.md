@@ -13,3 +13,8 @@ The same fix had let `now` be a second ahead, if the leader's clock was. That is
 The first replaces the story that allowed 5 s. `one-now` in the check of promises is again as it was for `de33e19`.
 
 **What it cost.** Availability: the minority side refuses a search with an unrounded `now` from the start, and not after 5 s. Where clocks are over 150 ms apart, such searches wait for an epoch of their own.
+
+## Attacked
+
+The story that replaced the one for stale answers is stricter than that was. With clocks 100 to 900 ms apart and slow ticks, no search starved:
+`no_gateway_starves_though_ticks_are_slow_and_others_write_by_clocks_that_are_a_little_ahead`. But `now` could be [before an acknowledged write](b7-now-was-before-an-acknowledged-write.md).

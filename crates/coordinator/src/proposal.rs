@@ -206,6 +206,8 @@ pub struct Batch {
     pub keys: Vec<(u32, IdempotencyKey)>,
     /// Requests whose clients have already been told that they failed.
     pub withdrawn: Vec<u32>,
+    /// When it was proposed, by its gateway's clock.
+    pub proposed: Since<7, Option<WallTime>>,
 }
 
 /// A number of writes to one index in one partition.

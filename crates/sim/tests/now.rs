@@ -2,7 +2,7 @@
 
 use epochal_gateway::{Read, ReadOptions, Reader};
 use epochal_model::{Epoch, ErrorKind::Unavailable, WallTime};
-use epochal_sim::Condition::{self, Down, Frozen};
+use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork};
 use epochal_sim::{Client, Shape, Simulation};
 use futures::future::{join, join_all};
 use std::{cell::RefCell, collections::BTreeMap, time::Duration};
@@ -149,4 +149,75 @@ fn the_minority_side_refuses_a_read_of_now_rather_than_give_it_an_old_one() {
             assert!(client.read_in_session(GATEWAYS[0]).await.unwrap().stale);
         }
     });
+}
+
+/// Stamps a write by the gateways' clock, and then asserts that a search for what is up to `now` would find it.
+async fn write_and_read_now(simulation: &Simulation, client: &mut Client<'_>, gateway: usize, lead: Duration) {
+    let stamp = simulation.wall_time().0 + lead.as_millis() as i64;
+    client.write(GATEWAYS[0]).await.unwrap();
+    let now = read_now(simulation, client, gateway, lead).await.value.0;
+    assert!(now >= stamp, "now is {} ms before a write that was acknowledged", stamp - now);
+}
+
+#[test]
+fn now_is_not_before_an_acknowledged_write_whatever_the_leaders_clock_says() {
+    for (of_members, of_gateways) in [(0, 100), (0, 160), (0, 900), (200, 0)] {
+        play(async |simulation @ Simulation { cluster, .. }| {
+            MEMBERS.iter().for_each(|&member| cluster.set_wall_clock_lead(member, Duration::from_millis(of_members)));
+            let lead = Duration::from_millis(of_gateways);
+            GATEWAYS.iter().for_each(|&gateway| cluster.set_wall_clock_lead(gateway, lead));
+            let keep_writing = async |number: usize| {
+                let mut client = simulation.client();
+                for _ in 0..8 {
+                    sleep(Duration::from_millis(47 * number as u64)).await;
+                    write_and_read_now(simulation, &mut client, GATEWAYS[number % 3], lead).await;
+                }
+            };
+            join_all((0..8).map(keep_writing)).await;
+        });
+    }
+}
+
+/// The leader takes a late tick for one from a clock that is behind.
+#[test]
+fn a_slow_tick_does_not_set_now_back_before_an_acknowledged_write() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let _slow = cluster.impose(&[GATEWAYS[1]], &[SlowNetwork(SECOND / 5)]);
+        let [mut first, mut second] = [(); 2].map(|()| simulation.client());
+        for delay in (0..1000).step_by(40).map(Duration::from_millis) {
+            sleep(SECOND / 2).await;
+            let write_and_read = async {
+                sleep(delay).await;
+                write_and_read_now(simulation, &mut second, GATEWAYS[1], Duration::ZERO).await;
+            };
+            join(first.read_now(GATEWAYS[1]), write_and_read).await.0.unwrap();
+        }
+    });
+}
+
+#[test]
+fn no_gateway_starves_though_ticks_are_slow_and_others_write_by_clocks_that_are_a_little_ahead() {
+    for leads in [[0, 100, 200], [0, 140, 280], [900, 0, 450]] {
+        play(async |simulation @ Simulation { cluster, .. }| {
+            let _slow = cluster.impose(&MEMBERS, &[SlowNetwork(Duration::from_millis(15))]);
+            let use_gateway = async |(gateway, lead)| {
+                cluster.set_wall_clock_lead(gateway, Duration::from_millis(lead));
+                let [mut writer, mut reader] = [(); 2].map(|()| simulation.client());
+                reader.timeout = SECOND;
+                let end = Instant::now() + 3 * SECOND;
+                let write = async {
+                    while Instant::now() < end {
+                        writer.write(gateway).await.unwrap();
+                    }
+                };
+                let read = async {
+                    while Instant::now() < end {
+                        reader.read_now(gateway).await.unwrap();
+                    }
+                };
+                join(write, read).await;
+            };
+            join_all(GATEWAYS.into_iter().zip(leads).map(use_gateway)).await;
+        });
+    }
 }

@@ -19,6 +19,7 @@ pub(crate) mod quorum;
 mod renewals;
 mod sealer;
 mod standstill;
+mod time_of_day;
 mod watchdog;
 
 use crate::catalog::Abridger;

@@ -5,10 +5,11 @@ use super::burden::Burden;
 use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
 use super::precedence::{Dependent, Precedence};
+use super::time_of_day::RecentWrites;
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::MAX_TRANSIT;
-use crate::{Intent, MAX_LAG_OF_NOW, Proposal, ProposalId, Verdict, is_near};
+use crate::{Intent, Proposal, ProposalId, Verdict};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::{Epoch, LogTime, WallTime, cost::MAX_EPOCH_ALLOWANCE};
@@ -40,6 +41,7 @@ pub(crate) struct Sealer {
     arrived: Notify,
     backlog: Mutex<Backlog>,
     precedence: Mutex<Precedence>,
+    recent_writes: Mutex<RecentWrites>,
     /// How long the last few epochs took from their sealing to the watermark.
     transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
@@ -71,6 +73,7 @@ impl Sealer {
             arrived: Default::default(),
             backlog: Default::default(),
             precedence: Default::default(),
+            recent_writes: Default::default(),
             transit: Default::default(),
             next_seal: Default::default(),
             expiry: Default::default(),
@@ -82,6 +85,7 @@ impl Sealer {
     pub async fn submit(&self, proposal: Proposal) -> Answer {
         let (answer, answered) = oneshot::channel();
         self.backlog.lock().note_arrival(&proposal, self.host.now());
+        self.recent_writes.lock().note_arrival(&proposal.intent, self.host.now());
         self.queue.lock().push_back(Waiting { proposal, since: self.host.now(), answer });
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)
@@ -137,12 +141,14 @@ impl Sealer {
             let now = self.host.now();
             let under_way = progress.borrow().epochs_under_way();
             let version = ledger.state.lock().roster.cluster_version;
-            let mut time_of_day = TimeOfDay::new(WallTime(self.host.wall_clock().as_millis() as i64));
             let catalog = ledger.state.lock().catalog.clone();
-            let waiting = {
+            let (waiting, time_of_day) = {
                 let must_give_way = self.precedence.lock().holds_back(&catalog, now);
                 let mut tally = burden.next_epoch(&catalog, version, now);
                 let mut queue = self.queue.lock();
+                // No write can join the queue from here on.
+                let clock = WallTime(self.host.wall_clock().as_millis() as i64);
+                let mut time_of_day = self.recent_writes.lock().time_of_day(clock, now);
                 let held = self.backlog.lock().held_back(queue.iter().map(|waiting| &waiting.proposal), now);
                 let admits = |it: &Proposal| {
                     !held.contains(&it.id)
@@ -150,7 +156,7 @@ impl Sealer {
                         && time_of_day.admits(&it.intent)
                         && tally.admits(&it.intent)
                 };
-                take_one_epoch(&mut queue, |first| load.room(first, under_way), admits)
+                (take_one_epoch(&mut queue, |first| load.room(first, under_way), admits), time_of_day.time)
             };
             if waiting.is_empty() && !is_due(now) {
                 drop(permit);
@@ -170,7 +176,7 @@ impl Sealer {
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
 
-            let time_of_day = Since((version >= ClusterVersion::V7).then_some(time_of_day.time));
+            let time_of_day = Since((version >= ClusterVersion::V7).then_some(time_of_day));
             let seal = Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day, expiry: Since(expiry) };
 
             // The next epoch need not wait for this one's commit, so a task of its own sees it through.
@@ -286,28 +292,6 @@ fn tell(answers: Vec<oneshot::Sender<Answer>>, committed: Result<Applied, Propos
         Err(ProposeError::NotLeader) => answers.into_iter().for_each(|answer| drop(answer.send(Answer::NotTaken))),
         // Whoever waits takes a dropped answer for an unknown outcome.
         _ => drop(answers),
-    }
-}
-
-/// That of the epoch being sealed. It is the leader's, unless the first tick comes from a clock that disagrees. So a
-/// gateway's searches keep to its own clock, whoever else's is wrong.
-struct TimeOfDay {
-    time: WallTime,
-    is_taken: bool,
-}
-
-impl TimeOfDay {
-    fn new(time: WallTime) -> TimeOfDay {
-        TimeOfDay { time, is_taken: false }
-    }
-
-    /// A tick that disagrees with an earlier one is left for the next epoch.
-    fn admits(&mut self, intent: &Intent) -> bool {
-        let Intent::Tick(wanted) = *intent else { return true };
-        if !std::mem::replace(&mut self.is_taken, true) && !is_near(self.time, wanted, Duration::ZERO) {
-            self.time = wanted;
-        }
-        is_near(self.time, wanted, MAX_LAG_OF_NOW)
     }
 }
 

@@ -18,11 +18,14 @@ use tokio::time::{Instant, sleep, timeout_at};
 const TICK_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(20);
 
-/// Whether an epoch's time of day will do for a read, given when that arrived and what time it is by its gateway's clock.
-pub(super) fn will_do(of_epoch: WallTime, asked: WallTime, present: WallTime) -> bool {
+/// Whether an epoch's time of day will do for a read, given when that arrived, how long ago it chose the epoch, and what
+/// time it is by its gateway's clock.
+///
+/// A time from before its arrival must be near that choice. A slow tick is sealed with an old time, after later writes.
+pub(super) fn will_do(of_epoch: WallTime, asked: WallTime, since_chosen: Duration, present: WallTime) -> bool {
     // The clock may have been set back since.
     let age = Duration::from_millis(present.0.saturating_sub(asked.0).max(0) as u64);
-    is_near(of_epoch, present, age + MAX_LAG_OF_NOW)
+    is_near(of_epoch, present, age.max(since_chosen.min(age) + MAX_LAG_OF_NOW))
 }
 
 /// A confirmed epoch that a gateway had sealed for its time of day.
@@ -91,7 +94,9 @@ impl Shared {
 #[test]
 fn an_epochs_time_will_do_only_if_it_is_near_the_gateways() {
     let offsets = [-86_400_000, -900, -100, 3100, 3900, 86_400_000].map(WallTime);
-    let judge = |asked| offsets.map(|it| will_do(it, WallTime(asked), WallTime(3000)));
-    assert_eq!(judge(0), [false, false, true, true, false, false]);
-    assert_eq!(judge(86_400_000), [false, false, false, true, false, false]);
+    let judge =
+        |asked, seconds| offsets.map(|it| will_do(it, WallTime(asked), Duration::from_secs(seconds), WallTime(3000)));
+    assert_eq!(judge(0, 3), [false, false, true, true, false, false]);
+    assert_eq!(judge(0, 2), [false, false, false, true, false, false]);
+    assert_eq!(judge(86_400_000, 3), [false, false, false, true, false, false]);
 }

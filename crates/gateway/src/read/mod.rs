@@ -122,6 +122,8 @@ struct Attempt {
     /// Set when a replica says that the epoch has been collected.
     outlived: AtomicBool,
     began: Instant,
+    /// When its epoch was chosen.
+    chosen: Instant,
     time_of_day: Option<WallTime>,
 }
 
@@ -329,6 +331,7 @@ impl Gateway {
         kind: Kind,
         body: impl Fn(Reader) -> F,
     ) -> Result<F::Output, Void> {
+        let chosen = Instant::now();
         let timeline = Timeline::new(&self.0.recorder, epoch, resources.began);
         let turn = match timeline.during(Phase::GatewayQueue, self.0.turns.take(ticket)).await {
             Ok(turn) => turn,
@@ -342,6 +345,7 @@ impl Gateway {
             needs_tick: AtomicBool::new(false),
             outlived: AtomicBool::new(false),
             began: resources.began,
+            chosen,
             time_of_day: view.time_of_day,
         });
         let gateway = self.0.clone();
@@ -426,7 +430,7 @@ impl Reader {
             (_, None) => {}
             (_, Some(time)) => {
                 let derived = derive(time);
-                if clock::will_do(time, asked, present) || derived == derive(asked) {
+                if clock::will_do(time, asked, self.attempt.chosen.elapsed(), present) || derived == derive(asked) {
                     return Ok(derived);
                 }
             }

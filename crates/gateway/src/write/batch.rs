@@ -4,10 +4,10 @@ use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
 use crate::write::retries::{Retry, outcomes};
-use crate::write::staging::{Deferral, Uploads, send, stage_all};
+use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{
     Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Share, Target, Unanswered,
     Verdict,
@@ -364,6 +364,7 @@ impl BatchTask {
             roster,
             keys,
             withdrawn,
+            proposed: Since((sliced.version >= ClusterVersion::V7).then(|| self.gateway.wall_time())),
         };
         Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch))
     }
