@@ -37,11 +37,18 @@ In `sim/tests/full_disks.rs`. Each of these failed first, all but the last with 
 - `one_small_disk_is_not_filled_while_a_peer_is_down`
 - `a_bulk_that_would_not_fit_is_told_so_unless_it_was_applied_before`
 
-The simulation allowed a 429 for full disks only once two zones had been short. It now allows one if one zone has been, and another is out of action during the call. Such a call could already fail.
-
 ## What it cost
 
 On a tight disk a partition does each write's work twice, and first asks the members for the mapping. A slice of words that all differ is refused if it is over about a tenth of the room for writes, where that was a sixth.
 Every node makes one more call to each member every 2 s, and every 50 ms where disks are tight. Both requests are new, so the fix holds from cluster version 7 on.
 
 A rehearsal goes by the documents as they are, so it misses a patch of one that is itself still staged. The groups' room assumes that feeds spread evenly over them. The margin and the rest of the reserve have to do for both.
+
+## Attacked
+
+**Found: one short node and one that was down brought a 429 for full disks.** The manual has that come once *two* nodes of a set are short, and the simulation's check of this had been loosened to pass.
+What is missing then is a node, so the answer is a 503, as it was before. The members now also say whether the groups might have more room with every node in action, and a gateway gives the 429 only if
+it takes no absent node to explain the refusal. The check is as it was. `a_bulk_that_lacks_room_only_because_a_peer_is_down_is_not_told_that_the_disks_are_full` failed first. It cost one field in a reply of version 7.
+
+Nothing was found with `patches_of_documents_that_are_still_staged_leave_room_too` or `a_disk_with_a_few_hundred_megabytes_refuses_no_ordinary_write`, which passed at once.
+By reading only: a batch is refused only while no proposal of it can be sealed, and a gateway of version 6 takes the new refusals as it does any other, and asks again.

@@ -318,7 +318,7 @@ impl Client {
     }
 
     /// Tells how many bytes writes may still take on a node's disk, and gives the same for the feeds of all partitions.
-    pub async fn share_headroom(&self, node: NodeId, bytes: u64, patience: Duration) -> Option<u64> {
+    pub async fn share_headroom(&self, node: NodeId, bytes: u64, patience: Duration) -> Option<Headroom> {
         // A member that cannot hear some node takes it to be out of action.
         self.ask_majority(&ShareHeadroom { node, bytes }, patience).await?.into_iter().max()?
     }

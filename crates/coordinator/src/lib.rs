@@ -23,7 +23,7 @@ mod tuning;
 pub use catalog::{Catalog, Limits, MappingRoom, Omitted, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
-pub use messages::{MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
+pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,
     MAX_LAG_OF_NOW, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Share, Stride,

@@ -21,7 +21,7 @@ requests! {
     204 => ReadOverview -> Overview,
     225 => HoldRenewal -> bool,
     226 => ConfirmExpiry -> bool,
-    227 => ShareHeadroom -> Option<u64>,
+    227 => ShareHeadroom -> Option<Headroom>,
     228 => ReadIndexes -> (u64, Vec<Arc<Index>>),
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
@@ -154,6 +154,15 @@ pub(crate) struct CheckIn {
 pub(crate) struct ShareHeadroom {
     pub node: NodeId,
     pub bytes: u64,
+}
+
+/// The room that the groups' disks have for the feeds of all partitions together.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Headroom {
+    /// How much.
+    pub bytes: u64,
+    /// Whether it might be more if every node were in action.
+    pub lacks_a_node: bool,
 }
 
 /// Asks for the version of a member's catalog, and for those of these indexes that it has. It is sent from version 7 on.

@@ -3,7 +3,7 @@
 
 use crate::Node;
 use epochal_compat::ClusterVersion;
-use epochal_coordinator::{Joined, Room, Roster, SpaceReport};
+use epochal_coordinator::{Headroom, Joined, Room, Roster, SpaceReport};
 use epochal_model::{DiskSpace, NodeId, NodeState, ReplicaSet, Usage};
 use futures::future::join;
 use std::{io, sync::Arc, time::Duration};
@@ -28,7 +28,7 @@ impl Node {
     /// Tells the coordinator this node's headroom, and its partitions their share of the groups'.
     async fn share_headroom(&self, node: NodeId, mut measured: watch::Receiver<u64>) {
         let _ = measured.changed().await;
-        let mut of_groups = u64::MAX;
+        let mut of_groups = Headroom { bytes: u64::MAX, lacks_a_node: false };
         loop {
             let own = *measured.borrow();
             let roster = self.client.roster();
@@ -37,10 +37,11 @@ impl Node {
                 let partitions = layout.partitions();
                 let held = partitions.ids().filter(|&id| layout.replicas(ReplicaSet::Partition(id)).contains(&node));
                 // One that is being moved here is sent slices too.
-                self.replicas.allow_feeds(of_groups / u64::from(partitions.count) * held.count().max(1) as u64);
+                let bytes = of_groups.bytes / u64::from(partitions.count) * held.count().max(1) as u64;
+                self.replicas.allow_feeds(Headroom { bytes, ..of_groups });
             }
             // What a partition goes by has waited for three pauses: a look at a disk, the telling and the asking.
-            sleep(pause_for(own.min(of_groups) / 4)).await;
+            sleep(pause_for(own.min(of_groups.bytes) / 4)).await;
         }
     }
 

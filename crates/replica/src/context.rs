@@ -9,6 +9,7 @@ use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::rpc::{Peer, Request, Rpc};
 use epochal_platform::{DiskClaims, Host};
 use futures::{StreamExt, stream::FuturesUnordered};
+use std::sync::atomic::AtomicBool;
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
@@ -27,6 +28,8 @@ pub(crate) struct Context {
     pub blame: Arc<Blame>,
     /// This node's share of the room for feeds on the groups' disks.
     pub claims_on_groups: Arc<DiskClaims>,
+    /// Whether that might be more if every node were in action.
+    pub groups_lack_a_node: AtomicBool,
 }
 
 impl Context {

@@ -79,6 +79,8 @@ impl Refusal {
     pub const NO_ROOM: Refusal = Refusal::Busy(Duration::MAX);
     /// Likewise, but it is its disk or the groups' that the slice would overfill.
     pub const DISK_FULL: Refusal = Refusal::Busy(Duration::from_secs(u64::MAX));
+    /// Likewise, but the slice would overfill a disk that is needed only because some node is out of action.
+    pub const DISK_NEEDED: Refusal = Refusal::Busy(Duration::from_secs(u64::MAX - 1));
 }
 
 /// A slice of this size may be kept waiting for seconds, while smaller ones pass it.

@@ -467,3 +467,58 @@ fn a_bulk_that_would_not_fit_is_told_so_unless_it_was_applied_before() {
         assert_eq!(send(b"first").await, Ok(first));
     });
 }
+
+/// One node that is short of space is no reason for that refusal, which tells clients to delete something.
+#[test]
+fn a_bulk_that_lacks_room_only_because_a_peer_is_down_is_not_told_that_the_disks_are_full() {
+    for zone in ["gc dt", "gcd t", "gct d"] {
+        Simulation::run(0, Shape::new([zone; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let down = cluster.impose(&[3], &[Down]);
+            let _limited = cramp(cluster, &[1], 1).await;
+            sleep(2 * TIMEOUT).await;
+            let mut random = fastrand::Rng::with_seed(0);
+            let mut refusal = None;
+            while refusal.is_none() {
+                let bulk = (0..ROOM / 8000).map(|_| words(&mut random, 1000)).collect();
+                refusal = call(cluster, |gateway| async move { gateway.write(bulk, None, TIMEOUT).await }).await.err();
+            }
+            assert_eq!(refusal.unwrap().kind, Unavailable, "in zones of {zone}");
+            cluster.lift(down);
+            assert_eq!(simulation.coverage().of(Landmark::DiskFailed), 0);
+        });
+    }
+}
+
+/// Each patch is rehearsed before any of the documents is there.
+#[test]
+fn patches_of_documents_that_are_still_staged_leave_room_too() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let _limited = cramp(cluster, &cluster.shape.except(&[]), 1).await;
+        let mut random = fastrand::Rng::with_seed(0);
+        let mut edits = 0..;
+        let write = || {
+            let edit = edits.next().unwrap();
+            let patch = Update { patch: format!(r#"{{"edit":{edit}}}"#).into(), upsert: None, detect_noop: true };
+            let action = if edit % 100 == 0 { words(&mut random, ROOM / 100).action } else { Action::Update(patch) };
+            Write { action, expect: Expect::Index, ..Write::reissue(JUNK, (edit / 100).to_string()) }
+        };
+        flood(simulation, &cluster.shape.gateways().repeat(33), 4, 1, write).await;
+    });
+}
+
+#[test]
+fn a_disk_with_a_few_hundred_megabytes_refuses_no_ordinary_write() {
+    for (seed, zone) in (0..).zip(["gcdt", "g c d t"]) {
+        Simulation::run(seed, Shape::new([zone; 3]), async |Simulation { cluster, .. }| {
+            cluster.lift(cramp(cluster, &[], 3).await);
+            let _limited = cluster.impose(&cluster.shape.except(&[]), &[DiskRoom(200 << 20)]);
+            sleep(TIMEOUT).await;
+            let mut random = fastrand::Rng::with_seed(seed);
+            let bulks = (0..8).map(|_| {
+                let bulk = (0..200).map(|_| words(&mut random, 1000)).collect();
+                call(cluster, |gateway| async move { gateway.write(bulk, None, TIMEOUT).await })
+            });
+            join_all(bulks).await.into_iter().for_each(|outcomes| drop(outcomes.unwrap()));
+        });
+    }
+}

@@ -5,7 +5,7 @@
 
 use super::Coordinator;
 use crate::majority;
-use crate::messages::ShareHeadroom;
+use crate::messages::{Headroom, ShareHeadroom};
 use epochal_model::{NodeId, ReplicaSet};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -18,31 +18,42 @@ const MAX_SILENCE: Duration = Duration::from_secs(6);
 pub(super) struct Headrooms(Mutex<BTreeMap<NodeId, (Duration, u64)>>);
 
 impl Coordinator {
-    pub(super) async fn share_headroom(self: Arc<Self>, ShareHeadroom { node, bytes }: ShareHeadroom) -> Option<u64> {
+    pub(super) async fn share_headroom(
+        self: Arc<Self>,
+        ShareHeadroom { node, bytes }: ShareHeadroom,
+    ) -> Option<Headroom> {
         let now = self.host.now();
         let state = self.ledger.state.lock();
         let quorum = self.quorum.lock();
         let mut told = self.headrooms.0.lock();
         told.insert(node, (now, bytes));
+        let at_best = |node: &NodeId| told.get(node).map_or(u64::MAX, |&(_, bytes)| bytes);
 
         // Members get no feeds, and little else from a write, so it matters only whether they have any room.
+        let seats = &state.roster.seats;
         let is_heard = |member: &&NodeId| told.get(member).is_some_and(|&(at, _)| now < at + MAX_SILENCE);
-        let members = state.roster.seats.values().filter(is_heard).map(|member| told[member].1);
-        if of_majority(members.collect(), state.roster.seats.len()) == Some(0) {
-            return Some(0);
+        if of_majority(seats.values().filter(is_heard).map(at_best).collect(), seats.len()) == Some(0) {
+            let lacks_a_node = of_majority(seats.values().map(at_best).collect(), seats.len()) != Some(0);
+            return Some(Headroom { bytes: 0, lacks_a_node });
         }
 
         let layout = state.roster.layout.as_ref()?;
         let groups = Vec::from_iter(layout.group_ids().map(ReplicaSet::Group));
         let mut held = BTreeMap::<NodeId, u64>::new();
         groups.iter().flat_map(|&set| layout.replicas(set)).for_each(|&node| *held.entry(node).or_default() += 1);
-        let of_group = |&set: &ReplicaSet| {
+        let in_action = |&set: &ReplicaSet| {
             let keeps_up = |&&node: &&NodeId| quorum.reported(set, node, &state.incarnations) >= Some(state.horizon);
             let replicas = layout.replicas(set);
             let shares = replicas.iter().filter(keeps_up).map(|node| Some(told.get(node)?.1 / held[node]));
             of_majority(shares.collect::<Option<_>>()?, replicas.len())
         };
-        Some(groups.iter().filter_map(of_group).min()?.saturating_mul(groups.len() as u64))
+        let with_all = |&set: &ReplicaSet| {
+            let replicas = layout.replicas(set);
+            of_majority(replicas.iter().map(|node| at_best(node) / held[node]).collect(), replicas.len())
+        };
+        let least = groups.iter().filter_map(in_action).min()?;
+        let lacks_a_node = groups.iter().all(|set| with_all(set) > Some(least));
+        Some(Headroom { bytes: least.saturating_mul(groups.len() as u64), lacks_a_node })
     }
 }
 

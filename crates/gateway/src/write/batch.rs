@@ -74,7 +74,7 @@ enum Unsealed {
     /// Some of its requests are costly or may not fit, and the others are not to wait with them.
     Mixed,
     /// What would be made of its one request does not fit on the disks.
-    DisksFull,
+    DisksFull(Lack),
 }
 
 impl From<Error> for Unsealed {
@@ -100,9 +100,9 @@ impl BatchTask {
                 self.requests.into_iter().for_each(|request| drop(request.reply.send(Err(error.clone()))))
             }
             Err(Unsealed::Mixed) => self.split(),
-            Err(Unsealed::DisksFull) => {
+            Err(Unsealed::DisksFull(lack)) => {
                 for Request { writes, keyed, deadline, reply, .. } in self.requests {
-                    let _ = reply.send(self.gateway.refuse_for_disks(writes, keyed.as_ref(), deadline).await);
+                    let _ = reply.send(self.gateway.refuse_for_disks(lack, writes, keyed.as_ref(), deadline).await);
                 }
             }
         }
@@ -285,9 +285,11 @@ impl BatchTask {
             };
             drop(turn.take());
             match deferral {
-                Deferral::DisksFull if self.requests.len() > 1 => return Err(Unsealed::Mixed),
-                Deferral::DisksFull if Instant::now() >= has_waited_for_disks => return Err(Unsealed::DisksFull),
-                Deferral::DisksFull => continue,
+                Deferral::DisksFull(_) if self.requests.len() > 1 => return Err(Unsealed::Mixed),
+                Deferral::DisksFull(lack) if Instant::now() >= has_waited_for_disks => {
+                    return Err(Unsealed::DisksFull(lack));
+                }
+                Deferral::DisksFull(_) => continue,
                 _ => {}
             }
             let Deferral::Costly(partition, wait) = deferral else {

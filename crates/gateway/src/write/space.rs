@@ -2,6 +2,7 @@
 
 use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
+use crate::write::staging::Lack;
 use crate::{Shared, no_majority, punctual};
 use epochal_coordinator::{Intent, Roster};
 use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
@@ -44,14 +45,21 @@ impl Shared {
     /// The answer to a request that the partitions find no room for.
     pub(super) async fn refuse_for_disks(
         &self,
+        lack: Lack,
         writes: Vec<Write>,
         keyed: Option<&Keyed>,
         by: Instant,
     ) -> Result<Vec<WriteOutcome>, Error> {
-        let refusal = ErrorKind::DisksFull.because(
-            "not applied: the disks of the nodes in action have no room for all that would be made of this request. Send \
-             smaller bulks, delete indexes, close points in time, or add space or nodes",
-        );
+        let refusal = match lack {
+            Lack::Room => ErrorKind::DisksFull.because(
+                "not applied: the disks have no room for all that would be made of this request. Send smaller bulks, \
+                 delete indexes, close points in time, or add space or nodes",
+            ),
+            Lack::Node => ErrorKind::Unavailable.because(
+                "not applied: a node is out of action, and the disk of another has no room for all that would be made of \
+                 this request",
+            ),
+        };
         let stop = self.refuse_unless_applied(refusal, keyed, by).await;
         self.conclude(stop, writes, by).await
     }

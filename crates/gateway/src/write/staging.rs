@@ -25,7 +25,16 @@ pub(crate) enum Deferral {
     /// A replica has no room for it, and the others do not make up for that.
     NoRoom,
     /// No majority has room for it, and some replica says that it is the disks that lack it.
-    DisksFull,
+    DisksFull(Lack),
+}
+
+/// Why the disks that are in action have no room for a slice.
+#[derive(Clone, Copy)]
+pub(crate) enum Lack {
+    /// A majority of some set has too little.
+    Room,
+    /// Perhaps only one has, but another node is out.
+    Node,
 }
 
 /// The last copy of each large slice that a batch has sent to each node. When the batch has to be staged anew, as at every
@@ -86,6 +95,7 @@ async fn stage_slice(
     bystanders.for_each(|node| drop(uploads.send(rpc, roster, node, stage)));
     let began = Instant::now();
     let deferring = &Mutex::new(BTreeSet::new());
+    let full = &Mutex::new(BTreeSet::new());
     // While one replica is silent, it takes only one more to leave a slice without its majority.
     let is_out = &|node| deferring.lock().contains(&node) || !rpc.is_responsive(coordinator.roster().peer(node));
     let stage_on = |node: NodeId| async move {
@@ -109,7 +119,8 @@ async fn stage_slice(
                 Ok(Err(refusal @ Refusal::Busy(wait))) => {
                     deferring.lock().insert(node);
                     let is_decisive = deferring.lock().len() + needed > replicas.len();
-                    if refusal != Refusal::NO_ROOM && refusal != Refusal::DISK_FULL {
+                    full.lock().extend((refusal == Refusal::DISK_FULL).then_some(node));
+                    if ![Refusal::NO_ROOM, Refusal::DISK_FULL, Refusal::DISK_NEEDED].contains(&refusal) {
                         let _ = deferrals.send(Deferral::Costly(stage.partition, is_decisive.then_some(wait)));
                         // If it asked less often as it waited, each turn would go to a newcomer.
                         pause = wait.max(if stage.slice.len() < LARGE_SLICE_BYTES { STAGE_AGAIN } else { pause });
@@ -118,7 +129,8 @@ async fn stage_slice(
                             let _ = deferrals.send(Deferral::NoRoom);
                         }
                     } else if replicas.iter().filter(|&&node| is_out(node)).count() + needed > replicas.len() {
-                        let _ = deferrals.send(Deferral::DisksFull);
+                        let lack = if full.lock().len() + needed > replicas.len() { Lack::Room } else { Lack::Node };
+                        let _ = deferrals.send(Deferral::DisksFull(lack));
                     }
                 }
                 _ => {}

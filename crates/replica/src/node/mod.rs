@@ -17,12 +17,13 @@ use crate::partition::Partition;
 use crate::replica::Replica;
 use crate::routes::Routes;
 use bytes::Bytes;
-use epochal_coordinator::{Client, Joined};
+use epochal_coordinator::{Client, Headroom, Joined};
 use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, Pool, Quota, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_search::FilterCache;
 use parking_lot::RwLock;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A replica this far behind the sealed epochs is no longer shown as serving.
 const FAR_BEHIND: u64 = 100;
@@ -54,6 +55,7 @@ impl Replicas {
             suspect_turn: Default::default(),
             blame: Default::default(),
             claims_on_groups: Default::default(),
+            groups_lack_a_node: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
         let filters = FilterCache::new(Quota::Filters.of(host.memory()));
@@ -80,7 +82,8 @@ impl Replicas {
     }
 
     /// From now on, the feeds of what is staged here may take so many bytes in the groups.
-    pub fn allow_feeds(&self, bytes: u64) {
+    pub fn allow_feeds(&self, Headroom { bytes, lacks_a_node }: Headroom) {
+        self.context.groups_lack_a_node.store(lacks_a_node, Relaxed);
         self.context.claims_on_groups.allow_writes(bytes);
     }
 

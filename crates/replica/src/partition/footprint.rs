@@ -19,6 +19,7 @@ use epochal_platform::WriteClaim;
 use epochal_store::Snapshot;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -79,7 +80,9 @@ impl Footprints {
         }
         let claim = || Some([own.admit_write(on_own)?, groups.admit_write(on_groups)?]);
         // A claim that is dropped is given back only at the next look at the disk.
-        (on_groups <= groups.left_for_writes()).then(claim).flatten().ok_or(Refusal::DISK_FULL)
+        let fits_groups = on_groups <= groups.left_for_writes();
+        let lacks_a_node = on_own <= own.left_for_writes() && context.groups_lack_a_node.load(Relaxed);
+        fits_groups.then(claim).flatten().ok_or(if lacks_a_node { Refusal::DISK_NEEDED } else { Refusal::DISK_FULL })
     }
 
     async fn find(&self, context: &Context, replica: &Arc<Replica>, stage: &Stage) -> Result<Footprint, Refusal> {

@@ -35,14 +35,8 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
             let is_write = matches!(call.question, Question::Write(_) | Question::WriteAside(_));
             promise!(is_write, number, call, "something other than a write was refused for want of room");
             let cramped = timeline.ever(Trouble::ShortOfSpace, &(Duration::ZERO..=*finished));
-            // One zone's disks may fill, unless another zone is out and so the watermark needs them.
-            let zones = BTreeSet::from_iter(cramped.union(&out).map(|&node| &cluster.shape.members[node].zone));
-            promise!(
-                !cramped.is_empty() && zones.len() > 1,
-                number,
-                call,
-                "a write was refused, though disks had room"
-            );
+            let zones = BTreeSet::from_iter(cramped.iter().map(|&node| &cluster.shape.members[node].zone));
+            promise!(zones.len() > 1, number, call, "a write was refused, though disks had room");
             coverage::note(Landmark::DisksFull);
         }
         // Cuts that take turns can let the gateway reach one member now and another later, which is a majority.
