@@ -22,4 +22,13 @@ Keeping the earlier answer would have needed no new request. But a gateway may m
 
 ## What it cost
 
-A new request, which is not sent before cluster version 7. Until then slices are sent again as before. A replica still writes the slice to its disk again at each hand-over.
+A new request, which is not sent before cluster version 7. Until then slices are sent again as before.
+
+## Attacked
+
+No way was found to have a batch sealed that is not on a majority's disks. A `Restage` is answered by the present incarnation, only for a slice that it holds, and only after a sync. A new slicing has a new id.
+`no_write_of_a_flood_is_applied_twice_or_after_it_was_refused` restaged 99 slices while nodes restarted. Two other things were wrong, each shown by a test in `partition/staging.rs`.
+
+- **Every copy of a held slice was written to the disk again,** now with no throttle, and with no room kept for it. A replica that is catching up is sent a copy every 200 ms for as long as the batch lacks its majority, and that could have filled its disk.
+  A copy now only waits for the original's sync: `a_slice_that_comes_again_is_written_once_and_answered_only_when_it_is_on_disk`.
+- **A slice that had been spoilt in memory was restaged with a new checksum,** which hid the damage from the check of A16. It is now verified, and sent again if it is spoilt: `a_slice_that_was_spoilt_in_memory_is_not_staged_anew`.

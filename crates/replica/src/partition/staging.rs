@@ -59,7 +59,8 @@ struct Held {
     settled: LogTime,
 }
 
-type Unsynced = (Stage, oneshot::Sender<()>);
+/// Without a slice, it only waits for those before it.
+type Unsynced = (Option<Stage>, oneshot::Sender<()>);
 
 /// The half that writes to disk.
 pub(crate) struct StagingLog {
@@ -128,18 +129,21 @@ impl Staging {
         }
         let checksum = copying(stage.slice.len(), || xxh3_64(&stage.slice));
         let place = self.to_sync.try_reserve().map_err(|_| Refusal::Behind)?;
+        let (synced, when_synced) = oneshot::channel();
         {
             let mut held = self.held.lock();
             if held.is_full_for(&stage, self.max_bytes) {
                 return Err(Refusal::NO_ROOM);
             }
+            // Nothing paces further copies, and no room is kept for them on the disk.
+            let is_copy = held.checksums.get(&stage.batch) == Some(&checksum) && !held.read_back.contains(&stage.batch);
             held.insert(&stage);
             held.checksums.insert(stage.batch, checksum);
             held.vouched.extend(is_vouched.then_some(stage.batch));
+            // Under the lock, so that a copy cannot overtake the original.
+            place.send(((!is_copy).then_some(stage), synced));
         }
         self.arrived.notify_waiters();
-        let (synced, when_synced) = oneshot::channel();
-        place.send((stage, synced));
         when_synced.await.map_err(|_| Refusal::Behind)
     }
 
@@ -169,8 +173,10 @@ impl Staging {
         self.held.lock().remove(batch);
     }
 
+    /// A slice that is held, unless it has been spoilt since it came.
     pub fn find(&self, batch: ProposalId) -> Option<Stage> {
-        self.held.lock().slices.get(&batch).cloned()
+        let stage = self.held.lock().slices.get(&batch).cloned();
+        stage.filter(|stage| !copying(stage.slice.len(), || self.contradicts(batch, &stage.slice)))
     }
 
     pub fn slice(&self, batch: ProposalId) -> Option<Bytes> {
@@ -257,8 +263,8 @@ impl StagingLog {
                                 }
                             }
                         }
-            let (stages, waiters): (Vec<Stage>, Vec<_>) = waiting.drain(..).unzip();
-            self.append(jobs, stages).await?;
+            let (stages, waiters): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
+            self.append(jobs, stages.into_iter().flatten().collect()).await?;
             for waiter in waiters {
                 let _ = waiter.send(());
             }
@@ -364,5 +370,49 @@ fn large_slices_that_wait_for_their_epoch_leave_room_for_small_ones() {
         tokio::time::sleep(Duration::from_secs(20)).await;
         assert!(!is_taken(1, LARGE_SLICE_BYTES));
         assert_eq!([2, 3, 4].map(|number| is_taken(number, LARGE_SLICE_BYTES * 3 / 4)), [true, true, false]);
+    });
+}
+
+#[test]
+fn a_slice_that_comes_again_is_written_once_and_answered_only_when_it_is_on_disk() {
+    use futures::FutureExt;
+    let batch = ProposalId { gateway: 1, number: 1 };
+    let stage =
+        Stage { batch, partition: epochal_model::PartitionId(0), deadline: LogTime(1), slice: vec![7; 100].into() };
+    epochal_platform::sim::World::run(0, |world| async move {
+        let host = world.machine("a").boot();
+        let (staging, writer) = Staging::open(&host.dir(), 1 << 20).unwrap();
+        let (log, jobs) = (writer.log.clone(), Jobs::new(&host));
+        (0..2).for_each(|_| assert_eq!(staging.stage(stage.clone(), false).now_or_never(), None));
+        let again = async {
+            for _ in 0..10 {
+                staging.stage(stage.clone(), false).await.unwrap();
+                assert_eq!(log.range(), 0..1);
+            }
+            staging.unstage(batch);
+            staging.stage(stage.clone(), false).await.unwrap();
+            assert_eq!(log.range().end, 2);
+        };
+        tokio::select! {
+            biased;
+            () = again => {}
+            ended = writer.run(&host, &jobs, &staging) => panic!("{ended:?}"),
+        }
+    });
+}
+
+#[test]
+fn a_slice_that_was_spoilt_in_memory_is_not_staged_anew() {
+    use futures::FutureExt;
+    let batch = ProposalId { gateway: 1, number: 1 };
+    let stage =
+        Stage { batch, partition: epochal_model::PartitionId(0), deadline: LogTime(1), slice: vec![7; 100].into() };
+    epochal_platform::sim::World::run(0, |world| async move {
+        let (staging, _log) = Staging::open(&world.machine("a").boot().dir(), 1 << 20).unwrap();
+        staging.stage(stage.clone(), false).now_or_never();
+        staging.held.lock().slices.get_mut(&batch).unwrap().slice = vec![6; 100].into();
+        assert!(staging.find(batch).is_none());
+        staging.stage(stage.clone(), false).now_or_never();
+        assert_eq!(staging.find(batch).unwrap().slice, stage.slice);
     });
 }
