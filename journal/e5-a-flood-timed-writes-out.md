@@ -42,3 +42,8 @@ The witness then passed with `--overload` on two cores, in one run of seed 1 and
 No refused write was found to be applied. The stories `a_flood_gets_429s_…` compare the documents' versions with the number of successes, also while stagers restart, and so does the witness.
 
 A write that is let in can still get a 504 on a machine that takes over 2 s for its epoch, which is [E6](e6-a-bulk-holds-up-other-writes.md).
+
+**Then somebody else looked for a refused write that is applied,** and found none. A verdict on stagers comes only from a committed entry, after the past decisions have been looked through, so it holds for every copy of that proposal.
+The simulation's checker would catch one, but 40 random runs never refused a write for want of room, and gave claims back 8 times.
+Hence the story `no_write_of_a_flood_is_applied_twice_or_after_it_was_refused`: a flood, half of it with keys and a second try through another gateway, while proposals or their answers are held up and stagers and members restart, at versions 6 and 7.
+Its two seeds gave claims back 75 times, and withdrew 947 writes, 10 of them after that. It fails if a proposal whose fate is unknown is answered with a 429.

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use epochal_gateway::Gateway;
 use epochal_model::{
-    Action, Error, ErrorKind, Expect, Field, FieldKind, MappingChange, Schema, UnknownFields, Update, Write,
-    WriteOutcome,
+    Action, Error, ErrorKind, Expect, Field, FieldKind, IdempotencyKey, MappingChange, Schema, UnknownFields, Update,
+    Write, WriteOutcome,
 };
-use epochal_sim::Condition::{Down, Frozen, Mute, SlowNetwork};
+use epochal_sim::Condition::{Deaf, Down, Frozen, Mute, SlowNetwork};
 use epochal_sim::Landmark::{StagerRestarted, TargetsChanged};
 use epochal_sim::{Cluster, Shape, Simulation};
 use futures::future::{join, join_all, join3};
@@ -324,6 +324,65 @@ fn a_flood_gets_429s_while_batches_are_turned_away_for_new_rules() {
         }
         assert!(simulation.coverage().of(TargetsChanged) > 0);
     });
+}
+
+/// The gateways hear late of what the coordinator decides, and send their proposals again, while stagers and leaders restart.
+/// Half of the clients try once more through the other gateway, with a key. Set `SEEDS` to try more.
+#[test]
+fn no_write_of_a_flood_is_applied_twice_or_after_it_was_refused() {
+    const GATEWAYS: [usize; 2] = [0, 4];
+    const MEMBERS: [usize; 3] = [1, 5, 9];
+    for seed in 0..std::env::var("SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
+        let shape = Shape::new(["g c d t"; 3]).with_sets(16);
+        let shape = if seed % 2 == 1 { shape.of_previous_build() } else { shape };
+        Simulation::run(seed, shape, async |Simulation { cluster, .. }| {
+            create_index(cluster).await;
+            let end = Instant::now() + 10 * SECOND;
+            let large = [put("hot", 200_000), put("warm", 200_000)];
+            let flood = (0..80).map(async |client: usize| {
+                let mut fates = Vec::new();
+                while Instant::now() < end {
+                    let id = format!("{client}-{}", fates.len());
+                    let key = client.is_multiple_of(2).then(|| IdempotencyKey::new(id.as_bytes(), &[]).of(1));
+                    let mut times_applied = 0..=0;
+                    for attempt in 0..=usize::from(key.is_some()) {
+                        let writes = [&large[..], &[put(&id, 10)]].concat();
+                        let timeout = SECOND * (2 + client as u32 % 3);
+                        let write = async move |it: Gateway| it.write(writes, key, timeout).await;
+                        let answer = cluster.run_on(GATEWAYS[(client / 2 + attempt) % 2], write).unwrap().await;
+                        match answer.unwrap().map_err(|error| error.kind) {
+                            Ok(_) => times_applied = 1..=1,
+                            Err(ErrorKind::OutcomeUnknown) => times_applied = *times_applied.start()..=1,
+                            Err(_) => {}
+                        }
+                    }
+                    fates.push((id, times_applied));
+                    sleep(SECOND / 2).await;
+                }
+                fates
+            });
+            let faults = async {
+                for round in seed as usize..seed as usize + 4 {
+                    sleep(SECOND).await;
+                    let cut = [[Mute, Deaf][round / 2 % 2](MEMBERS.to_vec())];
+                    let restart = async {
+                        sleep(SECOND / 2).await;
+                        cluster.hold(&[2 + 4 * (round % 3), MEMBERS[round % 3]], &[Down], SECOND / 100).await;
+                    };
+                    join(cluster.hold(&GATEWAYS, &cut, SECOND * (3 + 3 * (round as u32 % 3)) / 4), restart).await;
+                }
+            };
+            let fates = join(join_all(flood), faults).await.0.concat();
+            // By then no proposal can be sealed any more.
+            sleep(35 * SECOND).await;
+            let last = send(cluster, GATEWAYS[0], fates.iter().map(|(id, _)| put(id, 10)).collect()).await.unwrap();
+            for ((id, allowed), last) in fates.iter().zip(last) {
+                let applied = last.result.unwrap().version - 1;
+                assert!(allowed.contains(&applied), "{id} was applied {applied} times, and not {allowed:?}");
+            }
+            assert!([0..=0, 1..=1].iter().all(|fate| fates.iter().any(|(_, it)| it == fate)));
+        });
+    }
 }
 
 #[test]
