@@ -33,7 +33,7 @@ and give them their seqs when its epoch comes, mending whatever was written to t
 ## The test
 
 `a_small_write_does_not_queue_behind_a_bulk_on_a_slow_link` in `crates/sim/tests/fairness.rs`. Before, the write took 1.7 s beside the bulk and 0.66 s alone.
-The priority has no test, since a simulation has none.
+`only_a_short_epoch_gives_way_to_searches` counts the jobs that are run behind reads, and fails without the rule for records of 1 MB.
 
 ## What it cost
 

@@ -441,3 +441,16 @@ fn dozens_of_writers_of_one_large_document_get_their_turns_in_order() {
         join_all(writers).await;
     });
 }
+
+#[test]
+fn only_a_short_epoch_gives_way_to_searches() {
+    Simulation::run(0, shape(1), async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        for (bytes, gives_way) in [(100_000, true), (2 << 20, false)] {
+            sleep(5 * SECOND).await;
+            let before = cluster.jobs_behind_reads();
+            time(cluster, GATEWAYS[0], vec![put("1", bytes)]).await;
+            assert_eq!(cluster.jobs_behind_reads() > before, gives_way, "{bytes}");
+        }
+    });
+}

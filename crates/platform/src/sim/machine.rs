@@ -35,6 +35,7 @@ pub(super) struct Hardware {
     pub fail_point: Mutex<Option<FailPoint>>,
     pub computing_time: Mutex<Duration>,
     pub wall_clock_lead: Mutex<Duration>,
+    pub jobs_behind_reads: Mutex<usize>,
 }
 
 /// A bit that is flipped in the next buffers that are [exposed](Host::expose).
@@ -84,6 +85,7 @@ impl Machine {
                 fail_point: Mutex::default(),
                 computing_time: Mutex::default(),
                 wall_clock_lead: Mutex::default(),
+                jobs_behind_reads: Mutex::default(),
             }),
             process: Arc::default(),
         }
@@ -260,6 +262,11 @@ impl Machine {
     /// Adds this to everything that the machine sends or receives.
     pub fn set_network_delay(&self, delay: Duration) {
         self.hardware.network.set_delay(self.id(), delay);
+    }
+
+    /// How many jobs it has ever run [behind reads](Host::behind_reads).
+    pub fn jobs_behind_reads(&self) -> usize {
+        *self.hardware.jobs_behind_reads.lock()
     }
 
     /// All that it has ever sent to other machines.

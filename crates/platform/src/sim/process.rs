@@ -153,6 +153,7 @@ impl Process for SimProcess {
 
     fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
         let fate = &self.hardware.fate;
+        *self.hardware.jobs_behind_reads.lock() += usize::from(matches!(priority, Priority::Reduced));
         let slowness = self.hardware.drive.lock().delay / 2;
         let work = match priority {
             Priority::Normal | Priority::Reduced => fate.latency(),
