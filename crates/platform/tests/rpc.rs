@@ -295,8 +295,10 @@ fn a_call_for_one_node_never_reaches_another_which_is_left_alone_once_that_one_i
         b.introduce_as("new", None, 3);
         let former = Peer::node("former", b.address());
         let served = b.calls_served();
-        let outcome = a.call(&former, &Echo::default()).await;
-        assert!(matches!(outcome, Err(Error::NotSent(cause)) if cause.contains("new answers there, and not former")));
+        for call in [Rpc::call, Rpc::call_bulk, Rpc::upload, Rpc::download] {
+            let outcome = call(a, &former, &Echo::default()).await;
+            assert!(matches!(outcome, Err(Error::NotSent(why)) if why.contains("new answers there, and not former")));
+        }
         assert_eq!(b.calls_served(), served);
         a.call(&Peer::node("new", b.address()), &Echo::default()).await.unwrap();
 
