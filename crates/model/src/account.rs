@@ -14,7 +14,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// A request with more than this is large. The last eighth of the pool is kept for the others.
 const SMALL_BYTES: usize = 1 << 20;
 /// One of several [`Holder`]s may have so many times what is still free, so that it always leaves some.
-const MAX_HELD_FOR_EACH_FREE: usize = 3;
+pub const MAX_HELD_FOR_EACH_FREE: usize = 3;
 
 /// A search has up to four costly steps under way. If they could fill the pool between them, it would be told to try
 /// again for ever, and never that it is too large.

@@ -36,7 +36,7 @@ mod weight;
 mod wildcard;
 mod write;
 
-pub use account::{Account, Holder, Pool};
+pub use account::{Account, Holder, MAX_HELD_FOR_EACH_FREE, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{
     Analyzers, CharFilter, CharacterClass, Characters, Delimiting, Grams, Namesakes, PartClass, Pipeline, Reading,

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use epochal_gateway::Gateway;
 use epochal_model::{
-    Action, Error, ErrorKind, Expect, Field, FieldKind, IdempotencyKey, MappingChange, Schema, UnknownFields, Update,
-    Write, WriteOutcome,
+    Account, Action, Error, ErrorKind, Expect, Field, FieldKind, Holder, IdempotencyKey, MappingChange, Schema,
+    UnknownFields, Update, Write, WriteOutcome,
 };
 use epochal_sim::Condition::{Deaf, Down, Frozen, Mute, SlowNetwork};
 use epochal_sim::Landmark::{StagerRestarted, TargetsChanged};
@@ -439,6 +439,37 @@ fn dozens_of_writers_of_one_large_document_get_their_turns_in_order() {
             }
         });
         join_all(writers).await;
+    });
+}
+
+#[test]
+fn one_key_cannot_fill_the_line_of_costly_writes_or_put_others_at_its_end() {
+    Simulation::run(0, shape(16), async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        time(cluster, GATEWAYS[0], vec![put("large", 300_000)]).await;
+        let patch_as = async |holder: &Holder, timeout| {
+            let account = Account::unlimited();
+            account.assign_to(holder);
+            let write = async move |it: Gateway| it.write_for(&account, vec![patch("large")], None, timeout).await;
+            cluster.run_on(GATEWAYS[0], write).unwrap().await.unwrap()
+        };
+        let (greedy, modest) = (Holder::default(), Holder::default());
+        let end = Instant::now() + 12 * SECOND;
+        let flood = (0..300).map(async |client| {
+            sleep(SECOND * client / 50).await;
+            while Instant::now() < end {
+                if patch_as(&greedy, 25 * SECOND).await.is_err() {
+                    sleep(SECOND).await;
+                }
+            }
+        });
+        let bystander = async {
+            sleep(8 * SECOND).await;
+            while Instant::now() < end {
+                patch_as(&modest, 5 * SECOND).await.unwrap();
+            }
+        };
+        join(join_all(flood), bystander).await;
     });
 }
 

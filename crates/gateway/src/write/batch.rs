@@ -306,7 +306,7 @@ impl BatchTask {
                 request.claim.note_put_off();
                 // Its staging rests meanwhile.
                 let by = self.deadline - TIME_AT_THE_FRONT.min((self.deadline - Instant::now()) / 2);
-                place = self.gateway.queue.lines.reach_front(partition, by).await;
+                place = self.gateway.queue.lines.reach_front(&request.account, partition, by).await;
             }
             if place.is_none() || is_too_late {
                 let reason = "this request is costly, and the replicas are still busy with earlier costly ones";

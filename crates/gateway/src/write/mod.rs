@@ -292,7 +292,7 @@ impl Queue {
             window_bytes,
             window,
             turn_to_fit: Arc::new(Semaphore::new(1)),
-            lines: Lines::new(),
+            lines: Lines::default(),
             amplified: Arc::new(Semaphore::new(AMPLIFIED_AT_ONCE)),
             last_refresh: LastRefresh::default(),
         }
