@@ -21,3 +21,7 @@ The reproducer was run once with it, and held. Beside the control's bulks the sl
 ## What it cost
 
 Nothing that was measured. No price has changed.
+
+## Attacked
+
+By reading only, for A16. A list is verified before its end is remembered, and only for one snapshot. What is remembered is a seq, whose row is looked up anew each time.

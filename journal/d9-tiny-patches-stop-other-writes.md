@@ -10,7 +10,7 @@ The throttle told large writes from small ones by the size of their slice, and n
 
 ## The fix
 
-What a request spends beyond what its size suggests is its *excess* (`replica/partition/costly.rs`). The bytes and the time that come of it go to a third account of the throttle, which has half of the rate
+What a request spends beyond what its size suggests is its *excess* (`replica/partition/costly.rs`). The bytes and the time that come of it go to a third account of the throttle, which has at least half of the rate
 and half of the partition's time. While that is in debt, each slice is examined before it is staged: by what its documents' old versions cost, and in an index where costly requests have lately been, by a rehearsal of its writes.
 Ordinary slices pass. Costly ones come in one at a time, as the debt allows. Without a debt, small slices get only a glance at their old versions, so that a burst of the costliest takes turns too.
 
@@ -29,7 +29,7 @@ The reproducer holds: none of the bystander's 60 writes took over 2.5 s. The pat
 
 ## What it cost
 
-Costly requests get half of the rate that memory allows, and may get a 429. Each write in a small slice has its id looked up once more.
+Costly requests are sure of only half of the rate that memory allows, and may get a 429. Each write in a small slice has its id looked up once more.
 No format has changed. A `Stage` may now be answered with `Busy`, which a gateway of the previous build takes as any refusal: it asks again, and its whole batch waits.
 
 ## Attacked

@@ -20,3 +20,8 @@ Those fetches have a connection of their own, `Rpc::download`.
 ## What it cost
 
 One more connection from a node to each peer that it has fetched from. No message has changed.
+
+## Attacked
+
+Nothing was found. `a_call_for_one_node_never_reaches_another_…` in `crates/platform/tests/rpc.rs` now tries all four kinds of connection.
+In a cluster of de33e19 with TLS, two nodes were upgraded, one with an empty disk, and the third restarted as it was. Each had missed 20,000 writes, and caught up.

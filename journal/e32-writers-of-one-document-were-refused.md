@@ -18,10 +18,19 @@ One that has not come so far with a second left gets a 429.
 
 `dozens_of_writers_of_one_large_document_get_their_turns_in_order` in `crates/sim/tests/fairness.rs`, which got a 429 without the line.
 On a build whose line gave up with 2 s left, the reproducer's load had no 429 at 8G, and 76 of 332 at 1G, where a turn comes every 3.4 s. Hence the one second.
-With that, a debug build had no 429 in 3,406 patches at 8G, and **3 in 265 at 1G, so the reproducer is still expected to fail.** The cure would be to give costly writes the whole rate while nobody else wants it.
-That was not tried, since the throttle is what bounds the memory.
+With that, a debug build had no 429 in 3,406 patches at 8G, and **3 in 265 at 1G, so the reproducer is still expected to fail.**
 
 ## What it cost
 
-Nothing in format or protocol. Costly writes still have only half of the rate that memory allows, which is the cost of D9: at 1G that document takes 14 patches a second, where it took 30.
-More writers than can be served at that rate within their timeout are an overload, and get 429s. Between gateways, turns still go by chance.
+Nothing in format or protocol. Costly writes keep to the rate that memory allows, which is the cost of D9: at 1G that document takes up to 17 patches a second, where it took 30.
+More writers than can be served at that rate within their timeout are an overload, and get 429s. Between gateways and between keys, turns still go by chance.
+
+## Attacked
+
+- **One API key could fill the line,** or put everybody else at its end, so that other keys' costly writes got 429s for as long as it went on. Each key now has lines of its own, and at most three times the places that are free.
+  `one_key_cannot_fill_the_line_of_costly_writes_or_put_others_at_its_end` failed before.
+- **Costly writes now get what others leave of the rate,** and still at least half. For each byte that others have lately made, one of theirs counts twice, so the sum stays within the rate.
+  `costly_slices_get_what_others_leave_of_the_rate_and_at_least_half` in `throttle.rs` failed before. The reproducer's patches make 92 KB each, so its limit rose from 12 a second to 17. `tiny_patches_stop_other_writes.py` still holds.
+
+**That did not close it.** On a very busy machine, four runs of a debug build had 14, 27, 0 and 0 refusals. In the last, the debt mostly stayed below the second at which a turn is refused.
+So what is left seems to be that patches come in one at a time, an epoch each, and 48 epochs must take under 4 s. The next thing to try is to let a turn be shared by slices whose excess is small.

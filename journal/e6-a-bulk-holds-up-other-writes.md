@@ -38,3 +38,7 @@ and give them their seqs when its epoch comes, mending whatever was written to t
 ## What it cost
 
 One more connection from a gateway to each node that it sends a large slice to. Where cores are short, searches now share them equally with the first large epoch of a load, as they did with the later ones.
+
+## Attacked
+
+Searches do not stall behind a large epoch. Beside a bulk of 500,000 documents, with three nodes of a debug build on four cores, 203 searches took 3 ms at the median and 0.26 s at most.
