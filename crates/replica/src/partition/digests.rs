@@ -17,7 +17,7 @@ use crate::replica::Replica;
 use epochal_model::{Epoch, NodeId, PartitionId, ReplicaSet};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{future::pending, time::Duration};
+use std::{future::pending, ops::Range, time::Duration};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -142,15 +142,16 @@ impl Digests {
         if epoch < state.first_confirmed { Err(Refusal::Collected) } else { Ok(state.unconfirmed) }
     }
 
-    /// The first epoch that is not confirmed.
-    pub fn unconfirmed(&self) -> Epoch {
-        self.0.borrow().unconfirmed
+    /// The epochs that are confirmed, since the last that was passed over.
+    pub fn confirmed(&self) -> Range<Epoch> {
+        let state = self.0.borrow();
+        state.first_confirmed..state.unconfirmed
     }
 
     /// Waits until an epoch that has been applied is confirmed or disputed, or no peer has been heard for long.
     pub async fn await_peers(&self, epoch: Epoch) -> Result<(), Refusal> {
         loop {
-            let unconfirmed = self.unconfirmed();
+            let unconfirmed = self.confirmed().end;
             if unconfirmed > epoch {
                 return Ok(());
             }

@@ -218,7 +218,7 @@ impl Partition {
         let feeds = self.sort_by_group(feeds);
         let digest = digest_of(&changes, &feeds, &parcels);
         self.remember(Output { head: head.clone(), partitions: sealed.partitions, feeds, results, parcels });
-        self.second_look.note(head, &changes, is_spoilt, self.digests.unconfirmed());
+        self.second_look.note(head, &changes, is_spoilt, self.digests.confirmed());
         self.digests.record(head.epoch, xxh3_64(record), digest);
         Ok(true)
     }
@@ -332,7 +332,7 @@ impl Partition {
 
     /// Fetches wait for the memtable meanwhile, so this part of applying must not give way to them.
     fn store_changes(&self, head: &EpochHead, changes: Vec<(IndexId, Bytes)>) -> io::Result<()> {
-        let head = EpochHead { horizon: self.digests.hold_back(head.horizon), ..head.clone() };
+        let head = EpochHead { horizon: self.fit_to_flush(head.horizon), ..head.clone() };
         let store = self.replica.store.clone();
         self.replica.host.unhindered(move || store.apply(&head, &changes))
     }

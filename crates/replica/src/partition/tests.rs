@@ -4,6 +4,7 @@ use super::*;
 use crate::encode;
 use crate::home::{Home, Verdict};
 use crate::keeper::lineage::Lineage;
+use crate::messages::DigestReport;
 use epochal_coordinator::{Allotment, Remains};
 use epochal_model::{
     Grouping, Index, Layout, LogTime, NodeId, ReplicaSet, Schema, SourceFilter, UnknownFields, cost::Grant,
@@ -54,8 +55,15 @@ async fn replica(world: &World, name: &str, source: &'static str) -> Arc<Partiti
     replica_that_logged(world, name, RIGHT, source).await
 }
 
-/// One that was sent the right slice.
 async fn replica_that_logged(world: &World, name: &str, logged: &'static str, source: &'static str) -> Arc<Partition> {
+    let partition = unlogged_replica(world, name, source).await;
+    partition.replica.log.append(EPOCH.0, &[record(logged)]).unwrap();
+    partition.replica.progress.send_modify(|progress| progress.logged = EPOCH);
+    partition
+}
+
+/// One that was sent the right slice.
+async fn unlogged_replica(world: &World, name: &str, source: &'static str) -> Arc<Partition> {
     let host = world.machine(name).boot();
     let set = ReplicaSet::Partition(ID);
     let home = Home::make(&host, set).unwrap();
@@ -69,9 +77,8 @@ async fn replica_that_logged(world: &World, name: &str, logged: &'static str, so
     // Nothing syncs here, so only a refusal is an answer.
     assert_eq!(staging.stage(stage, false).now_or_never(), None);
     let partition = Partition::new(ID, Arc::new(replica), digests, Arc::new(staging), incarnation);
-    partition.replica.log.append(EPOCH.0, &[record(logged)]).unwrap();
     partition.apply(&record(source), u64::MAX).unwrap();
-    partition.replica.progress.send_modify(|progress| (progress.applied, progress.logged) = (EPOCH, EPOCH));
+    partition.replica.progress.send_modify(|progress| progress.applied = EPOCH);
     Arc::new(partition)
 }
 
@@ -112,26 +119,55 @@ fn a_replica_that_hears_no_peer_does_not_serve_what_was_spoilt_before_it_was_log
     });
 }
 
+/// Applies empty epochs up to this one, or as far as it can, and flushes what it may.
+async fn go_on(partition: &Partition, end: u64) {
+    for epoch in partition.replica.store.applied().0.next().0..end {
+        let (horizon, time) = (Epoch(epoch - 1), LogTime(100 * epoch));
+        let head = EpochHead { epoch: Epoch(epoch), horizon, time, ..EpochHead::default() };
+        let sealed = Sealed { head, ..Sealed::default() };
+        let record = encode(&Record::<Bytes> { sealed, slices: Vec::new(), parcels: Vec::new() });
+        if partition.apply(&record, u64::MAX).is_err() {
+            break;
+        }
+        partition.replica.progress.send_modify(|progress| progress.applied = Epoch(epoch));
+    }
+    let _ = timeout(Duration::from_secs(60), partition.replica.store.maintain()).await;
+}
+
 #[test]
 fn a_replica_that_hears_no_peer_for_long_flushes_only_what_it_derives_twice() {
     for (source, answer) in [(RIGHT, Ok(RIGHT.into())), (WRONG, Err(Refusal::Behind))] {
         World::run(0, async |world| {
             let partition = replica(&world, "a", source).await;
-            for epoch in 2..2000 {
-                let (horizon, time) = (Epoch(epoch - 1), LogTime(100 * epoch));
-                let head = EpochHead { epoch: Epoch(epoch), horizon, time, ..EpochHead::default() };
-                let sealed = Sealed { head, ..Sealed::default() };
-                let record = encode(&Record::<Bytes> { sealed, slices: Vec::new(), parcels: Vec::new() });
-                if partition.apply(&record, u64::MAX).is_err() {
-                    break;
-                }
-                partition.replica.progress.send_modify(|progress| progress.applied = Epoch(epoch));
-            }
-            let _ = timeout(Duration::from_secs(60), partition.replica.store.maintain()).await;
+            go_on(&partition, 2000).await;
             assert_eq!(get(&partition).await, answer);
             assert_eq!(partition.replica.store.checkpoint() >= EPOCH, source == RIGHT);
         });
     }
+}
+
+#[test]
+fn what_its_peers_have_forgotten_a_replica_serves_and_flushes_only_if_it_derives_it_twice() {
+    for (source, answer) in [(RIGHT, Ok(RIGHT.into())), (WRONG, Err(Refusal::Behind))] {
+        World::run(0, async |world| {
+            let [read, unread] = [replica(&world, "a", source).await, replica(&world, "b", source).await];
+            let restarted = DigestReport { lineage: Lineage::default(), first: Epoch(1000), digests: VecDeque::new() };
+            [&read, &unread].iter().for_each(|partition| partition.digests.hear(0, restarted.clone()));
+            assert_eq!(get(&read).await, answer);
+
+            go_on(&unread, 1000).await;
+            assert_eq!(unread.replica.store.checkpoint() >= EPOCH, source == RIGHT);
+        });
+    }
+}
+
+#[test]
+fn an_unconfirmed_epoch_stays_out_of_the_checkpoint_while_its_record_is_not_in_the_log() {
+    World::run(0, async |world| {
+        let partition = unlogged_replica(&world, "a", WRONG).await;
+        go_on(&partition, 2000).await;
+        assert!(partition.replica.store.checkpoint() < EPOCH);
+    });
 }
 
 #[test]
