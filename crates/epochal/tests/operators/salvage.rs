@@ -398,7 +398,7 @@ fn after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_doc
     assert_eq!(salvaged(&[&data]), whole);
 
     spoil_pianos(&data, "staging");
-    let witnessed = salvaged(&[&data]).0;
+    let (witnessed, acknowledged, _) = salvaged(&[&data]);
     groups(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
     let (documents, set_aside, _) = salvaged(&[&data]);
     let expected = json!({
@@ -412,4 +412,6 @@ fn after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_doc
     let first =
         [json!({"update": {"_index": "shop", "_id": "patched"}}), json!({"doc": {"price": 9}, "detect_noop": true})];
     assert_eq!(set_aside[..2], first);
+    // The groups spare the operator the three that were refused, and no other.
+    assert_eq!(acknowledged, [&first[..], &set_aside[6..8]].concat());
 }
