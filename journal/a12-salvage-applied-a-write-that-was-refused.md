@@ -43,3 +43,14 @@ The earlier binary broke a check 60 times. This one had no version that never wa
 ## What it cost
 
 Nothing for a running cluster, and no format changes. A salvage that lacks a record or some rows reads the groups' logs, and if need be verifies their checkpoints. A backup may have one more file.
+
+## Attacked
+
+Three clients at once sent bulks to two indexes, with nested objects, ids of 500 bytes or with NULs, `if_seq_no`, external versions and idempotency keys. Some 650 salvages were made of directories that `de33e19`
+had written, of upgraded ones, of ones whose groups lagged, and of regrouped ones. They lacked up to three records, and the groups were whole, gone, spoilt, or left with only their checkpoints.
+None changed its input, and none had an unlisted version that never was. The last acknowledged write of each document was in the backup or in one of its lists, unless its own record was lost.
+
+A bulk over two indexes ran out of its budget, and the segment of the costly index was lost. What had been refused in the sound index was not applied, and without the groups it was listed.
+`restore` took a salvage that had both lists, and gave the same documents. `_bulk` took both lists.
+
+The third row of the table has a price: an acknowledged replacement is set aside if its epoch has another write to that document which failed or changed nothing.

@@ -32,3 +32,16 @@ They give the replica the wrong bytes directly.
 ## What it cost
 
 Two more hashes of each slice at each replica. One that is over 1,024 epochs ahead of all that its peers have confirmed applies each epoch twice. No format or message changes.
+
+## Attacked
+
+Two more ways led to a wrong answer after one passing fault. Each has a test in `replica/partition/tests.rs`, which failed first.
+
+- **An epoch that a peer had forgotten passed for confirmed.** A peer forgets its digests when it restarts, and after 8,192 epochs. Such an epoch was served and flushed, though only one replica
+  had derived it, once. It now gets the second look too (`what_its_peers_have_forgotten_a_replica_serves_and_flushes_only_if_it_derives_it_twice`).
+- **An epoch was flushed unchecked if its record had not reached the log yet.** The flush now waits for that (`an_unconfirmed_epoch_stays_out_of_the_checkpoint_while_its_record_is_not_in_the_log`).
+
+That costs time, which was not measured: a replica derives twice all that it applies from before its peers' last starts, or from over 8,192 epochs ago. So it catches up more slowly there.
+
+To look for false alarms, the simulation was built so that every replica took a second look at every epoch. In 40 seeds, and in the stories and some of the seeds of repartitioning, no second derivation
+out of over 400,000 came out otherwise. While only one zone is down the other two confirm each other, so by reading nothing is held back or derived twice.
