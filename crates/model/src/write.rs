@@ -78,15 +78,20 @@ pub struct Extras {
 pub enum Provenance {
     /// A backup.
     Backup,
-    /// Another index, which defines these of this one's fields alike. They ascend.
-    Copy(Vec<FieldId>),
+    /// Another index.
+    Copy {
+        /// The fields of this one that it defines alike. They ascend.
+        shared: Vec<FieldId>,
+        /// Those of them that it had when the original was written.
+        indexed: Vec<FieldId>,
+    },
 }
 
 impl Provenance {
     fn bytes(&self) -> usize {
         match self {
             Provenance::Backup => 0,
-            Provenance::Copy(fields) => size_of_val(&fields[..]),
+            Provenance::Copy { shared, indexed } => size_of_val(&shared[..]) + size_of_val(&indexed[..]),
         }
     }
 }

@@ -265,3 +265,52 @@ async fn writing_one_id_many_times_takes_no_longer_once_it_has_many_versions() {
     });
     assert!(took[2].min(took[3]) < 5 * took[0], "{took:?}");
 }
+
+/// Each group charges some 20 million for each field that has the codes.
+fn codes_and_words() -> Json {
+    let codes = Vec::from_iter((0..160).map(|n| format!("{n:03}{}", "x".repeat(30_000))));
+    json!({"codes": codes, "text": Vec::from_iter((0..40).map(|n| format!("w{n}"))).join(" ")})
+}
+
+fn copies_of_codes(count: usize) -> impl Iterator<Item = Field> {
+    let copy = |n| Field::new(&format!("codes.copy{n}"), FieldKind::Keyword);
+    (0..count).map(move |n| Field { path: "codes".into(), indexed: false, ..copy(n) })
+}
+
+#[tokio::test]
+async fn later_words_may_not_carry_a_large_row_into_every_group() {
+    let mut partition = Partition::new(json!({"codes": {"type": "keyword", "index": false}})).await;
+    partition.head.cluster_version = Since(ClusterVersion::V7);
+    partition.index.groups = Grouping::founding(32);
+    partition.index.schema.fields.extend(copies_of_codes(1));
+    assert_eq!(partition.apply(&[vec![put("a", &codes_and_words())]]).outcomes, [[Ok(1)]]);
+    let without_words = partition.index.schema.clone();
+    widen(&mut partition, [Field::new("text", FieldKind::Text)]);
+    partition.grant = alone(768);
+    assert_eq!(partition.apply(&[vec![patch("a", json!({"n": 1}))]]).outcomes, [[TOO_COSTLY]]);
+
+    // Nor once it is outgrown in its one group.
+    partition.index.schema = without_words;
+    widen(&mut partition, copies_of_codes(32).skip(1));
+    partition.grant = alone(8192);
+    assert_eq!(partition.apply(&[vec![patch("a", json!({"n": 1}))]]).outcomes, [[Ok(2)]]);
+    partition.grant = alone(768);
+    widen(&mut partition, [Field::new("text", FieldKind::Text)]);
+    assert_eq!(partition.apply(&[vec![patch("a", json!({"text": "a b"}))]]).outcomes, [[TOO_COSTLY]]);
+}
+
+#[tokio::test]
+async fn a_copy_is_excused_only_the_fields_that_its_original_was_indexed_in() {
+    let mut partition =
+        Partition::new(json!({"codes": {"type": "keyword", "index": false}, "text": {"type": "text"}})).await;
+    partition.head.cluster_version = Since(ClusterVersion::V7);
+    partition.index.groups = Grouping::founding(16);
+    partition.index.schema.fields.extend(copies_of_codes(1));
+    partition.grant = alone(768);
+    let shared = Vec::from_iter(partition.index.schema.iter().map(|(id, _)| id));
+    for (had, outcome) in [(2, TOO_COSTLY), (3, Ok(1))] {
+        let provenance = Provenance::Copy { shared: shared.clone(), indexed: shared[..had].to_vec() };
+        let extras = Some(Box::new(Extras { provenance: Since(Some(provenance)), ..Extras::default() }));
+        assert_eq!(partition.apply(&[vec![Item { extras, ..put("a", &codes_and_words()) }]]).outcomes, [[outcome]]);
+    }
+}

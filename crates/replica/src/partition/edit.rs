@@ -18,8 +18,8 @@ use epochal_model::cost::{
     CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_SOURCE_BYTES, is_too_costly, too_costly,
 };
 use epochal_model::{
-    Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, GroupId, Index, Provenance, Schema, Seq, Update,
-    Written,
+    Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema, Seq,
+    Update, Written,
 };
 use epochal_source::{Analysis, SameNumbers, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
@@ -329,18 +329,20 @@ impl Pricing<'_> {
                 let cost = if price.total() > MAX_GROWN_COST { MAX_DOCUMENT_COST + price.size() } else { 0 };
                 return Ok(self.accept(price, cost));
             }
-            Precedent::Provenance(Provenance::Copy(shared)) => {
-                let indexed = schema.with_only(|id| shared.binary_search(&id).is_ok());
-                let now = self.price(&indexed, source, analysis, MAX_GROWN_COST);
-                (source, ASSUMED_COST_OF_AN_ORIGINAL, indexed, now)
+            Precedent::Provenance(Provenance::Copy { shared, indexed }) => {
+                let only = |fields: &[FieldId]| schema.with_only(|id| fields.binary_search(&id).is_ok());
+                let now = self.price(&only(shared), source, analysis, MAX_GROWN_COST);
+                (source, ASSUMED_COST_OF_AN_ORIGINAL, only(indexed), now)
             }
             Precedent::Version(old, old_source) => {
-                if let Some(borne) = size_if_outgrown(old.cost) {
+                let extent = schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
+                let indexed = schema.with_only(|id| usize::from(id.0) < extent.fields);
+                if let Some(size) = size_if_outgrown(old.cost) {
+                    let borne = Borne { source: old_source, schema: &indexed, size };
                     return self.outgrow(self.granted()?, borne, source, analysis);
                 }
-                let extent = schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
                 let now = self.price(schema, old_source, analysis, MAX_GROWN_COST);
-                (old_source, old.cost, schema.with_only(|id| usize::from(id.0) < extent.fields), now)
+                (old_source, old.cost, indexed, now)
             }
         };
         let rise = match now {
@@ -361,8 +363,8 @@ impl Pricing<'_> {
             }
         }
         let granted = self.granted()?;
-        let borne = self.price(&indexed, accepted, analysis, MAX_GROWN_COST).map_or(0, |price| price.size());
-        self.outgrow(granted, borne, source, analysis)
+        let size = self.price(&indexed, accepted, analysis, MAX_GROWN_COST).map_or(0, |price| price.size());
+        self.outgrow(granted, Borne { source: accepted, schema: &indexed, size }, source, analysis)
     }
 
     fn granted(&self) -> Result<u64, Error> {
@@ -370,19 +372,24 @@ impl Pricing<'_> {
     }
 
     /// To tell what an edit adds to an outgrown document would double the work. So it is held only to what the cluster can
-    /// bear: the price that is `granted`, or the size that it has `borne` before.
+    /// bear: the price that is `granted`, or what it has `borne` before.
     fn outgrow(
         &mut self,
         granted: u64,
-        borne: u64,
+        borne: Borne,
         source: &[u8],
         analysis: &mut Analysis,
     ) -> Result<(Quote, u64), Error> {
-        let max_size = (borne + borne / LEEWAY).min(MAX_OUTGROWN_COST + MAX_DOCUMENT_COST / 2);
-        match self.price(self.schema, source, analysis, granted.max(max_size)) {
-            Ok(price) if price.total() <= granted || price.size() <= max_size => {
+        let max_size = (borne.size + borne.size / LEEWAY).min(MAX_OUTGROWN_COST + MAX_DOCUMENT_COST / 2);
+        let max_price = granted.max(max_size);
+        match self.price(self.schema, source, analysis, max_price) {
+            // A few more words would multiply a document that has had a row in only a few of the groups.
+            Ok(price)
+                if price.total() <= max_price
+                    || price.size() <= max_size && price.quote.rows <= self.rows_of(borne) =>
+            {
                 // The leeway is not kept, or a series of edits would add it again and again.
-                let size = if price.total() <= granted { price.size() } else { borne };
+                let size = if price.total() <= granted { price.size() } else { borne.size };
                 let cost = if price.total() > MAX_DOCUMENT_COST { MAX_DOCUMENT_COST + size } else { price.total() };
                 Ok(self.accept(price, cost))
             }
@@ -395,6 +402,11 @@ impl Pricing<'_> {
                 )))
             }
         }
+    }
+
+    fn rows_of(&mut self, borne: Borne) -> usize {
+        let price = self.price(borne.schema, borne.source, &mut Analysis::default(), 2 * MAX_OUTGROWN_COST);
+        price.map_or(0, |price| price.quote.rows)
     }
 
     /// Gives the cost that is kept.
@@ -422,6 +434,15 @@ impl Pricing<'_> {
         analysis.read_metered(schema, source, meter)?;
         Ok(self.group_rows.quote(analysis))
     }
+}
+
+/// A version that the cluster has indexed.
+#[derive(Clone, Copy)]
+struct Borne<'a> {
+    source: &'a [u8],
+    /// With only the fields that it was indexed in.
+    schema: &'a Schema,
+    size: u64,
 }
 
 /// All that a source costs now.

@@ -37,7 +37,8 @@ pub(super) struct Quote {
     pub values: usize,
     /// The part that depends on the epoch's other rows.
     pub places: usize,
-    rows: usize,
+    /// How many groups get one.
+    pub rows: usize,
     new_columns: usize,
 }
 

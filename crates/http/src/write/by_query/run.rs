@@ -229,14 +229,17 @@ impl Run<'_> {
         let index = progress.destination.clone().unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
         let meter = request.meter().on(&account);
         let bytes = account.charged() + job.task.added_bytes() * page.documents.len();
-        let writes = page.documents.into_iter().map(|document| job.task.write(&index, document, meter));
+        let writes = page.documents.into_iter().map(|document| {
+            let written = document.epoch;
+            Ok((job.task.write(&index, document, meter)?, written))
+        });
         let mut left = in_proportion_to(bytes, || writes.collect::<Result<VecDeque<_>>>())?;
 
         let first_batch = progress.counts.batches;
         let mut at_once = left.len();
         while !left.is_empty() && progress.counts.written() < job.max_docs && progress.counts.failures.is_empty() {
             let room = usize::try_from(job.max_docs - progress.counts.written()).unwrap_or(usize::MAX);
-            let batch = Vec::from_iter(left.iter().take(at_once.min(room)).cloned());
+            let batch = Vec::from_iter(left.iter().take(at_once.min(room)).map(|(write, _)| write.clone()));
             let (count, key) = (batch.len(), self.key_of(&batch, progress));
             let outcomes = match request.gateway.write_for(&account, batch, key, request.deadline.left()).await {
                 Ok(outcomes) => outcomes,
@@ -253,12 +256,14 @@ impl Run<'_> {
             progress.counts.batches += 1;
             self.has_effect |= outcomes.iter().any(|outcome| outcome.result.is_ok());
             let mut unpaid = Vec::new();
-            for (mut write, outcome) in left.drain(..count).zip(outcomes) {
+            for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
                 match &outcome.result {
-                    Err(error) if is_too_costly(error) && self.vouch_for(&mut write, &page.indexes[0]).await? => {
-                        unpaid.push(write);
+                    Err(error)
+                        if is_too_costly(error) && self.vouch_for(&mut write, &page.indexes[0], written).await? =>
+                    {
+                        unpaid.push((write, written));
                     }
-                    Err(Error { kind: ErrorKind::OverBudget, .. }) if count > 1 => unpaid.push(write),
+                    Err(Error { kind: ErrorKind::OverBudget, .. }) if count > 1 => unpaid.push((write, written)),
                     _ => self.count(&index.0, outcome, &mut progress.counts),
                 }
             }
@@ -276,7 +281,7 @@ impl Run<'_> {
 
     /// For a document that is too costly for a new one, as it may have become since its index accepted it. Tells
     /// whether it is worth another try.
-    async fn vouch_for(&self, write: &mut Write, source: &Index) -> Result<bool> {
+    async fn vouch_for(&self, write: &mut Write, source: &Index, written: Epoch) -> Result<bool> {
         let has_been_vouched_for = write.extras.as_ref().is_some_and(|extras| extras.provenance.0.is_some());
         if has_been_vouched_for || !matches!(self.job.task, Task::Copy(_)) {
             return Ok(false);
@@ -289,7 +294,11 @@ impl Run<'_> {
             return Ok(false);
         }
         let shared = destination.schema.fields_shared_with(&source.schema);
-        write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Copy(shared)));
+        let extent = source.schema.extent_at(written).unwrap_or(source.schema.extent());
+        let had = |name: &str| source.schema.find(name).is_some_and(|(id, _)| usize::from(id.0) < extent.fields);
+        let indexed =
+            shared.iter().copied().filter(|id| had(&destination.schema.fields[usize::from(id.0)].name)).collect();
+        write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Copy { shared, indexed }));
         Ok(true)
     }
 
