@@ -55,6 +55,8 @@ struct Pause {
 pub enum Unanswered {
     /// It is certain that no attempt will be sealed.
     NeverSealed,
+    /// The same, for a [second try](crate::Batch::second_try), which would be taken after this time.
+    PutOff(Duration),
     /// An attempt may have been sealed, or may yet be.
     Unknown,
 }
@@ -403,7 +405,10 @@ impl Client {
                 }
                 match reply.map(|reply| reply.answer) {
                     Ok(Answer::Unknown) | Err(rpc::Error::Lost(_)) => lost = true,
-                    Ok(Answer::NotTaken) | Err(_) => {}
+                    Ok(Answer::PutOff(wait)) if fate(calls.len(), lost) == Unanswered::NeverSealed => {
+                        return Err(Unanswered::PutOff(wait));
+                    }
+                    Ok(Answer::NotTaken | Answer::PutOff(_)) | Err(_) => {}
                     Ok(answer) => return Ok((answer, fate(calls.len(), lost))),
                 }
                 next_attempt = next_attempt.min(Instant::now() + retry);

@@ -72,6 +72,8 @@ pub(crate) enum Answer {
     NotTaken,
     /// This attempt may be in the log.
     Unknown,
+    /// This attempt is certainly not in the log, and none will be taken for so long. Only a second try is told so.
+    PutOff(Duration),
 }
 
 /// Asks a member to see to it that a pin is renewed, and whether it will. It is sent from version 7 on.

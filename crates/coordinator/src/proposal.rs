@@ -208,6 +208,17 @@ pub struct Batch {
     pub withdrawn: Vec<u32>,
     /// When it was proposed, by its gateway's clock.
     pub proposed: Since<7, Option<WallTime>>,
+    /// Set if it is the second try of a single write, which may make many times the work that its allowance says.
+    pub second_try: Since<7, Option<Sender>>,
+}
+
+/// Who wants a write. Neither waits for what the other has cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sender {
+    /// Clients are not told apart.
+    AnyClient,
+    /// The cluster itself, which reissues a document.
+    Cluster,
 }
 
 /// A number of writes to one index in one partition.

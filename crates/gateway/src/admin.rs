@@ -251,7 +251,7 @@ impl Gateway {
     pub async fn order(&self, order: Order, timeout: Duration) -> Result<(), Error> {
         match self.0.coordinator.order(order, deadline(timeout)).await {
             Ok(outcome) => outcome.map_err(|reason| ErrorKind::IllegalArgument.because(reason)),
-            Err(Unanswered::NeverSealed) => Err(no_majority()),
+            Err(Unanswered::NeverSealed | Unanswered::PutOff(_)) => Err(no_majority()),
             Err(Unanswered::Unknown) => Err(outcome_unknown()),
         }
     }
@@ -474,7 +474,7 @@ impl Shared {
                 timeout_at(deadline, self.watermarks.confirm(decision.epoch)).await.map_err(|_| outcome_unknown())?;
                 Ok(decision)
             }
-            Ok(_) | Err(Unanswered::NeverSealed) => Err(not_sealed()),
+            Ok(_) | Err(Unanswered::NeverSealed | Unanswered::PutOff(_)) => Err(not_sealed()),
             Err(Unanswered::Unknown) => Err(outcome_unknown()),
         }
     }

@@ -97,6 +97,52 @@ fn small_documents_that_their_mapping_makes_costly_take_turns() {
     });
 }
 
+/// Groups that are far away stand in for replicas that are busy with the edit.
+#[test]
+fn the_time_for_which_an_outgrown_document_has_held_up_writes_is_owed_at_every_gateway() {
+    Simulation::run(0, shape(1), async |Simulation { cluster, .. }| {
+        let text = |name: &str| Field { name: name.into(), ..Field::new("title", FieldKind::Text) };
+        let schema = Schema { fields: vec![text("title")], unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+        let outgrow = async move |it: Gateway| {
+            it.create_index(INDEX, 1, schema, 5 * SECOND).await.unwrap();
+            let source = format!(r#"{{"title":"{}"}}"#, "-".repeat(1_000_000));
+            it.write(vec![write("1", Action::Index(source.into()))], None, 5 * SECOND).await.unwrap();
+            let fields = (0..110).map(|number| text(&format!("title.{number}"))).collect();
+            let change = MappingChange { fields, ..Default::default() };
+            it.remap(INDEX, |_| Ok(change.clone()), Default::default(), 5 * SECOND).await.unwrap();
+        };
+        cluster.run_on(GATEWAYS[0], outgrow).unwrap().await.unwrap();
+        let edit = async |gateway: usize, write: Write, key: &[u8], timeout: Duration| {
+            let key = Some(IdempotencyKey::new(key, &[]));
+            let edit = async move |it: Gateway| it.write(vec![write], key, timeout).await;
+            let outcomes = cluster.run_on(GATEWAYS[gateway], edit).unwrap().await.unwrap();
+            outcomes.and_then(|mut it| it.remove(0).result).map(|written| written.version).map_err(|error| error.kind)
+        };
+
+        let slowness = cluster.impose(&GROUPS, &[SlowNetwork(SECOND)]);
+        let bystander = async {
+            loop {
+                let _ = cluster
+                    .run_on(GATEWAYS[2], async |it: Gateway| it.write(vec![put("2", 10)], None, SECOND).await)
+                    .unwrap()
+                    .await;
+            }
+        };
+        tokio::select! {
+            biased;
+            edited = edit(0, patch("1"), b"first", 60 * SECOND) => assert_eq!(edited, Ok(2)),
+            () = bystander => {}
+        }
+        cluster.lift(slowness);
+
+        let delete = || write("1", Action::Delete);
+        let (hasty, retry) =
+            join(edit(1, delete(), b"hasty", 4 * SECOND), edit(2, patch("1"), b"first", 4 * SECOND)).await;
+        assert_eq!([hasty, retry], [Err(ErrorKind::Overloaded), Ok(2)]);
+        assert_eq!(edit(1, delete(), b"hasty", 60 * SECOND).await, Ok(3));
+    });
+}
+
 /// Has 36 clients send a request again and again for 8 s, while another writes to the same documents' partition and index,
 /// and through the same gateway. Gives how many of the former's items were applied.
 async fn flood_beside_a_bystander(cluster: &Cluster, costly: Vec<Write>) -> usize {

@@ -3,9 +3,12 @@
 //! A write waits for all that was sealed before it, and a batch may spend the whole of its allowance, however cheap others
 //! like it have been. So batches of *heavy* requests wait here, oldest first, while light proposals pass them. If an epoch
 //! of them has kept others waiting for long, the next waits about as long again, which lets requests of many steps get on.
+//!
+//! A [second try](crate::Batch::second_try) can be a patch of ten bytes that takes many seconds. That time is owed afterwards, and
+//! no other second try is taken until it has been paid. Only here can that be counted, as they may go to any gateway and partition.
 
 use crate::tuning::pace::MAX_EPOCH_WORK;
-use crate::{Intent, Proposal, ProposalId};
+use crate::{Intent, Proposal, ProposalId, Sender};
 use epochal_model::cost::MAX_LIGHT_ALLOWANCE;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +19,11 @@ const MAX_UNDER_WAY: u64 = 1_200_000_000;
 const MIDDLING: u64 = 128_000_000;
 /// A stall is not always the fault of its epoch.
 const MAX_REST: Duration = Duration::from_secs(2);
+/// A second try that takes no more owes nothing. It does for any document that is not outgrown.
+const FREE_TIME: Duration = Duration::from_secs(1);
+/// So other writes have three quarters of the time.
+const DEBT_FOR_A_SECOND: u32 = 3;
+const MAX_DEBT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -24,6 +32,25 @@ pub(super) struct Backlog {
     last_light: Duration,
     last_finished: Duration,
     rest_ends: Duration,
+    /// The one that is under way.
+    second_try: Option<SecondTry>,
+    debt_ends: BTreeMap<Sender, Duration>,
+}
+
+struct SecondTry {
+    id: ProposalId,
+    sender: Sender,
+    holds_up_writes: bool,
+}
+
+/// The sender, if it is one.
+fn second_try(proposal: &Proposal) -> Option<Sender> {
+    let Intent::Write(batch) = &proposal.intent else { return None };
+    batch.second_try.0
+}
+
+fn is_other_write(proposal: &Proposal) -> bool {
+    matches!(proposal.intent, Intent::Write(_)) && second_try(proposal).is_none()
 }
 
 /// The allowance of a batch of heavy requests.
@@ -37,13 +64,23 @@ impl Backlog {
         if heavy_allowance(proposal).is_none_or(|allowance| allowance <= MIDDLING) {
             self.last_light = now;
         }
+        if let Some(under_way) = &mut self.second_try {
+            under_way.holds_up_writes |= is_other_write(proposal);
+        }
+    }
+
+    /// How long a proposal has to wait for what earlier second tries owe, if at all.
+    pub fn debt(&self, proposal: &Proposal, now: Duration) -> Option<Duration> {
+        self.debt_ends.get(&second_try(proposal)?)?.checked_sub(now).filter(|left| !left.is_zero())
     }
 
     /// Those of these proposals that have to wait for a later epoch.
     pub fn held_back<'a>(&self, waiting: impl Iterator<Item = &'a Proposal>, now: Duration) -> BTreeSet<ProposalId> {
         // A proposal is sent again and again while it waits, and keeps its deadline though it loses its place.
         let new = waiting.filter(|proposal| !self.under_way.contains_key(&proposal.id));
-        let by_age = BTreeMap::from_iter(new.filter_map(|it| Some(((it.deadline, it.id), heavy_allowance(it)?))));
+        let (indebted, new): (Vec<_>, Vec<_>) = new.partition(|proposal| self.debt(proposal, now).is_some());
+        let by_age =
+            BTreeMap::from_iter(new.into_iter().filter_map(|it| Some(((it.deadline, it.id), heavy_allowance(it)?))));
         let mut total: u64 = self.under_way.values().sum();
         let mut has_middling = self.under_way.values().any(|&allowance| allowance <= MIDDLING);
         let mut held = BTreeSet::new();
@@ -57,11 +94,16 @@ impl Backlog {
                 held.insert(id);
             }
         }
+        held.extend(indebted.iter().map(|proposal| proposal.id));
         held
     }
 
     /// Takes note of an epoch, and gives the batches that are to be [finished](Self::finish).
     pub fn begin(&mut self, proposals: &[Proposal]) -> Vec<ProposalId> {
+        let mut new = proposals.iter().filter(|proposal| !self.under_way.contains_key(&proposal.id));
+        if let Some((id, sender)) = new.find_map(|proposal| Some((proposal.id, second_try(proposal)?))) {
+            self.second_try = Some(SecondTry { id, sender, holds_up_writes: proposals.iter().any(is_other_write) });
+        }
         let heavy = proposals.iter().filter_map(|proposal| Some((proposal.id, heavy_allowance(proposal)?)));
         heavy.filter(|&(id, allowance)| self.under_way.insert(id, allowance).is_none()).map(|(id, _)| id).collect()
     }
@@ -72,6 +114,10 @@ impl Backlog {
         let took = now - sealed_at.max(std::mem::replace(&mut self.last_finished, now));
         if self.last_light > sealed_at {
             self.rest_ends = self.rest_ends.max(now + took.saturating_sub(MAX_EPOCH_WORK).min(MAX_REST));
+        }
+        if let Some(finished) = self.second_try.take_if(|it| batches.contains(&it.id)).filter(|it| it.holds_up_writes) {
+            let debt = if took > FREE_TIME { DEBT_FOR_A_SECOND * took } else { Duration::ZERO };
+            self.debt_ends.insert(finished.sender, now + debt.min(MAX_DEBT));
         }
     }
 }
@@ -107,6 +153,24 @@ mod tests {
         let allowances = [MAX_UNDER_WAY, MAX_UNDER_WAY, MIDDLING, MIDDLING, MAX_LIGHT_ALLOWANCE];
         let waiting = Vec::from_iter((1..).zip(allowances).map(|(number, allowance)| batch(number, allowance)));
         assert_eq!(held(&backlog, &waiting, SECOND), [2, 4]);
+    }
+
+    #[test]
+    fn a_second_try_that_has_held_up_a_write_keeps_out_only_those_of_its_sender() {
+        let second_try = |number, sender| {
+            let mut proposal = batch(number, MAX_UNDER_WAY / 2 + 1);
+            let Intent::Write(batch) = &mut proposal.intent else { unreachable!() };
+            batch.second_try.0 = Some(sender);
+            proposal
+        };
+        for in_its_epoch in [1, 2] {
+            let mut backlog = Backlog::default();
+            let first = backlog.begin(&[second_try(1, Sender::AnyClient), batch(2, 1)][..in_its_epoch]);
+            backlog.finish(&first, Duration::ZERO, 5 * SECOND);
+            let waiting = [second_try(3, Sender::AnyClient), second_try(4, Sender::Cluster)];
+            assert_eq!(held(&backlog, &waiting, 19 * SECOND), if in_its_epoch == 1 { [4] } else { [3] });
+            assert_eq!(held(&backlog, &waiting, 20 * SECOND), [4]);
+        }
     }
 
     #[test]

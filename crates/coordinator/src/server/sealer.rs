@@ -83,6 +83,9 @@ impl Sealer {
     }
 
     pub async fn submit(&self, proposal: Proposal) -> Answer {
+        if let Some(wait) = self.backlog.lock().debt(&proposal, self.host.now()) {
+            return Answer::PutOff(wait);
+        }
         let (answer, answered) = oneshot::channel();
         self.backlog.lock().note_arrival(&proposal, self.host.now());
         self.recent_writes.lock().note_arrival(&proposal.intent, self.host.now());

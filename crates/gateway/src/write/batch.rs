@@ -3,19 +3,19 @@
 use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
-use crate::write::retries::{Retry, outcomes};
+use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{
-    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Share, Target, Unanswered,
-    Verdict,
+    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Sender, Share, Target,
+    Unanswered, Verdict,
 };
 use epochal_model::cost::{self, Grant, Portion};
 use epochal_model::{
-    Action, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime, PartitionId, Partitioning, ReplicaSet, Slot,
-    Write,
+    Action, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime, PartitionId, Partitioning, Provenance,
+    ReplicaSet, Slot, Write,
 };
 use epochal_replica::messages::{
     Item, ItemResult, Keep, Kept, LARGE_SLICE_BYTES, ReadResults, Slice, SliceRequest, Stage, Unstage,
@@ -32,7 +32,7 @@ use std::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// How long a batch waits for a silent relay. Half of each is more than the usual wait, so few batches ping it.
 const STAGING_PATIENCE: Duration = Duration::from_millis(100);
@@ -75,6 +75,8 @@ enum Unsealed {
     Mixed,
     /// What would be made of its one request does not fit on the disks.
     DisksFull(Lack),
+    /// Its one request is a second try, which has to wait so long for what earlier ones have cost.
+    PutOff(Duration),
 }
 
 impl From<Error> for Unsealed {
@@ -91,7 +93,13 @@ impl BatchTask {
     }
 
     async fn see_through(mut self, turn: Option<OwnedSemaphorePermit>) {
-        match self.seal(turn).await {
+        let mut sealed = self.seal(turn).await;
+        while let Err(Unsealed::PutOff(wait)) = sealed {
+            let Some(patient) = self.wait_out(wait).await else { return };
+            self = patient;
+            sealed = self.seal(None).await;
+        }
+        match sealed {
             Ok((sliced, decision)) => {
                 // Dropping a request unanswered tells its client that the outcome is unknown.
                 let _ = timeout_at(self.deadline, self.answer(sliced, decision)).await;
@@ -100,10 +108,33 @@ impl BatchTask {
                 self.requests.into_iter().for_each(|request| drop(request.reply.send(Err(error.clone()))))
             }
             Err(Unsealed::Mixed) => self.split(),
+            Err(Unsealed::PutOff(_)) => unreachable!("it has been waited out"),
             Err(Unsealed::DisksFull(lack)) => {
                 for Request { writes, keyed, deadline, reply, .. } in self.requests {
                     let _ = reply.send(self.gateway.refuse_for_disks(lack, writes, keyed.as_ref(), deadline).await);
                 }
+            }
+        }
+    }
+
+    /// Answers a request that has been put off, unless it is new and can wait with half of its time.
+    async fn wait_out(mut self, wait: Duration) -> Option<BatchTask> {
+        let (gateway, deadline, ends) = (&self.gateway, self.deadline, Instant::now() + wait);
+        let request = self.requests.pop().filter(|request| request.claim.reopen())?;
+        request.claim.note_put_off();
+        let refusal = ErrorKind::Overloaded.because(format!(
+            "this write is costly, and other writes have their turn for {} s more",
+            wait.as_secs() + 1
+        ));
+        match gateway.refuse_unless_applied(refusal, request.keyed.as_ref(), deadline).await {
+            Stop::Refused(_) if ends + wait < deadline => {
+                sleep_until(ends).await;
+                self.requests.push(request);
+                Some(self)
+            }
+            stop => {
+                let _ = request.reply.send(gateway.conclude(stop, request.writes, deadline).await);
+                None
             }
         }
     }
@@ -156,6 +187,10 @@ impl BatchTask {
                     self.reopen_claims();
                 }
                 Err(Unanswered::NeverSealed) => return Err(not_sealed().into()),
+                Err(Unanswered::PutOff(wait)) => {
+                    self.unstage(sliced);
+                    return Err(Unsealed::PutOff(wait));
+                }
                 Err(Unanswered::Unknown) => return Err(outcome_unknown().into()),
             }
         }
@@ -367,6 +402,7 @@ impl BatchTask {
             keys,
             withdrawn,
             proposed: Since((sliced.version >= ClusterVersion::V7).then(|| self.gateway.wall_time())),
+            second_try: Since(self.requests[0].second_try().filter(|_| sliced.version >= ClusterVersion::V7)),
         };
         Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch))
     }
@@ -433,6 +469,16 @@ impl Shared {
 }
 
 impl Request {
+    /// Its sender, if it is one. A restore has the same grant, but only an operator can ask for that.
+    fn second_try(&self) -> Option<Sender> {
+        let write = self.writes.first().filter(|_| self.must_fit)?;
+        match write.extras.as_ref().and_then(|extras| extras.provenance.0.as_ref()) {
+            Some(Provenance::Backup) => None,
+            _ if write.action == Action::Reissue => Some(Sender::Cluster),
+            _ => Some(Sender::AnyClient),
+        }
+    }
+
     fn key(&self) -> Option<IdempotencyKey> {
         self.keyed.as_ref().map(|keyed| keyed.key)
     }

@@ -65,8 +65,10 @@ pub(crate) struct Queue {
     /// before it, so the rest is kept back here, where small requests can pass it. A larger request goes alone.
     window_bytes: usize,
     window: Arc<Semaphore>,
-    /// Held by the one write that is [sure to fit](Request::must_fit).
+    /// Held by the one write of a client that is [sure to fit](Request::must_fit).
     turn_to_fit: Arc<Semaphore>,
+    /// The same for a reissue, which clients must not be able to keep out.
+    turn_to_reissue: Arc<Semaphore>,
     lines: Lines,
     /// Held by each request that its mapping [amplifies](rehearsal).
     amplified: Arc<Semaphore>,
@@ -203,7 +205,8 @@ impl Gateway {
         let account = account.part();
         let memory = writes.iter().map(|write| memory_to_carry(write, self.copies())).sum();
         let window = if must_fit {
-            Some(enter(&queue.turn_to_fit, 1, timeout).await?)
+            let turn = if writes[0].action == Action::Reissue { &queue.turn_to_reissue } else { &queue.turn_to_fit };
+            Some(enter(turn, 1, timeout).await?)
         } else if self.0.goes_alone(writes.len(), size.bytes) {
             Some(enter(&queue.window, size.bytes.min(queue.window_bytes), timeout).await?)
         } else {
@@ -292,6 +295,7 @@ impl Queue {
             window_bytes,
             window,
             turn_to_fit: Arc::new(Semaphore::new(1)),
+            turn_to_reissue: Arc::new(Semaphore::new(1)),
             lines: Lines::default(),
             amplified: Arc::new(Semaphore::new(AMPLIFIED_AT_ONCE)),
             last_refresh: LastRefresh::default(),
