@@ -66,3 +66,11 @@ reindexed, backed up, regrouped, deleted and restored, with a restart in between
 four cores of an overloaded machine, an edit of 4 million postings held other writes for 2 s, and its nodes took 0.8 GB. One of 10 million took 12 to 25 s and 2.1 GB, and other writes got a 504 meanwhile.
 Three such in a row took 4.1 GB of the 8 that were allowed. Leaving the fields out had held other writes for 3 to 5 s there. An edit that the nodes cannot bear is refused, where it was applied in part.
 A new document that is too costly in the fields that it had anyway may leave its new ones mapped.
+
+### Attacked
+
+That fix brought two bugs: [a client could repeat the wait](a8-outgrown-edits-took-most-of-the-time.md), and [take a node past its memory](a8-later-fields-times-groups-passed-memory.md).
+
+Three documents of 20,000 words were written by `de33e19` and given 150 multi-fields. At version 6 both builds refused their patch, and this one deleted one. After the upgrade, with nodes of 8G, 2G and 768M, the smallest
+gateway refused a patch, the largest made it, and then the smallest did too. The replicas logged no difference, since the bound goes through the log. The index was regrouped, and a backup restored into nodes of 768M,
+where that document was patched and deleted. One that had never been indexed in the later fields was restored, but its patch got the 400 there. `tools/reproducers/large_document_stalls_regrouping_under_writes.py` holds.

@@ -13,3 +13,8 @@ brings the fields of its old version, where it brought none. Before cluster vers
 **The test.** `an_edit_maps_the_ignored_fields_although_they_make_its_document_too_costly_for_a_new_one`, which failed before: the patched document was not found.
 
 **What it cost.** In such an index, a new document that is refused for its cost leaves its fields mapped. No format changed.
+
+## Attacked
+
+In a cluster that `de33e19` had made, that build acknowledged such a patch and left the text unmapped. This one, still at version 6, gave a 400. `before_version_7_a_patch_whose_ignored_fields_are_too_costly_is_refused_and_maps_nothing`
+now tests that, and that a patch which shortens the text goes through. At version 7, a gateway of 768M refused the patch, since checking the new fields needs more than a request may have there.
