@@ -20,5 +20,6 @@ Some 250 searches with long numbers in every place that takes one were put to th
 
 - `9007199254740993.0` in a query was still rounded, and `{"match": {"_id": {"query": 1.10}}}` still meant `1.1`, so a deletion by either took another document. Both now keep their digits
   (`a_deletion_spares_the_documents_whose_numbers_are_the_same_double`). A shorter fraction in a query on a keyword is [a case of its own](e17-an-unquoted-fraction-in-a-keyword.md).
+  That `match` has since [become one of those](e33-three-small-differences.md#attacked): it finds what OpenSearch finds, and a deletion by it gets a 400.
 - Bytes of a URL's parameter that are not UTF-8 all became one character, so `routing=%FE` was `routing=%FD`. That is now a 400, as in a path (`a_parameter_that_is_not_utf_8_is_refused`).
 - The fix had made a 400 of a `size`, a `track_total_hits` or an end of a `date_range` beyond 64 bits, such as JavaScript's spelling of the least long (`a_number_beyond_64_bits_still_does_for_no_limit`).

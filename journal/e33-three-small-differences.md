@@ -18,4 +18,7 @@
 
 221 searches were put to OpenSearch 3.9: unquoted numbers in 14 keywords that are named like words of the API, texts without words, and filters under odd labels.
 **The fix had broken filters without labels.** In `"filters": [{"ids": {"values": [1.10]}}]` it took `ids` for a label, so the bucket counted the document `1.1`; likewise for `prefix` and `query_string`.
-The items of a list now have no labels, which `names_and_long_integers_keep_their_digits` checks. The only difference left is older: `term` of `_id` with an unquoted `1.10` finds that id here, and `1.1` there.
+The items of a list now have no labels, which `names_and_long_integers_keep_their_digits` checks.
+
+**`term`, `terms` and the `match` queries of `_id` took an unquoted `1.10` as it was written,** since [A5](a5-numeric-ids-became-one.md). OpenSearch does so only in `ids`, and finds `1.1` in the others. So they now treat `_id` like
+[any keyword](e17-an-unquoted-fraction-in-a-keyword.md), at the cost of the same 400 for a write by such a query. The test is `an_unquoted_fraction_finds_the_keyword_that_opensearch_finds_but_chooses_no_writes`, which failed first.

@@ -82,7 +82,7 @@ enum Role {
     Name,
     /// Its members are fields, whose values are like names.
     Fields,
-    /// Its members are fields or labels, which the client has named. Only those of metadata have names for values.
+    /// Its members are fields or labels, whose names say nothing of their values. OpenSearch has a double even for `_id`.
     Chosen,
     /// It is only kept to be shown again, so a string will not do for a number.
     Note,
@@ -94,7 +94,7 @@ impl Role {
             (Role::Note, _) | (_, "_meta") => Role::Note,
             (Role::Fields, _) | (Role::Name, "value" | "values" | "query" | "wildcard") => Role::Name,
             (_, "filters") => Role::Chosen,
-            (Role::Chosen, _) if !key.starts_with('_') => Role::Any,
+            (Role::Chosen, _) => Role::Any,
             _ if OTHERS_ON_A_FIELD.contains(&key) => Role::Chosen,
             _ if NAMING_KEYS.contains(&key) || VERBATIM_STRINGS.contains(&key) => Role::Name,
             _ if VERBATIM_ON_A_FIELD.contains(&key) => Role::Fields,

@@ -237,6 +237,10 @@ fn an_unquoted_fraction_finds_the_keyword_that_opensearch_finds_but_chooses_no_w
         (r#"{"term":{"tags":1.10}}"#, "1.1"),
         (r#"{"terms":{"tags":[1e10]}}"#, "1.0E10"),
         (r#"{"match":{"tags":-0}}"#, "0"),
+        (r#"{"term":{"_id":1.10}}"#, "1.1"),
+        (r#"{"terms":{"_id":[1e10]}}"#, "1.0E10"),
+        (r#"{"match":{"_id":{"query":-0}}}"#, "0"),
+        (r#"{"ids":{"values":[1.10]}}"#, "1.10"),
         (r#"{"prefix":{"tags":1.10}}"#, "1.10"),
         (r#"{"wildcard":{"tags":{"wildcard":1e10}}}"#, "1e10"),
         (r#"{"regexp":{"tags":{"value":1e10}}}"#, "1e10"),
@@ -245,8 +249,14 @@ fn an_unquoted_fraction_finds_the_keyword_that_opensearch_finds_but_chooses_no_w
     ] {
         assert_eq!(ids(&send("/shop/_search", query).ok()), [id], "{query}");
     }
-    for query in [r#"{"term":{"tags":1.10}}"#, r#"{"multi_match":{"query":1.10}}"#, r#"{"range":{"tags":{"lt":1e10}}}"#]
-    {
+    for query in [
+        r#"{"term":{"tags":1.10}}"#,
+        r#"{"term":{"_id":1.10}}"#,
+        r#"{"terms":{"_id":[1.10]}}"#,
+        r#"{"match":{"_id":{"query":1.10}}}"#,
+        r#"{"multi_match":{"query":1.10}}"#,
+        r#"{"range":{"tags":{"lt":1e10}}}"#,
+    ] {
         refused(send("/shop/_delete_by_query", query), 400, "illegal_argument_exception", "quote it");
         refused(send("/shop/_update_by_query", query), 400, "illegal_argument_exception", "quote it");
     }

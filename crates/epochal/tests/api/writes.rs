@@ -228,7 +228,7 @@ fn a_deletion_spares_the_documents_whose_numbers_are_the_same_double() {
     for (id, serial) in [("1.1", 1), ("1.10", 2), ("even", 1_u64 << 53), ("odd", (1 << 53) + 1)] {
         client.put(&format!("/shop/_doc/{id}"), json!({"serial": serial})).ok();
     }
-    for query in [r#"{"match":{"_id":{"query":1.10}}}"#, r#"{"range":{"serial":{"gte":9007199254740993.0}}}"#] {
+    for query in [r#"{"ids":{"values":[1.10]}}"#, r#"{"range":{"serial":{"gte":9007199254740993.0}}}"#] {
         assert_eq!(client.send("POST", "/shop/_delete_by_query", format!(r#"{{"query":{query}}}"#)).ok()["deleted"], 1);
     }
     assert_eq!(ids(&client.get("/shop/_search?sort=serial").ok()), ["1.1", "even"]);

@@ -209,7 +209,10 @@ impl Compiler<'_> {
         };
         let text = spelled(double);
         if self.parts.respelled.contains(&double.to_bits())
-            && matches!(self.look_up(name), Ok(Searched::Text(_) | Searched::Keyword(_) | Searched::Flat(_)))
+            && matches!(
+                self.look_up(name),
+                Ok(Searched::Id | Searched::Text(_) | Searched::Keyword(_) | Searched::Flat(_))
+            )
         {
             return Err(Failure::illegal(format!(
                 "a number would be looked for in [{name}] as [{text}], which is not how it was written; quote it"
