@@ -22,3 +22,7 @@ older roster cannot bar one, since the seat may have gone back to that address.
 member that was meant fell silent, the gateway tried that seed, counted the other member twice, and answered on the minority side. The less likely of the two places is now a
 *guess* (`Peer::guessed`), where only a node that introduces itself is called. So a member that still runs the previous build is found only at the likelier place.
 The test is `a_silent_member_is_not_looked_for_at_an_old_seed_that_another_may_have`, which failed first.
+
+**Members of the previous build still have the bug.** A cluster that `de33e19` had founded was left at version 6, and all three of its real processes were moved up to 12 times in a row.
+With all upgraded, or any two, it started after each of 60 moves. With one or none it hung by the third, in five runs of five: the old members call the dead addresses, and
+the upgraded one does not call them at a guess. Starting them with this build cured it each of the three times that it was tried, with no need to finish the upgrade. `EPOCHAL_MAX_VERSION=6` has a node pass for such a member.
