@@ -21,5 +21,10 @@ A restore was killed on three real processes. Its alias, `.restoring-` with 32 d
 - It was in `_alias`, `_cat/aliases` and the index's definition, and went into backups, from which it came back for good.
 - Removing the aliases `*` took it too, which stops a restore.
 
-Now only a pattern that itself begins with `.restoring-` finds such an alias, and backups, restores and copies leave it out. A client's own alias that merely begins so is as before.
-The test is `the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it`, which failed first. Sparing it in a removal is a rule of version 7. A gateway of `de33e19` still lets a pattern find it.
+Now only a pattern that itself begins like it finds such an alias, and backups, restores and copies leave it out. A client's own alias that merely begins so is as before.
+The test is `the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it`, which failed first. Sparing it in a removal is a rule of version 7.
+
+**A gateway of `de33e19` still let `*-1` find it,** and cannot be taught otherwise. So the name is now `~~~` and 40 of the signs `~`, `=`, `@` and `$`, which hold 64 random bits and the index's number.
+A pattern with any letter, digit, dot, dash or underscore cannot fit it, and `*` means the index anyway. The test is `the_alias_of_a_restore_has_nothing_that_a_pattern_for_other_indexes_would_fit`, which failed first.
+
+At version 6, a restore or a copy whose alias is removed before any of its requests either fails or is complete: `a_restore_or_a_copy_that_loses_its_alias_before_an_upgrade_is_finished_is_complete_or_fails`. That needed no fix.

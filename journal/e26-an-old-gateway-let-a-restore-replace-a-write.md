@@ -19,3 +19,4 @@ The first fix went on through old gateways. As those take no version for a `crea
 - In a mixed cluster, the one new gateway was restarted during a restore. The command fell back to the old ones under new keys, and reported 6,629 documents as refused which it had written itself.
 
 So the empty documents are gone, and the command waits for an upgraded gateway. The test above used to have every request meet an old gateway; now each in turn does, and the second test has all of them do so.
+As the request whose turn it is may be a bulk with any of the documents, the client now writes them all.

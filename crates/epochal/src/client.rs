@@ -294,7 +294,7 @@ pub fn new_key() -> Result<String> {
     Ok(format!("import-{}", random_name()?))
 }
 
-pub fn random_name() -> Result<String> {
+fn random_name() -> Result<String> {
     let mut bytes = [0; 16];
     getrandom::fill(&mut bytes).map_err(std::io::Error::from)?;
     Ok(format!("{:032x}", u128::from_le_bytes(bytes)))

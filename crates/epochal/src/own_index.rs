@@ -3,7 +3,7 @@
 //! So each is made with an alias that nobody else would use, and is written to and changed only by that. An alias goes
 //! with its index, and the coordinator looks it up in the very epoch of a change.
 
-use crate::client::{Gateways, Refused, new_key, random_name, segment};
+use crate::client::{Gateways, Refused, new_key, segment};
 use anyhow::{Context, Result, ensure};
 use epochal_model::{Alias, AliasChange};
 use serde_json::{Map, Value, json};
@@ -16,17 +16,17 @@ pub struct OwnIndex {
 
 /// Makes the indexes of one command.
 pub struct Maker {
-    /// Of their aliases.
-    prefix: String,
-    made: usize,
+    /// In their aliases.
+    random: u64,
+    made: u16,
 }
 
 impl Maker {
     /// Leaves none of its aliases behind if the job fails, unless the cluster is out of reach.
     pub fn run<T>(gateways: &mut Gateways, job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>) -> Result<T> {
-        let mut maker = Maker { prefix: format!("{}{}-", Alias::OF_A_RESTORE, random_name()?), made: 0 };
+        let mut maker = Maker { random: getrandom::u64().map_err(std::io::Error::from)?, made: 0 };
         job(gateways, &mut maker).inspect_err(|_| {
-            let path = format!("/*/_alias/{}*", maker.prefix);
+            let path = format!("/*/_alias/{}*", Alias::prefix_of_restore(maker.random));
             let _ = gateways.present().send::<Value>("DELETE", &path, "");
         })
     }
@@ -34,7 +34,8 @@ impl Maker {
     /// Makes an index that no template adds to, under a name that was free a moment ago.
     pub fn create(&mut self, gateways: &mut Gateways, name: &str, mut definition: Value) -> Result<OwnIndex> {
         self.made += 1;
-        let mut own = OwnIndex { name: name.into(), alias: format!("{}{}", self.prefix, self.made), uuid: Value::Null };
+        let mut own =
+            OwnIndex { name: name.into(), alias: Alias::name_in_restore(self.random, self.made), uuid: Value::Null };
         definition["aliases"] = json!({&own.alias: {}});
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";

@@ -16,17 +16,33 @@ pub struct Alias {
 
 impl Alias {
     /// How the name begins by which a restore knows an index for its own, until that is complete.
-    pub const OF_A_RESTORE: &str = ".restoring-";
+    pub const OF_A_RESTORE: &str = "~~~";
+    /// The rest of that name is two numbers in these digits. A gateway of version 6 lets any pattern find it, so it has
+    /// nothing that clients' names are made of.
+    const DIGITS: [char; 4] = ['~', '=', '@', '$'];
 
-    /// Whether a restore has made this name up: 32 random hexadecimal digits follow, and the number of the index.
+    /// How the names of one restore begin.
+    pub fn prefix_of_restore(random: u64) -> String {
+        Alias::OF_A_RESTORE.chars().chain(Alias::spell(random, u64::BITS)).collect()
+    }
+
+    /// The name for one of its indexes.
+    pub fn name_in_restore(random: u64, index: u16) -> String {
+        Alias::prefix_of_restore(random).chars().chain(Alias::spell(index.into(), u16::BITS)).collect()
+    }
+
+    fn spell(number: u64, bits: u32) -> impl Iterator<Item = char> {
+        (0..bits).step_by(2).map(move |shift| Alias::DIGITS[(number >> shift) as usize % 4])
+    }
+
+    /// Whether a restore has made this name up.
     pub fn is_of_a_restore(name: &str) -> bool {
-        let parts = name.strip_prefix(Alias::OF_A_RESTORE).and_then(|rest| rest.split_once('-'));
-        parts.is_some_and(|(random, number)| {
-            random.len() == 32 && random.bytes().all(|it| it.is_ascii_hexdigit()) && number.parse::<usize>().is_ok()
+        name.strip_prefix(Alias::OF_A_RESTORE).is_some_and(|digits| {
+            digits.len() == (u64::BITS + u16::BITS) as usize / 2 && digits.chars().all(|it| Alias::DIGITS.contains(&it))
         })
     }
 
-    /// Only a pattern that asks for a restore's alias finds it. Otherwise `*-1` would stand for any index that is being restored.
+    /// Only a pattern that asks for a restore's alias finds it.
     pub fn is_hidden_from(&self, pattern: &str) -> bool {
         Alias::is_of_a_restore(&self.name) && !pattern.starts_with(Alias::OF_A_RESTORE)
     }

@@ -347,7 +347,7 @@ fn the_aliases_of_a_restore_are_counted_apart_from_version_7() {
         added: Epoch(1),
         removed: None,
     };
-    let (plain, own) = (link("live".into()), link(format!("{}{:032x}-1", Alias::OF_A_RESTORE, 7)));
+    let (plain, own) = (link("live".into()), link(Alias::name_in_restore(7, 1)));
     let mut catalog = Catalog { links: vec![plain.clone(); MAX_ALIASES], ..Catalog::default() };
     catalog.links.push(own.clone());
     let fit = |catalog: &Catalog, version| {

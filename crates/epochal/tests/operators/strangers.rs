@@ -99,7 +99,8 @@ fn before_each_request(
 }
 
 fn assert_is_restored(client: &Client) {
-    assert_eq!(client.get("/_alias/*,.restoring-*").ok(), json!({"shop": {"aliases": {"live": {}}}}));
+    assert_eq!(client.get("/_alias").ok(), json!({"shop": {"aliases": {"live": {}}}}));
+    assert_eq!(client.get("/_alias/~~~*").ok(), json!({}));
     for (path, version) in [("1", 5), ("2?routing=r", 7), ("3", 1)] {
         let document = client.get(&format!("/shop/_doc/{path}")).ok();
         assert_eq!((&document["_version"], &document["_source"]), (&json!(version), &json!({"price": 1})));
@@ -134,18 +135,21 @@ fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_fini
 
 #[test]
 fn a_gateway_of_the_last_release_lets_no_restore_replace_a_clients_write() {
-    let is_written = AtomicBool::new(false);
+    // All of them, since the request that is due may be a bulk with any.
+    let documents = ["1", "2?routing=r", "3"].map(|path| (path, AtomicBool::new(false)));
     let write = |client: &Client, is_due| {
-        if is_due {
-            is_written.store(client.put("/shop/_doc/1", json!({"price": 2})).status < 300, Relaxed);
+        for (path, is_written) in documents.iter().filter(|_| is_due) {
+            is_written.store(client.put(&format!("/shop/_doc/{path}"), json!({"price": 2})).status < 300, Relaxed);
         }
         // One address may stand for several gateways.
         if is_due { Fate::PassAsBefore } else { Fate::Pass }
     };
     before_each_request(ClusterVersion::V6, write, |client, _| {
-        let price = if is_written.load(Relaxed) { 2 } else { 1 };
-        assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": price}));
-        assert_eq!(client.get("/_alias/.restoring-*").ok(), json!({}));
+        for (path, is_written) in &documents {
+            let price = if is_written.load(Relaxed) { 2 } else { 1 };
+            assert_eq!(client.get(&format!("/shop/_source/{path}")).ok(), json!({"price": price}));
+        }
+        assert_eq!(client.get("/_alias/~~~*").ok(), json!({}));
     });
 }
 
@@ -176,8 +180,8 @@ fn a_restore_or_a_copy_needs_an_upgraded_gateway_and_keeps_to_that() {
 fn the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it() {
     let server = Server::start();
     let client = server.client();
-    let alias = format!(".restoring-{:032x}-1", 7);
-    client.put("/shop", json!({"aliases": {&alias: {}, ".restoring-of-a-client": {}}})).ok();
+    let alias = format!("~~~{}", "=@$~".repeat(10));
+    client.put("/shop", json!({"aliases": {&alias: {}, "~~~of-a-client": {}}})).ok();
     client.put("/shop/_doc/1", json!({})).ok();
     client.put("/logs-1/_doc/1", json!({})).ok();
     assert_eq!(client.post("/*-1/_delete_by_query", json!({"query": {"match_all": {}}})).ok()["deleted"], 1);
@@ -188,7 +192,45 @@ fn the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it() {
         assert!(listing.contains("of-a-client") && !listing.contains(&alias), "{listing}");
     }
     client.delete("/*/_alias/*").ok();
-    assert_eq!(client.get("/_alias/.restoring-*").ok(), json!({"shop": {"aliases": {&alias: {}}}}));
+    assert_eq!(client.get("/_alias/~~~*").ok(), json!({"shop": {"aliases": {&alias: {}}}}));
+}
+
+/// A gateway of the last release tries patterns on it as on any alias.
+#[test]
+fn the_alias_of_a_restore_has_nothing_that_a_pattern_for_other_indexes_would_fit() {
+    let server = Server::start();
+    let client = server.client();
+    let dir = tempfile::tempdir().unwrap();
+    let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+    client.put("/shop/_doc/1", json!({})).ok();
+    stdout(run("backup", &client.url));
+    client.delete("/shop").ok();
+
+    let counted = Mutex::new(Vec::new());
+    let note = |path: &str| {
+        counted.lock().unwrap().extend(path.split_once("/_count").map(|(alias, _)| alias.to_string()));
+        Fate::Pass
+    };
+    stdout(through(&client, note, |url| run("restore", url)));
+    let alias = counted.into_inner().unwrap().remove(0);
+    assert!(!alias.contains(|it: char| it.is_alphanumeric() || "-_.".contains(it)), "{alias}");
+}
+
+#[test]
+fn a_restore_or_a_copy_that_loses_its_alias_before_an_upgrade_is_finished_is_complete_or_fails() {
+    let remove = |client: &Client, is_due| {
+        if is_due {
+            client.delete("/*/_alias/*");
+        }
+        Fate::Pass
+    };
+    before_each_request(ClusterVersion::V6, remove, |client, has_succeeded| {
+        assert_eq!(client.get("/_alias/~~~*").ok(), json!({}));
+        assert_eq!(client.get("/_cat/indices?h=index").text.trim(), "shop");
+        if has_succeeded {
+            assert_is_restored(client);
+        }
+    });
 }
 
 #[test]
