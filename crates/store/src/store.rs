@@ -93,6 +93,8 @@ pub(crate) struct State {
     applied_over_backlog: usize,
     /// Those of them that flushes have yet to make up for.
     unflushed_over_backlog: usize,
+    /// Those that were applied though there was no room.
+    applied_without_room: usize,
     /// The epochs that are pinned.
     pub pins: BTreeSet<Epoch>,
     /// For the pins that the checkpoint has reached. One whose pins have all ended goes with the next commit.
@@ -176,6 +178,7 @@ impl Store {
             frozen: VecDeque::new(),
             applied_over_backlog: 0,
             unflushed_over_backlog: 0,
+            applied_without_room: 0,
             pins,
             pinned_snapshots,
             export,
@@ -238,16 +241,17 @@ impl Store {
     /// Waits until flushing has made room for more epochs to be applied. It never waits for the horizon, nor for a whole
     /// backlog: all replicas have one at once, and the watermark would stand until it was gone.
     pub async fn room(&self) {
-        let memtable_bytes = self.0.options.memtable_bytes;
-        let crowded = || {
-            let state = self.0.state.read();
-            let bytes: usize = state.flushable().map(|generation| generation.bytes).sum();
-            state.flushable().count() > 2
-                && bytes > 2 * memtable_bytes
-                && state.unflushed_over_backlog > memtable_bytes / 4
-        };
+        let crowded = || self.0.is_crowded(&self.0.state.read());
         if crowded() {
             self.0.until(|| (!crowded()).then_some(())).await;
+        }
+    }
+
+    /// The same for an epoch that adds little. Those go on until they come to a quarter of a memtable, since one large
+    /// epoch can take all the room, and one flush of hundreds of indexes can take seconds.
+    pub async fn room_for_little(&self) {
+        if self.0.state.read().applied_without_room > self.0.options.memtable_bytes / 4 {
+            self.room().await;
         }
     }
 
@@ -363,6 +367,8 @@ impl Store {
 
         let mut state = self.0.state.write();
         let flushable = state.flushable().count();
+        state.applied_without_room =
+            if self.0.is_crowded(&state) { state.applied_without_room + added_bytes } else { 0 };
         state.applied_over_backlog = if flushable > 1 { state.applied_over_backlog + added_bytes } else { 0 };
         state.unflushed_over_backlog = if flushable > 1 { state.unflushed_over_backlog + added_bytes } else { 0 };
         state.applied = (head.epoch, head.time);
@@ -388,6 +394,13 @@ impl Shared {
     /// one at the same moment when the horizon jumps, or a load has just ended.
     pub fn is_pressed(&self, state: &State) -> bool {
         state.flushable().count() > 1 && state.applied_over_backlog > self.options.memtable_bytes / 4
+    }
+
+    fn is_crowded(&self, state: &State) -> bool {
+        let memtable_bytes = self.options.memtable_bytes;
+        state.flushable().count() > 2
+            && state.flushable().map(|generation| generation.bytes).sum::<usize>() > 2 * memtable_bytes
+            && state.unflushed_over_backlog > memtable_bytes / 4
     }
 
     /// Waits until `ready` gives something, asking again after each change.

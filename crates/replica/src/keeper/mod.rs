@@ -211,7 +211,12 @@ impl Keeper<'_> {
     async fn apply_all(&self, records: Vec<Bytes>, schedule: &mut Option<Schedule>) -> Result<(), Halt> {
         let Context { host, catch_up_throttle, .. } = self.context;
         for record in records {
-            self.replica.store.room().await;
+            let store = &self.replica.store;
+            if record.len() <= INLINE_BYTES {
+                store.room_for_little().await
+            } else {
+                store.room().await
+            }
             let sealed = self.sealed();
             let began = host.now();
             self.apply_guarded(record, sealed).await?;
@@ -262,6 +267,8 @@ impl Keeper<'_> {
         if record.len() <= self.context.host.limit(inline_bytes) && apply(&record, INLINE_COST)? {
             return Ok(());
         }
+        // A small record that is costly may add much.
+        self.replica.store.room().await;
         let is_long = record.len() >= LONG_RECORD_BYTES;
         let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "patience was unlimited"));
         let began = self.context.host.now();
