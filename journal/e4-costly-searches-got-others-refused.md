@@ -16,3 +16,13 @@ in none of four runs, and in none of two more where it used the flood's own gate
 **What it cost.** Up to ten bytes in each step, from cluster version 7. Until an upgrade is finished, all steps have one origin and are treated alike. Each step takes the scheduler's lock once more, which was not measured.
 
 Clients that share a gateway and a key, and send searches of one shape, cannot be told apart. And a gateway that is itself overloaded still refuses all its clients alike, [as it always has](../docs/overload.md#when-requests-are-refused).
+
+## Attacked
+
+**A flood passed for light by giving each search a new shape,** as with clauses that match nothing. Its steps then stood in one line with those of a light client, ahead of all others. Beside the reproducer's flood, varied so,
+a cheap search through another gateway took 0.97 s at the median, and 0.04 s beside the plain one. That was a debug build on four busy cores.
+
+Light clients now have a line of their own, ahead of light shapes, and after three spared steps another has a turn. The same search then took 0.06 s. `a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_a_light_client` and
+`steps_that_are_spared_leave_turns_to_the_others` each failed without its part. The story above failed when steps had no origin.
+
+Such a flood is still taken on by the groups, and times out where a plain one is refused. Searches that share its gateway and its key wait with it, 1.5 s at the median, and a few got a 429.

@@ -47,6 +47,8 @@ pub mod scheduler {
     pub const BAR_LASTS: Duration = Duration::from_millis(20);
     /// A spared step that has run for so long is not cheap after all, and takes its place in line.
     pub const MAX_SPARED_WORK: Duration = Duration::from_millis(20);
+    /// Then another step has a turn, if one is waiting.
+    pub const MAX_SPARED_IN_A_ROW: u32 = 3;
 }
 
 /// When a second replica is asked.

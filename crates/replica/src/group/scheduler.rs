@@ -14,15 +14,16 @@
 //! another replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
 //!
 //! That is for those who make the work. A step whose origin is light, by the [`shares`], is *spared* so long a line:
-//! it is taken on, and goes ahead of the others.
+//! it is taken on, and goes ahead of the others. But a flood can pass for light by ever new shapes. So light clients go
+//! before light shapes, and the spared never have all the turns.
 
 mod shares;
 
 use crate::group::scheduler::shares::Shares;
 use crate::messages::{Insistence, Origin};
 use crate::tuning::scheduler::{
-    BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_WORK, OVERLOADED, OVERLOADED_FOR,
-    RECOVERY, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
+    BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
+    OVERLOADED, OVERLOADED_FOR, RECOVERY, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
@@ -33,12 +34,22 @@ use tokio::time::Instant;
 /// The mean work of a step is over about so many.
 const STEPS_REMEMBERED: u32 = 64;
 
-/// The two kinds of step, and the line for those of either kind that are spared.
+/// The two kinds of step, and the two lines for those of either kind that are spared.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Class {
     Brief,
     Pass,
-    Spared,
+    LightClient,
+    LightShape,
+}
+
+/// In the order in which they go.
+const SPARED: [Class; 2] = [Class::LightClient, Class::LightShape];
+
+impl Class {
+    pub fn is_spared(self) -> bool {
+        SPARED.contains(&self)
+    }
 }
 
 pub(crate) struct Scheduler(Mutex<State>);
@@ -47,9 +58,11 @@ struct State {
     workers: usize,
     taken_slots: usize,
     /// By [`Class`].
-    queues: [BTreeMap<Place, oneshot::Sender<()>>; 3],
-    mean_work: [Duration; 3],
+    queues: [BTreeMap<Place, oneshot::Sender<()>>; 4],
+    mean_work: [Duration; 4],
     shares: Shares,
+    /// How many spared steps have been called since any other was.
+    spared_in_a_row: u32,
     arrivals: u64,
     /// Since when every step has had to wait for longer than [`OVERLOADED`].
     standing_since: Option<Instant>,
@@ -84,8 +97,8 @@ pub(crate) struct Admitted<'a> {
     class: Class,
     origin: Origin,
     expected: Duration,
-    /// That of its origin, if it was spared.
-    light_load: Option<Duration>,
+    /// That of its origin, with its line, if it was spared.
+    light_load: Option<(Class, Duration)>,
     /// For how long it has run here.
     pub ran: Duration,
 }
@@ -107,6 +120,7 @@ impl Scheduler {
             workers,
             mean_work: Default::default(),
             shares: Shares::default(),
+            spared_in_a_row: 0,
             taken_slots: 0,
             queues: Default::default(),
             arrivals: 0,
@@ -224,12 +238,16 @@ impl State {
         self.queues[class as usize].first_key_value().map(|(&(due, _), _)| due)
     }
 
+    fn first_spared(&self) -> Option<Class> {
+        SPARED.into_iter().find(|&class| self.first_due(class).is_some())
+    }
+
     fn expected_wait(&self, class: Class, now: Instant) -> Duration {
         let overdue = |class| self.first_due(class).map_or(Duration::ZERO, |due| now - due);
         match class {
             Class::Brief => overdue(Class::Brief).max(overdue(Class::Pass).saturating_sub(HEAD_START)),
             Class::Pass => overdue(Class::Brief).max(overdue(Class::Pass)),
-            Class::Spared => overdue(Class::Spared),
+            Class::LightClient | Class::LightShape => overdue(class),
         }
     }
 
@@ -251,16 +269,18 @@ impl State {
         assert!(self.taken_slots > 0, "a slot is given back once");
         self.taken_slots -= 1;
         while self.taken_slots < self.slots() {
-            let class = match (self.first_due(Class::Brief), self.first_due(Class::Pass)) {
-                _ if self.first_due(Class::Spared).is_some() => Class::Spared,
-                (None, None) => {
-                    self.standing_since = None;
-                    return;
-                }
-                (Some(brief), Some(pass)) if pass + HEAD_START < brief => Class::Pass,
-                (Some(_), _) => Class::Brief,
-                (None, Some(_)) => Class::Pass,
+            let other = match (self.first_due(Class::Brief), self.first_due(Class::Pass)) {
+                (None, None) => None,
+                (Some(brief), Some(pass)) if pass + HEAD_START < brief => Some(Class::Pass),
+                (Some(_), _) => Some(Class::Brief),
+                (None, Some(_)) => Some(Class::Pass),
             };
+            let spared = self.first_spared().filter(|_| self.spared_in_a_row < MAX_SPARED_IN_A_ROW || other.is_none());
+            let Some(class) = spared.or(other) else {
+                self.standing_since = None;
+                return;
+            };
+            self.spared_in_a_row = if spared.is_some() { self.spared_in_a_row.saturating_add(1) } else { 0 };
             self.watch_for_overload(Instant::now());
             let (_, call) = self.queues[class as usize].pop_first().expect("it has a first");
             call.send(()).expect("a waiter leaves the queue before it stops listening");
@@ -281,7 +301,7 @@ impl Admitted<'_> {
     /// The line in which it waits, and when it is due there. Of those that are spared, the lightest go first.
     pub fn place(&self, due: Instant) -> (Class, Instant) {
         match self.light_load {
-            Some(load) if self.ran < MAX_SPARED_WORK => (Class::Spared, due + load),
+            Some((line, load)) if self.ran < MAX_SPARED_WORK => (line, due + load),
             _ => (self.class, due),
         }
     }
@@ -300,7 +320,7 @@ impl<'a> Slot<'a> {
         let waiter = {
             let mut state = scheduler.0.lock();
             let is_first = state.taken_slots <= state.slots()
-                && state.first_due(Class::Spared).is_none()
+                && state.first_spared().is_none()
                 && state.first_due(Class::Brief).is_none()
                 && state.first_due(Class::Pass).is_none_or(|first| due <= first);
             (!is_first).then(|| scheduler.enqueue(&mut state, Class::Pass, due))

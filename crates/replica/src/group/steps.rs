@@ -197,7 +197,7 @@ impl Running<'_> {
         let slot = match slot {
             // It runs off the workers, and might keep a slot for long without pausing.
             _ if self.is_long() => None,
-            Some(slot) if class == Class::Spared => tokio::task::yield_now().map(|()| Some(slot)).await,
+            Some(slot) if class.is_spared() => tokio::task::yield_now().map(|()| Some(slot)).await,
             Some(slot) => Some(slot.give_way(due).await),
             None => Some(self.scheduler.acquire(class, due).await),
         };

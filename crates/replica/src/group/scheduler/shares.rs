@@ -4,6 +4,7 @@
 //! all are *light* until they have a part of the whole together. So a flood is never light but for that part, however
 //! it is divided, and whoever asks less than its makers always is.
 
+use super::Class;
 use crate::messages::Origin;
 use crate::tuning::scheduler::{BAR_LASTS, HALF_LIFE, LIGHT_PARTS, NEGLIGIBLE_WORK};
 use std::{collections::BTreeMap, time::Duration};
@@ -42,11 +43,11 @@ impl Shares {
         mean.unwrap_or(guess).max(Duration::from_micros(1))
     }
 
-    /// The load of a step's client or else of its shape, if that is light even with the step.
-    pub fn light_load(&mut self, origin: Origin, expected: Duration, now: Instant) -> Option<Duration> {
+    /// The load of a step's client or else of its shape, if that is light even with the step, and the line for such.
+    pub fn light_load(&mut self, origin: Origin, expected: Duration, now: Instant) -> Option<(Class, Duration)> {
         self.fade(now);
-        let of_client = self.clients.light_load(origin.client, expected, now);
-        of_client.or_else(|| self.shapes.light_load(origin.shape, expected, now))
+        let of_client = self.clients.light_load(origin.client, expected, now).map(|load| (Class::LightClient, load));
+        of_client.or_else(|| Some((Class::LightShape, self.shapes.light_load(origin.shape, expected, now)?)))
     }
 
     pub fn open(&mut self, origin: Origin, expected: Duration, now: Instant) {

@@ -152,6 +152,52 @@ fn a_flood_that_passed_for_light_at_first_has_nobody_else_refused() {
     });
 }
 
+/// Keeps the line long, and makes a client's shapes look cheap. Then it sends two seconds' work in those shapes at once.
+async fn beside_a_flood_in_disguise(scheduler: &Scheduler, look: impl Future<Output = ()>) {
+    let pass =
+        |shape, insistence, millis| step_from(Origin { client: 0, shape }, scheduler, Class::Pass, insistence, millis);
+    let disguised = async {
+        sleep(1500 * MILLI).await;
+        join_all((1..=250).map(|shape| pass(shape, Insistence::Always, 1))).await;
+        sleep(100 * MILLI).await;
+        let outcomes = join_all((1..=250).map(|shape| pass(shape, Insistence::UnlessOverloaded, 16))).await;
+        assert!(outcomes.iter().flatten().count() > 200, "the disguise failed, and so nothing was shown");
+    };
+    join3(offer(scheduler, 6000, 2 * MILLI / 3), disguised, look).await;
+}
+
+#[test]
+fn a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_a_light_client() {
+    play(async |scheduler| {
+        let look = async {
+            sleep(1000 * MILLI).await;
+            for _ in 0..100 {
+                let origin = Origin { client: 1, shape: u32::MAX };
+                let took = step_from(origin, &scheduler, Class::Pass, Insistence::UnlessOverloaded, 1).await;
+                assert!(took.is_some_and(|took| took <= 4 * OVERLOADED), "{took:?}");
+                sleep(20 * MILLI).await;
+            }
+        };
+        beside_a_flood_in_disguise(&scheduler, look).await;
+    });
+}
+
+#[test]
+fn steps_that_are_spared_leave_turns_to_the_others() {
+    play(async |scheduler| {
+        let hold = async |line| {
+            let _slot = scheduler.acquire(line, Instant::now()).await;
+            sleep(MILLI).await;
+        };
+        let began = Instant::now();
+        let other = async {
+            hold(Class::Pass).await;
+            assert!(began.elapsed() < 10 * MILLI, "{:?}", began.elapsed());
+        };
+        join(join_all((0..24).map(|number| hold(SPARED[number % 2]))), other).await;
+    });
+}
+
 #[test]
 fn a_flood_that_never_has_the_same_origin_is_still_refused() {
     play(async |scheduler| {
