@@ -1,7 +1,7 @@
 //! Terms that are split and moved while they are read. Every call is checked as in a random run.
 
 use epochal_gateway::{Gateway, ReadOptions, Reader};
-use epochal_model::{Action, ErrorKind, Expect, Field, FieldId, FieldKind, Schema, Term, Write};
+use epochal_model::{Action, Error, ErrorKind, Expect, Field, FieldId, FieldKind, Schema, Term, Write};
 use epochal_sim::Condition::{Down, Frozen};
 use epochal_sim::Landmark::{PinnedSplitRead, Reissued, TermSettled};
 use epochal_sim::{Shape, Simulation};
@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const GATEWAYS: [usize; 3] = [0, 3, 6];
+const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 /// Enough for each word to be searched.
 const READS: usize = 20;
@@ -104,26 +105,47 @@ fn a_placement_is_not_settled_while_writes_that_came_before_it_are_yet_to_be_vis
     }
 }
 
+/// Makes an index with so many terms, and places each of them.
+async fn place_many(gateway: Gateway, name: &'static str, terms: usize) -> Result<(), Error> {
+    let schema = Schema { fields: vec![Field::new("tag", FieldKind::Keyword)], ..Schema::default() };
+    gateway.create_index(name, 2, schema, 5 * SECOND).await?;
+    let put = |number| {
+        let action = Action::Index(format!(r#"{{"tag":"{number}"}}"#).into());
+        Write { index: name.into(), expect: Expect::Index, id: None, action, if_seq: None, extras: None }
+    };
+    gateway.write((0..terms).map(put).collect(), None, 5 * SECOND).await?;
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: SECOND };
+    let id_of = async |reader: Reader| Ok(reader.indexes().iter().find(|it| it.name == name).unwrap().id);
+    let index = gateway.read(options, id_of).await?.value;
+    let terms = (0..terms).map(|number| Term::new(FieldId(0), number.to_string().as_bytes()));
+    try_join_all(terms.map(|term| gateway.place_term(index, term, vec![0, 1]))).await.map(drop)
+}
+
+#[test]
+fn the_terms_of_a_deleted_index_hold_up_no_other_sweep() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(2), async |simulation @ Simulation { cluster, .. }| {
+        let delete_while_swept = async |gateway: Gateway| {
+            place_many(gateway.clone(), "gone", 150).await?;
+            sleep(SECOND).await;
+            gateway.delete_index("gone", None, 5 * SECOND).await?;
+            sleep(2 * SECOND).await;
+            Ok::<_, Error>(())
+        };
+        cluster.run_on(GATEWAYS[0], delete_while_swept).unwrap().await.unwrap().unwrap();
+        let settled = || simulation.coverage().of(TermSettled);
+        let before = settled();
+        cluster.run_on(GATEWAYS[0], |gateway| place_many(gateway, "tags", 1)).unwrap().await.unwrap().unwrap();
+        sleep(5 * SECOND).await;
+        assert!(settled() > before);
+    });
+}
+
 /// `tools/amplify` wants the nodes to rest within ten seconds of a read's timeout, whatever else is going on.
 #[test]
 fn a_long_sweep_rests_every_few_seconds() {
     const TERMS: usize = 150;
-    const SECOND: Duration = Duration::from_secs(1);
     Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(2), async |simulation @ Simulation { cluster, .. }| {
-        let place_all = async |gateway: Gateway| {
-            let schema = Schema { fields: vec![Field::new("tag", FieldKind::Keyword)], ..Schema::default() };
-            gateway.create_index("tags", 2, schema, 5 * SECOND).await?;
-            let put = |number| {
-                let action = Action::Index(format!(r#"{{"tag":"{number}"}}"#).into());
-                Write { index: "tags".into(), expect: Expect::Index, id: None, action, if_seq: None, extras: None }
-            };
-            gateway.write((0..TERMS).map(put).collect(), None, 5 * SECOND).await?;
-            let options = ReadOptions { min_epoch: None, pin: None, timeout: SECOND };
-            let id_of = async |reader: Reader| Ok(reader.indexes().iter().find(|it| it.name == "tags").unwrap().id);
-            let index = gateway.read(options, id_of).await?.value;
-            let terms = (0..TERMS).map(|number| Term::new(FieldId(0), number.to_string().as_bytes()));
-            try_join_all(terms.map(|term| gateway.place_term(index, term, vec![0, 1]))).await
-        };
+        let place_all = |gateway| place_many(gateway, "tags", TERMS);
         cluster.run_on(GATEWAYS[0], place_all).unwrap().await.unwrap().unwrap();
 
         let settled = || simulation.coverage().of(TermSettled) as usize;

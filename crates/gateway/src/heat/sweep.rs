@@ -8,7 +8,7 @@ use crate::tuning::sweeping::{BETWEEN_BATCHES, MAX_BATCH, MIN_BATCH, REST, SHARE
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::Intent;
 use epochal_events::{Event, emit};
-use epochal_model::{Error, Index, Seq, SourceFilter, Term, Write};
+use epochal_model::{Error, ErrorKind, Index, Seq, SourceFilter, Term, Write};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -31,6 +31,10 @@ pub(super) async fn run(gateway: &Gateway, rates: &WriteRates) {
             for split in index.splits.iter().filter(|split| split.unsettled() > 0) {
                 if let Err(error) = sweep(gateway, rates, &mut spell, index, &split.term, split.newest().from).await {
                     tracing::debug!("the sweep of {:?} is put off: {error}", split.term);
+                    // Its other terms would fail alike, and the indexes after it would wait for each.
+                    if error.kind == ErrorKind::IndexNotFound {
+                        break;
+                    }
                     sleep(IDLE).await;
                 }
             }
