@@ -48,3 +48,11 @@ would be [D1](d1-mappings-stopped-the-cluster.md) again. The bound of 512 MB sta
 **The test.** `a_restore_is_held_to_what_the_nodes_have_memory_for` now makes 128 wide indexes. The build before refused the 94th.
 
 **What it cost.** A member that is over 16 MB of commands behind at a snapshot is sent the snapshot, where 256 entries of any size were kept for it.
+
+## Attacked again
+
+These had a debug build and nodes of 768M, and were each run once.
+
+- **What had been deleted did not count.** After a restore up to the limit, an `admin` key could delete it all and restore as much again, while the catalog still kept the first. A restart then took a node to 813 MB,
+  and with a point in time open there was no end to it. What is kept beyond the usual 16 MB now counts, and gets a 429, which `epochal restore` sends again. The test above was extended, and failed before.
+- **The limit leaves little to spare.** With the longest names up to it, a restart of all three took 668 MB. With 100 wide templates and 1,000 small indexes more, it took 730 MB.

@@ -520,13 +520,18 @@ fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(),
         _ => (0, 0),
     };
     let most = (memory / MEMORY_FOR_A_BYTE).min(MAX_WEIGHT);
-    if catalog.weight_to_restore(mappings, templates) > most.max(catalog.weight_to_restore(0, 0)) {
+    let weight = catalog.weight_to_restore(mappings, templates);
+    if weight > most.max(catalog.weight_to_restore(0, 0)) {
         return Err(ErrorKind::IllegalArgument.because(format!(
             "even in a restore, mappings and what templates have beyond their limit may take only a sixteenth of the \
              nodes' --memory, and {} MB; this makes {} MB here",
             MAX_WEIGHT >> 20,
             most >> 20
         )));
+    }
+    // What has been deleted takes as much memory for as long as it is kept.
+    if weight + catalog.excess_of_former() > most {
+        catalog.check_room_for_former()?;
     }
     Ok(())
 }

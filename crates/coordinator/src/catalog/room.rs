@@ -86,13 +86,18 @@ impl Catalog {
             + (templates + more_templates).saturating_sub(MAX_WEIGHT_OF_TEMPLATES)
     }
 
-    /// Refuses a change that may leave more behind, while earlier ones have left too much.
-    pub(crate) fn check_room_for_former(&self) -> Result<(), Error> {
+    /// What was deleted or replaced and is still kept, beyond its limit.
+    pub fn excess_of_former(&self) -> usize {
         let former = |entry: &Entry| {
             let deleted = entry.deleted.map_or(0, |_| shared_part(entry.index.schema.weight()));
             deleted + entry.former_rules.0.iter().map(|rules| rules.weight()).sum::<usize>()
         };
-        if self.entries.iter().map(former).sum::<usize>() > MAX_FORMER_WEIGHT {
+        self.entries.iter().map(former).sum::<usize>().saturating_sub(MAX_FORMER_WEIGHT)
+    }
+
+    /// Refuses a change that may leave more behind, while earlier ones have left too much.
+    pub fn check_room_for_former(&self) -> Result<(), Error> {
+        if self.excess_of_former() > 0 {
             return Err(ErrorKind::Overloaded.because(format!(
                 "mappings and settings that were deleted or replaced in the last seconds, or are pinned, are limited \
                  to {} MB; wait, or close some points in time",
