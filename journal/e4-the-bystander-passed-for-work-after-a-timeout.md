@@ -57,3 +57,13 @@ No excuse could be made as strict as having none. So `comes_to_rest`, its caller
 - **The bystander alone took half a core where there were twenty,** and 27% on four. CI now runs `amplify --short` on four. A machine on which it takes half fails the check, as it always did.
 
 [The other findings of E4](e4-bursts-of-steps-held-the-workers.md) have an entry of their own.
+
+## Attacked again
+
+- **`comes_to_rest` and its caller are as before `a403079`,** by a comparison of the files. But the undoing had also given `--short` the extremes, which it never had, and which its README denies. It leaves them out again.
+- **The margin on four cores is small.** In a debug build, the bystander alone took 17 to 33% of a core of the busiest node, where 50% fails. So a machine half as fast might fail a healthy cluster.
+  `--short` now looks at the new cluster before the first case. Only if that is not at rest for most of 2 s does it double the bystander's pause, up to three times. Nothing is excused afterwards, and elsewhere nothing changes.
+  With a bystander that was hurried to take 57%, it doubled the pause once, and passed. Three runs with the usual one passed too, and the watermark stood for up to 2.3 s of the 10 allowed.
+- **The rests of reissuing save no work.** They only let the check tell reissuing from what a read has left. Spells still follow one another, and a rest undoes nothing, so a move that ended before still does, up to a third later.
+  `a_long_sweep_rests_every_few_seconds` failed without them.
+- **The sweep of a deleted index held up all others,** for half a second for each of its terms. It now leaves that index at once. `the_terms_of_a_deleted_index_hold_up_no_other_sweep` failed before.

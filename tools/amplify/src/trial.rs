@@ -19,6 +19,7 @@ const HOUSEKEEPING_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DISK_BYTES: u64 = 3 << 30;
 /// A node is at rest if it uses less than half a core for this long.
 const REST: Duration = Duration::from_millis(300);
+const MAX_SLOWINGS: usize = 3;
 const FURTHER_PAGES: usize = 2;
 
 /// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
@@ -49,6 +50,9 @@ pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, sum
     let trial = Trial { cli, limits, cluster: &cluster, gateways, watch: &watch };
     std::thread::scope(|scope| {
         let _watching = watch.start(scope)?;
+        if cli.short {
+            trial.fit_bystander();
+        }
         for number in cases {
             if let Some(finding) = trial.run_case(number, summary) {
                 summary.note_finding(cli.seed, number, finding);
@@ -68,6 +72,7 @@ impl Trial<'_> {
         summary.cases += 1;
         let mut story = String::new();
         let shots = generate::case(self.cli.seed, number, self.gateways.len());
+        let shots = shots.take(if self.cli.short { generate::ORDINARY_REQUESTS } else { usize::MAX });
         for shot in shots.filter(|shot| !self.cli.skip.iter().any(|kind| kind == shot.kind.name)) {
             let outcome = self.fire(&shot, summary);
             self.watch.wait_for_bystander();
@@ -162,6 +167,23 @@ impl Trial<'_> {
         }
         let scroll_id = if shot.kind.name == "scroll" { scroll_id(response) } else { None };
         Ok(Answer { status, bytes, took, reason, scroll_id })
+    }
+
+    /// On a machine so slow that the bystander alone keeps a new cluster from resting, no cluster could pass. So there,
+    /// and only there, it is given a longer pause before the first case. What counts as rest is the same everywhere.
+    fn fit_bystander(&self) {
+        let cpu_times = || self.cluster.nodes.iter().map(|node| node.cpu_time().unwrap_or_default());
+        let rests = |_: &u8| {
+            let before: Vec<Duration> = cpu_times().collect();
+            std::thread::sleep(REST);
+            cpu_times().zip(before).all(|(after, before)| after.saturating_sub(before) < REST / 2)
+        };
+        for _ in 0..MAX_SLOWINGS {
+            if (0..7).filter(rests).count() > 3 {
+                return;
+            }
+            println!("the bystander alone takes half a core, so it pauses for {:?}", self.watch.slow_bystander());
+        }
     }
 
     fn comes_to_rest(&self) -> bool {

@@ -20,6 +20,7 @@ pub struct Watch<'a> {
     cluster: &'a Cluster,
     limits: Limits,
     is_over: AtomicBool,
+    pause: Mutex<Duration>,
     seen: Mutex<Seen>,
 }
 
@@ -63,7 +64,13 @@ impl<'a> Watch<'a> {
             served: Vec::new(),
             peaks: Peaks::default(),
         };
-        Watch { cluster, limits, is_over: AtomicBool::new(false), seen: Mutex::new(seen) }
+        Watch {
+            cluster,
+            limits,
+            is_over: AtomicBool::new(false),
+            pause: Mutex::new(BYSTANDER_PAUSE),
+            seen: Mutex::new(seen),
+        }
     }
 
     pub fn start<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> Result<Watching<'scope>> {
@@ -112,6 +119,13 @@ impl<'a> Watch<'a> {
         }
     }
 
+    /// Doubles the bystander's pause, and gives it.
+    pub fn slow_bystander(&self) -> Duration {
+        let mut pause = self.pause.lock();
+        *pause *= 2;
+        *pause
+    }
+
     fn look(&self) -> Option<String> {
         let mut largest = (0, "");
         for node in &self.cluster.nodes {
@@ -153,7 +167,8 @@ impl<'a> Watch<'a> {
                     seen.watermark_rose = Instant::now();
                 }
             }
-            sleep(BYSTANDER_PAUSE);
+            let pause = *self.pause.lock();
+            sleep(pause);
         }
     }
 }
