@@ -26,3 +26,5 @@ Light clients now have a line of their own, ahead of light shapes, and after thr
 `steps_that_are_spared_leave_turns_to_the_others` each failed without its part. The story above failed when steps had no origin.
 
 Such a flood is still taken on by the groups, and times out where a plain one is refused. Searches that share its gateway and its key wait with it, 1.5 s at the median, and a few got a 429.
+**That is open,** and `tools/reproducers/new_shapes_hold_up_cheap_searches.py` shows it.
+In five runs of a debug build on four cores, they took 0.7 to 2.1 s at the median, and in one run four were refused.
