@@ -15,5 +15,22 @@ A gateway counts the 150 ms from when a search chose its epoch, and not from whe
 
 **What it cost.** A field in each batch's proposal, from version 7 on. A gateway that is far from the members needs a tick somewhat more often.
 
-By reading, two narrow ways are left, and both take wrong clocks. A leader whose clock is behind does not know the writes that its predecessor sealed in the 150 ms before a hand-over.
-And a tick's time is not moved more than 150 ms, which can matter to a gateway whose clock lies between two others' that are further apart than that.
+## Attacked
+
+Two more ways were suspected, both with wrong clocks.
+
+- **A tick's time is not moved more than 150 ms,** which matters to a gateway whose clock lies between two others'. `now_is_not_before_a_write_of_a_gateway_whose_clock_lies_between_two_others` failed, by 96 ms.
+- **A new leader has not seen the last writes arrive.** `now_is_not_before_a_write_that_an_earlier_leader_sealed` passed even before the fix: an election takes 300 ms, and by then no gateway takes so old a time.
+  That rested on a tuning value, and no longer does.
+
+**The fix.** The replicated state keeps the latest time of the writes above the horizon, and each epoch's time of day says whether it may precede one (`SealedTime`). If so, a gateway takes it only for
+searches that arrived no later. A tick shares an epoch only if that has a time no earlier than its own. Moving the time past the writes now only saves ticks.
+
+**What it cost.** A field in the coordinator's state and a flag in the watermark, from version 7 on. While one gateway's clock is over 150 ms ahead of the leader's, and for about 6 s after its last write,
+every search that uses `now` at the others waits for a tick.
+
+## Still open
+
+A write that is dated by one gateway's clock, and sent through another whose clock is behind, can be up to 150 ms after the first one's `now`. Nothing that is sealed tells how late it is dated.
+`now_is_not_before_a_write_that_went_through_a_gateway_whose_clock_is_behind` is expected to fail. The cure is to take every recent write for a later one, and then every search
+that uses `now` would wait for an epoch whenever there are writes, though all clocks are right.

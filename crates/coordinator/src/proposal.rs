@@ -174,6 +174,22 @@ pub fn is_near(time_of_day: WallTime, clock: WallTime, lag: Duration) -> bool {
     (-(lag.as_millis() as i64)..=MAX_LAG_OF_NOW.as_millis() as i64).contains(&time_of_day.0.saturating_sub(clock.0))
 }
 
+/// What `now` means at an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SealedTime {
+    /// The time of day.
+    pub time: WallTime,
+    /// Whether a recent write, of this epoch or an earlier one, may have been proposed later by its gateway's clock.
+    pub may_precede_a_write: bool,
+}
+
+impl SealedTime {
+    /// For a time that is known apart from its epoch's writes.
+    pub fn unchecked(time: WallTime) -> SealedTime {
+        SealedTime { time, may_precede_a_write: true }
+    }
+}
+
 /// As many older rows as one epoch should transfer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stride {

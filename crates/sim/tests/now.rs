@@ -100,6 +100,19 @@ fn now_follows_a_clock_that_jumps() {
     });
 }
 
+#[test]
+fn a_read_is_answered_though_the_clock_was_set_back_after_its_arrival() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let asked = WallTime(simulation.wall_time().0 + HOUR.as_millis() as i64);
+        MEMBERS.iter().for_each(|&member| cluster.set_wall_clock_lead(member, HOUR));
+        sleep(2 * SECOND).await;
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: SECOND };
+        let now = move |reader: Reader| async move { reader.asked_at(asked).now() };
+        let read = cluster.run_on(GATEWAYS[0], move |gateway| async move { gateway.read(options, now).await });
+        read.unwrap().await.unwrap().unwrap();
+    });
+}
+
 /// A second answer at that epoch would have either another `now` or a false one.
 #[test]
 fn only_reads_of_now_are_refused_while_writes_are_stalled() {
@@ -220,4 +233,66 @@ fn no_gateway_starves_though_ticks_are_slow_and_others_write_by_clocks_that_are_
             join_all(GATEWAYS.into_iter().zip(leads).map(use_gateway)).await;
         });
     }
+}
+
+/// Dates a write by one gateway's clock, sends it through another, and asserts that the first's `now` is not earlier.
+async fn write_through(simulation: &Simulation, writer: usize, reader: usize, lead: Duration) {
+    let mut client = simulation.client();
+    client.timeout = 10 * SECOND;
+    let stamp = simulation.wall_time().0 + lead.as_millis() as i64;
+    client.write(writer).await.unwrap();
+    let now = client.read_now(reader).await.unwrap().value.0;
+    assert!(now >= stamp, "now is {} ms before a write that was acknowledged", stamp - now);
+}
+
+/// The first gateway's ticks cannot be moved past the writes of both of the others.
+#[test]
+fn now_is_not_before_a_write_of_a_gateway_whose_clock_lies_between_two_others() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let leads = [0, 100, 200].map(Duration::from_millis);
+        MEMBERS.iter().for_each(|&member| cluster.set_wall_clock_lead(member, HOUR));
+        let keep_writing = async |(gateway, lead)| {
+            cluster.set_wall_clock_lead(gateway, lead);
+            for pause in 0..30 {
+                sleep(Duration::from_millis(pause)).await;
+                write_through(simulation, gateway, gateway, lead).await;
+            }
+        };
+        join_all(GATEWAYS.into_iter().zip(leads).cycle().take(6).map(keep_writing)).await;
+    });
+}
+
+/// A new leader has not seen the last writes arrive.
+#[test]
+fn now_is_not_before_a_write_that_an_earlier_leader_sealed() {
+    for lead in [100, 140, 400].map(Duration::from_millis) {
+        play(async |simulation @ Simulation { cluster, .. }| {
+            GATEWAYS.iter().for_each(|&gateway| cluster.set_wall_clock_lead(gateway, lead));
+            let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+            let end = Instant::now() + 2 * SECOND;
+            let keep_writing = async |gateway| {
+                while Instant::now() < end {
+                    write_through(simulation, gateway, gateway, lead).await;
+                }
+            };
+            let depose = async {
+                sleep(SECOND / 2).await;
+                cluster.hold(&[leader], &[Down], SECOND).await;
+            };
+            join(join_all(GATEWAYS.map(keep_writing)), depose).await;
+        });
+    }
+}
+
+/// A write is taken to be dated no later than the clock of the gateway that it went through.
+#[test]
+#[should_panic(expected = "before a write that was acknowledged")]
+fn now_is_not_before_a_write_that_went_through_a_gateway_whose_clock_is_behind() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let lead = Duration::from_millis(100);
+        cluster.set_wall_clock_lead(GATEWAYS[1], lead);
+        for _ in 0..8 {
+            write_through(simulation, GATEWAYS[0], GATEWAYS[1], lead).await;
+        }
+    });
 }

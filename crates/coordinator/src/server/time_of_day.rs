@@ -5,6 +5,7 @@
 //!
 //! A gateway takes a time that is a little behind its clock. Such a time must not be before a write that has been
 //! acknowledged, or a search for all that is dated up to `now` would miss that. So it is moved past the recent writes.
+//! That only saves ticks: where it fails, the epoch [says so](crate::SealedTime), and no gateway takes its time early.
 
 use crate::{Intent, MAX_LAG_OF_NOW, is_near};
 use epochal_model::WallTime;
@@ -49,10 +50,9 @@ impl TimeOfDay {
         let Intent::Tick(wanted) = *intent else { return true };
         let will_do = |time| is_near(time, wanted, Duration::ZERO);
         if !std::mem::replace(&mut self.is_taken, true) && !will_do(self.time) {
-            // If the writes lead too far, the time that was wanted is too old for their gateways to take.
             self.time = Some(move_past(&self.writes, wanted)).filter(|&time| will_do(time)).unwrap_or(wanted);
         }
-        is_near(self.time, wanted, MAX_LAG_OF_NOW)
+        will_do(self.time)
     }
 }
 

@@ -79,7 +79,9 @@ pub(crate) struct State {
     /// By idempotency key.
     receipts: Since<7, BTreeMap<u128, KeyReceipt>>,
     /// What `now` means at each epoch from the horizon on.
-    times_of_day: Since<7, BTreeMap<Epoch, WallTime>>,
+    times_of_day: Since<7, BTreeMap<Epoch, SealedTime>>,
+    /// When the latest write of each epoch above the horizon was proposed, unless a later epoch's was no earlier.
+    latest_writes: Since<7, Vec<(Epoch, WallTime)>>,
 }
 
 /// The epoch being sealed.
@@ -142,7 +144,7 @@ impl State {
     }
 
     /// Those of the sealed epochs from `first` on, as far as they are kept.
-    pub fn times_of_day(&self, first: Epoch) -> Vec<(Epoch, WallTime)> {
+    pub fn times_of_day(&self, first: Epoch) -> Vec<(Epoch, SealedTime)> {
         self.times_of_day.0.range(first..).map(|(&epoch, &time)| (epoch, time)).collect()
     }
 
@@ -205,7 +207,9 @@ impl State {
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
         self.clock += elapsed;
-        self.times_of_day.0.extend(time_of_day.0.map(|time| (self.sealed, time)));
+        if let Some(time) = time_of_day.0 {
+            self.note_time_of_day(time, &proposals);
+        }
         emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
 
         self.upgrade_mappings();
@@ -259,6 +263,25 @@ impl State {
         verdicts
     }
 
+    /// Older writes are forgotten, so that a clock which was once far ahead does not cost ticks for ever. No gateway takes
+    /// a time from so long ago.
+    fn note_time_of_day(&mut self, time: WallTime, proposals: &[Proposal]) {
+        let proposed = proposals.iter().filter_map(|proposal| match &proposal.intent {
+            Intent::Write(batch) => batch.proposed.0,
+            _ => None,
+        });
+        let latest = proposed.max_by_key(|time| time.0);
+        let writes = &mut self.latest_writes.0;
+        writes.retain(|&(epoch, write)| epoch > self.horizon && latest.is_none_or(|latest| write.0 > latest.0));
+        writes.extend(latest.map(|latest| (self.sealed, latest)));
+        let may_precede_a_write = writes.iter().any(|(_, write)| write.0 > time.0);
+        self.times_of_day.0.insert(self.sealed, SealedTime { time, may_precede_a_write });
+    }
+
+    fn time_of_day(&self) -> Option<WallTime> {
+        self.times_of_day.0.get(&self.sealed).map(|sealed| sealed.time)
+    }
+
     /// No two proposals have the same id, and a leader counts the time that has elapsed in nanoseconds.
     fn next_fingerprints(&self, elapsed: Duration, proposals: &[Proposal]) -> Fingerprints {
         if self.roster.cluster_version < ClusterVersion::V7 {
@@ -305,7 +328,7 @@ impl State {
             Intent::ChangeSettings(indexes, change) => self.change_settings(&indexes, &change, limits, draft),
             Intent::Refuse(error) => Err(error),
             Intent::Nothing => Ok(Outcome::Done),
-            Intent::Tick(_) => Ok(Outcome::Ticked(self.times_of_day.0.get(&self.sealed).copied())),
+            Intent::Tick(_) => Ok(Outcome::Ticked(self.time_of_day())),
             Intent::Bookmark(bookmark) => Ok(Outcome::Bookmarked(bookmark)),
             Intent::CreateIndex(name, sharding, schema, aliases) => {
                 self.create_index(name, sharding, schema, aliases, limits)
@@ -326,7 +349,7 @@ impl State {
             Intent::AdvanceTransfer(stride) => Ok(self.advance_transfer(stride)),
             Intent::OpenPin { index, keep_alive, token } => {
                 // A read that is slow enough to need a pin may outlast its epoch's place among the times of day.
-                let opened = self.times_of_day.0.get(&self.sealed).copied().filter(|_| index.is_none());
+                let opened = self.time_of_day().filter(|_| index.is_none());
                 self.open_pin(index.as_deref(), keep_alive, token, opened)
             }
             Intent::OpenPointInTime { index, keep_alive, token, now } => {

@@ -665,3 +665,22 @@ fn a_batch_needs_two_different_stagers() {
     assert!(!state.lacks_stagers(&staged_by(vec![incarnation(0, 1), incarnation(2, 1)])));
     assert!(state.lacks_stagers(&staged_by(vec![incarnation(1, 1), incarnation(1, 1)])));
 }
+
+#[test]
+fn any_member_knows_that_a_time_of_day_is_before_a_write_until_the_horizon_passes_that() {
+    let mut state = cluster();
+    let mut seal = |time, proposed: Option<i64>, horizon| {
+        state = State::restore(&state.snapshot()).unwrap();
+        let write = |at| Intent::Write(Batch { proposed: Since(Some(WallTime(at))), ..batch() });
+        let id = ProposalId { gateway: 1, number: state.sealed.0 };
+        let proposals = Vec::from_iter(proposed.map(|at| Proposal::new(id, LogTime(9), write(at))));
+        state.seal(Seal { horizon, proposals, time_of_day: Since(Some(WallTime(time))), ..Seal::default() });
+        (state.sealed, state.times_of_day(state.sealed)[0].1.may_precede_a_write)
+    };
+    assert!(!seal(100, Some(100), Epoch(0)).1);
+    assert!(seal(99, None, Epoch(0)).1);
+    let (far_ahead, precedes) = seal(200, Some(9000), Epoch(0));
+    assert!(precedes && seal(400, Some(300), Epoch(0)).1);
+    assert!(seal(299, None, far_ahead).1);
+    assert!(!seal(300, None, far_ahead).1);
+}

@@ -9,7 +9,7 @@
 //! minority side too: a stale answer may miss the latest writes, but not find an offer that has ended.
 
 use crate::{Shared, deadline};
-use epochal_coordinator::{Intent, Limits, MAX_LAG_OF_NOW, Outcome, is_near};
+use epochal_coordinator::{Intent, Limits, MAX_LAG_OF_NOW, Outcome, SealedTime, is_near};
 use epochal_model::{Epoch, Error, ErrorKind, WallTime};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -21,11 +21,12 @@ const RETRY: Duration = Duration::from_millis(20);
 /// Whether an epoch's time of day will do for a read, given when that arrived, how long ago it chose the epoch, and what
 /// time it is by its gateway's clock.
 ///
-/// A time from before its arrival must be near that choice. A slow tick is sealed with an old time, after later writes.
-pub(super) fn will_do(of_epoch: WallTime, asked: WallTime, since_chosen: Duration, present: WallTime) -> bool {
+/// A time from before its arrival must be before no write, and near that choice, since old writes are forgotten.
+pub(super) fn will_do(of_epoch: SealedTime, asked: WallTime, since_chosen: Duration, present: WallTime) -> bool {
     // The clock may have been set back since.
     let age = Duration::from_millis(present.0.saturating_sub(asked.0).max(0) as u64);
-    is_near(of_epoch, present, age.max(since_chosen.min(age) + MAX_LAG_OF_NOW))
+    let lag = if of_epoch.may_precede_a_write { age } else { age.max(since_chosen.min(age) + MAX_LAG_OF_NOW) };
+    is_near(of_epoch.time, present, lag)
 }
 
 /// A confirmed epoch that a gateway had sealed for its time of day.
@@ -94,9 +95,16 @@ impl Shared {
 #[test]
 fn an_epochs_time_will_do_only_if_it_is_near_the_gateways() {
     let offsets = [-86_400_000, -900, -100, 3100, 3900, 86_400_000].map(WallTime);
+    let offsets = offsets.map(|time| SealedTime { time, may_precede_a_write: false });
     let judge =
         |asked, seconds| offsets.map(|it| will_do(it, WallTime(asked), Duration::from_secs(seconds), WallTime(3000)));
     assert_eq!(judge(0, 3), [false, false, true, true, false, false]);
     assert_eq!(judge(0, 2), [false, false, false, true, false, false]);
     assert_eq!(judge(86_400_000, 3), [false, false, false, true, false, false]);
+}
+
+#[test]
+fn a_time_that_may_precede_a_write_will_do_only_from_the_reads_arrival_on() {
+    let judge = |time| will_do(SealedTime::unchecked(WallTime(time)), WallTime(0), Duration::ZERO, WallTime(10));
+    assert_eq!([-1, 0, 160, 161].map(judge), [false, true, true, false]);
 }

@@ -24,7 +24,7 @@ use crate::watermark::{Arrival, View};
 use crate::{Gateway, Pin, Shared, deadline, opening, punctual};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::{Catalog, Intent};
+use epochal_coordinator::{Catalog, Intent, SealedTime};
 use epochal_model::{
     Account, Alias, Document, Epoch, Error, ErrorKind, Found, Fuzzy, GroupId, Hit, Index, IndexId, PartitionId,
     Partitioning, Query, ReplicaSet, Search, Seq, Slot, SourceFilter, Term, WallTime,
@@ -124,7 +124,7 @@ struct Attempt {
     began: Instant,
     /// When its epoch was chosen.
     chosen: Instant,
-    time_of_day: Option<WallTime>,
+    time_of_day: Option<SealedTime>,
 }
 
 /// What a read may spend, over all of its attempts.
@@ -267,7 +267,7 @@ impl Gateway {
     ) -> Result<Run<T>, Error> {
         let ticket = self.ticket()?;
         let mut view = self.0.watermarks.fresh().await?;
-        view.time_of_day = time_of_day;
+        view.time_of_day = time_of_day.map(SealedTime::unchecked);
         if view.catalog.complete_from > epoch {
             return Ok(Run::NeedsTickAfter(epoch));
         }
@@ -286,7 +286,7 @@ impl Gateway {
         let pin = self.0.open_pin(Holder::Cluster, deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let mut view = self.0.watermarks.fresh().await?;
-        view.time_of_day = view.catalog.pin(pin).and_then(|info| info.opened.0);
+        view.time_of_day = view.catalog.pin(pin).and_then(|info| info.opened.0).map(SealedTime::unchecked);
         let run = self.run(self.ticket()?, resources, &view, pin.epoch, Kind::Newest { stale: false }, body);
         let value = run.await.map_err(|_| collected())??;
         Ok(Read::fresh(pin.epoch, value))
@@ -423,14 +423,17 @@ impl Reader {
     /// Something that follows from [`Self::now`]. If it is as coarse as `now/d`, an old epoch will mostly do.
     pub fn by_now<T: PartialEq>(&self, derive: impl Fn(WallTime) -> T) -> Result<T, Error> {
         let present = self.gateway.wall_time();
-        let asked = self.asked.unwrap_or(WallTime(present.0 - self.attempt.began.elapsed().as_millis() as i64));
+        let began = WallTime(present.0 - self.attempt.began.elapsed().as_millis() as i64);
+        let asked = self.asked.unwrap_or(began);
         match (self.kind, self.attempt.time_of_day) {
             (Kind::Pinned { opened, .. }, _) => return Ok(derive(opened.unwrap_or(asked))),
             (_, None) if self.cluster_version() < ClusterVersion::V7 => return Ok(derive(asked)),
             (_, None) => {}
-            (_, Some(time)) => {
-                let derived = derive(time);
-                if clock::will_do(time, asked, self.attempt.chosen.elapsed(), present) || derived == derive(asked) {
+            (_, Some(sealed)) => {
+                let derived = derive(sealed.time);
+                // If the clock has been set back, no tick could be as late as `asked`.
+                let arrived = WallTime(asked.0.min(began.0));
+                if clock::will_do(sealed, arrived, self.attempt.chosen.elapsed(), present) || derived == derive(asked) {
                     return Ok(derived);
                 }
             }
