@@ -29,8 +29,15 @@ searches that arrived no later. A tick shares an epoch only if that has a time n
 **What it cost.** A field in the coordinator's state and a flag in the watermark, from version 7 on. While one gateway's clock is over 150 ms ahead of the leader's, and for about 6 s after its last write,
 every search that uses `now` at the others waits for a tick.
 
-## Still open
+## The cause, at last
 
-A write that is dated by one gateway's clock, and sent through another whose clock is behind, can be up to 150 ms after the first one's `now`. Nothing that is sealed tells how late it is dated.
-`now_is_not_before_a_write_that_went_through_a_gateway_whose_clock_is_behind` is expected to fail. The cure is to take every recent write for a later one, and then every search
-that uses `now` would wait for an epoch whenever there are writes, though all clocks are right.
+A write that was dated by one gateway's clock, and sent through another whose clock is behind, could still be 150 ms after the first one's `now`.
+Nothing that is sealed tells how late a write is dated, so both fixes above had guessed.
+
+**The fix.** Any write above the horizon may be later. So while there are writes, `now` is never before the search's arrival, whatever any other clock says. Batches no longer carry a time,
+and the leader moves none. The state keeps only the last epoch that had a write.
+
+**The test.** `now_is_not_before_a_write_that_went_through_a_gateway_whose_clock_is_behind` failed before this.
+
+**What it cost.** Speed: while there are writes, and for about 6 s after the last, each search with an unrounded `now` waits for a new epoch, so it takes as long as one or two writes.
+A search that rounds, as in `now/m`, mostly does not, and one that gives the date never does.

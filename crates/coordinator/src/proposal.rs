@@ -165,8 +165,8 @@ pub enum Intent {
     Tick(WallTime),
 }
 
-/// An epoch's time of day may be this long before a read's arrival, and still be its `now`. A busy cluster's newest
-/// visible epoch is seldom older.
+/// An epoch's time of day may be this long before a read's arrival, and still be its `now`. That spares a cluster
+/// without writes an epoch for each read.
 pub const MAX_LAG_OF_NOW: Duration = Duration::from_millis(150);
 
 /// Whether an epoch's time of day is at most `lag` behind a clock, and no further ahead than [`MAX_LAG_OF_NOW`].
@@ -179,7 +179,7 @@ pub fn is_near(time_of_day: WallTime, clock: WallTime, lag: Duration) -> bool {
 pub struct SealedTime {
     /// The time of day.
     pub time: WallTime,
-    /// Whether a recent write, of this epoch or an earlier one, may have been proposed later by its gateway's clock.
+    /// Whether there is a recent write, in this epoch or an earlier one. Nothing tells by whose clock that is dated.
     pub may_precede_a_write: bool,
 }
 
@@ -222,8 +222,6 @@ pub struct Batch {
     pub keys: Vec<(u32, IdempotencyKey)>,
     /// Requests whose clients have already been told that they failed.
     pub withdrawn: Vec<u32>,
-    /// When it was proposed, by its gateway's clock.
-    pub proposed: Since<7, Option<WallTime>>,
     /// Set if it is the second try of a single write, which may make many times the work that its allowance says.
     pub second_try: Since<7, Option<Sender>>,
 }

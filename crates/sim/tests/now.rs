@@ -284,9 +284,7 @@ fn now_is_not_before_a_write_that_an_earlier_leader_sealed() {
     }
 }
 
-/// A write is taken to be dated no later than the clock of the gateway that it went through.
 #[test]
-#[should_panic(expected = "before a write that was acknowledged")]
 fn now_is_not_before_a_write_that_went_through_a_gateway_whose_clock_is_behind() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let lead = Duration::from_millis(100);

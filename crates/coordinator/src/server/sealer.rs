@@ -5,7 +5,7 @@ use super::burden::Burden;
 use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
 use super::precedence::{Dependent, Precedence};
-use super::time_of_day::RecentWrites;
+use super::time_of_day::TimeOfDay;
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::MAX_TRANSIT;
@@ -41,7 +41,6 @@ pub(crate) struct Sealer {
     arrived: Notify,
     backlog: Mutex<Backlog>,
     precedence: Mutex<Precedence>,
-    recent_writes: Mutex<RecentWrites>,
     /// How long the last few epochs took from their sealing to the watermark.
     transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
@@ -73,7 +72,6 @@ impl Sealer {
             arrived: Default::default(),
             backlog: Default::default(),
             precedence: Default::default(),
-            recent_writes: Default::default(),
             transit: Default::default(),
             next_seal: Default::default(),
             expiry: Default::default(),
@@ -88,7 +86,6 @@ impl Sealer {
         }
         let (answer, answered) = oneshot::channel();
         self.backlog.lock().note_arrival(&proposal, self.host.now());
-        self.recent_writes.lock().note_arrival(&proposal.intent, self.host.now());
         self.queue.lock().push_back(Waiting { proposal, since: self.host.now(), answer });
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)
@@ -149,9 +146,9 @@ impl Sealer {
                 let must_give_way = self.precedence.lock().holds_back(&catalog, now);
                 let mut tally = burden.next_epoch(&catalog, version, now);
                 let mut queue = self.queue.lock();
-                // No write can join the queue from here on.
+                // No tick can join the queue from here on.
                 let clock = WallTime(self.host.wall_clock().as_millis() as i64);
-                let mut time_of_day = self.recent_writes.lock().time_of_day(clock, now);
+                let mut time_of_day = TimeOfDay::new(clock);
                 let held = self.backlog.lock().held_back(queue.iter().map(|waiting| &waiting.proposal), now);
                 let admits = |it: &Proposal| {
                     !held.contains(&it.id)

@@ -80,8 +80,8 @@ pub(crate) struct State {
     receipts: Since<7, BTreeMap<u128, KeyReceipt>>,
     /// What `now` means at each epoch from the horizon on.
     times_of_day: Since<7, BTreeMap<Epoch, SealedTime>>,
-    /// When the latest write of each epoch above the horizon was proposed, unless a later epoch's was no earlier.
-    latest_writes: Since<7, Vec<(Epoch, WallTime)>>,
+    /// The last epoch that had a write.
+    last_write: Since<7, Epoch>,
 }
 
 /// The epoch being sealed.
@@ -263,18 +263,12 @@ impl State {
         verdicts
     }
 
-    /// Older writes are forgotten, so that a clock which was once far ahead does not cost ticks for ever. No gateway takes
-    /// a time from so long ago.
+    /// A write below the horizon is too old to be after any time that a gateway takes.
     fn note_time_of_day(&mut self, time: WallTime, proposals: &[Proposal]) {
-        let proposed = proposals.iter().filter_map(|proposal| match &proposal.intent {
-            Intent::Write(batch) => batch.proposed.0,
-            _ => None,
-        });
-        let latest = proposed.max_by_key(|time| time.0);
-        let writes = &mut self.latest_writes.0;
-        writes.retain(|&(epoch, write)| epoch > self.horizon && latest.is_none_or(|latest| write.0 > latest.0));
-        writes.extend(latest.map(|latest| (self.sealed, latest)));
-        let may_precede_a_write = writes.iter().any(|(_, write)| write.0 > time.0);
+        if proposals.iter().any(|proposal| matches!(proposal.intent, Intent::Write(_))) {
+            self.last_write.0 = self.sealed;
+        }
+        let may_precede_a_write = self.last_write.0 > self.horizon;
         self.times_of_day.0.insert(self.sealed, SealedTime { time, may_precede_a_write });
     }
 

@@ -667,20 +667,17 @@ fn a_batch_needs_two_different_stagers() {
 }
 
 #[test]
-fn any_member_knows_that_a_time_of_day_is_before_a_write_until_the_horizon_passes_that() {
+fn any_member_knows_that_a_time_of_day_may_be_before_a_write_until_the_horizon_passes_that() {
     let mut state = cluster();
-    let mut seal = |time, proposed: Option<i64>, horizon| {
+    let mut seal = |has_write: bool, horizon| {
         state = State::restore(&state.snapshot()).unwrap();
-        let write = |at| Intent::Write(Batch { proposed: Since(Some(WallTime(at))), ..batch() });
         let id = ProposalId { gateway: 1, number: state.sealed.0 };
-        let proposals = Vec::from_iter(proposed.map(|at| Proposal::new(id, LogTime(9), write(at))));
-        state.seal(Seal { horizon, proposals, time_of_day: Since(Some(WallTime(time))), ..Seal::default() });
+        let proposals = Vec::from_iter(has_write.then(|| Proposal::new(id, LogTime(9), Intent::Write(batch()))));
+        state.seal(Seal { horizon, proposals, time_of_day: Since(Some(WallTime(100))), ..Seal::default() });
         (state.sealed, state.times_of_day(state.sealed)[0].1.may_precede_a_write)
     };
-    assert!(!seal(100, Some(100), Epoch(0)).1);
-    assert!(seal(99, None, Epoch(0)).1);
-    let (far_ahead, precedes) = seal(200, Some(9000), Epoch(0));
-    assert!(precedes && seal(400, Some(300), Epoch(0)).1);
-    assert!(seal(299, None, far_ahead).1);
-    assert!(!seal(300, None, far_ahead).1);
+    assert!(!seal(false, Epoch(0)).1);
+    let (written, precedes) = seal(true, Epoch(0));
+    assert!(precedes && seal(false, Epoch(0)).1);
+    assert!(!seal(false, written).1);
 }

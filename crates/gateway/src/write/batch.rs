@@ -401,7 +401,6 @@ impl BatchTask {
             roster,
             keys,
             withdrawn,
-            proposed: Since((sliced.version >= ClusterVersion::V7).then(|| self.gateway.wall_time())),
             second_try: Since(self.requests[0].second_try().filter(|_| sliced.version >= ClusterVersion::V7)),
         };
         Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch))
