@@ -22,15 +22,15 @@ With that, a debug build had no 429 in 3,406 patches at 8G, and **3 in 265 at 1G
 
 ## What it cost
 
-Nothing in format or protocol. Costly writes keep to the rate that memory allows, which is the cost of D9: at 1G that document takes up to 17 patches a second, where it took 30.
+Nothing in format or protocol. Costly writes keep to the rate that memory allows, which is the cost of D9: at 1G that document takes up to 12 patches a second, where it took 30.
 More writers than can be served at that rate within their timeout are an overload, and get 429s. Between gateways and between keys, turns still go by chance.
 
 ## Attacked
 
 - **One API key could fill the line,** or put everybody else at its end, so that other keys' costly writes got 429s for as long as it went on. Each key now has lines of its own, and at most three times the places that are free.
   `one_key_cannot_fill_the_line_of_costly_writes_or_put_others_at_its_end` failed before.
-- **Costly writes now get what others leave of the rate,** and still at least half. For each byte that others have lately made, one of theirs counts twice, so the sum stays within the rate.
-  `costly_slices_get_what_others_leave_of_the_rate_and_at_least_half` in `throttle.rs` failed before. The reproducer's patches make 92 KB each, so its limit rose from 12 a second to 17. `tiny_patches_stop_other_writes.py` still holds.
+- **Giving costly writes what others leave of the rate was tried, and undone.** It raised the reproducer's limit from 12 patches a second to 17. But an ordinary bulk beside a flood then took 623 ms,
+  where `a_tiny_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting` allows 500. That is D9 again, which is the worse bug.
 
-**That did not close it.** On a very busy machine, four runs of a debug build had 14, 27, 0 and 0 refusals. In the last, the debt mostly stayed below the second at which a turn is refused.
+**Nor did it close this one.** On a very busy machine, four runs of a debug build had 14, 27, 0 and 0 refusals. In the last, the debt mostly stayed below the second at which a turn is refused.
 So what is left seems to be that patches come in one at a time, an epoch each, and 48 epochs must take under 4 s. The next thing to try is to let a turn be shared by slices whose excess is small.

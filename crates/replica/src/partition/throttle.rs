@@ -5,7 +5,7 @@
 //! bound the rate at which slices are staged.
 //!
 //! There are three accounts, so that whoever makes the bytes is the one who waits: for small slices, for large ones, and
-//! for [`costly`](super::costly) ones of any size. Those get half of the rate, and whatever the others leave of the rest.
+//! for [`costly`](super::costly) ones of any size.
 
 use crate::messages::LARGE_SLICE_BYTES;
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
 const MAX_AGAINST_SMALL: Duration = Duration::from_secs(1);
 /// Likewise, the most that costly requests count against large slices.
 const MAX_AGAINST_LARGE: Duration = Duration::from_secs(2);
-/// Costly requests get one part in so many of the partition's time.
+/// Costly requests get one part in so many of the rate, and of the partition's time.
 const COSTLY_SHARE: u32 = 2;
 /// Beyond this they are *in debt*. For as long again they still come in, but one at a time. So those that wait keep the
 /// debt standing, and do not all get in together when it ends.
@@ -36,29 +36,6 @@ pub(crate) struct WriteThrottle {
     /// What may be held at once.
     max_bytes: usize,
     paid_until: Mutex<PaidUntil>,
-    rivalry: Mutex<Rivalry>,
-}
-
-/// What other slices have lately used of the rate, and costly ones have not yet made way for.
-struct Rivalry {
-    time: Duration,
-    as_of: Instant,
-}
-
-impl Rivalry {
-    /// It fades, as what they have made leaves the memory.
-    fn at(&mut self, now: Instant) -> &mut Duration {
-        let passed = now.saturating_duration_since(std::mem::replace(&mut self.as_of, now));
-        self.time = self.time.mul_f64(HELD_FOR.saturating_sub(passed).div_duration_f64(HELD_FOR));
-        &mut self.time
-    }
-
-    /// Gives up to so much of it.
-    fn take(&mut self, most: Duration, now: Instant) -> Duration {
-        let taken = most.min(*self.at(now));
-        self.time -= taken;
-        taken
-    }
 }
 
 /// When all that counts against each kind of slice would have come in, at the rate.
@@ -76,7 +53,6 @@ impl WriteThrottle {
         WriteThrottle {
             max_bytes,
             paid_until: Mutex::new(PaidUntil { large: now, small: now, costly: now, turn: now }),
-            rivalry: Mutex::new(Rivalry { time: Duration::ZERO, as_of: now }),
         }
     }
 
@@ -138,14 +114,12 @@ impl WriteThrottle {
         let mut paid_until = self.paid_until.lock();
         let PaidUntil { large, small, costly, .. } = *paid_until;
         let now = Instant::now();
-        let own = self.time_for(bytes);
-        // To the others they never seem to take more than half, so a newcomer finds its half free.
-        let time = (own + self.rivalry.lock().take(own, now)) / 2;
+        let time = self.time_for(bytes);
         let after = |paid_until: Instant, time, most| (paid_until.max(now) + time).min(now + most).max(paid_until);
         *paid_until = PaidUntil {
             large: after(large, time, MAX_AGAINST_LARGE),
             small: after(small, time, MAX_AGAINST_SMALL),
-            costly: after(costly, (2 * time).max(COSTLY_SHARE * took), HELD_FOR),
+            costly: after(costly, COSTLY_SHARE * time.max(took), HELD_FOR),
             turn: now,
         };
     }
@@ -161,7 +135,6 @@ impl WriteThrottle {
         let now = Instant::now();
         let time = self.time_for(bytes);
         let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
-        *self.rivalry.lock().at(now) += time.min(HELD_FOR);
         paid_until.large = after(paid_until.large, time);
         // No one request, however much it makes, is to keep other clients' small writes waiting.
         paid_until.small = if slice_bytes < LARGE_SLICE_BYTES {
@@ -217,37 +190,4 @@ fn costly_slices_come_in_one_at_a_time_and_pay_for_their_time_alone() {
         tokio::time::sleep(wait).await;
         assert!(throttle.take_turn().is_ok() && !throttle.debt().is_zero());
     });
-}
-
-#[test]
-fn costly_slices_get_what_others_leave_of_the_rate_and_at_least_half() {
-    // The rate is 10 MB a second.
-    for (wanted, left) in [(0, 10), (2, 8), (5, 5), (20, 5)] {
-        epochal_platform::sim::World::run(0, |_| async move {
-            let throttle = WriteThrottle::new(70 << 20);
-            let end = Instant::now() + Duration::from_secs(100);
-            let costly = async {
-                let mut megabytes = 0_u64;
-                while Instant::now() < end {
-                    if throttle.take_turn().is_ok() {
-                        throttle.charge_costly(Duration::ZERO, 1 << 20);
-                        megabytes += 1;
-                    }
-                    tokio::time::sleep(Duration::from_millis(10)).await;
-                }
-                megabytes
-            };
-            let large = async {
-                let (mut megabytes, mut next) = (0_u64, Instant::now());
-                while wanted > 0 && Instant::now() < end {
-                    megabytes += u64::from(throttle.admit(1 << 20).await);
-                    next += Duration::from_secs(1) / wanted;
-                    sleep_until(next).await;
-                }
-                megabytes
-            };
-            let (costly, large) = futures::future::join(costly, large).await;
-            assert!(costly.abs_diff(100 * left) < 30 && large.abs_diff(100 * (10 - left)) < 30, "{costly} and {large}");
-        });
-    }
 }
