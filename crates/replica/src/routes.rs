@@ -61,6 +61,8 @@ pub enum Hedge {
     SoonIfSilent,
     /// The reply may be large, or take a while to make.
     Late,
+    /// Likewise, but the reply may be so large that small writes must not queue behind it.
+    LateDownload,
     /// The request is expensive, and is expected to be slow.
     IfSilent,
 }
@@ -125,6 +127,7 @@ impl Routes {
         match hedge {
             Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(replica, request),
             Hedge::Late => self.rpc.call_bulk(replica, request),
+            Hedge::LateDownload => self.rpc.download(replica, request),
         }
     }
 
@@ -143,7 +146,7 @@ impl Routes {
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (self.patience(), ROUNDS_FOR_THE_BUSY),
             Hedge::SoonIfSilent => (self.patience(), 3 * ROUNDS_FOR_THE_BUSY),
-            Hedge::Late => (self.patience() * 5 / 2, 1),
+            Hedge::Late | Hedge::LateDownload => (self.patience() * 5 / 2, 1),
             Hedge::IfSilent => (self.patience() * 5 / 2, 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.

@@ -248,6 +248,31 @@ fn a_small_write_does_not_queue_behind_what_its_node_fetches_on_a_slow_link() {
     });
 }
 
+/// The far node's old partition lags, and so its new ones ask the other zones for their parcels.
+#[test]
+fn a_small_write_does_not_queue_behind_its_nodes_parcels_on_a_slow_link() {
+    let shape = Shape::new(["gc gd t", "cd t", "cd t"]).with_sets(1).with_ordered_partitions();
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        let (near, far) = (0, 1);
+        create_index(cluster).await;
+        let bulk = |megabytes| time(cluster, near, (0..megabytes).map(|id| put(&format!("{id}"), 1 << 20)).collect());
+        bulk(1).await;
+        let slow = cluster.impose(&[far], &[SlowNetwork(SECOND / 10)]);
+        let small = || time(cluster, far, (0..30).map(|id| put(&format!("small-{id}"), 10)).collect());
+        small().await;
+        let alone = small().await;
+        cluster.repartition(near, 12).await.unwrap().unwrap();
+        sleep(SECOND * 3 / 10).await;
+        bulk(38).await;
+        for _ in 0..7 {
+            // The one that meets the switch is staged twice.
+            let beside = small().await;
+            assert!(beside < 3 * alone, "{alone:?} alone, and {beside:?} after a bulk");
+        }
+        cluster.lift(slow);
+    });
+}
+
 /// Some 40 MB wait at any time, which is what a partition may take in 7 s.
 #[test]
 fn writes_that_a_partition_has_no_room_for_are_refused_and_leave_no_trace() {

@@ -181,7 +181,7 @@ pub(super) async fn fetch(
 ) -> Option<Vec<Vec<Parcel>>> {
     let ask = |partition| async move {
         let request = ReadParcels { partition, to, first };
-        context.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+        context.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     };
     let runs: Vec<Vec<Parcel>> =
         join_all(Vec::from_iter(from.ids().map(ask))).await.into_iter().collect::<Option<_>>()?;
