@@ -84,7 +84,8 @@ impl StateMachine for Replay {
 
     fn apply(&self, command: Command) {
         if self.ledger.state.lock().sealed < self.last {
-            self.ledger.apply(command);
+            // The log's tail may never be committed, so no member has sealed this.
+            epochal_events::unobserved(|| self.ledger.apply(command));
             self.note_epochs();
         }
     }

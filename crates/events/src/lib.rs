@@ -142,6 +142,14 @@ pub fn emit(event: Event) {
     });
 }
 
+/// Does work whose events are not the cluster's, and tells nobody of them.
+pub fn unobserved<T>(work: impl FnOnce() -> T) -> T {
+    let observer = OBSERVER.take();
+    let result = work();
+    OBSERVER.set(observer);
+    result
+}
+
 /// Shows `observer` every event of this thread, until the result is dropped. A simulated cluster runs on one thread.
 pub fn observe(observer: impl Fn(Event) + 'static) -> Observing {
     let earlier = OBSERVER.replace(Some(Box::new(observer)));
