@@ -18,6 +18,8 @@ struct Arguments {
     #[arg(long, default_value_t = 10)]
     #[arg(alias = "most-failures")]
     max_failures: usize,
+    // Off, since it runs one seed at a time. Give it to follow one that failed. There is no gain to measure. See
+    // journal/simulation.md.
     /// Run them one by one, and print what the nodes log, what befalls them and what the clients do.
     #[arg(long)]
     log: bool,

@@ -23,6 +23,8 @@ const SHORT_PATIENCE: u32 = 5;
 /// Sends a small cluster valid requests that multiply. Exits with 1 if it finds something, and 2 if it could not run
 #[derive(Parser)]
 struct Cli {
+    // Lets a debug build be judged, as in CI. Off, since fixed cases find nothing new. The time saved was not measured.
+    // See journal/requests-that-multiply.md.
     /// A few fixed cases, with five times the patience, for a debug build
     #[arg(long, conflicts_with = "minutes")]
     short: bool,
@@ -50,6 +52,8 @@ struct Cli {
     /// The binary to test [default: the one beside this program]
     #[arg(long)]
     epochal: Option<PathBuf>,
+    // Off, since the lines bury the findings. Give it to follow one case. There is no gain to measure, and no journal
+    // entry.
     /// Print a line for each request
     #[arg(long)]
     verbose: bool,

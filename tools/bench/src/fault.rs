@@ -24,6 +24,8 @@ pub struct Options {
     /// Searches a second
     #[arg(long, value_parser = positive)]
     rate: f64,
+    // Off, since most nodes do not lead. Give it to time an election under load. There is no gain to measure, and no
+    // journal entry.
     /// Hit the coordinator's leader, and not a node that does not coordinate
     #[arg(long)]
     leader: bool,

@@ -31,6 +31,8 @@ struct Cli {
     /// The rows to run, separated by commas [default: all, or with --short one of each kind]
     #[arg(long, value_delimiter = ',', value_parser = clap::builder::PossibleValuesParser::new(ROWS.map(|row| row.name)))]
     rows: Vec<String>,
+    // Lets a debug build on a busy machine be judged, as in CI. Off, since it checks no latency. The time saved was not
+    // measured. See journal/fault-table.md.
     /// A small cluster, light load and brief faults. Judges everything but milliseconds
     #[arg(long)]
     short: bool,

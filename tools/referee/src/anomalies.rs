@@ -23,6 +23,7 @@ const READ_GAP: Duration = Duration::from_millis(10);
 pub struct Options {
     #[arg(long, default_value = "30", value_parser = positive)]
     seconds: f64,
+    // Off, and to be given, as for `run`.
     /// Send edits with refresh=wait_for.
     #[arg(long)]
     wait_for_refresh: bool,

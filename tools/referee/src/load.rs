@@ -21,6 +21,8 @@ pub struct Options {
     /// More index settings, as a JSON object.
     #[arg(long, default_value = "{}")]
     settings: String,
+    // Off, since it destroys data. Give it to load a test cluster again. There is no gain to measure, and no journal
+    // entry.
     /// Delete the index first, if it exists.
     #[arg(long)]
     replace: bool,

@@ -59,9 +59,13 @@ pub struct Options {
     /// Which of several referees this is. Each has its own searches and due times. Only one may send edits.
     #[arg(long, default_value_t = 0)]
     pub part: u16,
+    // Off, since Epochal has no refresh to wait for. Give it to compare with OpenSearch at equal freshness. It gains no
+    // speed, and has no journal entry.
     /// Send edits with refresh=wait_for, so that the peer too acknowledges only what is visible.
     #[arg(long)]
     pub wait_for_refresh: bool,
+    // Off, since the main job sends no keys. Give it to measure what they cost, which is 22 bytes each in the
+    // coordinator. See journal/millions-of-keys.md.
     /// Send each request of edits with an Idempotency-Key of its own, as a client that retries would.
     #[arg(long)]
     pub idempotency_keys: bool,

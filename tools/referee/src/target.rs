@@ -25,6 +25,8 @@ pub struct Options {
     /// Overrides the workload's. After `load`, the state file remembers it.
     #[arg(long, global = true)]
     pub seed: Option<u64>,
+    // Off, since it drops the checks that need epochs. Give it when the server is OpenSearch. There is no gain to
+    // measure, and no journal entry.
     /// The server has no epochs.
     #[arg(long, global = true)]
     pub peer: bool,

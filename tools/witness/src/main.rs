@@ -30,6 +30,7 @@ struct Options {
     /// Fixes the faults, their order and the clients' choices, but not how the processes interleave
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    // Off, since it leaves most faults out. Give it for a quick look. It has no journal entry.
     /// Only four faults, in under a minute
     #[arg(long)]
     short: bool,

@@ -19,15 +19,23 @@ pub struct CopyOptions {
     /// Copy an index of a running OpenSearch, such as http://host:9200/listings, with its mapping, settings and aliases
     #[arg(long, value_name = "URL", conflicts_with_all = ["file", "format", "delimiter", "id_field"])]
     pub from: Option<String>,
+    // Shows what a copy would lack before any cluster exists. Off, since it copies nothing. Use it first when
+    // switching. There is no gain to measure, and no journal entry: see docs/switching.md.
     /// Only list what cannot be taken. This needs no cluster
     #[arg(long, requires = "from")]
     check: bool,
     /// Write all that can be taken to this file, as the body of a request that creates the index
     #[arg(long, value_name = "FILE", requires = "from")]
     save_definition: Option<PathBuf>,
+    // Gains a copy of an index that uses something we lack. Off, since a field that is left out cannot be searched.
+    // Give it once `--check` lists nothing that you need. There is no gain to measure, and no journal entry: see
+    // docs/switching.md.
     /// Go on without what cannot be taken. The documents stay whole
     #[arg(long, requires = "from")]
     skip_unsupported: bool,
+    // Lets the operator choose the definition. Off, since it writes over documents in an index that exists. Give it
+    // after creating the index from an edited `--save-definition`. There is no gain to measure. See
+    // journal/a14-import-lost-documents.md.
     /// Copy only the documents, into an index that you have made. They replace those with their ids
     #[arg(long, requires = "from", conflicts_with_all = ["check", "save_definition", "skip_unsupported"])]
     documents_only: bool,

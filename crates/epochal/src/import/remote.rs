@@ -29,6 +29,9 @@ pub struct Access {
     /// Trust the certificates in this PEM file [default: those of this system]
     #[arg(long, value_name = "FILE", requires = "from")]
     from_ca: Option<PathBuf>,
+    // Saves fetching the source's authority for `--from-ca`. Off, since anybody in between could pass for the source.
+    // Give it only for a trial cluster in a trusted network. There is no gain to measure, and no journal entry: see
+    // docs/switching.md.
     /// Take any certificate, such as OpenSearch's demo one. Whoever is in between can then read the password
     #[arg(long, requires = "from", conflicts_with = "from_ca")]
     from_insecure: bool,
