@@ -1,7 +1,8 @@
 //! The indexes that a restore or a copy makes. Their names may pass to others at any moment.
 //!
 //! So each is made with an alias that nobody else would use, and is written to and changed only by that. An alias goes
-//! with its index, and the coordinator looks it up in the very epoch of a change.
+//! with its index, and the coordinator looks it up in the very epoch of a change. So a new alias also fences off
+//! the requests that were sent by the old one, however long they are held up on their way.
 
 use crate::client::{Gateways, Refused, new_key, segment};
 use anyhow::{Context, Result, ensure};
@@ -16,26 +17,34 @@ pub struct OwnIndex {
 
 /// Makes the indexes of one command.
 pub struct Maker {
-    /// In their aliases.
-    random: u64,
+    /// In their aliases. A new one is drawn whenever `made` has run through its numbers.
+    randoms: Vec<u64>,
     made: u16,
 }
 
 impl Maker {
     /// Leaves none of its aliases behind if the job fails, unless the cluster is out of reach.
     pub fn run<T>(gateways: &mut Gateways, job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>) -> Result<T> {
-        let mut maker = Maker { random: getrandom::u64().map_err(std::io::Error::from)?, made: 0 };
+        let mut maker = Maker { randoms: Vec::new(), made: 0 };
         job(gateways, &mut maker).inspect_err(|_| {
-            let path = format!("/*/_alias/{}*", Alias::prefix_of_restore(maker.random));
-            let _ = gateways.present().send::<Value>("DELETE", &path, "");
+            for &random in &maker.randoms {
+                let path = format!("/*/_alias/{}*", Alias::prefix_of_restore(random));
+                let _ = gateways.present().send::<Value>("DELETE", &path, "");
+            }
         })
+    }
+
+    fn new_alias(&mut self) -> Result<String> {
+        if self.made == 0 {
+            self.randoms.push(getrandom::u64().map_err(std::io::Error::from)?);
+        }
+        self.made = self.made.wrapping_add(1);
+        Ok(Alias::name_in_restore(*self.randoms.last().expect("one was drawn for the first"), self.made))
     }
 
     /// Makes an index that no template adds to, under a name that was free a moment ago.
     pub fn create(&mut self, gateways: &mut Gateways, name: &str, mut definition: Value) -> Result<OwnIndex> {
-        self.made += 1;
-        let mut own =
-            OwnIndex { name: name.into(), alias: Alias::name_in_restore(self.random, self.made), uuid: Value::Null };
+        let mut own = OwnIndex { name: name.into(), alias: self.new_alias()?, uuid: Value::Null };
         definition["aliases"] = json!({&own.alias: {}});
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
@@ -53,6 +62,20 @@ impl Maker {
         own.uuid = own.ask(gateways, "GET", "_settings", "")?[name]["settings"]["index"]["uuid"].take();
         Ok(own)
     }
+
+    /// Gives an index a new alias, so that no attempt at an earlier request can be applied any more. A key would not do
+    /// for that: it expires long before a large restore ends, and cluster version 6 keeps none for a change.
+    pub fn fence(&mut self, gateways: &mut Gateways, own: &mut OwnIndex) -> Result<()> {
+        let alias = self.new_alias()?;
+        let actions = json!({"actions": [own.removal_of_alias(), {"add": own.action(&alias, &json!({}))}]});
+        match gateways.ask::<Value>("POST", "/_aliases", &actions.to_string()) {
+            // An earlier attempt may have removed the old one.
+            Err(error) if is_not_found(&error) => ensure!(gateways.has_index(&alias)?, deleted(&own.name)),
+            replaced => drop(replaced?),
+        }
+        own.alias = alias;
+        Ok(())
+    }
 }
 
 impl OwnIndex {
@@ -62,6 +85,11 @@ impl OwnIndex {
             Err(error) if is_not_found(&error) => Err(error.context(deleted(&self.name))),
             answer => answer,
         }
+    }
+
+    /// Fails the request that it is in, unless the index still has its alias.
+    fn removal_of_alias(&self) -> Value {
+        json!({"remove": self.action(&self.alias, &json!({"must_exist": true}))})
     }
 
     fn action(&self, alias: &str, options: &Value) -> Value {
@@ -88,7 +116,7 @@ pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Va
         let mut left = aliases.iter().filter(|(alias, _)| !Alias::is_of_a_restore(alias)).peekable();
         loop {
             let mut portion = Portion { index, aliases: Vec::new(), actions: Vec::new() };
-            portion.actions.push(json!({"remove": index.action(&index.alias, &json!({"must_exist": true}))}));
+            portion.actions.push(index.removal_of_alias());
             for (alias, options) in left.by_ref().take(AliasChange::MAX_AT_ONCE - 2) {
                 portion.aliases.push(alias);
                 portion.actions.push(json!({"add": index.action(alias, options)}));

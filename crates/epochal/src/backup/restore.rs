@@ -1,7 +1,7 @@
 //! `epochal restore`: checks a backup from end to end, and only then makes its indexes and loads them.
 
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
-use crate::client::{Gateways, Target, segment};
+use crate::client::{Gateways, Target, new_key, segment};
 use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::own_index::{Maker, OwnIndex, hand_over};
 use crate::status::Status;
@@ -121,7 +121,7 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
     }
     for SavedTemplate { api, name, definition } in templates {
         let path = format!("/{}/{}", segment(api), segment(name));
-        let added = gateways.ask::<Value>("PUT", &path, definition.get());
+        let added = gateways.insist("PUT", &path, Some(&new_key()?), definition.get().as_bytes());
         added.context("a template of the backup was refused, and no index was restored")?;
     }
     Ok(())
@@ -135,15 +135,18 @@ fn restore(
     progress: &ProgressBar,
 ) -> Result<()> {
     let made = manifest.indexes.iter().map(|(name, index)| create(gateways, maker, name, index));
-    let made = made.collect::<Result<Vec<_>>>()?;
+    let mut made = made.collect::<Result<Vec<_>>>()?;
     // One index that falls short is no reason to leave the others empty.
     let mut shortfalls = Vec::new();
-    for ((name, index @ SavedIndex { definition, documents, files, .. }), own) in manifest.indexes.iter().zip(&made) {
+    for ((name, index), own) in manifest.indexes.iter().zip(&mut made) {
+        let SavedIndex { definition, documents, files, .. } = index;
         for (number, mapping) in mappings(index) {
             if number.is_some() {
                 progress.inc_length(files.iter().map(|file| archive.len(file)).sum::<Result<u64>>()?);
             }
             own.ask(gateways, "PUT", "_mapping", &mapping.to_string())?;
+            // An attempt that was held up would undo the next mapping.
+            maker.fence(gateways, own)?;
             let loader = Loader::filling(gateways, own, number, progress).of_backup();
             for file in files {
                 archive.read(file, |file| loader.load(&mut Lines::new(text_of(progress.wrap_read(file))?)))?;

@@ -4,6 +4,7 @@ use crate::harness::{Client, Reply};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::Sender;
 
 pub enum Fate {
     Pass,
@@ -15,7 +16,11 @@ pub enum Fate {
     TimeOut,
     /// The gateway carries it out, but the connection breaks.
     HangUp,
+    /// The connection breaks, and the test gets the request, to deliver when it likes.
+    HoldUp(Sender<Delivery>),
 }
+
+pub type Delivery = Box<dyn FnOnce() -> Reply + Send>;
 
 /// Runs `command` with the proxy's URL. `decide` is given each request's path, and may take its time.
 pub fn through<T>(gateway: &Client, decide: impl Fn(&str) -> Fate + Sync, command: impl FnOnce(&str) -> T) -> T {
@@ -61,6 +66,11 @@ fn relay(mut stream: TcpStream, gateway: &Client, decide: &impl Fn(&str) -> Fate
         Fate::TimeOut => (504, forward().text),
         Fate::HangUp => {
             forward();
+            return Ok(());
+        }
+        Fate::HoldUp(test) => {
+            let (method, path) = (method.to_string(), path.to_string());
+            test.send(Box::new(move || gateway.send(&method, &path, &body))).unwrap();
             return Ok(());
         }
     };

@@ -2,11 +2,12 @@
 
 use crate::complaint;
 use crate::harness::{Client, Cluster, Server, epochal, stdout, wait_until};
-use crate::proxy::{Fate, through};
+use crate::proxy::{Delivery, Fate, through};
 use epochal_compat::ClusterVersion;
 use serde_json::json;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 #[test]
@@ -131,6 +132,47 @@ fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_fini
         assert!(has_succeeded);
         assert_is_restored(client);
     });
+}
+
+/// The first attempt at each change is held up until the index has its rules, and the oldest arrives last. That at a template
+/// is held up until the template has been deleted.
+#[test]
+fn a_request_of_a_restore_that_arrives_after_its_retry_undoes_nothing() {
+    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+        let servers = [Server::start(), Server::start_at(version)];
+        let [source, target] = servers.each_ref().map(Server::client);
+        let dir = tempfile::tempdir().unwrap();
+        let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+        let words = json!({"words": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}});
+        source.put("/shop", json!({"mappings": {"dynamic_templates": [words]}})).ok();
+        source.put("/shop/_doc/1", json!({"title": "oak"})).ok();
+        source.put("/_index_template/logs", json!({"index_patterns": ["logs-*"]})).ok();
+        stdout(run("backup", &source.url));
+
+        let (hold, held) = channel();
+        let (held, is_retry, template) = (Mutex::new(held), AtomicBool::new(false), channel());
+        let decide = |path: &str| {
+            if path.contains("/_count") {
+                let late: Vec<Delivery> = held.lock().unwrap().try_iter().collect();
+                late.into_iter().rev().for_each(|deliver| drop(deliver()));
+            }
+            let is_template = path.starts_with("/_index_template/logs");
+            let is_change = is_template || path.contains("/_mapping") || path.starts_with("/_aliases");
+            match is_change && !is_retry.fetch_not(Relaxed) {
+                true => Fate::HoldUp(if is_template { template.0.clone() } else { hold.clone() }),
+                false => Fate::Pass,
+            }
+        };
+        stdout(through(&target, decide, |url| run("restore", url)));
+        assert_eq!(target.get("/shop/_mapping").ok(), source.get("/shop/_mapping").ok());
+        assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
+
+        if version >= ClusterVersion::V7 {
+            target.delete("/_index_template/logs").ok();
+            template.1.try_recv().unwrap()().ok();
+            target.get("/_index_template/logs").expect(404);
+        }
+    }
 }
 
 #[test]
