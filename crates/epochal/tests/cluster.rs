@@ -243,6 +243,24 @@ fn a_stale_answer_that_takes_long_to_write_does_not_leave_after_five_seconds() {
 }
 
 #[test]
+fn every_stale_answer_says_so_in_a_header() {
+    let cluster = Cluster::start(3);
+    let client = &cluster.client(0);
+    client.put("/shop/_doc/1?timeout=25s", json!({"price": 1})).ok();
+    assert_eq!(client.get("/shop/_source/1?timeout=25s").header("epochal-stale"), None);
+
+    [1, 2].into_iter().for_each(|node| cluster.freeze(node));
+    let paths = ["shop/_source/1", "shop/_doc/1", "shop/_mapping", "_alias", "_cat/aliases", "_cat/indices/missing"];
+    let ask = |path| client.get(&format!("/{path}?min_epoch=0"));
+    let replies =
+        std::thread::scope(|scope| paths.map(|path| scope.spawn(move || ask(path))).map(|it| it.join().unwrap()));
+    [1, 2].into_iter().for_each(|node| cluster.thaw(node));
+    for reply in replies {
+        assert!(matches!(reply.status, 429 | 503) || reply.header("epochal-stale") == Some("true"), "{}", reply.text);
+    }
+}
+
+#[test]
 fn a_stale_table_names_its_epoch_or_is_refused() {
     let cluster = Cluster::start(3);
     let client = &cluster.client(0);

@@ -144,6 +144,10 @@ impl Reply {
         if let Some(epoch) = self.epoch {
             headers.insert(const { HeaderName::from_static("epochal-epoch") }, epoch.0.into());
         }
+        // Not every body has a place to say so.
+        if self.expiry.is_some() {
+            headers.insert(const { HeaderName::from_static("epochal-stale") }, HeaderValue::from_static("true"));
+        }
         if self.status == StatusCode::UNAUTHORIZED {
             // This makes a browser ask for the key, and Java's client send it.
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(r#"Basic realm="Epochal""#));

@@ -53,6 +53,18 @@ fn a_change_to_the_catalog_is_applied_once() {
 }
 
 #[test]
+fn the_copy_of_a_new_index_is_answered_alike_whatever_templates_come_and_go() {
+    let (_server, client) = shop();
+    let with_seller = |seller| json!({"mappings": {"properties": {"seller": seller}}});
+    let index = with_seller(json!({"type": "keyword"}));
+    let clashing = with_seller(json!({"properties": {"name": {"type": "keyword"}}}));
+    let (path, template) = ("/_index_template/logs", json!({"index_patterns": ["logs-*"], "template": clashing}));
+    assert_applied_once(&client, "PUT", "/logs-1", index.clone(), || drop(client.put(path, template).ok()));
+    assert_applied_once(&client, "PUT", "/logs-2", index, || drop(client.delete(path).ok()));
+    client.get("/logs-2").expect(404);
+}
+
+#[test]
 fn a_key_belongs_to_one_request_of_whatever_kind() {
     let (_server, client) = shop();
     let [of_index, of_document] = ["index", "document"].map(|key| client.with_header("Idempotency-Key", key));

@@ -93,13 +93,6 @@ impl<T> Read<T> {
     }
 }
 
-impl<T, E> Read<Result<T, E>> {
-    /// The same with its value, or else its error alone.
-    pub fn transpose(self) -> Result<Read<T>, E> {
-        Ok(Read { epoch: self.epoch, stale: self.stale, expiry: self.expiry, value: self.value? })
-    }
-}
-
 /// The collection at one epoch.
 #[derive(Clone)]
 pub struct Reader {

@@ -62,18 +62,21 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
-    if !ignores_templates && let Some((kind, template)) = templates::draft_for(&request, name).await? {
-        draft.fill_from(template, kind)?;
-    }
     let Request { gateway, deadline, .. } = request;
-    match draft.finish(gateway.copies(), request.warnings) {
+    let definition = async {
+        if !ignores_templates && let Some((kind, template)) = templates::draft_for(&request, name).await? {
+            draft.fill_from(template, kind)?;
+        }
+        draft.finish(gateway.copies(), request.warnings)
+    };
+    match definition.await {
         Ok(Definition { sharding, schema, aliases, common_filters }) => {
             let fields = if common_filters.is_empty() { Vec::new() } else { schema.fields.clone() };
             let created = gateway.create_aliased_index(name, sharding, schema, aliases, terms, deadline.left()).await;
             created.map_err(|error| Failure::from(error).about(name))?;
             gateway.mark_terms(name, &fields, common_filters, deadline.left()).await;
         }
-        Err(failure) => refuse_unless_applied(&request, terms.key, failure).await?,
+        Err(failure) => refuse_unless_applied(&request, terms.key, failure).await.map_err(|it| it.about(name))?,
     }
     Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
 }

@@ -21,7 +21,10 @@ pub async fn indices(mut request: Request<'_>, name: Option<&str>, census: &Cens
     let mut table = Table::new(heads, &mut request)?;
     let Request { gateway, account, deadline, .. } = request;
     let read = read_indexes(request, name).await?;
-    let indexes = &read.value;
+    let indexes = match &read.value {
+        Ok(indexes) => indexes,
+        Err(missing) => return Ok(Reply::from(missing.clone()).no_newer_than(&read)),
+    };
     account.charge(indexes.len() * ROW_BYTES)?;
     let ids = Vec::from_iter(indexes.iter().map(|index| index.id));
     let counts = timeout(deadline.left(), census.count(gateway, &ids));
@@ -141,7 +144,7 @@ pub async fn aliases(mut request: Request<'_>, names: Option<&str>) -> Result<Re
     };
     let read = request.read(options, |reader| ready(own_fault(lay_out(&reader)))).await?;
     let snapshot = Read { value: (), epoch: read.epoch, stale: read.stale, expiry: read.expiry };
-    Ok(read.value?.no_newer_than(&snapshot))
+    Ok(read.value.unwrap_or_else(Reply::from).no_newer_than(&snapshot))
 }
 
 /// About what a row takes, with its cells and their text.
@@ -154,7 +157,10 @@ pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
     let gateway = request.gateway;
     let account = request.account;
     let read = read_indexes(request, name).await?;
-    let indexes = &read.value;
+    let indexes = match &read.value {
+        Ok(indexes) => indexes,
+        Err(missing) => return Ok(Reply::from(missing.clone()).no_newer_than(&read)),
+    };
     let rows = gateway.copies() * indexes.iter().map(|index| index.shards as usize).sum::<usize>();
     account.charge(rows * ROW_BYTES)?;
     let status = gateway.shared_status().await;
@@ -185,9 +191,11 @@ pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
     Ok(table.finish().no_newer_than(&read))
 }
 
-async fn read_indexes(mut request: Request<'_>, name: Option<&str>) -> Result<Read<Vec<Arc<Index>>>> {
-    let mut read = indexes::read(&mut request, name, |_, index| index.clone()).await?.transpose()?;
-    read.value.sort_by(|a, b| a.name.cmp(&b.name));
+async fn read_indexes(mut request: Request<'_>, name: Option<&str>) -> Result<Read<Result<Vec<Arc<Index>>>>> {
+    let mut read = indexes::read(&mut request, name, |_, index| index.clone()).await?;
+    if let Ok(indexes) = &mut read.value {
+        indexes.sort_by(|a, b| a.name.cmp(&b.name));
+    }
     Ok(read)
 }
 
