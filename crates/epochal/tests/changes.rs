@@ -193,9 +193,7 @@ fn a_node_is_replaced_only_if_it_can_be_spared_once_the_lock_is_held() {
     let mut command = harness::epochal();
     command.args(["cluster", "replace", "a1", "--dir"]).arg(cluster.dir.path()).stderr(Stdio::piped());
     let mut replacing = harness::Stopping(command.spawn().unwrap());
-    let pid = replacing.0.id().to_string();
-    let is_waiting = |line: &str| line.contains("->") && line.split_whitespace().any(|word| word == pid);
-    wait_until("it waits for the lock", || fs::read_to_string("/proc/locks").unwrap().lines().any(is_waiting));
+    wait_for_the_lock(&replacing);
 
     // What another `replace` does while it holds the lock.
     cluster.kill(1);
@@ -203,6 +201,37 @@ fn a_node_is_replaced_only_if_it_can_be_spared_once_the_lock_is_held() {
     drop(lock);
     let first_line = BufReader::new(replacing.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
     assert!(first_line.contains("its data may be needed"), "{first_line}");
+}
+
+#[test]
+fn commands_that_waited_for_the_lock_know_of_the_nodes_that_were_added_meanwhile() {
+    let cluster = Cluster::start(4);
+    let manifest = cluster.dir.path().join("cluster.json");
+    for words in [&["restart", "a1", "--force"][..], &["down"], &["start", "a1"]] {
+        let lock = fs::File::open(cluster.dir.path().join("lock")).unwrap();
+        lock.lock().unwrap();
+        let with_all = fs::read(&manifest).unwrap();
+        let mut before: serde_json::Value = serde_json::from_slice(&with_all).unwrap();
+        before["nodes"].as_array_mut().unwrap().pop();
+        fs::write(&manifest, before.to_string()).unwrap();
+        let mut command = harness::epochal();
+        command.arg("cluster").args(words).arg("--dir").arg(cluster.dir.path()).stdout(Stdio::null());
+        let mut command = harness::Stopping(command.stderr(Stdio::null()).spawn().unwrap());
+        wait_for_the_lock(&command);
+
+        // What `add` does while it holds the lock.
+        fs::write(&manifest, with_all).unwrap();
+        drop(lock);
+        assert!(command.0.wait().unwrap().success(), "{words:?}");
+        assert_eq!(cluster.nodes().len(), 4, "{words:?}");
+        assert_eq!(cluster.nodes()[3].pid.is_some(), words[0] == "restart", "{words:?}");
+    }
+}
+
+fn wait_for_the_lock(command: &harness::Stopping) {
+    let pid = command.0.id().to_string();
+    let is_waiting = |line: &str| line.contains("->") && line.split_whitespace().any(|word| word == pid);
+    wait_until("it waits for the lock", || fs::read_to_string("/proc/locks").unwrap().lines().any(is_waiting));
 }
 
 /// No lock reaches across machines.

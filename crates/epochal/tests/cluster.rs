@@ -84,6 +84,21 @@ fn up_names_what_stops_it() {
 }
 
 #[test]
+fn an_up_that_fails_stops_no_node_of_a_cluster_whose_first_up_was_interrupted() {
+    let cluster = Cluster::start(3);
+    // What an interrupted `up` leaves behind.
+    std::fs::write(cluster.dir.path().join("founding"), "").unwrap();
+    cluster.kill(2);
+    let mut squatter = None;
+    wait_until("its port is free", || {
+        squatter = TcpListener::bind(("127.0.0.1", cluster.ports.first + 2)).ok();
+        squatter.is_some()
+    });
+    assert_refused(cluster.run(&["cluster", "up"]), "cannot listen");
+    assert!(cluster.nodes()[..2].iter().all(|node| node.pid.is_some()));
+}
+
+#[test]
 fn a_node_is_told_to_found_a_cluster_by_its_environment() {
     let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
     let [http, listen] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.first + offset));

@@ -1,6 +1,7 @@
 //! Adds, removes, replaces and restarts the nodes of this machine while the cluster serves.
 
-use super::directory::{Entry, Lock};
+use super::directory::{Entry, Lock, Remote};
+use super::plan::ZONES;
 use super::{Cluster, EXIT_TIMEOUT, wait_until};
 use crate::nodes;
 use crate::settings::{Role, Settings};
@@ -20,9 +21,8 @@ impl Cluster {
     /// Each new node goes to the zone that has fewest, and takes the first ports that no other node has.
     pub(super) fn add(&mut self, count: usize, roles: &[Role]) -> Result<()> {
         ensure!(!roles.contains(&Role::Coordinator), "the coordinator keeps its three members");
-        let lock = self.dir.lock()?;
+        let lock = self.lock_for_change()?;
         let status = Status::from_any(&self.gateways())?;
-        self.nodes = self.dir.read_manifest()?;
         let settings = self.nodes.iter().map(|node| Settings::read(&self.dir.config(&node.name)));
         let settings = settings.collect::<Result<Vec<_>>>()?;
         let model = settings.last().context("this machine has no node to take the settings from")?;
@@ -34,7 +34,7 @@ impl Cluster {
             let size = |zone: &&String| self.nodes.iter().filter(|node| node.zone == **zone).count();
             let zone = settings.iter().flat_map(|node| &node.zone).min_by_key(size).context("no node has a zone")?;
             let is_free = |name: &String| status.node(name).is_none() && self.names().all(|other| other != name);
-            let name = (1..).map(|place| format!("{zone}{place}")).find(is_free).expect("numbers do not run out");
+            let name = names_to_give(zone, &self.elsewhere).find(is_free).expect("numbers do not run out");
             let settings = Settings {
                 name: Some(name.clone()),
                 zone: Some(zone.clone()),
@@ -55,22 +55,21 @@ impl Cluster {
     pub(super) fn remove(&mut self, names: &[String]) -> Result<()> {
         let leaving = names.iter().map(|name| self.node(name).cloned()).collect::<Result<Vec<_>>>()?;
         nodes::remove(&self.gateways(), names)?;
-        let lock = self.dir.lock()?;
+        let lock = self.lock_for_change()?;
         // Another command may have removed one too, and added a new node by its name.
         let status = Status::from_any(&self.gateways())?;
         if let Some(name) = names.iter().find(|name| status.node(name).is_some()) {
             bail!("the cluster has a node called {name} again, so no data was deleted");
         }
         leaving.iter().try_for_each(|node| self.stop(node))?;
-        self.nodes = self.dir.read_manifest()?;
         self.nodes.retain(|node| !names.contains(&node.name));
         self.dir.write_manifest(&self.nodes, &lock)?;
         names.iter().try_for_each(|name| self.dir.forget(name, &lock))
     }
 
-    pub(super) fn replace(&self, name: &str) -> Result<()> {
+    pub(super) fn replace(&mut self, name: &str) -> Result<()> {
+        let lock = self.lock_for_change()?;
         let node = self.node(name)?;
-        let lock = self.dir.lock()?;
         self.ensure_dispensable(node, PATIENCE, &lock).context("its data may be needed")?;
         let was_running = !self.needs_start(node);
         self.stop(node)?;
@@ -86,10 +85,14 @@ impl Cluster {
     }
 
     /// Without names, all nodes.
-    pub(super) fn restart(&self, names: &[String], force: bool) -> Result<()> {
-        let named = names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>>>()?;
-        for node in if names.is_empty() { self.nodes.iter().collect() } else { named } {
-            let lock = self.dir.lock()?;
+    pub(super) fn restart(&mut self, names: &[String], force: bool) -> Result<()> {
+        let named = names.iter().map(|name| self.node(name).cloned()).collect::<Result<Vec<_>>>()?;
+        for Entry { name, .. } in if names.is_empty() { self.nodes.clone() } else { named } {
+            let lock = self.lock_for_change()?;
+            let Ok(node) = self.node(&name) else {
+                eprintln!("{name} has been removed meanwhile");
+                continue;
+            };
             if !force {
                 let refusal = || format!("restarting {} would fail requests, so it takes --force", node.name);
                 self.ensure_dispensable(node, PATIENCE, &lock).with_context(refusal)?;
@@ -99,6 +102,16 @@ impl Cluster {
             self.start_and_wait(std::slice::from_ref(&node.name), &[], lock)?;
         }
         Ok(())
+    }
+
+    fn lock_for_change(&mut self) -> Result<Lock> {
+        let (cluster, lock) = self.lock()?;
+        *self = cluster;
+        // While a disk still shows that it was founded: the change may empty that one.
+        if !self.is_new() {
+            self.dir.end_founding(&lock)?;
+        }
+        Ok(lock)
     }
 
     /// A node can be spared if the other two zones are whole. One whose replicas have been rebuilt is not missed.
@@ -144,6 +157,21 @@ impl Cluster {
     }
 }
 
+/// The names that this machine may give to nodes of a zone. No lock holds off the zone's other machines, and of two nodes
+/// with one name, the empty one would pass for the other's replacement. So the machines' numbers never meet.
+fn names_to_give(zone: &str, elsewhere: &[Remote]) -> impl Iterator<Item = String> {
+    let places = |zone: &str| {
+        BTreeSet::from_iter(elsewhere.iter().filter_map(|node| node.name.strip_prefix(zone)?.parse::<usize>().ok()))
+    };
+    // The plan dealt the zone's first numbers out to its machines, one each.
+    let others = places(zone);
+    let first = (1..).find(|place| !others.contains(place)).expect("numbers do not run out");
+    // They all see the other zones alike, and each of those began with at least as many nodes as this one has machines.
+    let sizes = ZONES.into_iter().filter(|&other| other != zone).map(|other| places(other).len());
+    let step = sizes.min().filter(|_| !others.is_empty()).unwrap_or(1).max(1);
+    (first..).step_by(step).map(move |place| format!("{zone}{place}"))
+}
+
 /// Those from the cluster's first port up that are neither in use nor kept for one of these nodes.
 fn free_addresses(nodes: &[Settings]) -> Result<impl Iterator<Item = String> + use<>> {
     let taken = nodes.iter().flat_map(|node| node.listen.iter().chain(&node.http));
@@ -153,4 +181,30 @@ fn free_addresses(nodes: &[Settings]) -> Result<impl Iterator<Item = String> + u
     let (first, host) = taken.first().cloned().context("no node has an address")?;
     let free = (first..=u16::MAX).map(move |port| (port, host.clone())).filter(move |address| !taken.contains(address));
     Ok(free.map(|(port, host)| format!("{host}:{port}")).filter(|address| TcpListener::bind(address).is_ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::plan::{Plan, Shape};
+
+    #[test]
+    fn no_two_machines_give_the_same_name() {
+        for (machines, nodes) in [3, 6, 9, 27].into_iter().flat_map(|it| (it..3 * it).map(move |nodes| (it, nodes))) {
+            let hosts = Vec::from_iter((0..machines).map(|number| format!("host{number}")));
+            let mut given = BTreeSet::new();
+            for host in &hosts {
+                let (machines, machine) = (hosts.clone(), Some(host.clone()));
+                let plan = Plan::new(&Shape { nodes: Some(nodes), machines, machine, ..Shape::default() }, 8).unwrap();
+                let (here, far): (Vec<_>, Vec<_>) = plan.nodes.into_iter().partition(|node| node.here);
+                let elsewhere = Vec::from_iter(far.into_iter().map(|node| Remote { name: node.name, url: None }));
+                assert!(names_to_give(here[0].zone, &elsewhere).take(20).all(|name| given.insert(name)), "{nodes}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_machine_that_is_alone_counts_on() {
+        assert_eq!(Vec::from_iter(names_to_give("b", &[]).take(3)), ["b1", "b2", "b3"]);
+    }
 }

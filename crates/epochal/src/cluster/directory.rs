@@ -3,7 +3,7 @@
 //! ```text
 //! cluster.json        the nodes, for scripts and for later commands; it exists once the rest is complete
 //! elsewhere.json      the nodes of other machines, if the cluster spans several
-//! founding            exists until the first start has succeeded, and says how many sets to make
+//! founding            exists until a command has seen the cluster founded, and says how many sets to make
 //! lock                held while a command starts or stops nodes
 //! config/NAME.toml    for `epochal node --config`; it has no `dir`, so that all this can be moved or copied
 //! data/NAME/          the node's data and nothing else, so that an operator may empty or swap it
@@ -25,6 +25,7 @@ const MANIFEST: &str = "cluster.json";
 const ELSEWHERE: &str = "elsewhere.json";
 const FOUNDING: &str = "founding";
 
+#[derive(Clone)]
 pub struct Directory(PathBuf);
 
 /// Proof that no other command is starting or stopping nodes.
@@ -38,7 +39,7 @@ struct Manifest {
 }
 
 /// A node that another machine runs.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Remote {
     pub name: String,
     pub url: Option<String>,

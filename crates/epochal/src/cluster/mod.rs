@@ -17,7 +17,7 @@ use crate::client::Client;
 use crate::security::Security;
 use crate::settings::{Sets, Settings};
 use anyhow::{Context, Result, ensure};
-use directory::{Directory, Entry, Remote};
+use directory::{Directory, Entry, Lock, Remote};
 use epochal_node::cluster_in;
 use plan::Plan;
 use rustix::process::Signal;
@@ -89,6 +89,22 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The cluster as it is now, since other commands may have added or removed nodes.
+    fn reread(&self) -> Result<Cluster> {
+        Ok(Cluster { dir: self.dir.clone(), nodes: self.dir.read_manifest()?, elsewhere: self.elsewhere.clone() })
+    }
+
+    /// Only a list of nodes that was read under the lock may be acted on, or written back.
+    fn lock(&self) -> Result<(Cluster, Lock)> {
+        let lock = self.dir.lock()?;
+        Ok((self.reread()?, lock))
+    }
+
+    /// The file alone does not tell, since the first `up` may have been interrupted while its nodes went on.
+    fn is_new(&self) -> bool {
+        self.dir.is_founding() && self.uuid().is_none()
+    }
+
     fn security(&self) -> Result<Security> {
         let node = self.nodes.first().context("this machine has no node")?;
         Ok(Settings::read(&self.dir.config(&node.name))?.security)
@@ -130,12 +146,12 @@ impl Cluster {
 
     /// Returns once every node has let go of its ports and its data.
     pub fn down(&self) -> Result<()> {
-        let lock = self.dir.lock()?;
-        let processes: Vec<_> = self.nodes.iter().map(|node| self.dir.process(&node.name)).collect();
+        let (cluster, lock) = self.lock()?;
+        let processes: Vec<_> = cluster.nodes.iter().map(|node| self.dir.process(&node.name)).collect();
         // SIGKILL costs a node nothing that it has promised, and it also ends one that is frozen.
         processes.iter().for_each(|process| process.signal(Signal::KILL));
         let exited = wait_until(EXIT_TIMEOUT, || !processes.iter().any(Process::is_running));
-        self.dir.write_manifest(&self.nodes, &lock)?;
+        self.dir.write_manifest(&cluster.nodes, &lock)?;
         ensure!(exited, "some nodes do not exit; cluster.json has their pids");
         Ok(())
     }

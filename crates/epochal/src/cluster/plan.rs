@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 
-const ZONES: [&str; 3] = ["a", "b", "c"];
+pub const ZONES: [&str; 3] = ["a", "b", "c"];
 const DEFAULT_NODES: usize = 3;
 /// Up to this many nodes in a zone, each of them does everything, unless they are on many machines.
 const MAX_MIXED_NODES: usize = 24;

@@ -20,15 +20,16 @@ impl Cluster {
         if self.urls().iter().any(|url| url.starts_with("https://")) {
             Credentials::get()?;
         }
-        match self.start_until_serving(keep_waiting) {
+        let is_new = self.is_new();
+        match self.start_until_serving(is_new, keep_waiting) {
             Ok(()) => self.dir.end_founding(&self.dir.lock()?),
             // Half of a cluster that has never served is of no use to anybody.
-            Err(error) if self.dir.is_founding() => self.down().and(Err(error)),
+            Err(error) if is_new => self.down().and(Err(error)),
             Err(error) => Err(error),
         }
     }
 
-    fn start_until_serving(&self, keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
+    fn start_until_serving(&self, is_new: bool, keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
         // A gateway that is asked connects to every node, so a few are enough.
         let began = Instant::now();
         let mut gateways = self.gateways();
@@ -37,17 +38,13 @@ impl Cluster {
         let mut next_report = Duration::from_secs(5);
         loop {
             // On every round, as a node that seemed to be running may have been on its way out.
-            let stopped: Vec<&Entry> = self.nodes.iter().filter(|node| self.needs_start(node)).collect();
-            if let Some(node) = stopped.iter().find(|node| !started.insert(&node.name)) {
-                self.dir.write_manifest(&self.nodes, &self.dir.lock()?)?;
-                bail!("{} exited. {}", node.name, self.log_tail(node));
-            }
-            if !stopped.is_empty() {
-                self.start(&stopped)?;
+            let cluster = self.reread()?;
+            if cluster.nodes.iter().any(|node| self.needs_start(node)) {
+                self.start_stopped(&mut started)?;
             }
             let status = Status::from_any(&gateways);
             let is_hopeless = status.as_ref().is_ok_and(|status| status.poison_epoch().is_some());
-            let Err(obstacle) = status.and_then(|status| self.ensure_serving(&status)) else {
+            let Err(obstacle) = status.and_then(|status| cluster.ensure_serving(&status, is_new)) else {
                 return Ok(());
             };
             if is_distrust(&obstacle) {
@@ -64,13 +61,24 @@ impl Cluster {
         }
     }
 
-    fn ensure_serving(&self, status: &Status) -> Result<()> {
+    /// Fails if one of them has been `started` before.
+    fn start_stopped(&self, started: &mut BTreeSet<String>) -> Result<()> {
+        let (cluster, lock) = self.lock()?;
+        let stopped: Vec<&Entry> = cluster.nodes.iter().filter(|node| self.needs_start(node)).collect();
+        if let Some(node) = stopped.iter().find(|node| !started.insert(node.name.clone())) {
+            self.dir.write_manifest(&cluster.nodes, &lock)?;
+            bail!("{} exited. {}", node.name, self.log_tail(node));
+        }
+        cluster.start_under(&stopped, &[], &lock)
+    }
+
+    fn ensure_serving(&self, status: &Status, is_new: bool) -> Result<()> {
         if let Some(obstacle) = status.obstacles.first() {
             bail!("{obstacle}");
         }
         let state = |name| status.node(name).map_or("not joined", |node| &node.state);
         // A new cluster needs every machine. Later on, one must be able to come back while another is down.
-        let awaited = if self.dir.is_founding() { self.names().count() } else { self.nodes.len() };
+        let awaited = if is_new { self.names().count() } else { self.nodes.len() };
         let states = self.names().take(awaited).map(|name| (name, state(name.as_str())));
         let behind: Vec<_> = states.filter(|&(_, state)| state != "serving").collect();
         if let Some((name, state)) = behind.first() {
@@ -88,7 +96,8 @@ impl Cluster {
     pub(super) fn start_one(&self, name: &str) -> Result<()> {
         let node = self.node(name)?;
         if wait_until(MOMENT, || self.needs_start(node)) {
-            return self.start(&[node]);
+            let (cluster, lock) = self.lock()?;
+            return cluster.start_under(&[cluster.node(name)?], &[], &lock);
         }
         eprintln!("{name} is already running");
         Ok(())
@@ -99,17 +108,15 @@ impl Cluster {
         process.is_doomed() || !process.is_running()
     }
 
-    pub(super) fn start(&self, nodes: &[&Entry]) -> Result<()> {
-        self.start_under(nodes, &[], &self.dir.lock()?)
-    }
-
     pub(super) fn start_under(&self, nodes: &[&Entry], flags: &[&str], lock: &Lock) -> Result<()> {
-        let spawn = |node: &&Entry| self.spawn(node, flags, lock).with_context(|| format!("starting {}", node.name));
+        let is_new = self.is_new();
+        let spawn =
+            |node: &&Entry| self.spawn(node, flags, is_new, lock).with_context(|| format!("starting {}", node.name));
         let spawned = nodes.iter().try_for_each(spawn);
         spawned.and(self.dir.write_manifest(&self.nodes, lock))
     }
 
-    fn spawn(&self, node: &Entry, flags: &[&str], _: &Lock) -> Result<()> {
+    fn spawn(&self, node: &Entry, flags: &[&str], is_new: bool, _: &Lock) -> Result<()> {
         if !self.needs_start(node) {
             return Ok(()); // Another command was quicker.
         }
@@ -127,7 +134,7 @@ impl Cluster {
         if self.nodes.len() >= Host::CROWD {
             command.env("MIMALLOC_ALLOW_THP", "0");
         }
-        if self.dir.is_founding() && node.roles.contains(&Role::Coordinator) {
+        if is_new && node.roles.contains(&Role::Coordinator) {
             command.arg("--found").arg(self.names().count().to_string());
             let Sets { partitions, groups, after_epoch } = self.dir.sets_to_found()?;
             command.args(partitions.map(|count| format!("--partitions={count}")));

@@ -1,0 +1,12 @@
+# T: A failed `cluster up` killed a cluster that was serving
+
+**How it showed.** Found by a tester of the operator's tools. A cluster's first `cluster up` was interrupted, and its nodes went on to serve. Any later `up` that failed, say on a taken port,
+killed all of them (`tools/reproducers/up_kills_a_serving_cluster.py`). Such a cluster's members were also still started with `--found`, and `up` still waited for every machine.
+
+**The cause.** The file `founding` stood for "has never served", and only an `up` that succeeded removed it.
+
+**The fix.** A cluster is new only while none of the machine's disks has an identity (`Cluster::is_new`). A command that changes the cluster removes the file, before it may empty the only such disk.
+
+**The test.** `an_up_that_fails_stops_no_node_of_a_cluster_whose_first_up_was_interrupted`.
+
+**What it cost.** A second `up` of a cluster that was half founded leaves its nodes running if it fails.
