@@ -1,4 +1,6 @@
-# E11: One API key could take another's `Idempotency-Key`
+# E11: One API key could take another's `Idempotency-Key` (open)
+
+The fix below has been [undone](#undone).
 
 **How it showed.** By reading, and then in the test below: whoever sent a key first had it, and any other client that chose it got a 422.
 
@@ -24,3 +26,22 @@ One API key could also fill the room for receipts, and deny keyed changes to all
 of 8 MB: `one_api_key_leaves_room_for_the_receipts_of_others`. Clients without API keys cannot be told apart.
 
 `Keys::find` was read again with the second try's lookup merged in, not run: no way was found for a change of API key to apply a write twice.
+
+## Undone
+
+**How it showed.** A reader who compared the documents with those of `de33e19` found two promises that the fix had made weaker.
+
+- "The same key with another body is a 422" held only under one API key, for writes of documents as for changes to the catalog. A client whose API key was replaced between two attempts,
+  and whose second body differed by a byte, had both applied.
+- With API keys, 4,000,000 keys were remembered and not 8,000,000, in twice the memory for each.
+
+**Why not both.** Let one API key send a key with one body, and a second API key send it with another. The contract demands a 422, and the fix demands that it is applied. Nothing tells a second client from the first
+with a new API key. A 422 only for the same URL would not do either: the manual binds a key to its operation, index and id as well.
+
+So the fix is undone, as the old bug is the lesser. It takes a `write` key, which may delete every document anyway, and a key that can be guessed. Its victim is told that nothing was applied, and can choose another key.
+A key's owner now says only whose room its receipt takes up, so that fix stays.
+
+**The tests.** `an_idempotency_key_with_another_body_is_refused_under_any_api_key` and `a_key_that_comes_with_an_api_key_takes_one_place` failed before. The test for the upgrade now demands the 422 too.
+`no_api_key_can_take_the_idempotency_key_of_another` is expected to fail.
+
+**What it cost.** Two applications that both count their keys from 1 get each other's 422s, as on `de33e19`. A rule of version 7 has changed, and no format.

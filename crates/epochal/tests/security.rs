@@ -175,15 +175,29 @@ fn a_request_needs_a_key_with_its_right_and_no_key_is_ever_written_down() {
 }
 
 #[test]
+fn an_idempotency_key_with_another_body_is_refused_under_any_api_key() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let keyed = |right, key| secrets.client(&cluster, right).with_header("Idempotency-Key", key);
+    keyed("write", "k").post("/orders/_doc", json!({"item": "oak"})).ok();
+    for right in ["write", "admin"] {
+        keyed(right, "k").post("/orders/_doc", json!({"item": "pine"})).expect(422);
+    }
+    keyed("admin", "k").send("DELETE", "/orders", "").expect(422);
+    keyed("admin", "change").put("/invoices", json!({})).ok();
+    keyed("write", "change").post("/orders/_doc", json!({"item": "pine"})).expect(422);
+    assert_eq!(secrets.client(&cluster, "read").get("/orders/_count").ok()["count"], 1);
+}
+
+/// The contract's 422, in the test above, rules this out. See the journal of E11.
+#[test]
+#[should_panic(expected = "another API key has taken it")]
 fn no_api_key_can_take_the_idempotency_key_of_another() {
     let secrets = Secrets::new();
     let cluster = secrets.cluster();
     let [writer, admin] = ["write", "admin"].map(|it| secrets.client(&cluster, it).with_header("Idempotency-Key", "k"));
-    let order = |client: &Client, item| client.post("/orders/_doc", json!({"item": item}));
-    let first = [order(&writer, "oak").ok(), order(&admin, "pine").ok()];
-    assert_eq!([order(&writer, "oak").ok(), order(&admin, "pine").ok()], first);
-    order(&admin, "oak").expect(422);
-    assert_eq!(writer.get("/orders/_count").ok()["count"], 2);
+    writer.post("/orders/_doc", json!({"item": "oak"})).ok();
+    assert_ne!(admin.post("/orders/_doc", json!({"item": "pine"})).status, 422, "another API key has taken it");
 }
 
 #[test]

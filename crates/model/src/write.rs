@@ -4,7 +4,7 @@ use crate::{Epoch, Error, FieldId, IndexId, Seq};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 /// One item of a write request.
 #[derive(Clone, Debug, PartialEq)]
@@ -202,6 +202,7 @@ pub struct IdempotencyKey {
     /// A hash of what the request asks for.
     pub body: u64,
     /// Stands for the API key that it came with, or is 0 without one. `None` before version 7.
+    /// It says whose room a receipt takes up, and no more: a key means the same under any API key.
     pub owner: Since<7, Option<u64>>,
     /// Which of its earlier uses count.
     pub life: Since<7, KeyLife>,
@@ -246,27 +247,14 @@ impl IdempotencyKey {
         IdempotencyKey { owner: Since(Some(owner)), ..self }
     }
 
-    /// The hash under which it is claimed. Each API key has keys of its own, so that none can take another's.
-    pub fn owned(self) -> u128 {
-        match self.owner.0 {
-            None | Some(0) => self.key,
-            Some(owner) => xxh3_128_with_seed(&self.key.to_le_bytes(), owner),
-        }
-    }
-
     /// For a write that is sent again by its gateway, since this key has the failure of the first try for its result.
     pub fn for_second_try(self) -> IdempotencyKey {
         IdempotencyKey { key: xxh3_128(&(!self.key).to_le_bytes()), ..self }
     }
 
-    /// The hash of the key with its request, which is the same under any API key.
+    /// The hash of the key with its request.
     pub fn with_body(self) -> u128 {
         xxh3_128([self.key, self.body.into()].map(u128::to_le_bytes).as_flattened())
-    }
-
-    /// The hash by which any copy of the request finds what came of it. One that came without an API key has the plain one.
-    pub fn of_request(self) -> u128 {
-        if self.owned() == self.key { self.key } else { self.with_body() }
     }
 
     /// As a cluster at this version knows it.

@@ -173,7 +173,7 @@ fn a_key_of_version_6_is_not_taken_for_that_of_a_second_try() {
 }
 
 #[test]
-fn a_key_from_before_owners_still_answers_its_retry_and_stands_in_nobodys_way() {
+fn a_key_from_before_owners_still_answers_its_retry_and_refuses_another_body() {
     let mut state = cluster();
     let key = |body: &[u8]| IdempotencyKey::new(b"k", &[body]).of(7);
     let send = |state: &mut State, number, key| {
@@ -185,7 +185,9 @@ fn a_key_from_before_owners_still_answers_its_retry_and_stands_in_nobodys_way() 
     assert!(
         matches!(send(&mut state, 2, key(b"oak")), Outcome::Written(it) if matches!(it[..], [(0, Repeat::Of(Epoch(1)))]))
     );
-    assert!(matches!(send(&mut state, 3, key(b"pine")), Outcome::Written(repeats) if repeats.is_empty()));
+    assert!(
+        matches!(send(&mut state, 3, key(b"pine")), Outcome::Written(it) if matches!(it[..], [(0, Repeat::Refused(_))]))
+    );
 }
 
 /// It was proposed as the ten minutes ended, and is sealed as late as may be.

@@ -34,7 +34,7 @@ impl State {
             emit(Event::TargetsChanged);
             return Ok(Outcome::Outdated);
         }
-        // Without its owner, a key would miss a copy of its request that another gateway has had applied.
+        // A key of version 6 would miss the second try by which another gateway has had its request applied.
         if self.roster.cluster_version >= ClusterVersion::V7 && batch.keys.iter().any(|(_, key)| key.owner.0.is_none())
         {
             tracing::debug!(?id, "a batch is turned away, as its gateway had not heard of the upgrade");

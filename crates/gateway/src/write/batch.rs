@@ -258,7 +258,7 @@ impl BatchTask {
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
         let mut allowance = 0;
         for (request, number) in self.requests.iter().zip(0..) {
-            let keep = request.key().map(|key| Keep { key: key.at(version).of_request(), id_seed: request.id_seed });
+            let keep = request.key().map(|key| Keep { key: key.key, id_seed: request.id_seed });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
                 let item = request.item(write, position);

@@ -81,23 +81,10 @@ impl Shared {
         if kept.results.is_empty() { self.kept_of_try(second_try, partitions).await } else { Some(kept) }
     }
 
-    async fn kept_of_try(&self, retry: Retry, partitions: Partitioning) -> Option<Kept> {
-        let likely = retry.key.at(self.coordinator.roster().cluster_version).of_request();
-        let kept = self.kept_under(likely, retry, partitions).await?;
-        // Of the two attempts, only one may have had an owner.
-        let other = if likely == retry.key.key { retry.key.with_body() } else { retry.key.key };
-        if kept.results.is_empty() { self.kept_under(other, retry, partitions).await } else { Some(kept) }
-    }
-
     /// Every partition is asked, which saves working out where the request had writes.
-    async fn kept_under(
-        &self,
-        key: u128,
-        Retry { first, retried, .. }: Retry,
-        partitions: Partitioning,
-    ) -> Option<Kept> {
+    async fn kept_of_try(&self, Retry { key, first, retried }: Retry, partitions: Partitioning) -> Option<Kept> {
         let results = partitions.ids().map(|partition| async move {
-            let request = ReadKeptResults { partition, epoch: first, retried, key };
+            let request = ReadKeptResults { partition, epoch: first, retried, key: key.key };
             self.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
         });
         let mut all: Kept = Kept::default();

@@ -98,7 +98,7 @@ impl Keys {
     pub fn find(&self, wanted: IdempotencyKey) -> Option<Repeat> {
         // Version 6 knows neither owners nor second tries.
         if wanted.owner.0.is_none() {
-            return self.find_hash(wanted.owned(), wanted);
+            return self.find_try(wanted);
         }
         // A second try may have applied the write minutes after this key came, and the promised time counts from then.
         let second_try = || self.find_try(wanted.for_second_try()).filter(|it| matches!(it, Repeat::Of(_)));
@@ -106,17 +106,7 @@ impl Keys {
     }
 
     fn find_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {
-        let own = self.find_hash(wanted.owned(), wanted);
-        if own.is_some() {
-            return own;
-        }
-        // The first attempt may have come with an API key that has been replaced since, or with none.
-        let others = [wanted.with_body(), wanted.key].into_iter().filter(|&hash| hash != wanted.owned());
-        others.filter_map(|hash| self.find_hash(hash, wanted)).find(|it| matches!(it, Repeat::Of(_)))
-    }
-
-    fn find_hash(&self, key: u128, wanted: IdempotencyKey) -> Option<Repeat> {
-        let key = prefix(&key.to_le_bytes());
+        let key = prefix(&wanted.key.to_le_bytes());
         let (record, first_use) = self.chain(self.head(&key)).find(|(record, _)| record.key == key)?;
         let is_copy = record.body == prefix(&wanted.body.to_le_bytes());
         (!wanted.has_outlived(first_use))
@@ -128,14 +118,12 @@ impl Keys {
         if let Some(repeat) = self.find(wanted) {
             return Some(repeat);
         }
-        // The first refuses its owner's other requests, and the second answers anybody's copy of this one.
-        let hashes = [wanted.owned(), wanted.of_request()].map(|hash| prefix(&hash.to_le_bytes()));
-        let hashes = if hashes[0] == hashes[1] { &hashes[..1] } else { &hashes[..] };
-        if self.len() >= MAX_KEYS || hashes.iter().any(|key| self.chain(self.head(key)).count() >= MAX_CHAIN) {
+        let key = prefix(&wanted.key.to_le_bytes());
+        if self.len() >= MAX_KEYS || self.chain(self.head(&key)).count() >= MAX_CHAIN {
             let reason = format!("too many idempotency keys are in use, of {MAX_KEYS} at most; send larger bulks");
             return Some(Repeat::Refused(ErrorKind::Overloaded.because(reason)));
         }
-        hashes.iter().for_each(|&key| self.add(key, prefix(&wanted.body.to_le_bytes()), epoch, now));
+        self.add(key, prefix(&wanted.body.to_le_bytes()), epoch, now);
         None
     }
 

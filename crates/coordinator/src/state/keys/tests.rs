@@ -95,6 +95,13 @@ fn twelve_thousand_keys_a_second_fit_in_22_bytes_each_and_a_snapshot_copies_none
 }
 
 #[test]
+fn a_key_that_comes_with_an_api_key_takes_one_place() {
+    let mut keys = Keys::default();
+    assert_eq!(claim(&mut keys, key(1, 0).of(7), 1, LogTime(0)), Ok(None));
+    assert_eq!(keys.len(), 1);
+}
+
+#[test]
 fn keys_that_were_chosen_to_collide_are_refused_and_others_are_not() {
     let mut keys = Keys::default();
     let mut ask = |key| {
