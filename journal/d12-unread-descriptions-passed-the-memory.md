@@ -10,3 +10,14 @@
 **The test.** `descriptions_of_many_indexes_that_nobody_reads_stay_within_the_accounts`. Before, accounts of 85 MB held 442.
 
 **What it cost.** A description of many indexes can get a 429, or a 400 that names `--memory`.
+
+## The status lost its shards
+
+**How it showed.** A reader who compared the documents with those of `de33e19` found that the fix had made them promise less: there the status always had its `shards`. The dashboard and `epochal status` would show no index.
+
+**The fix.** Where there is no room for the list, it is written 32 shards at a time, as the client takes them (`http/batches.rs`). Each batch is read from the newest status, of which a gateway keeps one anyway.
+So a client that does not read holds only its place in the list. `filter_path` is applied to each batch.
+
+**The tests.** The test above now demands every shard beside the unread answers, and failed before. `batches_come_to_the_same_as_a_whole_reply_under_any_filter` is for the joints.
+
+**What it cost.** Such an answer is neither indented nor compressed, as was already allowed where memory is short. Its later shards may be of a later status than its first.

@@ -16,6 +16,7 @@
 
 mod access;
 mod aside;
+mod batches;
 mod body;
 mod browser;
 mod connections;

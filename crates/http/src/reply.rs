@@ -1,5 +1,6 @@
 //! Responses. Those of searches and writes are written straight into their buffer, piece by piece.
 
+use crate::batches::Batches;
 use crate::failure::Result;
 use crate::filter_path::FilterPath;
 use crate::in_proportion_to;
@@ -9,7 +10,9 @@ use epochal_gateway::{Expiry, Read};
 use epochal_model::{Account, Epoch};
 use epochal_platform::Deadline;
 use flate2::{Compression, write::GzEncoder};
-use http_body_util::Full;
+use futures::stream::{self, BoxStream, StreamExt};
+use http_body_util::{Either, Full, StreamBody};
+use hyper::body::Frame;
 use hyper::header::{
     ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER,
     USER_AGENT, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
@@ -17,7 +20,7 @@ use hyper::header::{
 use hyper::{HeaderMap, Response, StatusCode};
 use serde::Serialize;
 use serde_json::Value as Json;
-use std::io::Write;
+use std::{convert::Infallible, io::Write};
 
 /// A shorter body fits in one packet anyway.
 const MIN_BYTES_TO_COMPRESS: usize = 1024;
@@ -30,11 +33,15 @@ const JSON: &str = "application/json; charset=UTF-8";
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
+pub type Body = Either<Full<Bytes>, StreamBody<BoxStream<'static, std::result::Result<Frame<Bytes>, Infallible>>>>;
+
 pub struct Reply {
     status: u16,
     /// Unless it is JSON.
     content_type: Option<&'static str>,
     body: Vec<u8>,
+    /// A further member of the body.
+    batches: Option<Batches>,
     epoch: Option<Epoch>,
     /// If it is stale.
     pub expiry: Option<Expiry>,
@@ -44,7 +51,7 @@ pub struct Reply {
 
 impl Reply {
     pub fn new(status: u16, body: Vec<u8>) -> Reply {
-        Reply { status, content_type: None, body, epoch: None, expiry: None, error_bytes: None }
+        Reply { status, content_type: None, body, batches: None, epoch: None, expiry: None, error_bytes: None }
     }
 
     /// One whose body is `{"error":…,"status":…}`.
@@ -98,17 +105,23 @@ impl Reply {
         self
     }
 
+    /// Such a reply is neither indented nor compressed.
+    pub fn followed_by(self, batches: Batches) -> Reply {
+        Reply { batches: Some(batches), ..self }
+    }
+
     /// An error is left whole. So is the reply if this fails.
-    pub fn filter(&mut self, filter: &FilterPath, meter: Meter) -> Result<()> {
+    pub fn filter(&mut self, filter: FilterPath, meter: Meter) -> Result<()> {
         if self.status < 400 {
             self.body = in_proportion_to(self.body.len() * 16, || filter.apply(&self.body, meter))?;
+            self.batches = self.batches.take().map(|batches| batches.filter(filter));
         }
         Ok(())
     }
 
     /// A reply that there is no time or no memory to indent means the same without.
     pub fn indented(self, meter: Meter) -> Reply {
-        if self.content_type.is_some() {
+        if self.content_type.is_some() || self.batches.is_some() {
             return self;
         }
         let part = meter.account.part();
@@ -121,12 +134,15 @@ impl Reply {
 
     /// A reply that there is no time or no memory to compress is sent as it is. The account stays charged for the body,
     /// and for no more, until the client has taken it.
-    pub fn into_response(self, may_compress: bool, account: Account, deadline: Deadline) -> Response<Full<Bytes>> {
-        let compressed = (may_compress && self.body.len() >= MIN_BYTES_TO_COMPRESS)
+    pub fn into_response(self, may_compress: bool, account: Account, deadline: Deadline) -> Response<Body> {
+        let compressed = (may_compress && self.batches.is_none() && self.body.len() >= MIN_BYTES_TO_COMPRESS)
             .then(|| in_proportion_to(self.body.len() * 4, || gzip(&self.body, Meter::new(&account, deadline)).ok()));
         let compressed = compressed.flatten();
         let is_compressed = compressed.is_some();
-        let mut response = Response::new(Full::new(Unsent::hold(compressed.unwrap_or(self.body), account)));
+        let mut response = Response::new(match self.batches {
+            None => Either::Left(Full::new(Unsent::hold(compressed.unwrap_or(self.body), account))),
+            Some(batches) => in_pieces(self.body, batches, account),
+        });
         *response.status_mut() = StatusCode::from_u16(self.status).expect("every status is a constant");
         let headers = response.headers_mut();
         headers.insert(
@@ -157,6 +173,20 @@ impl Reply {
         }
         response
     }
+}
+
+/// The account lasts until the end, since it has paid for the filter.
+fn in_pieces(head: Vec<u8>, batches: Batches, account: Account) -> Body {
+    account.overdraw(head.len());
+    let frames = stream::iter(batches.after(head)).then(move |piece| {
+        let _held = &account;
+        async {
+            // A client that keeps up would otherwise have a worker to itself.
+            tokio::task::yield_now().await;
+            Ok(Frame::data(piece.into()))
+        }
+    });
+    Either::Right(StreamBody::new(frames.boxed()))
 }
 
 /// A body that waits for its client.

@@ -10,18 +10,16 @@ use crate::filter_path::FilterPath;
 use crate::meter::Meter;
 use crate::observe::{Census, Traffic};
 use crate::params::Params;
-use crate::reply::{Reply, accepts_gzip, needs_bare_errors};
+use crate::reply::{Body, Reply, accepts_gzip, needs_bare_errors};
 use crate::request::{Deadline, Request};
 use crate::route::{route, work};
 use crate::warnings::Warnings;
 use crate::{CLUSTER_HEADER, cluster_uuid};
-use bytes::Bytes;
 use epochal_gateway::{Gateway, Work};
 use epochal_model::{Account, ErrorKind, Holder, Quota};
 use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, since_arrival};
 use futures::future::{BoxFuture, FutureExt};
-use http_body_util::Full;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -171,7 +169,7 @@ impl Server {
         request: hyper::Request<Incoming>,
         socket: RawFd,
         visit: &Visit<'_>,
-    ) -> hyper::Response<Full<Bytes>> {
+    ) -> hyper::Response<Body> {
         let deadline = Deadline::start(since_arrival(socket));
         let passage = self.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
@@ -256,7 +254,7 @@ impl Server {
         let mut reply = self.aside.run(account, deadline, endpoint).await?;
         // It may have joined its cluster only meanwhile.
         self.check_cluster(&head)?;
-        match filter.map(|filter| reply.filter(&filter, self.meter_for(&reply, deadline, account))) {
+        match filter.map(|filter| reply.filter(filter, self.meter_for(&reply, deadline, account))) {
             // Anything else has taken effect, and its client must be told so.
             Some(Err(refusal)) if work == Some(Work::Read) => {
                 reply.expiry.map(|expiry| self.gateway.time_left(expiry)).transpose()?;

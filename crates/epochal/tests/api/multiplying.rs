@@ -1,5 +1,6 @@
 //! Small requests that make much: each is held to its account and to its timeout.
 
+use crate::harness::wait_until;
 use crate::overload::cramped_shop;
 use crate::*;
 use std::io::{Read, Write};
@@ -277,6 +278,11 @@ fn descriptions_of_many_indexes_that_nobody_reads_stay_within_the_accounts() {
         let mappings = json!({"properties": serde_json::Map::from_iter((0..100).map(field))});
         client.put(&format!("/{number}{}?timeout=30s", "x".repeat(240)), json!({"mappings": mappings})).ok();
     }
+    let mut names =
+        Vec::from_iter((0..120).map(|number| format!("{number}{}", "x".repeat(240))).chain(["shop".into()]));
+    names.sort();
+    let shards_of = |name| (0..240).map(move |shard| json!([name, shard]));
+    let all_shards = Vec::from_iter(names.iter().flat_map(shards_of));
     let held_bytes = || {
         let metrics = client.get("/metrics/gateway").text;
         let gauge = metrics.lines().find_map(|line| line.strip_prefix("epochal_request_memory_bytes "));
@@ -293,5 +299,11 @@ fn descriptions_of_many_indexes_that_nobody_reads_stay_within_the_accounts() {
         };
         let _unread = Vec::from_iter((0..50).map(ask_and_leave_unread));
         assert!(held_bytes() < 85 << 20, "{path}: {} bytes", held_bytes());
+        // It lacks the shards of a group that was slow to answer, whatever the memory.
+        wait_until("the status has every shard, beside the answers that are unread", || {
+            let status = client.get("/_epochal/status").ok();
+            let shards = status["shards"].as_array().unwrap().iter();
+            shards.map(|it| json!([it["index"], it["shard"]])).eq(all_shards.iter().cloned())
+        });
     }
 }

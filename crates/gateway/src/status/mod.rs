@@ -59,6 +59,11 @@ impl Gateway {
         self.0.statuses.answer(|_| true, self.status()).await
     }
 
+    /// The newest [shared status](Gateway::shared_status), if there has been one.
+    pub fn last_status(&self) -> Option<Arc<Status>> {
+        self.0.statuses.last()
+    }
+
     /// The cluster, as far as it answers.
     pub async fn status(&self) -> Status {
         let gateway = &*self.0;

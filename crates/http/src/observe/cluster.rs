@@ -1,11 +1,13 @@
 //! What the cluster says about itself: `/`, `/_cluster/health` and `/_epochal/status`.
 
+use crate::batches::Batches;
 use crate::failure::Result;
 use crate::in_proportion_to;
 use crate::manage::selection::Selection;
 use crate::observe::{describe_progress, role_names, state_name};
 use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
+use epochal_gateway::Gateway;
 use epochal_model::{CatchUp, MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
@@ -17,6 +19,8 @@ pub const CLUSTER_NAME: &str = "epochal";
 pub const API_VERSION: &str = "3.0.0";
 /// The text of a shard in the status, without the name of its index.
 const SHARD_BYTES: usize = 90;
+/// A connection buffers up to 16 batches.
+const SHARDS_IN_A_BATCH: usize = 32;
 const PAUSE_BETWEEN_HEALTH_CHECKS: Duration = Duration::from_millis(50);
 
 /// Clients choose their dialect by the version here, so it is that of the API, and Epochal's own is beside it.
@@ -69,21 +73,43 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "policy": {"rebuild_after_ms": status.policy.rebuild_after.as_millis() as u64, "copy_rate": status.policy.copy_rate},
         "split_terms": status.split_terms.iter().map(describe_split).collect::<Json>(),
     }));
-    // An operator must get the rest even from a gateway that has no room.
-    let mut bytes = status.shards.iter().map(|shard| SHARD_BYTES + shard.index.len()).sum();
-    let mut shards = &status.shards[..];
+    let bytes = status.shards.iter().map(|shard| SHARD_BYTES + shard.index.len()).sum();
+    // An operator must get all of it even from a gateway that has no room.
     if request.account.charge(bytes).is_err() {
-        request.warnings.add("[shards] is left empty, since this gateway has no memory for it just now");
-        (shards, bytes) = (&[], 0);
+        return Ok(summary.followed_by(batches_of_shards(request.gateway.clone())));
     }
     // There may be a hundred thousand shards, and a tree of them would take many times as much as their text.
-    let write_shards = |out: &mut Vec<u8>| {
+    let extend = |out: &mut Vec<u8>| {
         out.reserve(bytes);
-        emit!(out, r#","shards":["#);
-        separated(out, shards, write_shard);
-        emit!(out, "]");
+        emit!(out, ",");
+        write_shards(out, &status.shards);
     };
-    Ok(in_proportion_to(bytes, || summary.extended(write_shards)))
+    Ok(in_proportion_to(bytes, || summary.extended(extend)))
+}
+
+/// Each is read from the newest status, which the gateway keeps anyway. So a client that is slow keeps none alive.
+fn batches_of_shards(gateway: Gateway) -> Batches {
+    let mut sent: Option<(String, u32)> = None;
+    Batches::new(std::iter::from_fn(move || {
+        let status = gateway.last_status()?;
+        let is_sent = |it: &ShardStatus| sent.as_ref().is_some_and(|last| (&it.index, it.shard) <= (&last.0, last.1));
+        let rest = &status.shards[status.shards.partition_point(is_sent)..];
+        let batch = &rest[..rest.len().min(SHARDS_IN_A_BATCH)];
+        if batch.is_empty() && sent.is_some() {
+            return None;
+        }
+        sent = Some(batch.last().map(|last| (last.index.clone(), last.shard)).unwrap_or_default());
+        let mut out = b"{".to_vec();
+        write_shards(&mut out, batch);
+        out.push(b'}');
+        Some(out)
+    }))
+}
+
+fn write_shards(out: &mut Vec<u8>, shards: &[ShardStatus]) {
+    emit!(out, r#""shards":["#);
+    separated(out, shards, write_shard);
+    emit!(out, "]");
 }
 
 fn write_shard(out: &mut Vec<u8>, ShardStatus { index, shard, postings_written, postings_read }: &ShardStatus) {
