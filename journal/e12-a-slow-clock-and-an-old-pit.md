@@ -34,3 +34,13 @@ and a knot that takes 50 ms to search. A chain is now checked at most three time
 The test is `a_chain_of_many_beginnings_is_not_checked_at_each`. That handshake then took 0.3 s, and the worst that was tried 0.8 s, which [E30](e30-a-forged-chain-kept-a-thread-busy.md) has cured.
 
 `no_number_of_epochs_ends_a_pin_from_version_7_on` was run without its fix, and failed. By reading, no store, replica or search narrows an epoch to 32 bits.
+
+## Was a promise weakened?
+
+A reader who compared the documents with those of `de33e19` asked whether the check of a certificate's start had been promised. It had not.
+
+- Those documents said that a node checks its own certificate, that TLS verifies a caller's, and that certificates last ten years. The authority, the name, the signature and the end are all still checked. Nothing was said of a start.
+- They offer one way to make a certificate, `epochal secrets`, which at `de33e19` always began it a day before it was made. So each one that was refused as too early was a good one, refused by a wrong clock.
+- To make one that begins later takes `authority.key`, and "whoever has it can make a node" at once. So nobody gets in who could not before.
+
+They did promise that nothing changes when clocks jump or disagree. A node cannot tell a later start from its own slow clock, so that promise rules the check out.
