@@ -17,3 +17,16 @@ Counts, `_msearch`, `_mget`, gets, scrolls, listings and waiting health checks w
 
 A search did not end if the client had sent more after it than the sockets hold. The close then waits in the client's kernel behind those bytes, so the gateway cannot tell it from a client that is still there. That gains
 a client nothing over staying connected, and [the manual](../docs/overload.md#expensive-requests) now says so.
+
+## A close behind megabytes
+
+**How it showed.** A reader who compared the documents with those of `de33e19` found that sentence: a weaker promise, and no fix.
+
+**The fix.** An answer does find out, since the kernel of a client that has gone resets the connection. So a read gets a 429 once its socket has been backed up, with nothing arriving, for 6 s.
+That is longer than the usual `timeout`. A client that has closed only its sending side sends no reset, so the reads that follow get the same at once, until the backlog has gone and the close is seen.
+
+To read ahead would have taken memory without bound, and to throw the backlog away would have left requests unanswered.
+
+**The tests.** `a_search_ends_with_its_connection_though_the_close_lies_behind_megabytes` timed out before. `megabytes_may_be_pipelined_behind_a_search_that_waits_for_all_of_the_usual_timeout` is the control.
+
+**What it cost.** A client that is still there gets that 429 too, if it pipelines over some 32 KB behind a read that takes over 6 s. Writes are never refused for it.

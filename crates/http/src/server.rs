@@ -18,18 +18,21 @@ use crate::{CLUSTER_HEADER, cluster_uuid};
 use epochal_gateway::{Gateway, Work};
 use epochal_model::{Account, ErrorKind, Holder, Quota};
 use epochal_platform::tls::{Ticket, Tls};
-use epochal_platform::{has_hung_up, since_arrival};
+use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
 use futures::future::{BoxFuture, FutureExt};
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const PAUSE_BETWEEN_LOOKS_FOR_A_CLIENT: Duration = Duration::from_secs(1);
+/// For how long a read may keep its connection backed up. One with the usual `timeout` has ended by then.
+const MAX_JAM: Duration = Duration::from_secs(6);
 /// With a [`Guard`], the longest head of a request, since a stranger can make us hold one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// A list in a URL, such as of fields to sort by, can take this many times its length once it is split.
@@ -112,14 +115,22 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
     }
 }
 
-/// Waits for a client to go. hyper sees that only if it has sent nothing beyond its request.
-async fn departure(socket: RawFd) -> io::Error {
-    loop {
+/// Watches for a client to go. hyper sees that only if it has sent nothing beyond its request.
+///
+/// A close cannot overtake further requests that the socket has no room for. So a read that jams its connection is
+/// refused: a client that has gone resets the connection at that answer.
+async fn watch_client(socket: RawFd, is_read: bool, follows_a_jam: bool) -> io::Result<Failure> {
+    // A client that has closed only its sending side may have left thousands of reads, which cannot each be waited for.
+    let mut is_jammed = is_read && follows_a_jam && is_backed_up(socket);
+    while !is_jammed {
         tokio::time::sleep(PAUSE_BETWEEN_LOOKS_FOR_A_CLIENT).await;
         if has_hung_up(socket) {
-            return io::ErrorKind::ConnectionAborted.into();
+            return Err(io::ErrorKind::ConnectionAborted.into());
         }
+        is_jammed = is_read && since_arrival(socket) >= MAX_JAM && is_backed_up(socket);
     }
+    let reason = "too much has been pipelined behind a slow read; send that on a connection of its own";
+    Ok(ErrorKind::Overloaded.because(reason).into())
 }
 
 impl Server {
@@ -145,14 +156,8 @@ impl Server {
     }
 
     async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, socket: RawFd, visit: &Visit<'_>) {
-        let service = service_fn(|request: hyper::Request<Incoming>| async move {
-            let may_write = work(request.method(), request.uri().path()) == Some(Work::Write);
-            tokio::select! {
-                biased;
-                response = self.respond(request, socket, visit) => Ok(response),
-                gone = departure(socket), if !may_write => Err(gone),
-            }
-        });
+        let was_jammed = &AtomicBool::new(false);
+        let service = service_fn(|request| self.respond(request, socket, visit, was_jammed));
         let mut http = http1::Builder::new();
         if self.guard().is_some() {
             http.max_buf_size(MAX_HEAD_BYTES);
@@ -169,7 +174,8 @@ impl Server {
         request: hyper::Request<Incoming>,
         socket: RawFd,
         visit: &Visit<'_>,
-    ) -> hyper::Response<Body> {
+        was_jammed: &AtomicBool,
+    ) -> io::Result<hyper::Response<Body>> {
         let deadline = Deadline::start(since_arrival(socket));
         let passage = self.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
@@ -177,9 +183,18 @@ impl Server {
         let needs_bare_errors = needs_bare_errors(request.headers());
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
+        let work = work(request.method(), request.uri().path());
+        let watch = watch_client(socket, work == Some(Work::Read), was_jammed.swap(false, Relaxed));
         let answer = self.answer((request, socket), &account, &deadline, &warnings, visit, &mut pretty);
-        let outcome = AssertUnwindSafe(answer).catch_unwind().await;
-        let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
+        let outcome = tokio::select! {
+            biased;
+            outcome = AssertUnwindSafe(answer).catch_unwind() => outcome.unwrap_or_else(|_| Err(Failure::panic())),
+            refusal = watch, if work != Some(Work::Write) => {
+                was_jammed.store(true, Relaxed);
+                Err(refusal?)
+            }
+        };
+        let reply = outcome.unwrap_or_else(Reply::from);
         let reply = if needs_bare_errors { reply.with_bare_error() } else { reply };
         let expiry = reply.expiry;
         let meter = self.meter_for(&reply, &deadline, &account);
@@ -195,7 +210,7 @@ impl Server {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         passage.end(response.status());
-        response
+        Ok(response)
     }
 
     async fn answer(

@@ -39,3 +39,24 @@ pub fn has_hung_up(socket: RawFd) -> bool {
 pub fn has_hung_up(_: RawFd) -> bool {
     false
 }
+
+/// Whether so much lies unread on a TCP socket that the other end may be unable to send more, or to close it.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub fn is_backed_up(socket: RawFd) -> bool {
+    let (mut unread, mut room): (libc::c_int, libc::c_int) = (0, libc::c_int::MAX);
+    let mut length = size_of::<libc::c_int>() as libc::socklen_t;
+    // SAFETY: each call writes one integer, or nothing if it fails.
+    unsafe {
+        libc::ioctl(socket, libc::FIONREAD, &raw mut unread);
+        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, (&raw mut room).cast(), &mut length);
+    }
+    // The kernel's own records take half of the room, and more if packets are small.
+    unread > room / 4
+}
+
+/// Only Linux says.
+#[cfg(not(target_os = "linux"))]
+pub fn is_backed_up(_: RawFd) -> bool {
+    false
+}

@@ -23,7 +23,7 @@ mod system;
 pub mod tls;
 mod wal;
 
-pub use arrival::{has_hung_up, since_arrival};
+pub use arrival::{has_hung_up, is_backed_up, since_arrival};
 pub use damage::is_damage;
 pub use deadline::Deadline;
 pub use dir::{Dir, FileWriter, decode_saved};

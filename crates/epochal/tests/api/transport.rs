@@ -1,5 +1,6 @@
 //! What happens below the JSON: encodings, sizes, slow clients and plain garbage.
 
+use crate::harness::wait_until;
 use crate::*;
 use flate2::{Compression, write::GzEncoder};
 use std::fs::{DirEntry, read_dir, read_to_string};
@@ -172,4 +173,44 @@ fn a_search_ends_with_its_connection_whatever_was_sent_after_it() {
         stream.shutdown(Shutdown::Write).unwrap();
         assert_eq!(stream.read(&mut [0]).map_err(|error| error.kind()), Ok(0));
     }
+}
+
+/// Sends slow searches until no more fit, so that a close has to wait behind them.
+fn jam(client: &Client) -> TcpStream {
+    let mut stream = connect(address(client));
+    stream.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    let padding = "x".repeat(4000);
+    let search = format!("GET /shop/_search?min_epoch=999999999&timeout=1h HTTP/1.1\r\nPadding: {padding}\r\n\r\n");
+    while stream.write_all(search.as_bytes()).is_ok() {}
+    stream
+}
+
+#[test]
+fn a_search_ends_with_its_connection_though_the_close_lies_behind_megabytes() {
+    let (_server, client) = shop();
+    let are_in_flight = |count| {
+        let gauge = format!(r#"epochal_requests_in_flight{{endpoint="search"}} {count}"#);
+        client.get("/metrics/gateway").text.lines().any(|line| line == gauge)
+    };
+    let (closed, mut half_closed) = (jam(&client), jam(&client));
+    assert!(!are_in_flight(0));
+    drop(closed);
+    half_closed.shutdown(Shutdown::Write).unwrap();
+    // It ends with a reset, since some requests are left unread.
+    let _ = half_closed.read_to_end(&mut Vec::new());
+    wait_until("both searches have ended", || are_in_flight(0));
+}
+
+#[test]
+fn megabytes_may_be_pipelined_behind_a_search_that_waits_for_all_of_the_usual_timeout() {
+    let (_server, client) = shop();
+    let mut stream = connect(address(&client));
+    let document = json!({"title": " ".repeat(8 << 20)}).to_string();
+    let head = format!("Connection: close\r\nContent-Length: {}", document.len());
+    let search = "GET /shop/_search?min_epoch=999999999 HTTP/1.1\r\n\r\n";
+    let write = format!("PUT /shop/_doc/1?timeout=30s HTTP/1.1\r\n{head}\r\n\r\n{document}");
+    stream.write_all([search, &write].concat().as_bytes()).unwrap();
+    let mut answers = String::new();
+    stream.read_to_string(&mut answers).unwrap();
+    assert!(answers.starts_with("HTTP/1.1 503") && answers.contains("HTTP/1.1 201"), "{answers}");
 }
