@@ -80,3 +80,12 @@ Both reproducers held, and so did the check of promises with seed 74, under cuts
 and for as long as two replicas of a set are down. To answer sooner would take a `now` that is either seconds old or not the epoch's. A client that gives the date itself never waits.
 On the minority side such searches end up to a second before others. While clocks disagree, each may need an epoch of its own gateway's. A search that is so slow that its epoch is collected
 then gets a 503. A tick and its outcome each have a field more, in version 7.
+
+## Searches that wait
+
+Comparing the documents with those of `de33e19` showed that this cost is a promise made weaker. They let any search stop for at most 100 ms when a zone fails, and go on beside a huge bulk or an epoch that cannot be applied.
+The tester of the promises found it too, with `tools/reproducers/searches_with_now_stop_with_writes.py`: they took 0.42 s in an election, and 23 of 100 with a `timeout` of 1 s failed beside a bulk of 28 MB.
+So it is an open bug, and `a_read_of_now_does_not_wait_for_an_election` is expected to fail.
+
+No fix keeps all three promises. While no epoch becomes visible, two equal searches a second apart read the same one. If both follow the gateway's clock, their answers differ, which the contract forbids.
+If they agree, the second has a `now` that is a second old, and finds offers that have ended. Waiting is the only one of the three that gives no wrong answer.

@@ -140,6 +140,25 @@ fn only_reads_of_now_are_refused_while_writes_are_stalled() {
     });
 }
 
+/// The guarantees let a search stop for 100 ms. See the journal of B7 for why one of `now` cannot keep to that.
+#[test]
+#[should_panic(expected = "it has waited out the election")]
+fn a_read_of_now_does_not_wait_for_an_election() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let mut client = simulation.client();
+        client.write(GATEWAYS[0]).await.unwrap();
+        let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+        let _frozen = cluster.impose(&[leader], &[Frozen]);
+        sleep(SECOND / 20).await;
+        let began = Instant::now();
+        client.read(GATEWAYS[0]).await.unwrap();
+        assert!(began.elapsed() < SECOND / 10, "the control has failed");
+        let began = Instant::now();
+        read_now(simulation, &mut client, GATEWAYS[0], Duration::ZERO).await;
+        assert!(began.elapsed() < SECOND / 10, "it has waited out the election");
+    });
+}
+
 #[test]
 fn now_is_not_the_time_of_a_leader_that_is_half_a_second_ahead() {
     play(async |simulation| {
