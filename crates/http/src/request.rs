@@ -9,7 +9,7 @@ use crate::route::segments;
 use crate::warnings::Warnings;
 use bytes::Bytes;
 use epochal_gateway::{Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
-use epochal_model::{Account, Epoch, Error, IdempotencyKey, WallTime};
+use epochal_model::{Account, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
 use hyper::{HeaderMap, Method, Uri};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -155,6 +155,12 @@ impl Deadline {
     pub fn left(&self) -> Duration {
         let timeout = self.timeout.get().copied().unwrap_or(DEFAULT_TIMEOUT);
         timeout.saturating_sub(self.arrived.elapsed() + TIME_TO_REPLY.min(timeout / 10))
+    }
+
+    /// For what asks every node, and waits for a silent one. To wait for less would have a slow node pass for dead.
+    pub async fn hear_nodes<T>(&self, survey: impl Future<Output = T>) -> Result<T> {
+        let late = |_| ErrorKind::Unavailable.because("not every node was heard within the [timeout]").into();
+        tokio::time::timeout(self.left(), survey).await.map_err(late)
     }
 
     pub fn meter<'a>(&self, account: &'a Account) -> Meter<'a> {

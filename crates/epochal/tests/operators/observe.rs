@@ -168,3 +168,18 @@ fn a_damaged_identity_is_counted_at_a_start() {
     server.restart();
     assert_eq!(server.client().get("/_epochal/status").ok()["nodes"][0]["damage_found"], 1);
 }
+
+/// A silent node is waited for for 300 ms, so any other answer would be a late one.
+#[test]
+fn what_asks_every_node_keeps_to_its_timeout_while_one_is_silent() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    create_shop(&client);
+    cluster.freeze(2);
+    for path in ["_epochal/status", "_nodes", "metrics", "_cat/nodes", "_cat/health", "_cat/shards", "_cat/indices"] {
+        wait_until(&format!("{path} keeps to its timeout"), || {
+            client.get(&format!("/{path}?timeout=100ms")).status == 503
+        });
+        wait_until(&format!("{path} is answered"), || client.get(&format!("/{path}")).status == 200);
+    }
+}

@@ -9,7 +9,7 @@ use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::{Read, Reader, ReplicaUsage};
 use epochal_model::{Index, NodeState, NodeStatus, ReplicaSet, TableUsage};
-use futures::future::{join, join3};
+use futures::future::join;
 use serde_json::{Map, Value as Json, json};
 use std::{collections::BTreeMap, future::ready, sync::Arc};
 use tokio::time::timeout;
@@ -28,7 +28,9 @@ pub async fn indices(mut request: Request<'_>, name: Option<&str>, census: &Cens
     account.charge(indexes.len() * ROW_BYTES)?;
     let ids = Vec::from_iter(indexes.iter().map(|index| index.id));
     let counts = timeout(deadline.left(), census.count(gateway, &ids));
-    let (status, usage, counts) = join3(gateway.shared_status(), gateway.shared_usage(), counts).await;
+    let (heard, counts) =
+        join(deadline.hear_nodes(join(gateway.shared_status(), gateway.shared_usage())), counts).await;
+    let (status, usage) = heard?;
     let counts = counts.unwrap_or_default();
     let mut by_index = BTreeMap::<_, Vec<_>>::new();
     for table in usage.iter().flat_map(|it| &it.usage.tables) {
@@ -56,7 +58,8 @@ pub async fn nodes(mut request: Request<'_>) -> Result<Reply> {
     let heads = ["name", "zone", "address", "node.roles", "cluster_manager", "state", "lag", "store.size"];
     let mut table = Table::new(heads, &mut request)?;
     request.finish_without_body()?;
-    let (status, usage) = join(request.gateway.shared_status(), request.gateway.shared_usage()).await;
+    let (status, usage) =
+        request.deadline.hear_nodes(join(request.gateway.shared_status(), request.gateway.shared_usage())).await?;
     let mut nodes = Vec::from_iter(&status.nodes);
     nodes.sort_by_key(|it| (&it.member.zone, it.member.name.len(), &it.member.name));
     for NodeStatus { member, state, .. } in nodes {
@@ -96,7 +99,8 @@ pub async fn health(mut request: Request<'_>) -> Result<Reply> {
         ("unassign", "unassigned_shards"),
         ("pending_tasks", "number_of_pending_tasks"),
     ];
-    let health = describe_health(&*request.gateway.shared_status().await, None, request.gateway.copies(), false);
+    let status = request.deadline.hear_nodes(request.gateway.shared_status()).await?;
+    let health = describe_health(&status, None, request.gateway.copies(), false);
     let cell = |value: &Json| Cell::Text(value.as_str().map_or_else(|| value.to_string(), String::from));
     // OpenSearch's `epoch` is the time in seconds since 1970.
     let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -154,8 +158,7 @@ const ROW_BYTES: usize = 1536;
 pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let heads = ["index", "shard", "set", "state", "node", "zone", "lag"];
     let mut table = Table::new(heads, &mut request)?;
-    let gateway = request.gateway;
-    let account = request.account;
+    let Request { gateway, account, deadline, .. } = request;
     let read = read_indexes(request, name).await?;
     let indexes = match &read.value {
         Ok(indexes) => indexes,
@@ -163,7 +166,7 @@ pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
     };
     let rows = gateway.copies() * indexes.iter().map(|index| index.shards as usize).sum::<usize>();
     account.charge(rows * ROW_BYTES)?;
-    let status = gateway.shared_status().await;
+    let status = deadline.hear_nodes(gateway.shared_status()).await?;
     let unknown = || epochal_model::ErrorKind::Unavailable.because("no member of the coordinator answered in time");
     let progress = status.progress.as_ref().ok_or_else(unknown)?;
     let nodes: BTreeMap<&String, &NodeStatus> = status.nodes.iter().map(|node| (&node.member.name, node)).collect();

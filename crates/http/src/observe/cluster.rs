@@ -48,7 +48,7 @@ pub fn greet(request: Request<'_>, node_name: &str) -> Result<Reply> {
 
 pub async fn status(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
-    let status = request.gateway.shared_status().await;
+    let status = request.deadline.hear_nodes(request.gateway.shared_status()).await?;
     let summary = Reply::ok(&json!({
         "watermark": status.watermark,
         "leader": status.leader,

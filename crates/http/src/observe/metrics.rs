@@ -25,7 +25,8 @@ pub async fn scrape(request: Request<'_>, traffic: &Traffic, scope: Scope) -> Re
     gauges.of_searches(request.gateway.search_times());
     gauges.of_guesses(request.gateway.guesses());
     if scope == Scope::Cluster {
-        let (status, usage) = join(request.gateway.shared_status(), request.gateway.shared_usage()).await;
+        let (status, usage) =
+            request.deadline.hear_nodes(join(request.gateway.shared_status(), request.gateway.shared_usage())).await?;
         gauges.of_nodes(&status);
         gauges.of_disks(&status);
         status.progress.iter().for_each(|progress| gauges.of_progress(progress, &status.nodes));

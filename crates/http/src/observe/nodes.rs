@@ -48,7 +48,7 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
     let patterns = Vec::from_iter(names.split(',').map(pattern));
 
     let mut nodes = Map::new();
-    for node in &request.gateway.shared_status().await.nodes {
+    for node in &request.deadline.hear_nodes(request.gateway.shared_status()).await?.nodes {
         let name = &node.member.name;
         if node.state == NodeState::Unreachable || !patterns.iter().any(|pattern| pattern.fits(name)) {
             continue;
