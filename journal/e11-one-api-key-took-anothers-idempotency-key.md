@@ -41,7 +41,7 @@ with a new API key. A 422 only for the same URL would not do either: the manual 
 So the fix is undone, as the old bug is the lesser. It takes a `write` key, which may delete every document anyway, and a key that can be guessed. Its victim is told that nothing was applied, and can choose another key.
 A key's owner now says only whose room its receipt takes up, so that fix stays.
 
-**The tests.** `an_idempotency_key_with_another_body_is_refused_under_any_api_key` and `a_key_that_comes_with_an_api_key_takes_one_place` failed before. The test for the upgrade now demands the 422 too.
+**The tests.** `an_idempotency_key_with_another_body_is_refused_under_any_api_key` failed before. `a_key_that_comes_with_an_api_key_takes_one_place` is for the count. The test for the upgrade now demands the 422 too.
 `no_api_key_can_take_the_idempotency_key_of_another` is expected to fail.
 
 **What it cost.** Two applications that both count their keys from 1 get each other's 422s, as on `de33e19`. A rule of version 7 has changed, and no format.
