@@ -103,6 +103,10 @@ impl Failure {
         self.kind == Some(ErrorKind::OverBudget)
     }
 
+    pub fn is_pin_missing(&self) -> bool {
+        self.kind == Some(ErrorKind::PinMissing)
+    }
+
     pub fn is_key_reused(&self) -> bool {
         self.kind == Some(ErrorKind::KeyReused)
     }

@@ -281,6 +281,41 @@ fn a_scroll_of_an_alias_begins_on_one_side_of_a_switch() {
     });
 }
 
+/// Each epoch deletes the index that the one before could have pinned.
+#[test]
+fn a_scroll_does_not_wait_for_deletions_to_end() {
+    const INDEXES: usize = 400;
+    let cluster = crate::harness::Cluster::start(3);
+    let client = &cluster.client(0);
+    let name = |number: usize| format!("shop-{number}");
+    let documents = (0..INDEXES).flat_map(|number| [json!({"index": {"_index": name(number)}}), json!({})]);
+    for some in Vec::from_iter(documents).chunks(40) {
+        assert_eq!(client.post_lines("/_bulk?timeout=60s", some.to_vec()).ok()["errors"], false);
+    }
+    client.put("/shop-0/_alias/shop?timeout=60s", json!({})).ok();
+
+    let is_over = &AtomicBool::new(false);
+    let switch = |number: usize| {
+        let (add, remove) = (json!({"index": name(number), "alias": "shop"}), json!({"index": name(number - 1)}));
+        client.post("/_aliases?timeout=60s", json!({"actions": [{"add": add}, {"remove_index": remove}]})).ok();
+    };
+    let scroll = |target: &str| {
+        let page = client.get(&format!("/{target}/_search?scroll=1m&timeout=60s")).ok();
+        assert_eq!(page["hits"]["total"]["value"], 1);
+    };
+    std::thread::scope(|scope| {
+        let switcher = scope.spawn(|| (1..INDEXES).take_while(|_| !is_over.load(SeqCst)).for_each(switch));
+        for _ in 0..2 {
+            // The coordinator looks up an alias, but a pattern is pinned by the name of its index.
+            ["shop", "*hop"].into_iter().for_each(scroll);
+            let no_match = json!({"query": {"ids": {"values": ["none"]}}});
+            assert_eq!(client.post("/shop/_delete_by_query", no_match).ok()["total"], 0);
+        }
+        assert!(!switcher.is_finished(), "they waited for the last switch");
+        is_over.store(true, SeqCst);
+    });
+}
+
 /// A scroll that had to begin again could do so for ever. Here it would be refused, as only one pin is to be had.
 #[test]
 fn a_scroll_of_an_alias_begins_at_its_first_attempt_however_often_that_is_switched() {

@@ -197,14 +197,39 @@ impl Gateway {
                 }
             }
         };
-        punctual::by(deadline, pin!(read)).await.unwrap_or_else(|| {
-            let goal = options.min_epoch.map(|epoch| format!(" at epoch {epoch} or later")).unwrap_or_default();
-            let cause = match self.is_connected() {
-                true => "a replica set may be out of reach or busy, or the epoch not yet visible",
-                false => "no majority of the coordinator is in reach",
-            };
-            Err(ErrorKind::Unavailable.because(format!("no answer{goal} within {:?}: {cause}", options.timeout)))
-        })
+        punctual::by(deadline, pin!(read)).await.unwrap_or_else(|| Err(self.no_answer(options)))
+    }
+
+    /// Like a read under a pin, at a confirmed epoch that has none. Once that is collected, the pin is said to be missing.
+    pub async fn read_unpinned<T, F: Future<Output = Result<T, Error>> + Send>(
+        &self,
+        account: &Account,
+        epoch: Epoch,
+        timeout: Duration,
+        body: impl Fn(Reader) -> F + Send + Sync,
+    ) -> Result<Read<T>, Error> {
+        let resources = Resources { account, began: Instant::now(), deadline: deadline(timeout) };
+        let read = async {
+            let ticket = self.ticket()?;
+            let view = self.0.watermarks.fresh().await?;
+            if !(view.catalog.complete_from..=view.epoch).contains(&epoch) {
+                return Err(pin_missing());
+            }
+            let kind = Kind::Pinned { index: None, opened: None, is_of_version_6: false };
+            let value = self.run(ticket, resources, &view, epoch, kind, body).await.map_err(|_| pin_missing())??;
+            Ok(Read::fresh(epoch, value))
+        };
+        let options = ReadOptions { min_epoch: None, pin: None, timeout };
+        punctual::by(resources.deadline, pin!(read)).await.unwrap_or_else(|| Err(self.no_answer(options)))
+    }
+
+    fn no_answer(&self, options: ReadOptions) -> Error {
+        let goal = options.min_epoch.map(|epoch| format!(" at epoch {epoch} or later")).unwrap_or_default();
+        let cause = match self.is_connected() {
+            true => "a replica set may be out of reach or busy, or the epoch not yet visible",
+            false => "no majority of the coordinator is in reach",
+        };
+        ErrorKind::Unavailable.because(format!("no answer{goal} within {:?}: {cause}", options.timeout))
     }
 
     /// For how much longer a stale answer may be sent, or else the refusal to send in its place.
@@ -297,16 +322,15 @@ impl Gateway {
             let reason = format!("min_epoch is {least}, but the point in time is at epoch {epoch}");
             return Err(ErrorKind::IllegalArgument.because(reason));
         }
-        let missing = || ErrorKind::PinMissing.because("the point in time has expired or was closed; open a new one");
         let ticket = self.ticket()?;
         let view = self.0.watermarks.fresh().await?;
-        let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(missing)?;
+        let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(pin_missing)?;
         let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
         let is_of_version_6 = info.index.is_some() && info.opened.0.is_none();
         let opened = opening::time_of(info, view.epoch, self.0.wall_time());
         let kind = Kind::Pinned { index: info.index, opened, is_of_version_6 };
         let (open, value) = join(renewal, self.run(ticket, resources, &view, epoch, kind, body)).await;
-        let value = if open? { value.map_err(|_| missing())?? } else { return Err(missing()) };
+        let value = if open? { value.map_err(|_| pin_missing())?? } else { return Err(pin_missing()) };
         Ok(Read::fresh(epoch, value))
     }
 
@@ -491,6 +515,11 @@ impl Reader {
 
     pub(crate) fn has_index(&self, id: IndexId) -> bool {
         self.catalog.indexes_at(self.epoch).any(|index| index.id == id)
+    }
+
+    /// Whether an index of its epoch is known to have been deleted at a later one.
+    pub fn is_deleted_since(&self, id: IndexId) -> bool {
+        self.catalog.current().all(|index| index.id != id)
     }
 
     /// The index that the point in time was opened on, if this is one.
@@ -775,6 +804,10 @@ impl Groups for IndexAtEpoch<'_> {
         let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
         Ok(documents.into_iter().map(|document| (document.epoch, document.source.unwrap_or_default())).collect())
     }
+}
+
+fn pin_missing() -> Error {
+    ErrorKind::PinMissing.because("the point in time has expired or was closed; open a new one")
 }
 
 fn collected() -> Error {

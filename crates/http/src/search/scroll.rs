@@ -58,8 +58,14 @@ pub struct Scroll {
     pit: PinUse,
     now: WallTime,
     cursor: Cursor,
-    /// Its keep-alive, until it has had a page. So long it may still go on to another epoch.
-    unread: Option<Duration>,
+}
+
+/// A scroll that has had its first page.
+pub struct Begun {
+    pub scroll: Scroll,
+    pub page: Read<Answer>,
+    /// Whether one of its indexes was deleted as it began, so that it has no pin, and no further page.
+    pub has_ended: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,19 +77,70 @@ struct PinUseAsJson {
 
 impl Scroll {
     /// `None` if the search is of no index, and so has nothing to pin.
-    pub async fn open(request: &Request<'_>, body: &SearchBody, keep_alive: Duration) -> Result<Option<Scroll>> {
+    ///
+    /// If an alias is switched or an index deleted before the first page is read, it begins again. That could go on for
+    /// as long as the deletions do, so from then on it settles for the first page of a scroll that has ended.
+    pub async fn begin(
+        request: &Request<'_>,
+        account: &Account,
+        body: &SearchBody,
+        keep_alive: Duration,
+        min_epoch: Option<Epoch>,
+    ) -> Result<Option<Begun>> {
+        let now = request.deadline.now;
+        let at = |pin| Scroll { pit: PinUse { pin, keep_alive: None }, now, cursor: Cursor::default() };
+        let mut is_again = false;
         loop {
             let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
             let choose = |reader| async move { own_fault(name_to_pin(&reader, body)) };
-            let Some(name) = request.read(options, choose).await?.value? else { return Ok(None) };
-            let now = request.deadline.now;
+            let chosen = request.read(options, choose).await?;
+            let Some(name) = chosen.value? else { return Ok(None) };
             let pin = match request.gateway.open_scroll_pin(&name, now, keep_alive, request.deadline.left()).await {
-                // It stands for no index by now, or for several.
-                Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => continue,
-                opened => opened?,
+                // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
+                Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => {
+                    Pin { epoch: chosen.epoch, token: 0 }
+                }
+                opened => {
+                    let mut scroll = at(opened?);
+                    match scroll.next(request, account, body, min_epoch).await {
+                        Ok(page) => return Ok(Some(Begun { scroll, page, has_ended: false })),
+                        Err(failure) => {
+                            scroll.close(request).await;
+                            if !failure.is_pin_missing() {
+                                return Err(failure);
+                            }
+                        }
+                    }
+                    scroll.pin()
+                }
             };
-            let pit = PinUse { pin, keep_alive: None };
-            return Ok(Some(Scroll { pit, now, cursor: Cursor::default(), unread: Some(keep_alive) }));
+            if std::mem::replace(&mut is_again, true) && Some(pin.epoch) >= min_epoch {
+                let mut scroll = at(pin);
+                if let Some(page) = scroll.only_page(request, account, body).await? {
+                    return Ok(Some(Begun { scroll, page, has_ended: true }));
+                }
+            }
+        }
+    }
+
+    /// The first page without the pin, if the scroll would have ended by now anyway, and its epoch can still be read.
+    async fn only_page(
+        &mut self,
+        request: &Request<'_>,
+        account: &Account,
+        body: &SearchBody,
+    ) -> Result<Option<Read<Answer>>> {
+        let now = self.now;
+        let read = |reader: Reader| async move {
+            let indexes = body.indexes(&reader).unwrap_or_default();
+            if !indexes.iter().any(|index| reader.is_deleted_since(index.id)) {
+                return Err(ended());
+            }
+            own_fault(page(&reader.asked_at(now), body, Cursor::default()).await)
+        };
+        match request.gateway.read_unpinned(account, self.pin().epoch, request.deadline.left(), read).await {
+            Err(error) if error.kind == ErrorKind::PinMissing => Ok(None),
+            read => self.turn(read?).map(Some),
         }
     }
 
@@ -95,21 +152,24 @@ impl Scroll {
         body: &SearchBody,
         min_epoch: Option<Epoch>,
     ) -> Result<Read<Answer>> {
-        let Read { epoch, stale, expiry, value } = loop {
-            let options = ReadOptions { min_epoch, pin: Some(self.pit), timeout: request.deadline.left() };
-            let Scroll { now, ref cursor, .. } = *self;
-            let read =
-                |reader: Reader| async move { own_fault(page(&reader.asked_at(now), body, cursor.clone()).await) };
-            match (request.gateway.read_for(account, options, read).await, self.unread) {
-                // An alias was switched, or an index deleted, as the scroll began.
-                (Err(error), Some(keep_alive)) if error.kind == ErrorKind::PinMissing => {
-                    let reopened = Scroll::open(request, body, keep_alive).await?.ok_or(error)?;
-                    std::mem::replace(self, reopened).close(request).await;
-                }
-                (read, _) => break read?,
+        let options = ReadOptions { min_epoch, pin: Some(self.pit), timeout: request.deadline.left() };
+        let Scroll { now, ref cursor, .. } = *self;
+        let read = |reader: Reader| async move {
+            let pinned = reader.pinned_index().ok_or_else(ended)?;
+            // A pin ends with its index, so that must be one of the scroll's own.
+            let is_foreign = |own: Vec<Arc<Index>>| !own.is_empty() && own.iter().all(|index| index.id != pinned.id);
+            if cursor.total.is_none() && body.indexes(&reader).is_ok_and(is_foreign) {
+                return Err(ended());
             }
+            own_fault(page(&reader.asked_at(now), body, cursor.clone()).await)
         };
-        self.unread = None;
+        let read = request.gateway.read_for(account, options, read).await?;
+        self.turn(read)
+    }
+
+    /// Moves on past a page.
+    fn turn(&mut self, read: Read<Result<(Answer, Cursor)>>) -> Result<Read<Answer>> {
+        let Read { epoch, stale, expiry, value } = read;
         let (answer, cursor) = value?;
         self.cursor = cursor;
         Ok(Read { epoch, stale, expiry, value: answer })
@@ -131,7 +191,7 @@ impl Scroll {
     }
 
     /// If this fails, the pin expires.
-    pub async fn close(self, request: &Request<'_>) {
+    pub async fn close(&self, request: &Request<'_>) {
         let _ = request.gateway.close_pins(vec![self.pit.pin], request.deadline.left()).await;
     }
 }
@@ -144,16 +204,14 @@ fn name_to_pin(reader: &Reader, body: &SearchBody) -> Result<Option<String>> {
     }
 }
 
+fn ended() -> Error {
+    ErrorKind::PinMissing.because("the scroll has ended")
+}
+
 async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
-    let ended = || ErrorKind::PinMissing.because("the scroll has ended");
-    let pinned = reader.pinned_index().ok_or_else(ended)?;
     let is_first = cursor.total.is_none();
     if is_first {
         let indexes = body.indexes(reader)?;
-        // A pin ends with its index, so that must be one of the scroll's own.
-        if !indexes.is_empty() && indexes.iter().all(|index| index.id != pinned.id) {
-            return Err(ended().into());
-        }
         cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
         if indexes.len() > 1 {
             body.check_scroll_of_several()?;
@@ -204,14 +262,14 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
     if let Some(timeout) = body.timeout {
         request.deadline.set(timeout);
     }
-    let Some(mut scroll) = Scroll::open(&request, &body, keep_alive).await? else {
+    let begun = Scroll::begin(&request, request.account, &body, keep_alive, min_epoch).await?;
+    let Some(Begun { scroll, page, .. }) = begun else {
         let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
         let body = &body;
         let nothing = |reader| async move { own_fault(several::run(&reader, body, Vec::new()).await) };
         return Ok(render(&request, request.read(options, nothing).await?, body, None, typed_keys));
     };
-    let first = scroll.next(&request, request.account, &body, min_epoch).await;
-    let outcome = first.and_then(|page| reply(&request, &scroll, parameters, page, &body, typed_keys));
+    let outcome = reply(&request, &scroll, parameters, page, &body, typed_keys);
     if outcome.is_err() {
         scroll.close(&request).await;
     }
@@ -238,7 +296,7 @@ pub async fn resume(mut request: Request<'_>, in_path: Option<&str>) -> Result<R
     let mut original = Request { params: Params::parse(&parameters)?, body: body.into(), ..request };
     let (mut body, typed_keys) = parse_search(&mut original, None)?;
     body.total_as_number = total_as_number;
-    let mut scroll = Scroll { pit, now, cursor, unread: None };
+    let mut scroll = Scroll { pit, now, cursor };
     let page = scroll.next(&original, original.account, &body, min_epoch).await?;
     reply(&original, &scroll, parameters.clone(), page, &body, typed_keys)
 }

@@ -131,13 +131,19 @@ impl Run<'_> {
     async fn begin(&mut self) -> Result<Stage> {
         let search = &self.job.search;
         let keep_alive = if self.key.is_some() { KEY_TTL } else { KEEP_ALIVE };
-        let Some(mut scroll) = Scroll::open(self.request, search, keep_alive).await? else {
-            return Ok(self.end(Counts::default()));
+        let (mut scroll, has_work) = loop {
+            let (account, first) = (self.request.account.part(), search.with_size(1));
+            let Some(begun) = Scroll::begin(self.request, &account, &first, keep_alive, None).await? else {
+                return Ok(self.end(Counts::default()));
+            };
+            match (begun.has_ended, !begun.page.value.documents.is_empty() && self.job.max_docs > 0) {
+                (false, has_work) => break (begun.scroll, has_work),
+                (true, false) => return Ok(self.end(Counts::default())),
+                // Its matches cannot be read, but those of a later epoch may.
+                (true, true) => {}
+            }
         };
-        // Until it has had a page, a scroll may go on to another epoch.
-        let first = scroll.next(self.request, &self.request.account.part(), &search.with_size(1), None).await;
         self.pins.insert(scroll.pin());
-        let has_work = !first?.value.documents.is_empty() && self.job.max_docs > 0;
         scroll.rewind();
         let destination = match &self.job.task {
             Task::Copy(destination) => match self.find(destination, &scroll, has_work).await? {

@@ -1,0 +1,17 @@
+# B18: A scroll chased an alias that was switched again and again
+
+**How it showed.** Found by the check of promises, with seeds 4138 and 4321. With no fault, a scroll of an alias got a 503 after 2 s, while that alias was switched about three times a second and each old index deleted.
+In `tools/reproducers/scroll_chases_a_switched_alias.py` each epoch has a switch, and no scroll began until they ended.
+
+**The cause.** A pin ends with its index, and [a scroll that loses its pin before its first page begins again](b18-scroll-saw-half-an-alias-switch.md). Its attempts wait for the same epochs as the switches do, so the two fall into step.
+
+**The fix.** It begins again once. If it loses again, and one of its own indexes has been deleted since the epoch that it had, it reads its first page at that epoch without a pin. That is what it would have
+answered had the deletion come a moment later, and as then, the next page is a 404. An epoch stays readable for six seconds, pinned or not.
+
+**Siblings.** A pattern or a list, whose first index is deleted before it can be pinned, takes the same way. A request by a query ends there if it has no match. If it has any, it still tries until its
+`timeout`, since it needs an index that lasts until its matches have been read. So does a scroll of a pattern or a list of aliases that move in every epoch, with nothing deleted.
+A point in time is opened by one proposal, and a backup's pin outlives deletions, so neither ever begins again.
+
+**The test.** `a_scroll_does_not_wait_for_deletions_to_end`, which failed first.
+
+**What it cost.** Nothing for a scroll that meets no deletion. No format has changed.
