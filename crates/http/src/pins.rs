@@ -6,7 +6,7 @@ use crate::manage::selection::Selection;
 use crate::params::parse_duration;
 use crate::reply::Reply;
 use crate::request::Request;
-use epochal_gateway::{Pin, PinInfo, PinUse};
+use epochal_gateway::{Pin, PinInfo, PinUse, ReadOptions};
 use epochal_model::Epoch;
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -21,12 +21,9 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     // They have nothing to choose among, as the one index must exist.
     Selection::from_params(&mut request.params)?;
     request.params.flag("allow_partial_pit_creation")?;
-    let options = request.read_options(None)?;
+    let min_epoch = request.read_options(None)?.min_epoch;
     request.finish_without_body()?;
-    if options.min_epoch.is_some() {
-        // The pin's epoch is fresh, so it is at least that of any read before it.
-        request.gateway.read(options, |_| async { Ok(()) }).await?;
-    }
+    wait_for(&request, min_epoch).await?;
     let pin = request.gateway.open_pin(index, request.deadline.now, keep_alive, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({
         "pit_id": encode(pin),
@@ -34,6 +31,15 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
         "creation_time": request.deadline.now.0,
         "epoch": pin.epoch,
     })))
+}
+
+/// Has a pin that is opened next be of this epoch or a later one. A pin's is fresh, so at least that of any read before it.
+pub async fn wait_for(request: &Request<'_>, min_epoch: Option<Epoch>) -> Result<()> {
+    if min_epoch.is_some() {
+        let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
+        request.gateway.read(options, |_| async { Ok(()) }).await?;
+    }
+    Ok(())
 }
 
 pub async fn close(request: Request<'_>) -> Result<Reply> {

@@ -281,6 +281,15 @@ fn a_scroll_of_an_alias_begins_on_one_side_of_a_switch() {
     });
 }
 
+#[test]
+fn a_scroll_waits_for_its_min_epoch() {
+    let (_server, client) = shop();
+    let least = client.get("/shop/_count").ok()["epoch"].as_u64().unwrap() + 4;
+    let page = client.get(&format!("/shop/_search?scroll=1m&min_epoch={least}&timeout=60s")).ok();
+    assert!(page["epoch"].as_u64().unwrap() >= least);
+    client.get(&format!("/shop/_search?scroll=1m&min_epoch={}&timeout=200ms", least + 1000)).expect(503);
+}
+
 /// Each epoch deletes the index that the one before could have pinned.
 #[test]
 fn a_scroll_does_not_wait_for_deletions_to_end() {

@@ -85,7 +85,6 @@ impl Scroll {
         account: &Account,
         body: &SearchBody,
         keep_alive: Duration,
-        min_epoch: Option<Epoch>,
     ) -> Result<Option<Begun>> {
         let now = request.deadline.now;
         let at = |pin| Scroll { pit: PinUse { pin, keep_alive: None }, now, cursor: Cursor::default() };
@@ -102,7 +101,7 @@ impl Scroll {
                 }
                 opened => {
                     let mut scroll = at(opened?);
-                    match scroll.next(request, account, body, min_epoch).await {
+                    match scroll.next(request, account, body, None).await {
                         Ok(page) => return Ok(Some(Begun { scroll, page, has_ended: false })),
                         Err(failure) => {
                             scroll.close(request).await;
@@ -114,7 +113,7 @@ impl Scroll {
                     scroll.pin()
                 }
             };
-            if std::mem::replace(&mut is_again, true) && Some(pin.epoch) >= min_epoch {
+            if std::mem::replace(&mut is_again, true) {
                 let mut scroll = at(pin);
                 if let Some(page) = scroll.only_page(request, account, body).await? {
                     return Ok(Some(Begun { scroll, page, has_ended: true }));
@@ -262,8 +261,8 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
     if let Some(timeout) = body.timeout {
         request.deadline.set(timeout);
     }
-    let begun = Scroll::begin(&request, request.account, &body, keep_alive, min_epoch).await?;
-    let Some(Begun { scroll, page, .. }) = begun else {
+    pins::wait_for(&request, min_epoch).await?;
+    let Some(Begun { scroll, page, .. }) = Scroll::begin(&request, request.account, &body, keep_alive).await? else {
         let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
         let body = &body;
         let nothing = |reader| async move { own_fault(several::run(&reader, body, Vec::new()).await) };

@@ -133,7 +133,7 @@ impl Run<'_> {
         let keep_alive = if self.key.is_some() { KEY_TTL } else { KEEP_ALIVE };
         let (mut scroll, has_work) = loop {
             let (account, first) = (self.request.account.part(), search.with_size(1));
-            let Some(begun) = Scroll::begin(self.request, &account, &first, keep_alive, None).await? else {
+            let Some(begun) = Scroll::begin(self.request, &account, &first, keep_alive).await? else {
                 return Ok(self.end(Counts::default()));
             };
             match (begun.has_ended, !begun.page.value.documents.is_empty() && self.job.max_docs > 0) {
