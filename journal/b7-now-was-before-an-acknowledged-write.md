@@ -1,5 +1,7 @@
 # B7: `now` was before an acknowledged write
 
+The 150 ms that this left to a cluster without writes [are gone too](t-now-was-not-the-gateways-clock.md).
+
 **How it showed.** In the simulation, a client dated a write by the gateways' clock, had it acknowledged, and then got a `now` that was up to 87 ms earlier. A search for all that is dated up to `now`
 would miss it. On `de33e19`, `now` was the gateway's clock, so that could not happen.
 

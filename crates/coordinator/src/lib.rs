@@ -26,8 +26,8 @@ pub use epochal_consensus::Config as Seat;
 pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,
-    MAX_LAG_OF_NOW, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, SealedTime,
-    Sender, Share, Stride, Transfer, Verdict, is_near,
+    MAX_LEAD_OF_TICK, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share,
+    Stride, Transfer, Verdict,
 };
 pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;

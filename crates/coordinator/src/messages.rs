@@ -4,9 +4,9 @@ use crate::proposal::{Admission, Registration};
 use crate::roster::Change;
 use crate::tuning::client::LARGE_PROPOSAL_BYTES;
 use crate::{Catalog, Fingerprint, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
-use crate::{Intent, Omitted, SealedTime};
+use crate::{Intent, Omitted};
 use epochal_compat::Since;
-use epochal_model::{Epoch, Index, IndexId, LogTime, NodeId, Progress, ReplicaSet};
+use epochal_model::{Epoch, Index, IndexId, LogTime, NodeId, Progress, ReplicaSet, WallTime};
 use epochal_platform::requests;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -209,7 +209,7 @@ pub struct Watermark {
     /// What is needed to [complete](Catalog::complete) the catalog.
     pub omitted: Since<7, Omitted>,
     /// What `now` means at each epoch that the asker may read on this answer's word, up to `sealed`.
-    pub times_of_day: Since<7, Vec<(Epoch, SealedTime)>>,
+    pub times_of_day: Since<7, Vec<(Epoch, WallTime)>>,
 }
 
 /// Asks for the roster, if it is newer than this version and has a layout. Until then it changes with each founding

@@ -165,30 +165,8 @@ pub enum Intent {
     Tick(WallTime),
 }
 
-/// An epoch's time of day may be this long before a read's arrival, and still be its `now`. That spares a cluster
-/// without writes an epoch for each read.
-pub const MAX_LAG_OF_NOW: Duration = Duration::from_millis(150);
-
-/// Whether an epoch's time of day is at most `lag` behind a clock, and no further ahead than [`MAX_LAG_OF_NOW`].
-pub fn is_near(time_of_day: WallTime, clock: WallTime, lag: Duration) -> bool {
-    (-(lag.as_millis() as i64)..=MAX_LAG_OF_NOW.as_millis() as i64).contains(&time_of_day.0.saturating_sub(clock.0))
-}
-
-/// What `now` means at an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SealedTime {
-    /// The time of day.
-    pub time: WallTime,
-    /// Whether there is a recent write, in this epoch or an earlier one. Nothing tells by whose clock that is dated.
-    pub may_precede_a_write: bool,
-}
-
-impl SealedTime {
-    /// For a time that is known apart from its epoch's writes.
-    pub fn unchecked(time: WallTime) -> SealedTime {
-        SealedTime { time, may_precede_a_write: true }
-    }
-}
+/// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.
+pub const MAX_LEAD_OF_TICK: Duration = Duration::from_millis(150);
 
 /// As many older rows as one epoch should transfer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -133,7 +133,7 @@ impl<'a> Request<'a> {
 /// When a request must be answered, counted from the arrival of its head at this machine.
 pub struct Deadline {
     arrived: Instant,
-    /// When it arrived, by the wall clock. What `now` means is no further from this than a read allows.
+    /// When it arrived, by the wall clock. A fresh read's `now` is no earlier.
     pub now: WallTime,
     timeout: OnceLock<Duration>,
 }

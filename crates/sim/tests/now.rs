@@ -5,7 +5,11 @@ use epochal_model::{Epoch, ErrorKind::Unavailable, WallTime};
 use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork};
 use epochal_sim::{Client, Shape, Simulation};
 use futures::future::{join, join_all};
-use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 
 const GATEWAYS: [usize; 3] = [0, 3, 6];
@@ -13,7 +17,6 @@ const MEMBERS: [usize; 3] = [1, 4, 7];
 const REPLICAS: [usize; 3] = [2, 5, 8];
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
-const MAX_LAG: i64 = 150;
 
 fn play(story: impl AsyncFn(&Simulation)) {
     for seed in 0..4 {
@@ -22,17 +25,17 @@ fn play(story: impl AsyncFn(&Simulation)) {
     }
 }
 
-/// Asserts that the answer's `now` is from while the read ran, or hardly earlier, by a clock that is `lead` ahead.
+/// Asserts that the answer's `now` is from while the read ran, by a clock that is `lead` ahead.
 async fn read_now(simulation: &Simulation, client: &mut Client<'_>, gateway: usize, lead: Duration) -> Read<WallTime> {
     let clock = || simulation.wall_time().0 + lead.as_millis() as i64;
     let sent = clock();
     let read = client.read_now(gateway).await.unwrap();
-    assert!((sent - MAX_LAG..=clock()).contains(&read.value.0), "{read:?}, sent at {sent}");
+    assert!((sent..=clock()).contains(&read.value.0), "{read:?}, sent at {sent}");
     read
 }
 
-/// Reads through every gateway for some seconds, and asserts that no epoch has two times. Gives the number of epochs.
-async fn assert_one_time_an_epoch(simulation: &Simulation, leads: [Duration; 3]) -> usize {
+/// Reads through every gateway for some seconds, and asserts that no epoch has two times.
+async fn assert_one_time_an_epoch(simulation: &Simulation, leads: [Duration; 3]) {
     let times = &RefCell::new(BTreeMap::<Epoch, WallTime>::new());
     let newest = &RefCell::new(Epoch(0));
     let end = Instant::now() + 3 * SECOND;
@@ -50,12 +53,23 @@ async fn assert_one_time_an_epoch(simulation: &Simulation, leads: [Duration; 3])
         }
     };
     join_all(GATEWAYS.into_iter().zip(leads).cycle().take(6).map(keep_reading)).await;
-    times.borrow().len()
 }
 
 #[test]
-fn an_idle_cluster_seals_a_few_epochs_to_keep_now_moving() {
-    play(async |simulation| assert!(assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await < 100));
+fn now_is_never_before_a_read_though_the_cluster_is_idle() {
+    play(async |simulation| {
+        sleep(10 * SECOND).await;
+        assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
+    });
+}
+
+#[test]
+fn reads_that_come_together_share_their_ticks() {
+    play(async |simulation| {
+        let read = async |_| read_now(simulation, &mut simulation.client(), GATEWAYS[0], Duration::ZERO).await.epoch;
+        let epochs = BTreeSet::from_iter(join_all((0..50).map(read)).await);
+        assert!(epochs.len() <= 3, "{epochs:?}");
+    });
 }
 
 #[test]
@@ -160,11 +174,13 @@ fn a_read_of_now_does_not_wait_for_an_election() {
 }
 
 #[test]
-fn now_is_not_the_time_of_a_leader_that_is_half_a_second_ahead() {
-    play(async |simulation| {
-        MEMBERS.iter().for_each(|&member| simulation.cluster.set_wall_clock_lead(member, SECOND / 2));
-        assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
-    });
+fn now_is_not_ahead_of_the_gateways_clock_though_the_leaders_is() {
+    for lead in [SECOND / 10, SECOND / 2] {
+        play(async |simulation| {
+            MEMBERS.iter().for_each(|&member| simulation.cluster.set_wall_clock_lead(member, lead));
+            assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
+        });
+    }
 }
 
 #[test]

@@ -3,9 +3,8 @@
 //! It is the leader's, unless the first tick comes from a clock that disagrees. So a gateway's searches keep to its own
 //! clock, whoever else's is wrong.
 
-use crate::{Intent, is_near};
+use crate::{Intent, MAX_LEAD_OF_TICK};
 use epochal_model::WallTime;
-use std::time::Duration;
 
 /// That of the epoch being sealed.
 pub(super) struct TimeOfDay {
@@ -21,7 +20,8 @@ impl TimeOfDay {
     /// A tick that disagrees with an earlier one is left for the next epoch.
     pub fn admits(&mut self, intent: &Intent) -> bool {
         let Intent::Tick(wanted) = *intent else { return true };
-        let will_do = |time| is_near(time, wanted, Duration::ZERO);
+        let will_do =
+            |time: WallTime| (0..=MAX_LEAD_OF_TICK.as_millis() as i64).contains(&time.0.saturating_sub(wanted.0));
         if !std::mem::replace(&mut self.is_taken, true) && !will_do(self.time) {
             self.time = wanted;
         }

@@ -79,9 +79,7 @@ pub(crate) struct State {
     /// By idempotency key.
     receipts: Since<7, BTreeMap<u128, KeyReceipt>>,
     /// What `now` means at each epoch from the horizon on.
-    times_of_day: Since<7, BTreeMap<Epoch, SealedTime>>,
-    /// The last epoch that had a write.
-    last_write: Since<7, Epoch>,
+    times_of_day: Since<7, BTreeMap<Epoch, WallTime>>,
 }
 
 /// The epoch being sealed.
@@ -144,7 +142,7 @@ impl State {
     }
 
     /// Those of the sealed epochs from `first` on, as far as they are kept.
-    pub fn times_of_day(&self, first: Epoch) -> Vec<(Epoch, SealedTime)> {
+    pub fn times_of_day(&self, first: Epoch) -> Vec<(Epoch, WallTime)> {
         self.times_of_day.0.range(first..).map(|(&epoch, &time)| (epoch, time)).collect()
     }
 
@@ -208,7 +206,7 @@ impl State {
         self.sealed = self.sealed.next();
         self.clock += elapsed;
         if let Some(time) = time_of_day.0 {
-            self.note_time_of_day(time, &proposals);
+            self.times_of_day.0.insert(self.sealed, time);
         }
         emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
 
@@ -263,17 +261,8 @@ impl State {
         verdicts
     }
 
-    /// A write below the horizon is too old to be after any time that a gateway takes.
-    fn note_time_of_day(&mut self, time: WallTime, proposals: &[Proposal]) {
-        if proposals.iter().any(|proposal| matches!(proposal.intent, Intent::Write(_))) {
-            self.last_write.0 = self.sealed;
-        }
-        let may_precede_a_write = self.last_write.0 > self.horizon;
-        self.times_of_day.0.insert(self.sealed, SealedTime { time, may_precede_a_write });
-    }
-
     fn time_of_day(&self) -> Option<WallTime> {
-        self.times_of_day.0.get(&self.sealed).map(|sealed| sealed.time)
+        self.times_of_day.0.get(&self.sealed).copied()
     }
 
     /// No two proposals have the same id, and a leader counts the time that has elapsed in nanoseconds.

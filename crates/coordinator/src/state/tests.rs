@@ -667,19 +667,3 @@ fn a_batch_needs_two_different_stagers() {
     assert!(!state.lacks_stagers(&staged_by(vec![incarnation(0, 1), incarnation(2, 1)])));
     assert!(state.lacks_stagers(&staged_by(vec![incarnation(1, 1), incarnation(1, 1)])));
 }
-
-#[test]
-fn any_member_knows_that_a_time_of_day_may_be_before_a_write_until_the_horizon_passes_that() {
-    let mut state = cluster();
-    let mut seal = |has_write: bool, horizon| {
-        state = State::restore(&state.snapshot()).unwrap();
-        let id = ProposalId { gateway: 1, number: state.sealed.0 };
-        let proposals = Vec::from_iter(has_write.then(|| Proposal::new(id, LogTime(9), Intent::Write(batch()))));
-        state.seal(Seal { horizon, proposals, time_of_day: Since(Some(WallTime(100))), ..Seal::default() });
-        (state.sealed, state.times_of_day(state.sealed)[0].1.may_precede_a_write)
-    };
-    assert!(!seal(false, Epoch(0)).1);
-    let (written, precedes) = seal(true, Epoch(0));
-    assert!(precedes && seal(false, Epoch(0)).1);
-    assert!(!seal(false, written).1);
-}

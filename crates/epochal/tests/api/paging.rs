@@ -98,7 +98,7 @@ fn now_is_the_same_at_one_epoch_and_keeps_up_with_the_clock() {
         let sent = clock();
         let answer = client.post("/shop/_search?timeout=10m", search.clone()).ok();
         let now = answer["aggregations"]["past"]["buckets"][0]["to"].as_f64().unwrap();
-        assert!((sent - 200.0..=clock()).contains(&now), "{now} for a search that was sent at {sent}");
+        assert!((sent..=clock()).contains(&now), "{now} for a search that was sent at {sent}");
         assert_eq!(*times.entry(answer["epoch"].as_u64().unwrap()).or_insert(now), now);
     }
 }

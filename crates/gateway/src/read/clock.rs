@@ -1,15 +1,15 @@
 //! What `now` means to a read that has no point in time.
 //!
 //! Equal requests at one epoch get equal answers, so it is the time of day that was sealed with the epoch, and never
-//! anything else. But it must also keep up with the gateway's clock, and an idle cluster keeps an epoch for a second. So a
-//! read that asks for it and finds its epoch's too far off has a new epoch sealed, a *tick*, and starts again. A tick has its
-//! gateway's time if the leader's clock disagrees. Other reads never wait.
+//! anything else. But it must also be a time that the gateway's clock showed while the read ran. So a read that asks for
+//! it mostly has a new epoch sealed, a *tick*, and starts again. A tick has its gateway's time if the leader's clock
+//! disagrees. Other reads never wait.
 //!
 //! While no epoch can be had, no answer has both an equal `now` and a true one, so the read is refused. That holds on the
 //! minority side too: a stale answer may miss the latest writes, but not find an offer that has ended.
 
 use crate::{Shared, deadline};
-use epochal_coordinator::{Intent, Limits, MAX_LAG_OF_NOW, Outcome, SealedTime, is_near};
+use epochal_coordinator::{Intent, Limits, MAX_LEAD_OF_TICK, Outcome};
 use epochal_model::{Epoch, Error, ErrorKind, WallTime};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -18,15 +18,13 @@ use tokio::time::{Instant, sleep, timeout_at};
 const TICK_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(20);
 
-/// Whether an epoch's time of day will do for a read, given when that arrived, how long ago it chose the epoch, and what
-/// time it is by its gateway's clock.
+/// What time it was at an instant, and what time it is.
 ///
-/// A time from before its arrival must be before no write, and near that choice, since old writes are forgotten.
-pub(super) fn will_do(of_epoch: SealedTime, asked: WallTime, since_chosen: Duration, present: WallTime) -> bool {
-    // The clock may have been set back since.
-    let age = Duration::from_millis(present.0.saturating_sub(asked.0).max(0) as u64);
-    let lag = if of_epoch.may_precede_a_write { age } else { age.max(since_chosen.min(age) + MAX_LAG_OF_NOW) };
-    is_near(of_epoch.time, present, lag)
+/// The wall clock is read last. A pause between the two clocks then makes the instant seem later, and never earlier.
+pub(super) fn then_and_now(instant: Instant, wall_time: impl FnOnce() -> WallTime) -> (WallTime, WallTime) {
+    let age = instant.elapsed();
+    let present = wall_time();
+    (WallTime(present.0 - age.as_millis() as i64), present)
 }
 
 /// A confirmed epoch that a gateway had sealed for its time of day.
@@ -65,6 +63,14 @@ impl Shared {
         }
     }
 
+    /// Waits for this gateway's clock to reach a time of day, if that is from one which is only a little ahead.
+    pub(super) async fn wait_until(&self, time_of_day: Option<WallTime>) {
+        let lead = time_of_day.map_or(0, |time| time.0.saturating_sub(self.wall_time().0));
+        if (1..=MAX_LEAD_OF_TICK.as_millis() as i64).contains(&lead) {
+            sleep(Duration::from_millis(lead as u64)).await;
+        }
+    }
+
     /// Unless another read has just done so.
     fn begin_tick(self: &Arc<Self>) -> Instant {
         let since = Instant::now();
@@ -92,19 +98,13 @@ impl Shared {
     }
 }
 
-#[test]
-fn an_epochs_time_will_do_only_if_it_is_near_the_gateways() {
-    let offsets = [-86_400_000, -900, -100, 3100, 3900, 86_400_000].map(WallTime);
-    let offsets = offsets.map(|time| SealedTime { time, may_precede_a_write: false });
-    let judge =
-        |asked, seconds| offsets.map(|it| will_do(it, WallTime(asked), Duration::from_secs(seconds), WallTime(3000)));
-    assert_eq!(judge(0, 3), [false, false, true, true, false, false]);
-    assert_eq!(judge(0, 2), [false, false, false, true, false, false]);
-    assert_eq!(judge(86_400_000, 3), [false, false, false, true, false, false]);
-}
-
-#[test]
-fn a_time_that_may_precede_a_write_will_do_only_from_the_reads_arrival_on() {
-    let judge = |time| will_do(SealedTime::unchecked(WallTime(time)), WallTime(0), Duration::ZERO, WallTime(10));
-    assert_eq!([-1, 0, 160, 161].map(judge), [false, true, true, false]);
+#[tokio::test(start_paused = true)]
+async fn a_pause_between_reading_the_two_clocks_does_not_backdate_a_read() {
+    let began = Instant::now();
+    let wall_time_and_pause = || {
+        let _ = futures::FutureExt::now_or_never(tokio::time::advance(Duration::from_millis(500)));
+        WallTime(1000)
+    };
+    assert_eq!(then_and_now(began, wall_time_and_pause), (WallTime(1000), WallTime(1000)));
+    assert_eq!(began.elapsed(), Duration::from_millis(500));
 }

@@ -24,7 +24,7 @@ use crate::watermark::{Arrival, View};
 use crate::{Gateway, Pin, Shared, deadline, opening, punctual};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::{Catalog, Intent, SealedTime};
+use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
     Account, Alias, Document, Epoch, Error, ErrorKind, Found, Fuzzy, GroupId, Hit, Index, IndexId, PartitionId,
     Partitioning, Query, ReplicaSet, Search, Seq, Slot, SourceFilter, Term, WallTime,
@@ -115,9 +115,7 @@ struct Attempt {
     /// Set when a replica says that the epoch has been collected.
     outlived: AtomicBool,
     began: Instant,
-    /// When its epoch was chosen.
-    chosen: Instant,
-    time_of_day: Option<SealedTime>,
+    time_of_day: Option<WallTime>,
 }
 
 /// What a read may spend, over all of its attempts.
@@ -283,9 +281,10 @@ impl Gateway {
         resources: Resources<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Run<T>, Error> {
+        self.0.wait_until(time_of_day).await;
         let ticket = self.ticket()?;
         let mut view = self.0.watermarks.fresh().await?;
-        view.time_of_day = time_of_day.map(SealedTime::unchecked);
+        view.time_of_day = time_of_day;
         if view.catalog.complete_from > epoch {
             return Ok(Run::NeedsTickAfter(epoch));
         }
@@ -304,7 +303,8 @@ impl Gateway {
         let pin = self.0.open_pin(Holder::Cluster, deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let mut view = self.0.watermarks.fresh().await?;
-        view.time_of_day = view.catalog.pin(pin).and_then(|info| info.opened.0).map(SealedTime::unchecked);
+        view.time_of_day = view.catalog.pin(pin).and_then(|info| info.opened.0);
+        self.0.wait_until(view.time_of_day).await;
         let run = self.run(self.ticket()?, resources, &view, pin.epoch, Kind::Newest { stale: false }, body);
         let value = run.await.map_err(|_| collected())??;
         Ok(Read::fresh(pin.epoch, value))
@@ -348,7 +348,6 @@ impl Gateway {
         kind: Kind,
         body: impl Fn(Reader) -> F,
     ) -> Result<F::Output, Void> {
-        let chosen = Instant::now();
         let timeline = Timeline::new(&self.0.recorder, epoch, resources.began);
         let turn = match timeline.during(Phase::GatewayQueue, self.0.turns.take(ticket)).await {
             Ok(turn) => turn,
@@ -362,7 +361,6 @@ impl Gateway {
             needs_tick: AtomicBool::new(false),
             outlived: AtomicBool::new(false),
             began: resources.began,
-            chosen,
             time_of_day: view.time_of_day,
         });
         let gateway = self.0.clone();
@@ -431,26 +429,24 @@ impl Reader {
 
     /// What `now` means to it: when its point in time was opened, or else its epoch's time of day.
     ///
-    /// It fails if that is far from when the read was [asked](Self::asked_at), and the read then starts again at a new
-    /// epoch. So call it only for a request that depends on it.
+    /// It fails if that is from before the read was [asked](Self::asked_at), or has yet to come, and the read then starts
+    /// again at a new epoch. So call it only for a request that depends on it.
     pub fn now(&self) -> Result<WallTime, Error> {
         self.by_now(|now| now)
     }
 
     /// Something that follows from [`Self::now`]. If it is as coarse as `now/d`, an old epoch will mostly do.
     pub fn by_now<T: PartialEq>(&self, derive: impl Fn(WallTime) -> T) -> Result<T, Error> {
-        let present = self.gateway.wall_time();
-        let began = WallTime(present.0 - self.attempt.began.elapsed().as_millis() as i64);
+        let (began, present) = clock::then_and_now(self.attempt.began, || self.gateway.wall_time());
         let asked = self.asked.unwrap_or(began);
         match (self.kind, self.attempt.time_of_day) {
             (Kind::Pinned { opened, .. }, _) => return Ok(derive(opened.unwrap_or(asked))),
             (_, None) if self.cluster_version() < ClusterVersion::V7 => return Ok(derive(asked)),
             (_, None) => {}
             (_, Some(sealed)) => {
-                let derived = derive(sealed.time);
+                let derived = derive(sealed);
                 // If the clock has been set back, no tick could be as late as `asked`.
-                let arrived = WallTime(asked.0.min(began.0));
-                if clock::will_do(sealed, arrived, self.attempt.chosen.elapsed(), present) || derived == derive(asked) {
+                if (asked.0.min(began.0)..=present.0).contains(&sealed.0) || derived == derive(asked) {
                     return Ok(derived);
                 }
             }

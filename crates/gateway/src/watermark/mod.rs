@@ -15,8 +15,8 @@ use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use ages::Ages;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, SealedTime, Watermark};
-use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
+use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark};
+use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet, WallTime};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
 use futures::future::{join, join_all};
@@ -84,7 +84,7 @@ struct Heard {
     sealed: Epoch,
     time: LogTime,
     /// Those of the epochs from the last round's up to `sealed`.
-    times_of_day: BTreeMap<Epoch, SealedTime>,
+    times_of_day: BTreeMap<Epoch, WallTime>,
     catalog: Arc<Catalog>,
 }
 
@@ -119,7 +119,7 @@ pub(crate) struct View {
     pub epoch: Epoch,
     pub time: LogTime,
     /// What `now` means at the epoch, unless that was sealed before version 7.
-    pub time_of_day: Option<SealedTime>,
+    pub time_of_day: Option<WallTime>,
     pub catalog: Arc<Catalog>,
     /// The catalog has nothing from after this epoch.
     pub sealed: Epoch,
