@@ -64,6 +64,8 @@ pub struct Bookmark {
     pub began: Epoch,
     /// It replaces only one of an earlier step.
     pub step: u64,
+    /// If so, it does not replace one that a batch has followed.
+    pub starts_over: bool,
     /// What it takes to go on, or to answer.
     pub state: Vec<u8>,
 }

@@ -42,7 +42,8 @@ impl KeyReceipt {
     }
 
     fn is_overtaken_by(&self, intent: &Intent) -> bool {
-        matches!((self.bookmark(), intent), (Some(kept), Intent::Bookmark(new)) if new.step > kept.step)
+        let (Some(kept), Intent::Bookmark(new)) = (self.bookmark(), intent) else { return false };
+        new.step > kept.step && (!new.starts_over || self.batches.is_empty())
     }
 }
 

@@ -254,6 +254,20 @@ fn no_copy_of_a_request_by_a_query_repeats_a_batch_however_long_it_is_held_up() 
 }
 
 #[test]
+fn a_request_by_a_query_starts_over_or_has_its_first_batch_applied_and_never_both() {
+    for has_written in [false, true] {
+        let mut request = ByQuery(cluster());
+        let first = request.keep(Bookmark::default()).unwrap();
+        if has_written {
+            assert_eq!(request.write(&first, 1), Some(true));
+        }
+        let anew = Bookmark { step: 1, starts_over: true, ..first.clone() };
+        assert_eq!(request.keep(anew.clone()), Ok(if has_written { first.clone() } else { anew }));
+        assert_eq!(request.write(&first, 1), has_written.then_some(false));
+    }
+}
+
+#[test]
 fn a_bookmark_and_its_batches_are_kept_for_ten_minutes_after_the_last_batch() {
     let mut request = ByQuery(cluster());
     let first = request.keep(Bookmark::default()).unwrap();

@@ -125,6 +125,29 @@ fn copies_of_an_interrupted_request_by_a_query_finish_it_between_them() {
     assert_eq!(hits(&copied).iter().filter(|hit| hit["_version"] == 1).count(), 200);
 }
 
+/// The timeout grows, so that some attempts are refused between their pin and their first batch.
+#[test]
+fn the_retry_of_a_refused_request_by_a_query_finds_what_was_written_in_between() {
+    let server = Server::start();
+    let client = server.client();
+    let mut documents = 5000;
+    load(&client, "shop", documents, "old");
+    let mut timeout_ms = 2;
+    loop {
+        let keyed = client.with_header("Idempotency-Key", &timeout_ms.to_string());
+        let path = "/shop/_update_by_query?scroll_size=10000&conflicts=proceed";
+        let send = |timeout_ms: u64| keyed.post(&format!("{path}&timeout={timeout_ms}ms"), json!({}));
+        if send(timeout_ms).status == 503 {
+            client.post("/shop/_doc?timeout=60s", json!({"state": "new"})).expect(201);
+            documents += 1;
+            assert_eq!(send(120_000).ok()["total"], documents, "after {timeout_ms} ms");
+        } else if send(timeout_ms).status == 200 {
+            break;
+        }
+        timeout_ms += timeout_ms.div_ceil(6);
+    }
+}
+
 #[test]
 fn before_an_upgrade_is_finished_changes_take_a_key_and_no_copy_deletes_a_newer_index() {
     let mut server = Server::start_at(ClusterVersion::V6);

@@ -3,6 +3,8 @@
 //! With an `Idempotency-Key`, the coordinator keeps a bookmark of the last step, and each batch has a key of its own. A
 //! copy of the request goes on from the bookmark, at the same pin. So it makes the same batches, and is given the results
 //! of any that have been applied. Whatever it writes is bound to the bookmark, and is refused once that has moved or gone.
+//!
+//! Until a batch has been applied, the request may have been refused, and so a copy starts over at a new pin.
 
 use super::{Destination, Job, Task};
 use crate::failure::{Failure, Result};
@@ -91,16 +93,8 @@ impl Run<'_> {
         let mut step = 0;
         loop {
             if let Some(key) = self.key {
-                let state = serde_json::to_vec(&stage).expect("plain values serialize");
-                let own = Bookmark { began: self.bookmark.began, step, state };
-                let kept = self.request.gateway.bookmark(own.clone(), key, self.request.deadline.left()).await?;
-                stage = serde_json::from_slice(&kept.state).map_err(|_| Failure::panic())?;
-                step = kept.step;
-                if let Stage::Running(progress) = &stage {
-                    self.has_effect |= kept != own;
-                    self.pins.insert(progress.scroll.pin());
-                }
-                self.bookmark = kept;
+                stage = self.keep(key, step, &stage).await?;
+                step = self.bookmark.step;
             }
             let next = match stage {
                 Stage::New => self.begin().await,
@@ -118,6 +112,31 @@ impl Run<'_> {
             };
             step += 1;
         }
+    }
+
+    /// Has a bookmark kept, and gives the stage that holds, which may be another copy's.
+    async fn keep(&mut self, key: IdempotencyKey, step: u64, stage: &Stage) -> Result<Stage> {
+        let Run { request, .. } = *self;
+        let encode = |stage: &Stage| serde_json::to_vec(stage).expect("plain values serialize");
+        let decode = |kept: &Bookmark| serde_json::from_slice::<Stage>(&kept.state).map_err(|_| Failure::panic());
+        let own = Bookmark { began: self.bookmark.began, step, starts_over: false, state: encode(stage) };
+        let mut kept = request.gateway.bookmark(own.clone(), key, request.deadline.left()).await?;
+        if let Stage::Running(earlier) = decode(&kept)?
+            && (step, earlier.counts.batches) == (0, 0)
+        {
+            let anew = Bookmark { step: kept.step + 1, starts_over: true, state: encode(&Stage::New), ..kept };
+            kept = request.gateway.bookmark(anew.clone(), key, request.deadline.left()).await?;
+            if kept == anew {
+                earlier.scroll.close(request).await;
+            }
+        }
+        let stage = decode(&kept)?;
+        if let Stage::Running(progress) = &stage {
+            self.has_effect |= kept != own;
+            self.pins.insert(progress.scroll.pin());
+        }
+        self.bookmark = kept;
+        Ok(stage)
     }
 
     /// Any status but a 504 would tell the client that nothing was done.
@@ -260,7 +279,8 @@ impl Run<'_> {
                 }
             };
             progress.counts.batches += 1;
-            self.has_effect |= outcomes.iter().any(|outcome| outcome.result.is_ok());
+            // A copy does not start over after any batch, even one that has changed nothing.
+            self.has_effect |= key.is_some() || outcomes.iter().any(|outcome| outcome.result.is_ok());
             let mut unpaid = Vec::new();
             for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
                 match &outcome.result {

@@ -1,0 +1,14 @@
+# T: A refused request by a query kept its snapshot for its retry
+
+**How it showed.** Found by a tester of the promises. A `_reindex` or `_delete_by_query` with an `Idempotency-Key` got a 503, which says that it was not applied. Its retry got a 200, but missed the writes that had been
+acknowledged in between: `tools/reproducers/refused_by_query_keeps_its_snapshot.py`.
+
+**The cause.** The bookmark with the pin is kept before the first batch. If that batch was refused, the bookmark stayed, and the retry went on from it.
+
+**The fix.** A copy that finds a bookmark from before the first batch starts over, at a new pin, and closes the old one. Only the coordinator knows whether a batch has followed that bookmark, so it decides: either the
+copy starts over and the earlier one's batch is refused, or that batch stands and the copy goes on from it. An earlier copy that is still running joins the new one.
+And once a batch has been decided, even one that changed nothing, a failure is a 504.
+
+**The tests.** `the_retry_of_a_refused_request_by_a_query_finds_what_was_written_in_between` failed first. `a_request_by_a_query_starts_over_or_has_its_first_batch_applied_and_never_both` is for the coordinator's part.
+
+**What it cost.** A flag in a bookmark, in version 7. Such a retry takes four epochs more. A refused attempt still holds its pin until its retry comes, or for ten minutes.
