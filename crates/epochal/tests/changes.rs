@@ -228,6 +228,28 @@ fn commands_that_waited_for_the_lock_know_of_the_nodes_that_were_added_meanwhile
     }
 }
 
+#[test]
+fn replace_empties_the_directory_that_a_node_uses_or_says_why_not() {
+    let cluster = Cluster::start(3);
+    let (config, disk) = (cluster.dir.path().join("config/c1.toml"), tempfile::tempdir().unwrap());
+    let settings = fs::read_to_string(&config).unwrap();
+    fs::write(&config, format!("dir = {:?}\n{settings}", disk.path())).unwrap();
+    assert_refused(cluster.run(&["cluster", "replace", "c1"]), "Take that line out");
+    fs::write(&config, settings).unwrap();
+
+    // Like a mount point, a link stands for another disk, on which the node has to stay.
+    stdout(cluster.run(&["cluster", "down"]));
+    let data = &cluster.nodes()[2].dir;
+    harness::copy_files(data, disk.path());
+    fs::remove_dir_all(data).unwrap();
+    std::os::unix::fs::symlink(disk.path(), data).unwrap();
+    fs::write(disk.path().join("old"), "").unwrap();
+    cluster.up();
+    stdout(cluster.run(&["cluster", "replace", "c1"]));
+    assert!(data.is_symlink() && !disk.path().join("old").exists());
+    stdout(cluster.run(&["cluster", "down"]));
+}
+
 fn wait_for_the_lock(command: &harness::Stopping) {
     let pid = command.0.id().to_string();
     let is_waiting = |line: &str| line.contains("->") && line.split_whitespace().any(|word| word == pid);

@@ -90,8 +90,8 @@ impl<'a> Discovery<'a> {
         });
         let before = schema.extent();
         let templates = Templates::of(schema)?;
-        let outcome =
-            Growth { schema, templates: &templates, has_present_rules, yielder }.members("", &mut start.clone());
+        let outcome = Growth { schema, templates: &templates, has_present_rules, yielder, new_longs: Vec::new() }
+            .members("", &mut start.clone());
         let weight = self.weight + schema.weight_beyond(before);
         let check = || match check_fit(schema, before, source, leave) {
             Err(error) if !(self.has_precedents && is_too_costly(&error)) => Err(error),
@@ -221,6 +221,8 @@ struct Growth<'a> {
     templates: &'a Templates,
     has_present_rules: bool,
     yielder: Yielder<'a>,
+    /// The fields that have been made `long` only because this source's first value of them is whole.
+    new_longs: Vec<String>,
 }
 
 impl Growth<'_> {
@@ -252,7 +254,7 @@ impl Growth<'_> {
     fn map_if_unknown(&mut self, path: &str, cursor: &Cursor) -> Result<(), Error> {
         self.yielder.tick()?;
         if !self.may_map(path) {
-            return Ok(());
+            return self.check_against_first_value(path, cursor);
         }
         check_path(&self.schema.fields, path)?;
         let detected = match cursor.shape() {
@@ -263,10 +265,27 @@ impl Growth<'_> {
         if !self.map_parents(path)? {
             return Ok(());
         }
-        match self.choose(path, detected).filter(|_| self.may_map(path)) {
-            Some(definition) => self.add(path, definition),
-            None => Ok(()),
+        let as_fraction = (detected.name == "long").then(|| self.choose(path, Detected::fraction())).flatten();
+        let Some(definition) = self.choose(path, detected).filter(|_| self.may_map(path)) else { return Ok(()) };
+        if definition["type"] == "long" && as_fraction.is_some_and(|other| other["type"] != "long") {
+            self.new_longs.push(path.into());
         }
+        self.add(path, definition)
+    }
+
+    /// As a `long`, a field would lose the fractions of its very first document, and of every later one.
+    fn check_against_first_value(&self, path: &str, cursor: &Cursor) -> Result<(), Error> {
+        if cursor.shape() == Shape::Scalar
+            && self.new_longs.iter().any(|it| it == path)
+            && let Scalar::Number(digits) = cursor.clone().scalar()?
+            && digits.parse::<f64>().is_ok_and(|number| number.fract() != 0.0)
+        {
+            return Err(bad(format!(
+                "mapper [{}] cannot be changed from type [long] to [float]; map the field first, or give its first value a fraction",
+                excerpt(path)
+            )));
+        }
+        Ok(())
     }
 
     /// A dotted key, or a copy, brings objects that the source does not spell out. Tells whether all are there now.
@@ -327,6 +346,10 @@ struct Detected {
 }
 
 impl Detected {
+    fn fraction() -> Detected {
+        Detected { name: "double", definition: json!({"type": "float"}) }
+    }
+
     fn object() -> Detected {
         Detected { name: "object", definition: json!({"type": "object"}) }
     }
@@ -339,7 +362,7 @@ fn detect(value: Scalar) -> Option<Detected> {
     let (name, definition) = match value {
         Scalar::Null => return None,
         Scalar::Boolean(_) => ("boolean", json!({"type": "boolean"})),
-        Scalar::Number(digits) if digits.contains(['.', 'e', 'E']) => ("double", json!({"type": "float"})),
+        Scalar::Number(digits) if digits.contains(['.', 'e', 'E']) => return Some(Detected::fraction()),
         Scalar::Number(_) => ("long", json!({"type": "long"})),
         Scalar::String(text) if is_date(&text.decode()) => ("date", json!({"type": "date"})),
         Scalar::String(text) if date::parse_in(SLASHED_DATES, &text.decode(), date::Round::Down).is_some() => {

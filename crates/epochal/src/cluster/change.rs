@@ -70,6 +70,13 @@ impl Cluster {
     pub(super) fn replace(&mut self, name: &str) -> Result<()> {
         let lock = self.lock_for_change()?;
         let node = self.node(name)?;
+        // Such a path may be relative, or shared with a copy of this directory, so it is not ours to empty.
+        if let Some(dir) = Settings::read(&self.dir.config(name))?.dir {
+            bail!(
+                "the settings of {name} have `dir = {dir:?}`, and this command deletes data only in {}. Take that line out first",
+                self.dir.data(name).display()
+            );
+        }
         self.ensure_dispensable(node, PATIENCE, &lock).context("its data may be needed")?;
         let was_running = !self.needs_start(node);
         self.stop(node)?;

@@ -17,8 +17,8 @@ use crate::security::Security;
 use crate::settings::{Role, Sets, Settings};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs::{self, DirEntry, File};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 const MANIFEST: &str = "cluster.json";
@@ -129,18 +129,24 @@ impl Directory {
         Ok(Entry { name, zone, roles, pid: None, url, dir })
     }
 
-    /// Deletes a stopped node's data.
+    /// Deletes a stopped node's data. The directory stays, as it may be where a disk is mounted, or a link to one.
     pub fn empty(&self, name: &str, _: &Lock) -> Result<()> {
         let data = self.data(name);
-        if data.exists() {
-            fs::remove_dir_all(&data).with_context(|| format!("deleting {}", data.display()))?;
-        }
-        Ok(())
+        let remove = |entry: DirEntry| match entry.file_type()?.is_dir() {
+            true => fs::remove_dir_all(entry.path()),
+            false => fs::remove_file(entry.path()),
+        };
+        let emptied = match fs::read_dir(&data) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            entries => entries.and_then(|mut entries| entries.try_for_each(|entry| remove(entry?))),
+        };
+        emptied.with_context(|| format!("emptying {}", data.display()))
     }
 
     /// Deletes all but the log of a node that is no longer in the manifest.
     pub fn forget(&self, name: &str, lock: &Lock) -> Result<()> {
         self.empty(name, lock)?;
+        let _ = fs::remove_dir(self.data(name)); // A mount point cannot be removed.
         Ok(fs::remove_file(self.config(name))?)
     }
 

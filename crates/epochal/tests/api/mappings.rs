@@ -331,3 +331,46 @@ fn a_patch_fails_alone_if_its_document_cannot_be_mapped() {
         assert_eq!(client.get(&format!("/loose/_count?q=f{id}:1")).ok()["count"], 1, "{id}");
     }
 }
+
+#[test]
+fn a_new_field_is_not_made_a_long_by_a_document_that_has_a_fraction_in_it() {
+    let server = Server::start();
+    let client = server.client();
+    let variants = json!({"variants": [{"price": 10}, {"price": 9.99}]});
+    for document in [variants, json!({"sizes": [1, 2.5]})] {
+        refused(client.put("/shop/_doc/1", document), 400, "mapper_parsing_exception", "from type [long] to [float]");
+    }
+    assert!(properties(&client, "shop").as_object().is_none_or(|fields| fields.is_empty()));
+
+    // Where nothing is cut off, or somebody has asked for a `long`, it is taken.
+    client.put("/shop/_doc/1", json!({"sizes": [2.5, 1], "stock": [1, 2.0]})).ok();
+    client.put("/shop/_doc/2", json!({"stock": [1, 2.5]})).ok();
+    let whole = json!([{"whole": {"match": "n", "mapping": {"type": "long"}}}]);
+    client.put("/other", json!({"mappings": {"dynamic_templates": whole}})).ok();
+    client.put("/other/_doc/1", json!({"n": [1, 2.5]})).ok();
+}
+
+#[test]
+fn of_a_patch_and_its_upsert_the_one_that_is_stored_chooses_the_types() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop/_doc/there", json!({"title": "Oak"})).ok();
+    let update = |field: &str| json!({"doc": {field: 0.75}, "upsert": {field: 0}});
+    client.post("/shop/_update/there", update("patched")).ok();
+    client.post("/shop/_update/new", update("upserted")).ok();
+    let action = |name: &str, id: &str| json!({name: {"_index": "shop", "_id": id}});
+    let lines = [
+        action("index", "made"),
+        json!({}),
+        action("update", "made"),
+        update("after_index"),
+        action("delete", "there"),
+        action("update", "there"),
+        update("after_delete"),
+    ];
+    let answer = client.send("POST", "/_bulk", String::from_iter(lines.map(|line| format!("{line}\n")))).ok();
+    assert_eq!(answer["errors"], false);
+    let properties = properties(&client, "shop");
+    let types = ["patched", "upserted", "after_index", "after_delete"].map(|field| &properties[field]["type"]);
+    assert_eq!(types, ["float", "long", "float", "long"]);
+}

@@ -105,7 +105,7 @@ impl Shared {
         self.watermarks.confirm(epoch).await;
 
         while !documents.is_empty() {
-            let Some(found) = self.fetch_some(documents.keys().copied(), epoch).await else {
+            let Some(found) = self.fetch_some(documents.keys().copied(), &SourceFilter::All, epoch).await else {
                 epoch = epoch.max(self.watermarks.fresh().await?.epoch);
                 continue;
             };
@@ -136,10 +136,59 @@ impl Shared {
         Ok(targets.into_values().zip(changes).filter_map(|(target, it)| Some(Intent::Remap(target, it?))).collect())
     }
 
+    /// The positions of the updates that have an `upsert` unlike their patch, and will meet a document all the same.
+    pub(super) async fn upserts_that_will_patch(
+        &self,
+        writes: &[Write],
+        targets: &Targets,
+        view: &View,
+    ) -> Result<BTreeSet<u32>, Error> {
+        let has_choice = |write: &Write| match &write.action {
+            Action::Update(update) => update.upsert.as_ref().is_some_and(|upsert| *upsert != update.patch),
+            _ => false,
+        };
+        let mut patching = BTreeSet::new();
+        if !writes.iter().any(has_choice) {
+            return Ok(patching);
+        }
+        // Whether a document is there after the request's writes so far, where those tell.
+        let mut is_there = BTreeMap::new();
+        let mut unknown = BTreeMap::new();
+        for (write, position) in writes.iter().zip(0..) {
+            let (Some((target, _)), Some(id)) = (targets.by_name.get(&write.index), &write.id) else { continue };
+            let document = (target.index, id.as_str());
+            match is_there.get(&document).filter(|_| has_choice(write)) {
+                Some(true) => _ = patching.insert(position),
+                None if has_choice(write) => _ = unknown.insert(document, position),
+                _ => {}
+            }
+            match &write.action {
+                Action::Delete => _ = is_there.insert(document, false),
+                Action::Update(Update { upsert: None, .. }) | Action::Refuse(_) | Action::Reissue => {}
+                Action::Index(_) | Action::Create(_) | Action::Update(_) => _ = is_there.insert(document, true),
+            }
+        }
+        // An index that has only just been made has no documents, and its partitions may not know of it.
+        let existing = BTreeSet::from_iter(view.catalog.indexes_at(view.epoch).map(|index| index.id));
+        unknown.retain(|(index, _), _| existing.contains(index));
+        let mut epoch = view.epoch;
+        while !unknown.is_empty() {
+            let Some(found) = self.fetch_some(unknown.keys().copied(), &SourceFilter::Nothing, epoch).await else {
+                epoch = epoch.max(self.watermarks.fresh().await?.epoch);
+                continue;
+            };
+            for (key, document) in found {
+                patching.extend(unknown.remove(&key).filter(|_| document.is_some()));
+            }
+        }
+        Ok(patching)
+    }
+
     /// At least one of the first few of some documents, unless the epoch has been collected.
     async fn fetch_some<'a>(
         &self,
         documents: impl Iterator<Item = (IndexId, &'a str)>,
+        filter: &SourceFilter,
         epoch: Epoch,
     ) -> Option<Vec<((IndexId, &'a str), Option<Document>)>> {
         let partitions = self.coordinator.roster().layout.as_ref()?.partitions_at(epoch)?;
@@ -151,7 +200,7 @@ impl Shared {
         shares.sort_by_key(|(_, ids)| std::cmp::Reverse(ids.len()));
         let fetches = shares.into_iter().take(FETCHES_AT_ONCE).map(|((index, partition), ids)| async move {
             let wanted = ids.iter().take(DOCUMENTS_IN_A_FETCH).map(|&id| Wanted::Id(id.into())).collect();
-            let request = Fetch { partition, index, epoch, wanted, filter: SourceFilter::default() };
+            let request = Fetch { partition, index, epoch, wanted, filter: filter.clone() };
             let found = self.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
             Some(Vec::from_iter(ids.into_iter().map(|id| (index, id)).zip(found)))
         });

@@ -62,8 +62,18 @@ impl Shared {
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
             let version = self.coordinator.roster().cluster_version;
-            let (mut targets, mut needs) =
-                survey(&view.catalog, version, writes, &uncreatable, &account.part(), Deadline::at(deadline)).await?;
+            let survey = async |patching: &BTreeSet<u32>| {
+                let (scratch, deadline) = (account.part(), Deadline::at(deadline));
+                survey(&view.catalog, version, writes, patching, &uncreatable, &scratch, deadline).await
+            };
+            let (mut targets, mut needs) = survey(&BTreeSet::new()).await?;
+            if fresh && needs.iter().any(|need| matches!(need, Intent::Remap(..))) {
+                let patching = Box::pin(self.upserts_that_will_patch(writes, &targets, &view));
+                let patching = timeout_at(deadline, patching).await.map_err(|_| out_of_time())??;
+                if !patching.is_empty() {
+                    (targets, needs) = survey(&patching).await?;
+                }
+            }
             let patched = if needs.is_empty() { Patched::among(writes, &targets, &view) } else { Patched::default() };
             let is_settled = fresh || targets.refusals.is_empty() && patched.is_empty();
             if fresh && !patched.is_empty() {
@@ -116,6 +126,7 @@ async fn survey(
     catalog: &Catalog,
     version: ClusterVersion,
     writes: &[Write],
+    patching: &BTreeSet<u32>,
     uncreatable: &BTreeMap<String, Error>,
     scratch: &Account,
     deadline: Deadline,
@@ -153,7 +164,9 @@ async fn survey(
             (_, Ok((_, index, discovery))) => {
                 let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
                 work_done += work;
-                in_proportion_to(work, || admit(write, index, discovery, &mut room, &leave))
+                in_proportion_to(work, || {
+                    admit(write, patching.contains(&position), index, discovery, &mut room, &leave)
+                })
             }
             (_, Err(error)) => match (error.kind, write.expect) {
                 (ErrorKind::IndexNotFound, Expect::Nothing) if missing.contains(name) => Ok(()),
@@ -215,6 +228,7 @@ fn until_full(max_bytes: usize) -> impl FnMut(&Intent) -> bool {
 /// Shows a write's documents to `discovery`, which collects the fields that the mapping lacks.
 fn admit(
     write: &Write,
+    will_patch: bool,
     index: &Index,
     discovery: &mut Discovery,
     room: &mut MappingRoom,
@@ -225,7 +239,10 @@ fn admit(
         _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
         _ if matches!(write.expect, Expect::Same(id) if id != index.id) => Err(deleted(&write.index)),
         Action::Index(source) | Action::Create(source) => read(source),
-        // Nobody knows yet which of the two will be stored.
+        // The one that is likely to be stored chooses the types. Only its partition knows for sure, so both are mapped.
+        Action::Update(update) if will_patch => {
+            [&update.patch].into_iter().chain(&update.upsert).try_for_each(|it| read(it))
+        }
         Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| read(it)),
         Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),
     }

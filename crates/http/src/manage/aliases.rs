@@ -9,8 +9,9 @@ use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::Reader;
 use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value as Json, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
 /// Several times the longest name. Each is copied into every change that it is part of, and so into the coordinator's log.
@@ -50,12 +51,30 @@ pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Opt
         (names.is_none() || !aliases.is_empty()).then(|| json!({"aliases": describe(aliases)}))
     };
     let mut listed = indexes::descriptions(&mut request, expression, Some(names.unwrap_or("*")), of_index).await?;
-    if let Some(names) = names.filter(|names| !names.contains('*'))
-        && listed.value.as_ref().is_ok_and(|text| text == b"{}")
-    {
-        listed.value = Err(ErrorKind::AliasMissing.because(format!("alias [{names}] missing")).into());
+    if let Some(name) = names.zip(listed.value.as_ref().ok()).and_then(|(names, text)| first_missing(names, text)) {
+        listed.value = Err(ErrorKind::AliasMissing.because(format!("alias [{name}] missing")).into());
     }
     Ok(Reply::of_read(listed, |text, _| Reply::new(200, text)))
+}
+
+/// An alias that was asked for by its whole name, and is not in a listing.
+fn first_missing<'a>(names: &'a str, listing: &[u8]) -> Option<&'a str> {
+    #[derive(Deserialize)]
+    struct Listed {
+        aliases: BTreeMap<String, IgnoredAny>,
+    }
+    if listing == b"{}" && !indexes::patterns(names).any(|name| name.contains('*')) {
+        return names.split(',').next();
+    }
+    // An earlier one may have been excluded.
+    let asked = names.rsplit(',').take_while(|name| !name.starts_with('-'));
+    let asked = Vec::from_iter(asked.filter(|name| !name.is_empty() && *name != "_all" && !name.contains('*')));
+    if asked.is_empty() {
+        return None;
+    }
+    let listed: BTreeMap<String, Listed> = serde_json::from_slice(listing).ok()?;
+    let found = BTreeSet::from_iter(listed.values().flat_map(|index| index.aliases.keys().map(String::as_str)));
+    asked.into_iter().rfind(|name| !found.contains(name))
 }
 
 /// By index, the aliases that fit any of some patterns, and no later one that begins with `-`.

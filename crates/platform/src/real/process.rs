@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{io, thread};
 
 use futures::future::BoxFuture;
@@ -120,8 +120,8 @@ impl Process for RealProcess {
     }
 
     fn wall_clock(&self) -> Duration {
-        let time = clock_gettime(ClockId::Realtime);
-        Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec as u32)
+        // Through the C library, where the fault tests can falsify it.
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
     fn random(&self) -> u64 {

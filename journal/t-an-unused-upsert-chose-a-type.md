@@ -1,0 +1,13 @@
+# T: An upsert that was never stored chose a field's type
+
+**How it showed.** Found by a tester of the core. `doc: {discount: 0.75}, upsert: {discount: 0}` on a document that existed mapped a `long`, so the discount was searched as 0. With a word in `doc` and a number
+in `upsert`, a sound update got a 400 (`tools/reproducers/unused_upsert_chooses_the_type.py`).
+
+**The cause.** A gateway maps a write before its partition decides it, so it read both, and always the `upsert` first.
+
+**The fix.** Before it changes a mapping for a request with such an update, the gateway asks whether the document exists, and reads first what would be stored (`upserts_that_will_patch`).
+The request's own earlier writes count. Both are still mapped, since another client may make or delete the document meanwhile; the type is then that of a moment during the request.
+
+**The test.** `of_a_patch_and_its_upsert_the_one_that_is_stored_chooses_the_types`.
+
+**What it cost.** A read of those ids, only when a mapping is about to grow.
