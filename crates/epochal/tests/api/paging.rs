@@ -49,6 +49,26 @@ fn paging_by_doc_takes_a_point_in_time() {
     }
 }
 
+#[test]
+fn a_client_that_reads_numbers_as_doubles_pages_past_those_that_are_missing() {
+    let server = Server::start();
+    let client = server.client();
+    let kinds = ["long", "unsigned_long", "date"];
+    let properties = Value::from_iter(kinds.map(|kind| (kind, json!({"type": kind}))));
+    let document = |n| Value::from_iter(kinds.into_iter().filter(|_| n % 2 == 1).chain(["n"]).map(|name| (name, n)));
+    load(&client, properties, (0..12).map(document));
+    for sort in kinds.into_iter().flat_map(|kind| ["asc", "desc"].map(|order| json!([{kind: order}, "n"]))) {
+        let (mut seen, mut after) = (Vec::new(), String::new());
+        for _ in 0..6 {
+            let page = client.send("POST", "/shop/_search", format!(r#"{{"size": 2, "sort": {sort}{after}}}"#)).ok();
+            seen.extend_from_slice(hits(&page));
+            let [first, second] = [0, 1].map(|place| hits(&page)[1]["sort"][place].as_f64().unwrap());
+            after = format!(r#", "search_after": [{first}, {second}]"#);
+        }
+        assert_each_once(&seen, 12, &sort);
+    }
+}
+
 fn scroll_through(client: &Client, search: Value) -> Vec<Value> {
     let mut page = client.post("/shop/_search?scroll=1m", search).ok();
     let mut seen = Vec::new();

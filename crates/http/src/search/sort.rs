@@ -271,6 +271,9 @@ impl Level {
         let number = match self.kind {
             _ if json.is_null() => return can_be_missing.then_some(None),
             FieldKind::Keyword => return Some(Some(Value::Keyword(parse_keyword(json).ok()?.into_owned()))),
+            FieldKind::Long | FieldKind::Date if is_rounded_from(i64::MAX.into(), json) => i64::MAX,
+            FieldKind::Long | FieldKind::Date if is_rounded_from(i64::MIN.into(), json) => i64::MIN,
+            FieldKind::UnsignedLong if is_rounded_from(u64::MAX.into(), json) => i64::MAX,
             // The stand-ins are neither booleans nor dates, and a sum of integers may be none.
             FieldKind::Boolean | FieldKind::Date | FieldKind::Integer if json.is_i64() => json.as_i64()?,
             FieldKind::Date if json.is_string() => {
@@ -280,6 +283,13 @@ impl Level {
         };
         Some((!can_be_missing || Some(number) != self.stand_in).then_some(Value::Number(number)))
     }
+}
+
+/// JavaScript reads every number as a double, and so sends an end of a `long`'s range back as one just beyond it.
+fn is_rounded_from(end: i128, json: &Json) -> bool {
+    let Ok(text) = parse_keyword(json) else { return false };
+    let is_within = text.parse::<i128>().is_ok_and(|whole| whole.unsigned_abs() <= end.unsigned_abs());
+    !is_within && text.parse() == Ok(end as f64)
 }
 
 /// The number that OpenSearch shows for a missing value: an end of the type's range. A missing keyword is null.
