@@ -14,6 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use std::io::{self, IsTerminal};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -75,9 +76,16 @@ async fn start(
     info!(member.name, member.zone, member.address, dir = %dir.display(), supports = %host.versions(), "started");
     if let Some((listener, gateway)) = listener.zip(node.gateway()) {
         info!("listening on {}", security.url(&listener.local_addr()?.to_string()));
+        gateway.publish_http_address(http_address(listener.local_addr()?, http.as_deref(), &member.address));
         tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients));
     }
     Ok(node)
+}
+
+/// A gateway that listens on every interface goes by the host that it advertises to other nodes.
+fn http_address(bound: SocketAddr, given: Option<&str>, advertised: &str) -> String {
+    let named = given.filter(|_| !bound.ip().is_unspecified()).unwrap_or(advertised);
+    format!("{}:{}", named.rsplit_once(':').map_or(named, |(host, _)| host), bound.port())
 }
 
 /// With `EPOCHAL_MAX_VERSION`, the node passes for an older build, so that an upgrade can be rehearsed with one binary.

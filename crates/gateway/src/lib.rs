@@ -75,6 +75,7 @@ struct Shared {
     restoring: tokio::sync::Mutex<()>,
     statuses: Survey<epochal_model::Status>,
     usages: Survey<Vec<ReplicaUsage>>,
+    http_addresses: Survey<BTreeMap<String, String>>,
     name: u64,
     ids_made: AtomicU64,
 }
@@ -104,6 +105,7 @@ impl Gateway {
             restoring: Default::default(),
             statuses: Survey::default(),
             usages: Survey::default(),
+            http_addresses: Survey::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),
         });

@@ -1,5 +1,6 @@
 use crate::harness::{Client, Cluster, Ports, Server, epochal, wait_until};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
@@ -182,4 +183,18 @@ fn what_asks_every_node_keeps_to_its_timeout_while_one_is_silent() {
         });
         wait_until(&format!("{path} is answered"), || client.get(&format!("/{path}")).status == 200);
     }
+}
+
+#[test]
+fn a_client_that_sniffs_is_told_of_every_gateway_unless_it_came_through_a_proxy() {
+    let cluster = Cluster::start(3);
+    let sniff = |client: &Client| {
+        let answer = client.get("/_nodes/_all/http").ok();
+        let addresses = answer["nodes"].as_object().unwrap().values().map(|node| &node["http"]["publish_address"]);
+        BTreeSet::from_iter(addresses.filter_map(|it| Some(format!("http://{}", it.as_str()?))))
+    };
+    let all = BTreeSet::from_iter((0..3).map(|place| cluster.client(place).url));
+    wait_until("every gateway has an address", || sniff(&cluster.client(0)) == all);
+    let proxied = cluster.client(0).with_header("Host", "proxy:80");
+    wait_until("only the proxy has one", || sniff(&proxied).iter().eq(["http://proxy:80"]));
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here is needed for a fresh read or a write.
 
+mod addresses;
 mod shards;
 mod survey;
 mod usage;

@@ -5,6 +5,7 @@ use crate::failure::{Failure, Result};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_model::{Member, NodeState, Pattern};
+use futures::future::join;
 use hyper::header::HOST;
 use serde_json::{Map, Value as Json, json};
 
@@ -47,21 +48,32 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
     }
     let patterns = Vec::from_iter(names.split(',').map(pattern));
 
+    let survey = join(request.gateway.shared_status(), request.gateway.http_addresses());
+    let (status, addresses) = request.deadline.hear_nodes(survey).await?;
+    let reached_by = request.headers.get(HOST).and_then(|it| it.to_str().ok());
+    // A client that sniffs keeps only the addresses that it is told. Behind a proxy, it can reach none but the proxy's.
+    let is_direct = reached_by.zip(addresses.get(own_name)).is_some_and(|(used, own)| is_same_address(used, own));
+
     let mut nodes = Map::new();
-    for node in &request.deadline.hear_nodes(request.gateway.shared_status()).await?.nodes {
+    for node in &status.nodes {
         let name = &node.member.name;
         if node.state == NodeState::Unreachable || !patterns.iter().any(|pattern| pattern.fits(name)) {
             continue;
         }
         let mut description = describe_member(&node.member);
-        // No node knows by which address clients reach another, so a client that sniffs stays with the one that it has.
-        if let Some(address) = request.headers.get(HOST).and_then(|it| it.to_str().ok()).filter(|_| name == own_name) {
+        let published = addresses.get(name).filter(|_| is_direct).map(String::as_str);
+        if let Some(address) = if name == own_name { reached_by } else { published } {
             description["http"] = json!({"bound_address": [address], "publish_address": address});
         }
         nodes.insert(name.clone(), description);
     }
     let counts = json!({"total": nodes.len(), "successful": nodes.len(), "failed": 0});
     Ok(Reply::ok(&json!({"_nodes": counts, "cluster_name": CLUSTER_NAME, "nodes": nodes})))
+}
+
+fn is_same_address(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(|it| it.to_ascii_lowercase().replace("localhost:", "127.0.0.1:"));
+    one == other
 }
 
 fn describe_member(Member { name, zone, address, roles, .. }: &Member) -> Json {

@@ -1,0 +1,39 @@
+//! Where clients reach the gateways, for those clients that replace their list with the cluster's own.
+
+use super::PATIENCE;
+use crate::Gateway;
+use epochal_compat::ClusterVersion;
+use epochal_platform::requests;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, future::ready, sync::Arc};
+use tokio::time::timeout;
+
+requests! {
+    401 => ReadHttpAddress -> String,
+}
+
+/// From version 7.
+#[derive(Serialize, Deserialize)]
+struct ReadHttpAddress;
+
+impl Gateway {
+    /// Tells other gateways from now on where clients reach this one, as `host:port`. It may be called only once.
+    pub fn publish_http_address(&self, address: String) {
+        self.0.rpc.serve(move |ReadHttpAddress| ready(address.clone()));
+    }
+
+    /// Those of the gateways that answer, by their names. There are none before version 7.
+    pub async fn http_addresses(&self) -> Arc<BTreeMap<String, String>> {
+        let gather = async {
+            let roster = self.0.coordinator.roster();
+            let can_ask = roster.cluster_version >= ClusterVersion::V7;
+            let asked = roster.members().filter(|(_, member)| can_ask && member.roles.gateway).map(|(node, member)| {
+                let reply = timeout(PATIENCE, self.0.rpc.call(roster.peer(node), &ReadHttpAddress));
+                async move { Some((member.name.clone(), reply.await.ok()?.ok()?)) }
+            });
+            join_all(asked.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+        };
+        self.0.http_addresses.answer(|_| true, gather).await
+    }
+}

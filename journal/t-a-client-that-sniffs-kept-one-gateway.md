@@ -1,0 +1,13 @@
+# T: A client that sniffs kept only one gateway
+
+**How it showed.** Found by a tester of OpenSearch's clients, with `tools/reproducers/sniffing_client_forgets_the_other_gateways.py`. A client that was given three gateways kept the one that answered.
+When that died, all of its requests failed.
+
+**The cause.** `_nodes` gave an `http` address only for the gateway that answered, and clients take its answer for the whole cluster.
+
+**The fix.** The gateway asks the others where they listen (`gateway/status/addresses.rs`). It tells a client of those if that has come by the gateway's own address. One that came by another may be behind a proxy,
+where it could reach none of them, so it keeps the address that it used. To refuse the request, or to give no address, would keep such clients from starting.
+
+**The test.** `a_client_that_sniffs_is_told_of_every_gateway_unless_it_came_through_a_proxy` failed before. The script holds.
+
+**What it cost.** A new request between gateways, from cluster version 7. A client that knows the gateways by other names than their own still keeps only one, and the guide to switching says so.
