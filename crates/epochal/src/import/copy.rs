@@ -39,6 +39,9 @@ pub struct CopyOptions {
     /// Copy only the documents, into an index that you have made. They replace those with their ids
     #[arg(long, requires = "from", conflicts_with_all = ["check", "save_definition", "skip_unsupported"])]
     documents_only: bool,
+    /// Do not refresh the source first, for want of the right. Writes since its last refresh are then left out
+    #[arg(long, requires = "from")]
+    no_refresh: bool,
     /// How many documents to ask for at once
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..), requires = "from")]
     page_size: u32,
@@ -55,12 +58,27 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     if options.copy.check {
         return Ok(writeln!(stdout(), "The index {source} can be copied.")?);
     }
+    let alias = &definition["aliases"][name];
+    ensure!(
+        alias["filter"].is_null() && alias["search_routing"].is_null() || survey.is_none() && options.index.is_some(),
+        "the alias {name} shows only part of {source}. Copy {source} by its own name, or name an index that you have made \
+         for that part and add --documents-only"
+    );
 
     let mut gateways = options.target.connect()?;
     let style = ProgressStyle::with_template("Copying {wide_bar} {human_pos}/{human_len} documents, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
     let exists = gateways.has_index(index)?;
-    let open = || Scroll::open(&remote, &source, options.copy.page_size, &progress);
+    let open = || {
+        if !options.copy.no_refresh {
+            let cure = "refresh it yourself, and add --no-refresh";
+            remote
+                .refresh(&source)
+                .with_context(|| format!("a copy would lack the last writes to {source}; {cure}"))?;
+        }
+        // By the name that was given, so that an alias's filter counts.
+        Scroll::open(&remote, name, options.copy.page_size, &progress)
+    };
     let Some(survey) = survey else {
         ensure!(exists, "--documents-only needs an index called {index}");
         let loader = Loader::new(&gateways, index, Reading::Import(None), &progress);
@@ -72,9 +90,10 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     ensure!(!exists, "the cluster already has {index}; delete it, name another index, or add --documents-only");
     gateways.keep_to_upgraded()?;
     let mut scroll = open()?;
+    let (source_now, definition_now) = remote.definition(name)?;
     ensure!(
-        remote.definition(&source)?.1["mappings"] == definition["mappings"],
-        "the mapping of {source} has just changed; nothing was copied, so try again"
+        source_now == source && definition_now["mappings"] == definition["mappings"],
+        "the mapping of {name} has just changed; nothing was copied, so try again"
     );
 
     Maker::run(&mut gateways, |gateways, maker| {

@@ -4,11 +4,10 @@ use super::loader::Loader;
 use super::records::{Items, Lines, Records};
 use super::table::Table;
 use super::{Options, Reading, progress_bar};
-use crate::client::{Gateways, Refused, segment};
+use crate::client::{Gateways, Refused, new_key, segment};
 use anyhow::{Context, Result};
 use flate2::bufread::MultiGzDecoder;
-use serde_json::Value;
-use std::collections::BTreeMap;
+use serde_json::{Value, json};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, stdin};
 use std::path::Path;
@@ -38,8 +37,9 @@ pub fn import(options: &Options, index: &str, file: &Path) -> Result<()> {
         Format::Ndjson => Box::new(Lines::new(input)),
         Format::Json => Box::new(Items::new(input).with_context(unreadable)?),
         Format::Csv => {
-            let mappings = mappings_of(&mut gateways, index)?;
-            Box::new(Table::new(input, options.delimiter, &mappings, id_field).with_context(unreadable)?)
+            let mut table = Table::new(input, options.delimiter, id_field).with_context(unreadable)?;
+            table.take_types(|documents| map(&mut gateways, index, documents))?;
+            Box::new(table)
         }
     };
     let loader = Loader::new(&gateways, index, Reading::Import(id_field), &progress);
@@ -85,10 +85,17 @@ fn guess_format(file: &Path, start: &[u8]) -> Format {
     }
 }
 
-/// Null if there is no such index yet.
-fn mappings_of(gateways: &mut Gateways, index: &str) -> Result<Value> {
-    match gateways.ask::<BTreeMap<String, Value>>("GET", &format!("/{}/_mapping", segment(index)), "") {
-        Ok(indexes) => Ok(indexes.into_values().next_back().map(|mut it| it["mappings"].take()).unwrap_or_default()),
+/// Has an index map the fields of some documents, and gives its mappings. Null if it cannot be written to.
+///
+/// Only the cluster knows what its templates and aliases make of a write. It creates the index and the fields before it
+/// looks at a write's condition, so one whose condition fails does just that.
+fn map(gateways: &mut Gateways, index: &str, documents: Vec<Value>) -> Result<Value> {
+    let action = json!({"index": {"_id": new_key()?, "if_seq_no": 0, "if_primary_term": 1}});
+    let lines = String::from_iter(documents.iter().map(|document| format!("{action}\n{document}\n")));
+    let answer: Value = gateways.ask("POST", &format!("/{}/_bulk", segment(index)), &lines)?;
+    let written = answer["items"][0]["index"]["_index"].as_str().unwrap_or(index);
+    match gateways.ask::<Value>("GET", &format!("/{}/_mapping", segment(written)), "") {
+        Ok(mut indexes) => Ok(indexes[written]["mappings"].take()),
         Err(error) if error.downcast_ref().is_some_and(|refused: &Refused| refused.status == 404) => Ok(Value::Null),
         Err(error) => Err(error),
     }

@@ -3,7 +3,10 @@
 //! An id always takes the same lane, and a lane sends a batch only when the one before has been answered. So if a file
 //! has an id twice, the later line wins. Each batch has its own `Idempotency-Key`, which makes retrying it safe even
 //! if the cluster makes up its ids. Items that were too much for one request had no effect, and are sent again in smaller ones.
+//!
+//! Documents that may bring new [`fields`](super::fields) go in one bulk, with no other under way.
 
+use super::fields::{Field, KnownFields};
 use super::line::{self, Action, Line, Reading};
 use super::records::{Place, Record, Records};
 use crate::client::{Gateways, Refused, new_key, segment};
@@ -16,9 +19,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{Write, stderr, stdout};
 use std::mem::take;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Mutex, MutexGuard};
 
 const LANES: usize = 8;
 const BULK_BYTES: usize = 512 << 10;
@@ -32,9 +35,20 @@ pub struct Loader<'a> {
     is_of_backup: bool,
     /// Held for a document's last try, so that the other lanes' do not compete with it.
     last_try: Mutex<()>,
+    known_fields: Mutex<KnownFields>,
     progress: &'a ProgressBar,
     loaded: AtomicU64,
     refused: AtomicU64,
+}
+
+/// The records that are left to send.
+struct Input<'a> {
+    records: &'a mut dyn Records,
+    limit: u64,
+    /// Of those that have been read.
+    count: u64,
+    text: Vec<u8>,
+    put_back: Option<Document>,
 }
 
 #[derive(Default)]
@@ -47,6 +61,8 @@ struct Document {
     place: Place,
     action: Action,
     source: Vec<u8>,
+    /// See [`KnownFields::news_in`].
+    new_fields: Option<Vec<Field>>,
 }
 
 #[derive(Deserialize)]
@@ -100,8 +116,19 @@ impl Cause {
 
 impl<'a> Loader<'a> {
     pub fn new(gateways: &'a Gateways, index: &'a str, reading: Reading<'a>, progress: &'a ProgressBar) -> Self {
-        let (loaded, refused, last_try) = Default::default();
-        Loader { gateways, index, alias: None, reading, is_of_backup: false, last_try, progress, loaded, refused }
+        let (loaded, refused, last_try, known_fields) = Default::default();
+        Loader {
+            gateways,
+            index,
+            alias: None,
+            reading,
+            is_of_backup: false,
+            last_try,
+            known_fields,
+            progress,
+            loaded,
+            refused,
+        }
     }
 
     /// For the documents with one `_mapping`. They go to no other index, and replace nothing that a client has written.
@@ -145,63 +172,108 @@ impl<'a> Loader<'a> {
 
     /// Likewise, for so many at most. Tells how many there were, once all have been answered.
     pub fn load_some(&self, records: &mut dyn Records, limit: u64) -> Result<u64> {
+        let mut input = Input { records, limit, count: 0, text: Vec::new(), put_back: None };
+        loop {
+            self.send_in_lanes(&mut input)?;
+            if input.put_back.is_none() {
+                return Ok(input.count);
+            }
+            self.send_in_order(&mut input)?;
+        }
+    }
+
+    /// Stops before a document that may bring a new field.
+    fn send_in_lanes(&self, input: &mut Input) -> Result<()> {
         std::thread::scope(|scope| {
-            let start = |gateways| {
+            let start = |mut gateways| {
                 let (lane, bulks) = sync_channel(1);
-                (lane, scope.spawn(move || self.send_all(gateways, bulks)))
+                (lane, scope.spawn(move || bulks.iter().try_for_each(|bulk| self.send_all(&mut gateways, bulk))))
             };
             let (lanes, senders): (Vec<_>, Vec<_>) = self.gateways.spread(LANES).map(start).unzip();
-            let read = self.read(records, limit, lanes);
-            // If a lane has failed, that is why reading stopped.
-            senders.into_iter().try_for_each(|sender| sender.join().expect("a lane does not panic")).and(read)
+            let dealt = self.deal(input, lanes);
+            // If a lane has failed, that is why dealing stopped.
+            senders.into_iter().try_for_each(|sender| sender.join().expect("a lane does not panic")).and(dealt)
         })
     }
 
-    fn read(&self, records: &mut dyn Records, limit: u64, lanes: Vec<SyncSender<Bulk>>) -> Result<u64> {
+    fn deal(&self, input: &mut Input, lanes: Vec<SyncSender<Bulk>>) -> Result<()> {
         let mut bulks = <[Bulk; LANES]>::default();
         let hasher = RandomState::new();
-        let mut text = Vec::new();
-        let mut count = 0;
-        while count < limit {
-            text.clear();
-            let Some(Record { place, fault }) = records.next(&mut text)? else { break };
-            count += 1;
-            match fault.map_or_else(|| line::parse(text.trim_ascii(), self.reading), Err) {
+        while let Some(document) = self.next(input)? {
+            if document.new_fields.is_some() {
+                input.put_back = Some(document);
+                break;
+            }
+            let id = document.action.id.as_ref();
+            let lane = (id.map_or(input.count, |id| hasher.hash_one(id)) % LANES as u64) as usize;
+            if !bulks[lane].has_room_for(&document) {
+                lanes[lane].send(take(&mut bulks[lane]))?;
+            }
+            bulks[lane].push(document);
+        }
+        let mut rests = lanes.iter().zip(bulks).filter(|(_, bulk)| !bulk.documents.is_empty());
+        Ok(rests.try_for_each(|(lane, bulk)| lane.send(bulk))?)
+    }
+
+    /// Sends the next documents as one bulk, in which the first that has a field decides its type.
+    fn send_in_order(&self, input: &mut Input) -> Result<()> {
+        let mut bulk = Bulk::default();
+        while let Some(document) = self.next(input)? {
+            if !bulk.has_room_for(&document) {
+                input.put_back = Some(document);
+                break;
+            }
+            bulk.push(document);
+        }
+        self.send_all(&mut self.gateways.clone(), bulk)
+    }
+
+    fn next(&self, input: &mut Input) -> Result<Option<Document>> {
+        // A restore has made its mapping beforehand.
+        let may_add_fields = matches!(self.reading, Reading::Import(_));
+        let news_in = |source: &[u8]| may_add_fields.then(|| self.known_fields().news_in(source)).flatten();
+        if let Some(document) = input.put_back.take() {
+            return Ok(Some(Document { new_fields: news_in(&document.source), ..document }));
+        }
+        while input.count < input.limit {
+            input.text.clear();
+            let Some(Record { place, fault }) = input.records.next(&mut input.text)? else {
+                input.limit = input.count;
+                break;
+            };
+            input.count += 1;
+            match fault.map_or_else(|| line::parse(input.text.trim_ascii(), self.reading), Err) {
                 Ok(Line::Document { action, source }) => {
-                    let lane = (action.id.as_ref().map_or(count, |id| hasher.hash_one(id)) % LANES as u64) as usize;
-                    // A large document goes alone, since with others it could be more than a gateway takes.
-                    if !bulks[lane].documents.is_empty() && bulks[lane].bytes + source.len() > BULK_BYTES {
-                        lanes[lane].send(take(&mut bulks[lane]))?;
-                    }
-                    bulks[lane].push(Document { place, action, source: source.into_owned() });
+                    let new_fields = news_in(&source);
+                    return Ok(Some(Document { place, action, source: source.into_owned(), new_fields }));
                 }
                 Ok(Line::BulkAction) => bail!("{place} is an action of `_bulk`; post such a file to /_bulk"),
                 Ok(Line::Skipped) => {}
                 Err(fault) => self.refuse(&place, &fault),
             }
         }
-        let mut rests = lanes.iter().zip(bulks).filter(|(_, bulk)| !bulk.documents.is_empty());
-        rests.try_for_each(|(lane, bulk)| lane.send(bulk))?;
-        Ok(count)
+        Ok(None)
     }
 
-    fn send_all(&self, mut gateways: Gateways, bulks: Receiver<Bulk>) -> Result<()> {
-        for Bulk { mut documents, .. } in bulks {
-            if !(self.is_of_backup && matches!(self.reading, Reading::Restore(_))) {
-                self.refuse_twins(&mut gateways, &mut documents)?;
-            }
-            let mut at_once = documents.len();
-            while !documents.is_empty() {
-                let later = documents.split_off(at_once.min(documents.len()));
-                let sent = documents.len();
-                documents = self.deliver(&mut gateways, documents)?;
-                if documents.len() == sent {
-                    at_once = sent.div_ceil(2);
-                }
-                documents.extend(later);
-            }
-            self.progress.set_message(format!(", {} documents in {}", HumanCount(self.loaded()), self.index));
+    fn known_fields(&self) -> MutexGuard<'_, KnownFields> {
+        self.known_fields.lock().expect("a lane does not panic")
+    }
+
+    fn send_all(&self, gateways: &mut Gateways, Bulk { mut documents, .. }: Bulk) -> Result<()> {
+        if !(self.is_of_backup && matches!(self.reading, Reading::Restore(_))) {
+            self.refuse_twins(gateways, &mut documents)?;
         }
+        let mut at_once = documents.len();
+        while !documents.is_empty() {
+            let later = documents.split_off(at_once.min(documents.len()));
+            let sent = documents.len();
+            documents = self.deliver(gateways, documents)?;
+            if documents.len() == sent {
+                at_once = sent.div_ceil(2);
+            }
+            documents.extend(later);
+        }
+        self.progress.set_message(format!(", {} documents in {}", HumanCount(self.loaded()), self.index));
         Ok(())
     }
 
@@ -277,7 +349,10 @@ impl<'a> Loader<'a> {
 
     fn settle(&self, document: &Document, cause: Option<Cause>) {
         match cause {
-            None => _ = self.loaded.fetch_add(1, Relaxed),
+            None => {
+                document.new_fields.iter().for_each(|fields| self.known_fields().learn(fields));
+                self.loaded.fetch_add(1, Relaxed);
+            }
             Some(cause) => self.refuse(&document.place, &cause.reason),
         }
     }
@@ -329,6 +404,11 @@ impl<'a> Loader<'a> {
 }
 
 impl Bulk {
+    /// A large document goes alone, since with others it could be more than a gateway takes.
+    fn has_room_for(&self, document: &Document) -> bool {
+        self.documents.is_empty() || self.bytes + document.source.len() <= BULK_BYTES
+    }
+
     fn push(&mut self, document: Document) {
         self.bytes += document.action.bytes() + document.source.len();
         self.documents.push(document);

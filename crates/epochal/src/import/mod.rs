@@ -3,6 +3,7 @@
 //! Each source gives [`records`], and one [`loader`] sends them.
 
 mod copy;
+mod fields;
 mod file;
 mod line;
 mod loader;

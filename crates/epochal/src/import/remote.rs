@@ -1,4 +1,4 @@
-//! The OpenSearch or Elasticsearch that an index is copied from. It is only read, and never shown our own API key.
+//! The OpenSearch or Elasticsearch that an index is copied from. It is only refreshed and read, and never shown our own API key.
 
 use super::records::{Place, Record, Records};
 use crate::client::{Refused, segment};
@@ -81,6 +81,15 @@ impl Remote {
             bail!("{name} is several indexes; copy each by itself: {}", Vec::from_iter(indexes.into_keys()).join(", "));
         }
         indexes.pop_first().with_context(|| format!("{} has no index {name}", self.url))
+    }
+
+    /// Lets searches see all the writes that have been acknowledged.
+    pub fn refresh(&self, index: &str) -> Result<()> {
+        let answer: Value = self.ask("POST", &format!("/{}/_refresh", segment(index)), None)?;
+        // Replicas that are not assigned count as neither successful nor failed.
+        let failed = answer["_shards"]["failed"].as_u64().unwrap_or(0);
+        ensure!(failed == 0, "{failed} of its shards failed");
+        Ok(())
     }
 
     fn ask<T: DeserializeOwned>(&self, method: &str, path: &str, body: Option<Value>) -> Result<T> {

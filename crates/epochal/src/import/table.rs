@@ -1,12 +1,13 @@
 //! CSV, whose first row names the fields.
 //!
 //! A cell has no type, and a guessed mapping would make a text of every price. So a column takes its type from the
-//! index's mapping, or failing that from its first rows. An empty cell is a missing field.
+//! index's mapping. If that lacks it, the index is shown what its first rows hold, and maps it by its own rules.
+//! An empty cell is a missing field.
 
 use super::records::{Place, Record, Records};
 use super::rows::{Row, Rows};
-use anyhow::{Context, Error, Result, ensure};
-use serde_json::{Number, Value};
+use anyhow::{Context, Error, Result, bail, ensure};
+use serde_json::{Number, Value, json};
 use std::collections::{BTreeSet, VecDeque};
 use std::io::BufRead;
 
@@ -23,19 +24,21 @@ pub struct Table<R> {
 struct Column {
     name: String,
     kind: Kind,
+    /// Whether its kind still goes by its first rows.
+    is_guessed: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Text,
     Number,
-    /// Whole numbers are written with `.0`, lest the first have the field mapped as a `long` and the others cut off.
-    Decimal,
+    /// Numbers that this import takes for whole ones. Their field would cut a fraction off.
+    Whole,
     Flag,
 }
 
 impl<R: BufRead> Table<R> {
-    pub fn new(mut input: R, delimiter: Option<u8>, mappings: &Value, id_field: Option<&str>) -> Result<Table<R>> {
+    pub fn new(mut input: R, delimiter: Option<u8>, id_field: Option<&str>) -> Result<Table<R>> {
         let delimiter = delimiter.unwrap_or(commonest_delimiter(input.fill_buf()?));
         let mut rows = Rows::new(input, delimiter);
         let names = read_names(&mut rows).context("reading the names of the columns")?;
@@ -48,15 +51,47 @@ impl<R: BufRead> Table<R> {
         let column = |(place, name): (usize, &str)| {
             let whole_rows = sample.iter().flat_map(|row| &row.cells).filter(|row| row.len() == names.len());
             let cells = Vec::from_iter(whole_rows.map(|row| &row[place][..]).filter(|cell| !cell.is_empty()));
-            let kind = match mapped_kind(mappings, name) {
-                // An id must stay as it is spelled.
-                _ if name == "_id" || Some(name) == id_field => Kind::Text,
-                mapped => mapped.unwrap_or_else(|| guess_kind(&cells)),
-            };
-            Column { name: name.into(), kind }
+            // An id must stay as it is spelled.
+            let is_guessed = name != "_id" && Some(name) != id_field;
+            Column { name: name.into(), kind: if is_guessed { guess_kind(&cells) } else { Kind::Text }, is_guessed }
         };
         let columns = names.iter().map(String::as_str).enumerate().map(column).collect();
         Ok(Table { rows, columns, sample })
+    }
+
+    /// Gives the columns the types of their fields. `map` has the index map the fields of some documents, without storing
+    /// them, and gives its mappings.
+    pub fn take_types(&mut self, mut map: impl FnMut(Vec<Value>) -> Result<Value>) -> Result<()> {
+        if self.sample.is_empty() {
+            return Ok(());
+        }
+        let mappings = map(vec![json!({})])?;
+        for column in self.columns.iter_mut().filter(|column| column.is_guessed) {
+            if let Some(field_type) = type_of(&mappings, &column.name) {
+                column.kind = kind_of(field_type);
+                column.is_guessed = false;
+            }
+        }
+        // A field of any type takes a string for what it spells, so only the others are in doubt.
+        let mut unmapped = Vec::from_iter(self.columns.iter_mut().filter(|it| it.is_guessed && it.kind != Kind::Text));
+        if unmapped.is_empty() {
+            return Ok(());
+        }
+        let specimen = |column: &&mut Column| match column.kind {
+            Kind::Whole => json!({&column.name: 1}),
+            Kind::Flag => json!({&column.name: true}),
+            _ => json!({&column.name: 0.5}),
+        };
+        let mappings = map(unmapped.iter().map(specimen).collect())?;
+        for column in &mut unmapped {
+            column.kind = match (type_of(&mappings, &column.name), column.kind) {
+                (Some("long"), Kind::Whole) => Kind::Whole,
+                (Some(field_type), _) => kind_of(field_type),
+                (None, Kind::Whole) => Kind::Number,
+                (None, guessed) => guessed,
+            };
+        }
+        Ok(())
     }
 
     fn write_row(&self, row: &[Vec<u8>], text: &mut Vec<u8>) -> Result<()> {
@@ -64,15 +99,17 @@ impl<R: BufRead> Table<R> {
         ensure!(row.len() == expected, "it has {} cells, where the first row has {expected}", row.len());
         text.push(b'{');
         let filled = self.columns.iter().zip(row.iter().map(Vec::as_slice)).filter(|(_, cell)| !cell.is_empty());
-        for (place, (Column { name, kind }, cell)) in filled.enumerate() {
+        for (place, (Column { name, kind, .. }, cell)) in filled.enumerate() {
             if place > 0 {
                 text.push(b',');
             }
             serde_json::to_writer(&mut *text, name)?;
             text.push(b':');
             match kind {
-                Kind::Decimal if is_number(cell) && is_whole(cell) => text.extend([cell, b".0"].concat()),
-                Kind::Number | Kind::Decimal if is_number(cell) => text.extend(cell),
+                Kind::Whole if has_fraction(cell) => bail!(
+                    "its [{name}] has a fraction, but by the first rows that has become a long; create the index first"
+                ),
+                Kind::Number | Kind::Whole if is_number(cell) => text.extend(cell),
                 Kind::Flag if is_flag(cell) => text.extend(cell.to_ascii_lowercase()),
                 _ => {
                     let cell = str::from_utf8(cell).ok().with_context(|| format!("its [{name}] is not UTF-8"))?;
@@ -105,13 +142,16 @@ fn commonest_delimiter(start: &[u8]) -> u8 {
     DELIMITERS.into_iter().max_by_key(count).expect("there are some")
 }
 
-fn mapped_kind(mappings: &Value, name: &str) -> Option<Kind> {
-    let field = name.split('.').try_fold(mappings, |parent, key| parent["properties"].get(key))?;
-    Some(match field["type"].as_str()? {
+fn type_of<'a>(mappings: &'a Value, name: &str) -> Option<&'a str> {
+    name.split('.').try_fold(mappings, |parent, key| parent["properties"].get(key))?["type"].as_str()
+}
+
+fn kind_of(field_type: &str) -> Kind {
+    match field_type {
         "byte" | "short" | "integer" | "long" | "unsigned_long" | "float" | "double" | "scaled_float" => Kind::Number,
         "boolean" => Kind::Flag,
         _ => Kind::Text,
-    })
+    }
 }
 
 fn guess_kind(cells: &[&[u8]]) -> Kind {
@@ -120,8 +160,8 @@ fn guess_kind(cells: &[&[u8]]) -> Kind {
         [] => Kind::Text,
         _ if all(is_flag) => Kind::Flag,
         _ if !all(is_number) => Kind::Text,
-        _ if all(is_whole) => Kind::Number,
-        _ => Kind::Decimal,
+        _ if all(is_whole) => Kind::Whole,
+        _ => Kind::Number,
     }
 }
 
@@ -135,6 +175,11 @@ fn is_whole(number: &[u8]) -> bool {
     !number.iter().any(|byte| b".eE".contains(byte))
 }
 
+fn has_fraction(cell: &[u8]) -> bool {
+    let number = str::from_utf8(cell).ok().and_then(|text| text.parse::<f64>().ok());
+    number.is_some_and(|number| number.fract().abs() > 0.0)
+}
+
 fn is_flag(cell: &[u8]) -> bool {
     cell.eq_ignore_ascii_case(b"true") || cell.eq_ignore_ascii_case(b"false")
 }
@@ -142,15 +187,16 @@ fn is_flag(cell: &[u8]) -> bool {
 #[test]
 fn a_column_has_the_type_of_its_field_or_else_of_its_cells() {
     let csv = "sku;price;zip;new;size;name\n7;12;01067;TRUE;42;\"a;\n\"\"b\"\"\"\n1.5;9.5;10115;;44;\n8;1\n";
-    let mappings = serde_json::json!({"properties": {"size": {"type": "keyword"}}});
-    let mut table = Table::new(csv.as_bytes(), None, &mappings, Some("sku")).unwrap();
+    let mappings = json!({"properties": {"size": {"type": "keyword"}}});
+    let mut table = Table::new(csv.as_bytes(), None, Some("sku")).unwrap();
+    table.take_types(|_| Ok(mappings.clone())).unwrap();
     let mut next = || {
         let mut text = Vec::new();
         let Record { place, fault } = table.next(&mut text).unwrap()?;
         Some(format!("{place}: {}", fault.unwrap_or(String::from_utf8(text).unwrap())))
     };
     let expected = [
-        r#"line 2: {"sku":"7","price":12.0,"zip":"01067","new":true,"size":"42","name":"a;\n\"b\""}"#,
+        r#"line 2: {"sku":"7","price":12,"zip":"01067","new":true,"size":"42","name":"a;\n\"b\""}"#,
         r#"line 4: {"sku":"1.5","price":9.5,"zip":"10115","size":"44"}"#,
         "line 5: it has 2 cells, where the first row has 6",
     ];

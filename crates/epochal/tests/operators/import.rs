@@ -2,7 +2,7 @@ use crate::complaint;
 use crate::harness::{Client, Server, epochal, stdout};
 use crate::proxy::{Fate, through};
 use flate2::{Compression, write::GzEncoder};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::io::{Seek, Write};
 use std::process::{Output, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -106,7 +106,7 @@ fn an_array_and_csv_are_loaded_with_their_own_ids() {
 
     let csv = "_id,sku,title,weight\r\n007,12,\"Oak, oiled\",3\r\n008,13,,2.5\r\n";
     stdout(import(&client.url, csv, &["--format", "csv"]));
-    assert_eq!(client.get("/shop/_source/007").text, r#"{"sku":"12","title":"Oak, oiled","weight":3.0}"#);
+    assert_eq!(client.get("/shop/_source/007").text, r#"{"sku":"12","title":"Oak, oiled","weight":3}"#);
     assert_eq!(client.post("/shop/_count", json!({"query": {"term": {"weight": 2.5}}})).ok()["count"], 1);
 }
 
@@ -270,4 +270,93 @@ fn a_twin_is_found_in_the_index_that_takes_an_aliases_writes() {
 fn a_version_or_a_routing_that_is_null_is_none() {
     let server = Server::start();
     stdout(import(&shop(&server).url, r#"{"_id": 1, "_version": null, "_routing": null, "_source": {}}"#, &[]));
+}
+
+#[test]
+fn the_first_document_that_has_a_field_decides_its_type() {
+    const FIELDS: usize = 12;
+    let server = Server::start();
+    let client = server.client();
+    // Each field comes in a bulk's length after the last, with a fraction in its first document only.
+    let line = |id: usize| {
+        let (newest, is_first) = (id / 3000, id.is_multiple_of(3000));
+        let price = if is_first { json!(9.5) } else { json!(10) };
+        format!("{}\n", json!({"_id": id, format!("price{newest}"): price, "title": "oak table ".repeat(20)}))
+    };
+    stdout(import(&client.url, String::from_iter((0..FIELDS * 3000).map(line)), &[]));
+    let fields = client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"].take();
+    let types = Vec::from_iter((0..FIELDS).map(|number| &fields[format!("price{number}")]["type"]));
+    assert_eq!(types, ["float"; FIELDS]);
+    assert_eq!(client.get("/shop/_count").ok()["count"], FIELDS * 3000);
+}
+
+#[test]
+fn a_cell_keeps_its_spelling_in_a_keyword_however_that_is_mapped() {
+    let keyword = json!({"type": "keyword"});
+    let size = |field: &Value| json!({"properties": {"shoe": {"properties": {"size": field}}}});
+    let by_name = json!({"dynamic_templates": [{"sizes": {"match": "size", "mapping": keyword}}]});
+    let template = |mappings: &Value| json!({"index_patterns": ["shop"], "template": {"mappings": mappings}});
+    let setups = [
+        vec![("/_index_template/shop", template(&size(&keyword)))],
+        vec![("/_index_template/shop", template(&by_name))],
+        vec![
+            ("/shop-10", json!({"mappings": size(&keyword), "aliases": {"shop": {"is_write_index": true}}})),
+            ("/shop-9", json!({"mappings": size(&json!({"type": "float"})), "aliases": {"shop": {}}})),
+        ],
+    ];
+    for setup in setups {
+        let server = Server::start();
+        let client = server.client();
+        setup.iter().for_each(|(path, body)| drop(client.put(path, body.clone()).ok()));
+        stdout(import(&client.url, "_id,shoe.size\n1,7\n2,7.50\n", &["--format", "csv"]));
+        let count = |query: Value| client.post("/shop/_count", json!({"query": query})).ok()["count"].take();
+        assert_eq!(["7", "7.50"].map(|size| count(json!({"term": {"shoe.size": size}}))), [1, 1], "{setup:?}");
+        assert_eq!(count(json!({"match_all": {}})), 2);
+    }
+}
+
+#[test]
+fn a_fraction_is_not_cut_off_because_the_first_rows_had_none() {
+    let server = Server::start();
+    let csv = format!("price\n{}10.0\n9.99\n", "10\n".repeat(1000));
+    let complaint = complaint(import(&server.client().url, csv, &["--format", "csv"]));
+    assert!(complaint.starts_with("line 1003: its [price] has a fraction"), "{complaint}");
+}
+
+#[test]
+fn a_source_is_refreshed_before_it_is_copied_or_else_is_not_copied() {
+    let servers = [Server::start(), Server::start()];
+    let source = stocked_source(&servers[0]);
+    let target = servers[1].client();
+    // This write stands for one that only a refresh brings to light.
+    let write_at_refresh = |path: &str| {
+        if path == "/shop/_refresh" {
+            source.put("/shop/_doc/late", json!({})).ok();
+        }
+        Fate::Pass
+    };
+    stdout(through(&source, write_at_refresh, |url| copy(url, &target, &["shop"])));
+    target.get("/shop/_doc/late").ok();
+
+    target.delete("/shop").ok();
+    let forbid_refresh = |path: &str| if path.ends_with("/_refresh") { Fate::Refuse(403) } else { Fate::Pass };
+    assert!(complaint(through(&source, forbid_refresh, |url| copy(url, &target, &["shop"]))).contains("--no-refresh"));
+    stdout(through(&source, forbid_refresh, |url| copy(url, &target, &["shop", "--no-refresh"])));
+}
+
+/// Epochal has no alias with a filter, so here an index of that name has what one would show.
+#[test]
+fn an_alias_with_a_filter_is_copied_as_it_shows_its_index() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    for (index, seller) in [("orders", "ann"), ("orders", "bob"), ("ann", "ann")] {
+        source.put(&format!("/{index}/_doc/{seller}"), json!({"seller": seller})).ok();
+    }
+    let alias = json!({"filter": {"term": {"seller": "ann"}}});
+    let definition = json!({"orders": {"aliases": {"ann": alias}, "mappings": {}, "settings": {}}}).to_string();
+    let as_alias = |path: &str| if path.starts_with("/ann?") { Fate::Answer(definition.clone()) } else { Fate::Pass };
+    let copy = |options: &[&str]| through(&source, as_alias, |url| copy(&format!("{url}/ann"), &target, options));
+    assert!(complaint(copy(&["--skip-unsupported"])).contains("shows only part of orders"));
+    target.put("/anns", json!({})).ok();
+    assert_eq!(stdout(copy(&["anns", "--documents-only"])), "Imported 1 documents into anns.\n");
 }

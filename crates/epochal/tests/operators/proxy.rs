@@ -12,6 +12,8 @@ pub enum Fate {
     PassAsBefore,
     /// The gateway never hears of the request.
     Refuse(u16),
+    /// Likewise, but the command gets a 200 with this body.
+    Answer(String),
     /// The gateway carries it out, but the command gets a 504.
     TimeOut,
     /// The gateway carries it out, but the connection breaks.
@@ -63,6 +65,7 @@ fn relay(mut stream: TcpStream, gateway: &Client, decide: &impl Fn(&str) -> Fate
             (status, text)
         }
         Fate::Refuse(status) => (status, String::new()),
+        Fate::Answer(text) => (200, text),
         Fate::TimeOut => (504, forward().text),
         Fate::HangUp => {
             forward();
