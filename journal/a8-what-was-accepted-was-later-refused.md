@@ -26,7 +26,7 @@ parsed templates inside its own levels of JSON, and showed a `null_value` throug
 
 **What it cost.** A rule for applying an epoch and a field in a write, both from cluster version 7. An edit that is over the limit reads its document up to three times, and one
 in a much larger cluster holds its epoch for as long as its values take to copy. A restore may take a gateway about 80 MB past its accounts.
-Nor does `--memory` hold for the worst: 350,000 keywords and 1.5 million numbers, from one group into 32 on three nodes of 1G, were restored and patched, but each node's resident memory reached 2.4 GB.
+Nor does `--memory` hold for the worst: 350,000 keywords and 1.5 million numbers, from one group into 32 on three nodes of 1G, were restored and patched, but each node's resident memory reached 2.4 GB. That has [since been fixed](a8-a-restore-into-many-groups-passed-memory.md).
 
 ## Attacked
 

@@ -45,6 +45,15 @@ pub struct Indexer {
     distinct_keywords: usize,
 }
 
+/// How a version's covered values reach the groups.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Width {
+    /// In each group's changes.
+    Usual,
+    /// As one [wide row](ChangeWriter::finish_as_wide_row) for all. Not before cluster version 7.
+    Wide,
+}
+
 struct Shard {
     /// Working it out takes a division, which would be a tenth of what a posting costs.
     group: GroupId,
@@ -107,7 +116,7 @@ impl Indexer {
 
     /// Adds a version, whose `seq` is above that of every version added before.
     pub fn add(&mut self, seq: Seq, id: &str, analysis: &Analysis) {
-        self.add_row(seq, id, analysis, None);
+        self.add_row(seq, id, analysis, None, Width::Usual);
     }
 
     /// Removes a version, given the analysis with which it was added.
@@ -121,8 +130,7 @@ impl Indexer {
 
     /// Removes a version and adds the next. The old one's analysis may be from [`Analysis::read_again`].
     pub fn replace(&mut self, id: &str, old: (Seq, &Analysis), (seq, analysis): (Seq, &Analysis)) {
-        self.add_row(seq, id, analysis, Some(old));
-        self.remove_fields(old.0, old.1);
+        self.add_row(seq, id, analysis, Some(old), Width::Usual);
     }
 
     /// Tells the rows of the version that was last added which `_seq_no` clients know it by.
@@ -163,10 +171,10 @@ impl Indexer {
         (home, self.splits.get(home as usize).and_then(|at| at.iter().find(|split| split.term.as_bytes() == term)))
     }
 
-    fn add_row(&mut self, seq: Seq, id: &str, analysis: &Analysis, old: Option<(Seq, &Analysis)>) {
+    fn add_row(&mut self, seq: Seq, id: &str, analysis: &Analysis, old: Option<(Seq, &Analysis)>, width: Width) {
         self.call += 1;
         self.holders.clear();
-        let row = (seq, Slot::of(id), analysis);
+        let row = (seq, Slot::of(id), (width == Width::Usual).then_some(analysis));
         let (home, id) = self.home(id);
         for term in [id, Term::every_document()] {
             self.post(row, home, term.as_bytes(), 1, old.map(|(seq, _)| seq));
@@ -195,13 +203,16 @@ impl Indexer {
         self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::MARKS, marks));
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
         self.count_objects(analysis, 1);
+        if let Some((seq, analysis)) = old {
+            self.remove_fields(seq, analysis);
+        }
     }
 
     /// A term that the new version inherits from the old one is a removal as well, but changes no count.
     #[inline(always)]
     fn post(
         &mut self,
-        (seq, slot, analysis): (Seq, Slot, &Analysis),
+        (seq, slot, covered): (Seq, Slot, Option<&Analysis>),
         shard: u32,
         term: &[u8],
         frequency: u32,
@@ -213,7 +224,9 @@ impl Indexer {
         let group = &mut self.groups[number];
         if std::mem::replace(&mut group.last_row, self.call) != self.call {
             self.holders.push(number);
-            self.distinct_keywords += start_row(&mut group.writer, seq, slot, analysis);
+            group.writer.row(seq);
+            group.writer.number(ColumnId::SLOT, slot.0.into());
+            self.distinct_keywords += covered.map_or(0, |analysis| cover(&mut group.writer, analysis));
         }
         group.post(term, frequency, inherited_from, self.call);
     }
@@ -294,11 +307,9 @@ impl GroupChanges {
     }
 }
 
-/// Tells how many of the row's keywords were new to the writer.
-fn start_row(writer: &mut ChangeWriter, seq: Seq, slot: Slot, analysis: &Analysis) -> usize {
+/// Gives the row a version's covered values. Tells how many of its keywords were new to the writer.
+fn cover(writer: &mut ChangeWriter, analysis: &Analysis) -> usize {
     let mut new_keywords = 0;
-    writer.row(seq);
-    writer.number(ColumnId::SLOT, slot.0.into());
     for (column, value) in analysis.covered() {
         match value {
             Covered::Number(number) => writer.number(column, number),

@@ -1,30 +1,37 @@
 //! Writes an index's versions to the groups that it is searched in, and to those that are to succeed them.
 
-use crate::Indexer;
+use crate::{Indexer, Width, cover};
 use bytes::Bytes;
 use epochal_model::{GroupId, Grouping, Index, Regrouping, Seq};
 use epochal_source::Analysis;
+use epochal_store::ChangeWriter;
 
 /// An [`Indexer`] for each grouping that an index is written to. Mostly there is one.
 pub struct Indexers {
     groups: Grouping,
     searched: Indexer,
     next: Option<(Regrouping, Indexer)>,
+    /// Each is listed for every group that has its row.
+    wide_rows: Vec<(GroupId, Bytes)>,
+    keywords_of_wide_rows: usize,
 }
 
 impl Indexers {
     /// Starts an epoch.
     pub fn new(index: &Index) -> Indexers {
         let next = index.regrouping.map(|regrouping| (regrouping, Indexer::for_groups(index, regrouping.to)));
-        Indexers { groups: index.groups, searched: Indexer::new(index), next }
+        Indexers {
+            groups: index.groups,
+            searched: Indexer::new(index),
+            next,
+            wide_rows: Vec::new(),
+            keywords_of_wide_rows: 0,
+        }
     }
 
     /// See [`Indexer::add`].
-    pub fn add(&mut self, seq: Seq, id: &str, analysis: &Analysis) {
-        self.searched.add(seq, id, analysis);
-        if let Some((_, next)) = &mut self.next {
-            next.add(seq, id, analysis);
-        }
+    pub fn add(&mut self, seq: Seq, id: &str, analysis: &Analysis, width: Width) {
+        self.add_row(id, None, (seq, analysis), width);
     }
 
     /// See [`Indexer::remove`].
@@ -36,13 +43,26 @@ impl Indexers {
     }
 
     /// See [`Indexer::replace`].
-    pub fn replace(&mut self, id: &str, old: (Seq, &Analysis), new: (Seq, &Analysis)) {
-        self.searched.replace(id, old, new);
-        match &mut self.next {
-            Some((regrouping, next)) if old.0 >= regrouping.from => next.replace(id, old, new),
-            // The new groups never had the old version, so to them the document is new.
-            Some((_, next)) => next.add(new.0, id, new.1),
-            None => {}
+    pub fn replace(&mut self, id: &str, old: (Seq, &Analysis), new: (Seq, &Analysis), width: Width) {
+        self.add_row(id, Some(old), new, width);
+    }
+
+    fn add_row(&mut self, id: &str, old: Option<(Seq, &Analysis)>, (seq, analysis): (Seq, &Analysis), width: Width) {
+        self.searched.add_row(seq, id, analysis, old, width);
+        if let Some((regrouping, next)) = &mut self.next {
+            // If the new groups never had the old version, to them the document is new.
+            next.add_row(seq, id, analysis, old.filter(|old| old.0 >= regrouping.from), width);
+        }
+        if width == Width::Wide {
+            let mut writer = ChangeWriter::default();
+            writer.row(seq);
+            self.keywords_of_wide_rows += cover(&mut writer, analysis);
+            let row = writer.finish_as_wide_row();
+            let next = self.next.as_ref().map(|(regrouping, next)| (regrouping.to, next));
+            for (groups, indexer) in [(self.groups, &self.searched)].into_iter().chain(next) {
+                let holders = groups.ids().enumerate().filter(|(place, _)| indexer.holders.contains(place));
+                self.wide_rows.extend(holders.map(|(_, group)| (group, row.clone())));
+            }
         }
     }
 
@@ -54,15 +74,16 @@ impl Indexers {
         }
     }
 
-    /// See [`Indexer::distinct_keywords`].
+    /// See [`Indexer::distinct_keywords`]. Those of a wide row count once, since a node holds them once.
     pub fn distinct_keywords(&self) -> usize {
-        self.searched.distinct_keywords() + self.next.as_ref().map_or(0, |(_, next)| next.distinct_keywords())
+        let of_next = self.next.as_ref().map_or(0, |(_, next)| next.distinct_keywords());
+        self.searched.distinct_keywords() + of_next + self.keywords_of_wide_rows
     }
 
-    /// The changes of each group that has any.
+    /// The changes of each group that has any, and then their wide rows.
     pub fn finish(self) -> Vec<(GroupId, Bytes)> {
         let next = self.next.into_iter().flat_map(|(regrouping, next)| regrouping.to.ids().zip(next.finish()));
         let all = self.groups.ids().zip(self.searched.finish()).chain(next);
-        all.filter(|(_, changes)| !changes.is_empty()).collect()
+        all.filter(|(_, changes)| !changes.is_empty()).chain(self.wide_rows).collect()
     }
 }

@@ -12,13 +12,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_compat::Supported;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::AbortHandle;
 
 use crate::real::{ReadOnlyDisk, RealDisk, RealProcess};
 use crate::system::{Priority, Process};
 use crate::tls::Tls;
 use crate::{Dir, DiskClaims};
+
+/// What the jobs of [`Host::background_reading`] may hold together.
+pub(crate) const MEBIBYTES_FOR_READING: usize = 64;
 
 /// One process's tasks, clock, randomness and data directory. Use it inside a tokio runtime.
 #[derive(Clone)]
@@ -34,6 +37,8 @@ pub struct Host {
     pub(crate) versions: Supported,
     /// Each job of [`Host::background`] holds a receiver.
     pub(crate) in_background: watch::Sender<()>,
+    /// A permit for each of the [`MEBIBYTES_FOR_READING`].
+    pub(crate) room_for_reading: Arc<Semaphore>,
     pub(crate) damage_found: Arc<AtomicU64>,
     pub(crate) disk_claims: Arc<DiskClaims>,
     pub(crate) nodes_on_machine: Arc<AtomicUsize>,
@@ -70,6 +75,7 @@ impl Host {
             has_own_cores: false,
             versions: Supported::BUILD,
             in_background: Default::default(),
+            room_for_reading: Semaphore::new(MEBIBYTES_FOR_READING).into(),
             damage_found: Arc::default(),
             disk_claims: Arc::default(),
             nodes_on_machine: Arc::default(),
@@ -163,6 +169,20 @@ impl Host {
     pub async fn background<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let running = self.in_background.subscribe();
         self.run(Priority::Low, move || (job(), running).0).await
+    }
+
+    /// Like [`Host::background`], for a job that holds so many bytes of a file in memory. All of a node's replicas may
+    /// have one at the same moment, so those of a mebibyte or more wait for room.
+    pub async fn background_reading<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _room = match (bytes >> 20).min(MEBIBYTES_FOR_READING) {
+            0 => None,
+            mebibytes => self.room_for_reading.acquire_many(mebibytes as u32).await.ok(),
+        };
+        self.background(job).await
     }
 
     /// Like [`Host::background`], for work that writes wait for in the end. It gives way only by its

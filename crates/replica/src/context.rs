@@ -1,6 +1,7 @@
 //! What all replicas of a node share, and how a replica asks its peers for something.
 
 use crate::keeper::lagging::CatchUpThrottle;
+use crate::keeper::large::Turns;
 use crate::keeper::poison::Blame;
 use crate::messages::Refusal;
 use crate::routes::Routes;
@@ -8,7 +9,8 @@ use epochal_coordinator::Client;
 use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::rpc::{Peer, Request, Rpc};
 use epochal_platform::{DiskClaims, Host};
-use futures::{StreamExt, stream::FuturesUnordered};
+use epochal_store::Commons;
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use std::sync::atomic::AtomicBool;
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -26,6 +28,8 @@ pub(crate) struct Context {
     /// Held by a replica that would be blamed if the process died now.
     pub suspect_turn: tokio::sync::Mutex<()>,
     pub blame: Arc<Blame>,
+    pub large_records: Turns,
+    pub commons: Arc<Commons>,
     /// This node's share of the room for feeds on the groups' disks.
     pub claims_on_groups: Arc<DiskClaims>,
     /// Whether that might be more if every node were in action.
@@ -63,23 +67,34 @@ impl Context {
             if place > 0 {
                 sleep(STAGGER).await;
             }
-            tokio::select! {
-                biased;
-                reply = self.rpc.download(&peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
-                () = self.falls_silent(&peer) => Err(Refusal::Behind),
-            }
+            self.ask_peer(peer, request).await
         };
-        let peers = self.lenders(set, me).into_iter().filter(|peer| self.rpc.is_responsive(peer));
-        let mut replies: FuturesUnordered<_> = peers.zip(0..).map(ask).collect();
-        let mut refusal = Refusal::Behind;
-        while let Some(reply) = replies.next().await {
-            match reply {
-                Ok(answer) => return Ok(answer),
-                Err(Refusal::Collected) => refusal = Refusal::Collected,
-                Err(Refusal::Behind | Refusal::Busy(_)) => {}
-            }
+        first_answer(self.responsive_lenders(set, me).zip(0..).map(ask).collect::<FuturesUnordered<_>>()).await
+    }
+
+    /// Likewise, but one after another, for an answer that is too large to be sent twice.
+    pub async fn ask_peers_singly<T, R>(&self, set: ReplicaSet, me: NodeId, request: &R) -> Result<T, Refusal>
+    where
+        R: Request<Reply = Result<T, Refusal>>,
+    {
+        first_answer(stream::iter(self.responsive_lenders(set, me)).then(|peer| self.ask_peer(peer, request))).await
+    }
+
+    fn responsive_lenders(&self, set: ReplicaSet, me: NodeId) -> impl Iterator<Item = Peer> + use<> {
+        let mut lenders = self.lenders(set, me);
+        lenders.retain(|peer| self.rpc.is_responsive(peer));
+        lenders.into_iter()
+    }
+
+    async fn ask_peer<T, R>(&self, peer: Peer, request: &R) -> Result<T, Refusal>
+    where
+        R: Request<Reply = Result<T, Refusal>>,
+    {
+        tokio::select! {
+            biased;
+            reply = self.rpc.download(&peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
+            () = self.falls_silent(&peer) => Err(Refusal::Behind),
         }
-        Err(refusal)
     }
 
     /// A large answer may take long, so a peer is given up on only when it stops answering pings too.
@@ -93,4 +108,17 @@ impl Context {
             }
         }
     }
+}
+
+async fn first_answer<T>(replies: impl Stream<Item = Result<T, Refusal>>) -> Result<T, Refusal> {
+    let mut replies = std::pin::pin!(replies);
+    let mut refusal = Refusal::Behind;
+    while let Some(reply) = replies.next().await {
+        match reply {
+            Ok(answer) => return Ok(answer),
+            Err(Refusal::Collected) => refusal = Refusal::Collected,
+            Err(Refusal::Behind | Refusal::Busy(_)) => {}
+        }
+    }
+    Err(refusal)
 }

@@ -412,6 +412,8 @@ pub(crate) struct ReadFeed {
     pub partition: PartitionId,
     pub groups: Vec<GroupId>,
     pub first: Epoch,
+    /// Without one, the answer is empty if the first is [large](crate::keeper::large).
+    pub has_turn: Since<7, bool>,
 }
 
 /// What an epoch changes in those groups. There is one for every epoch, since silence would not prove completeness.
@@ -464,6 +466,8 @@ pub(crate) struct PassedOn {
 pub(crate) struct ReadLog {
     pub set: ReplicaSet,
     pub first: Epoch,
+    /// Without one, the answer is empty if the first is [large](crate::keeper::large).
+    pub has_turn: Since<7, bool>,
 }
 
 /// Asks a peer what came of its epochs from one on, and waits a while for the first.

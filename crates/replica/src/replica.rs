@@ -12,9 +12,9 @@ use bytes::Bytes;
 use epochal_coordinator::Fingerprint;
 use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Wal};
-use epochal_store::{Damage, Options, Snapshot, Store, Unreadable, lacks_manifest};
+use epochal_store::{Commons, Damage, Options, Snapshot, Store, Unreadable, lacks_manifest};
 use parking_lot::Mutex;
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -74,7 +74,7 @@ impl Replica {
         lineage: Lineage,
         origin: Epoch,
         joined_at: Epoch,
-        memtable_bytes: usize,
+        (memtable_bytes, commons): (usize, Arc<Commons>),
     ) -> io::Result<Replica> {
         let searched = matches!(set, ReplicaSet::Group(_));
         // Replicas get the same writes at the same time. Flushing in step, they would leave a search no replica to turn
@@ -87,10 +87,12 @@ impl Replica {
         };
         let owned = home.clone();
         host.blocking(move || check_manifest(&owned, origin)).await?;
-        let store = Store::open_with_origin(host, home.store.clone(), options, origin).await?;
+        let store = Store::open_on_node(host, home.store.clone(), options, origin, commons).await?;
         let checkpoint = store.checkpoint();
         let dir = home.log.clone();
-        let log = host.background(move || open_log(dir, checkpoint)).await?;
+        // Its files are read one at a time, and the last is as a rule half full.
+        let bytes = host.limit(LOG_FILE_BYTES as usize / 2);
+        let log = host.background_reading(bytes, move || open_log(dir, checkpoint)).await?;
         Ok(Replica::of(host, store, log, lineage, joined_at))
     }
 
@@ -178,16 +180,28 @@ impl Replica {
 
     /// Some records from `first` on. None if the log does not hold that one.
     pub async fn records(&self, first: Epoch) -> io::Result<Vec<Bytes>> {
+        self.records_within(first, usize::MAX).await
+    }
+
+    /// Likewise, but one of more than so many bytes comes only alone.
+    pub async fn records_within(&self, first: Epoch, max_bytes: usize) -> io::Result<Vec<Bytes>> {
         let log = self.log.clone();
-        let max_bytes = self.host.limit(LOG_READ_BYTES);
+        let max_bytes = self.host.limit(LOG_READ_BYTES).min(max_bytes);
         self.host.blocking(move || log.read(first.0, max_bytes)).await
     }
 
     /// A log is true however old it is, so a replica lends it even while it is catching up itself.
-    pub async fn read_log(&self, ReadLog { first, .. }: ReadLog) -> Result<Vec<Bytes>, Refusal> {
-        if self.log.range().contains(&first.0) {
+    pub async fn read_log(
+        &self,
+        ReadLog { first, has_turn, .. }: ReadLog,
+        max_usual: usize,
+    ) -> Result<Vec<Bytes>, Refusal> {
+        if let Some(len) = self.log.record_len(first.0) {
             self.loans.lend_log(first, self.host.now());
-            match self.records(first).await {
+            if len > max_usual && !has_turn.0 {
+                return Ok(Vec::new());
+            }
+            match self.records_within(first, max_usual).await {
                 Ok(records) if !records.is_empty() => return Ok(records),
                 Ok(_) => {}
                 Err(error) => tracing::warn!("cannot lend the log from epoch {first}: {error}"),

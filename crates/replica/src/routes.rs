@@ -63,6 +63,8 @@ pub enum Hedge {
     Late,
     /// Likewise, but the reply may be so large that small writes must not queue behind it.
     LateDownload,
+    /// Likewise, but it is so large that a second copy must not come unless the first replica is silent.
+    DownloadIfSilent,
     /// The request is expensive, and is expected to be slow.
     IfSilent,
 }
@@ -127,7 +129,7 @@ impl Routes {
         match hedge {
             Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(replica, request),
             Hedge::Late => self.rpc.call_bulk(replica, request),
-            Hedge::LateDownload => self.rpc.download(replica, request),
+            Hedge::LateDownload | Hedge::DownloadIfSilent => self.rpc.download(replica, request),
         }
     }
 
@@ -147,7 +149,7 @@ impl Routes {
             Hedge::Soon => (self.patience(), ROUNDS_FOR_THE_BUSY),
             Hedge::SoonIfSilent => (self.patience(), 3 * ROUNDS_FOR_THE_BUSY),
             Hedge::Late | Hedge::LateDownload => (self.patience() * 5 / 2, 1),
-            Hedge::IfSilent => (self.patience() * 5 / 2, 40),
+            Hedge::IfSilent | Hedge::DownloadIfSilent => (self.patience() * 5 / 2, 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
         let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonIfSilent);

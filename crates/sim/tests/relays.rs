@@ -1,7 +1,8 @@
 //! Clusters that have enough term nodes for their feeds and reports to be relayed, or enough gateways for their calls.
 
+use epochal_compat::Since;
 use epochal_gateway::Gateway;
-use epochal_model::{Action, Expect, Write};
+use epochal_model::{Action, Expect, Extras, Provenance, Write};
 use epochal_sim::{Client, Condition, Shape, Simulation};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -41,6 +42,37 @@ fn a_relay_gets_feeds_that_take_seconds_to_arrive() {
         let outcomes = cluster.run_on(GATEWAY, write).unwrap().await.unwrap().unwrap();
         assert!(outcomes.iter().all(|outcome| outcome.result.is_ok()));
         cluster.lift(slow);
+    });
+}
+
+/// One node gets the record from its peers' logs, and all from their own. A relay leaves it to its groups.
+#[test]
+fn groups_take_turns_at_a_large_record_wherever_it_comes_from() {
+    let shape = Shape::new(["gc d t"; 3]).with_sets(1).with_ordered_groups().with_memory(768 << 20);
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        cluster.regroup(GATEWAY, 24).await.unwrap().unwrap();
+        cluster.await_regrouped(GATEWAY).await;
+        let restore = async |id: &str, keywords: usize| {
+            let keywords = Vec::from_iter((0..keywords).map(|number| format!("{number:0250}")));
+            let action = Action::Index(format!(r#"{{"keywords":{keywords:?}}}"#).into());
+            let extras = Some(Extras { provenance: Since(Some(Provenance::Backup)), ..Extras::default() }.into());
+            let writes =
+                vec![Write { expect: Expect::Nothing, action, extras, ..Write::reissue("wide", id.to_owned()) }];
+            let write = |gateway: Gateway| async move { gateway.write(writes, None, Duration::from_secs(10)).await };
+            cluster.run_on(GATEWAY, write).unwrap().await.unwrap().unwrap().remove(0).result.unwrap();
+        };
+        let groups = cluster.shape.having(|roles| roles.terms);
+        restore("first", 1).await;
+        let down = cluster.impose(&groups[..1], &[Condition::Down]);
+        restore("wide", 12_000).await;
+        cluster.hold(&groups[1..], &[Condition::Down], Duration::from_millis(10)).await;
+        // The partitions let go of its feeds.
+        for id in 0..10 {
+            restore(&id.to_string(), 1).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        cluster.lift(down);
+        cluster.await_serving().await;
     });
 }
 

@@ -1,8 +1,9 @@
 //! The store itself: applying epochs, and handing out snapshots.
 
-use crate::changes::Changes;
+use crate::changes::{Changes, is_wide_row};
 use crate::checkpoint::{self, Checkpoint, Export, Flaws, Loaded, PinnedSnapshots, Settled};
 use crate::codec::damaged;
+use crate::commons::Commons;
 use crate::damage::Damage;
 use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable};
@@ -55,7 +56,8 @@ pub struct Store(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub host: Host,
     pub dir: Dir,
-    options: Options,
+    pub options: Options,
+    pub commons: Arc<Commons>,
     allowance: Arc<Allowance>,
     /// Held while an epoch is applied, and while parts are replaced, so that no kill falls between the two.
     pub writer: Mutex<Writer>,
@@ -111,7 +113,7 @@ pub(crate) struct Generation {
     pub time: LogTime,
     pub memtables: BTreeMap<IndexId, Vec<Arc<Memtable>>>,
     pub dropped: Vec<IndexId>,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 pub(crate) struct Writer {
@@ -127,11 +129,17 @@ impl Store {
     /// Opens the store in a directory at its last checkpoint, or at epoch 0 if it has none. Every file is checked, and
     /// those that no checkpoint names are removed.
     pub async fn open(host: &Host, dir: Dir, options: Options) -> io::Result<Store> {
-        Store::open_with_origin(host, dir, options, Epoch(0)).await
+        Store::open_on_node(host, dir, options, Epoch(0), Arc::default()).await
     }
 
-    /// Like [`Store::open`], for a history that is empty at `origin`.
-    pub async fn open_with_origin(host: &Host, dir: Dir, options: Options, origin: Epoch) -> io::Result<Store> {
+    /// Like [`Store::open`], for a history that is empty at `origin`, and beside the other stores of a node.
+    pub async fn open_on_node(
+        host: &Host,
+        dir: Dir,
+        options: Options,
+        origin: Epoch,
+        commons: Arc<Commons>,
+    ) -> io::Result<Store> {
         let loaded = host.background({
             let dir = dir.clone();
             move || Damage::catch(|| checkpoint::load(&dir))?
@@ -140,7 +148,7 @@ impl Store {
         if loaded.export.files().is_empty() {
             loaded.checkpoint = Arc::new(Checkpoint { epoch: origin, ..Checkpoint::default() });
         }
-        Ok(Store::of(host, dir, options, loaded))
+        Ok(Store::of(host, dir, options, loaded, commons))
     }
 
     /// Opens what is left of a checkpoint, without its pins, and changes nothing. Without a manifest that can be read, it
@@ -157,10 +165,11 @@ impl Store {
             Err(error) if is_damage(&error) => empty(Some(error.to_string())),
             salvaged => salvaged?.unwrap_or_else(|| empty(None)),
         };
-        Ok((Store::of(host, dir, options, Loaded { checkpoint: Arc::new(checkpoint), ..Loaded::default() }), flaws))
+        let loaded = Loaded { checkpoint: Arc::new(checkpoint), ..Loaded::default() };
+        Ok((Store::of(host, dir, options, loaded, Arc::default()), flaws))
     }
 
-    fn of(host: &Host, dir: Dir, options: Options, loaded: Loaded) -> Store {
+    fn of(host: &Host, dir: Dir, options: Options, loaded: Loaded, commons: Arc<Commons>) -> Store {
         let Loaded { checkpoint, pins, pinned_snapshots, export, next_segment } = loaded;
         let mut tables = BTreeMap::new();
         let mut next_seqs = BTreeMap::new();
@@ -187,6 +196,7 @@ impl Store {
             host: host.clone(),
             dir,
             options,
+            commons,
             allowance: Allowance::new(options.memtable_bytes / 2),
             writer: Mutex::new(Writer {
                 active: Generation::default(),
@@ -214,8 +224,7 @@ impl Store {
     /// Applies the next epoch, in memory. An index may be listed several times, with seqs that ascend throughout.
     /// After an error, nothing has changed that a snapshot could show.
     pub fn apply(&self, head: &EpochHead, changes: &[(IndexId, Bytes)]) -> io::Result<()> {
-        let decoded = changes.iter().map(|(index, bytes)| Ok((*index, Changes::decode(bytes)?)));
-        let decoded = decoded.collect::<io::Result<Vec<_>>>()?;
+        let decoded = self.decode(changes)?;
         let mut writer = self.0.writer.lock();
         self.check(&writer, head, &decoded)?;
         writer.is_torn = true;
@@ -290,6 +299,21 @@ impl Store {
         self.read(|| segment::copy_stored(name, file, range))
     }
 
+    fn decode<'a>(&self, changes: &'a [(IndexId, Bytes)]) -> io::Result<Vec<(IndexId, Changes<'a>)>> {
+        let mut decoded = Vec::<(IndexId, Changes)>::with_capacity(changes.len());
+        for (index, bytes) in changes {
+            if !is_wide_row(bytes) {
+                decoded.push((*index, Changes::decode(bytes)?));
+                continue;
+            }
+            let row = self.read(|| self.0.commons.wide_row(bytes))??;
+            let last = decoded.last_mut().filter(|(last, _)| last == index);
+            last.and_then(|(_, changes)| changes.add_wide_row(row))
+                .ok_or_else(|| damaged(format!("a wide row of index {} does not follow its changes", index.0)))?;
+        }
+        Ok(decoded)
+    }
+
     fn check(&self, writer: &Writer, head: &EpochHead, changes: &[(IndexId, Changes<'_>)]) -> io::Result<()> {
         let epoch = head.epoch;
         let applied = self.applied().0;
@@ -311,12 +335,18 @@ impl Store {
         self.0.options.searched && changes.terms.len() > 0
     }
 
-    /// The memtable that takes an index's rows from this seq on, or just its counts. So many terms come with them.
-    fn memtable_for(&self, writer: &mut Writer, index: IndexId, first: Option<Seq>, terms: usize) -> Arc<Memtable> {
+    /// The memtable that takes some changes' rows from this place on, or just their counts.
+    fn memtable_for(&self, writer: &mut Writer, index: IndexId, changes: &Changes<'_>, place: usize) -> Arc<Memtable> {
+        let (first, terms) = (changes.seqs.get(place).copied(), changes.terms.len());
+        let is_wide = changes.wide_row_from(place).is_some_and(|wide| wide.0 == place);
         let next_seq = *writer.next_seqs.entry(index).or_default();
         let memtables = writer.active.memtables.entry(index).or_default();
-        if memtables.last().is_none_or(|last| first.is_some_and(|first| first - last.base >= memtable::SPAN)) {
+        let is_full = |last: &Arc<Memtable>| {
+            first.is_some_and(|first| is_wide || last.has_wide_row() || first - last.base >= memtable::SPAN)
+        };
+        if memtables.last().is_none_or(is_full) {
             let previous = self.0.state.read().tables.get(&index).and_then(|table| table.memtables.last().cloned());
+            let previous = previous.filter(|_| !is_wide);
             // Nobody searches a partition's ids, and its own writer looks them up many at a time.
             let expected = terms.max(previous.as_ref().map_or(0, |previous| previous.terms.len()));
             let stripes = if self.0.options.searched { expected / self.0.host.limit(MIN_TERMS_PER_STRIPE) } else { 1 };
@@ -330,10 +360,11 @@ impl Store {
     fn insert(&self, writer: &mut Writer, index: IndexId, changes: &Changes<'_>, epoch: Epoch) {
         let mut counts = self.has_counts(changes);
         let mut done = 0;
-        // One round is enough, unless the seqs run past the span of the memtable.
+        // One round is enough, unless the seqs run past the span of the memtable, or a row is wide.
         while counts || done < changes.seqs.len() {
-            let memtable = self.memtable_for(writer, index, changes.seqs.get(done).copied(), changes.terms.len());
+            let memtable = self.memtable_for(writer, index, changes, done);
             let end = done + changes.seqs[done..].partition_point(|seq| seq - memtable.base < memtable::SPAN);
+            let end = changes.wide_row_from(done).map_or(end, |&(place, _)| end.min(place.max(done + 1)));
             writer.active.bytes += memtable.insert(epoch, changes, done as u32..end as u32, counts);
             writer.next_seqs.extend(changes.seqs[..end].last().map(|last| (index, last + 1)));
             counts = false;

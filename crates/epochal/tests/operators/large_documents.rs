@@ -69,3 +69,47 @@ fn a_hot_term_is_moved_although_large_documents_have_it() {
     });
     wait_until("both are reissued", || places().iter().all(|place| !before.contains(place)));
 }
+
+fn anonymous_bytes(pid: i32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?.trim().strip_suffix(" kB")?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}
+
+/// One group would accept it as a new document. A copy of its keywords takes some 20 MB.
+#[test]
+fn a_document_that_is_restored_into_many_groups_leaves_small_nodes_within_their_memory() {
+    let cluster = Cluster::start_with(&["--groups", "32", "--memory", "768M"]);
+    let client = cluster.client(0);
+    let (keyword, long) = (json!({"type": "keyword"}), json!({"type": "long"}));
+    let parts = json!({"type": "nested", "properties": {"size": long}});
+    let fields = json!({"tags": keyword, "prices": long, "parts": parts});
+    client.put("/shop", json!({"mappings": {"properties": fields}})).ok();
+    client.put("/shop/_doc/before", json!({"tags": "t7", "prices": 5})).ok();
+    let tags = Vec::from_iter((0..300_000).map(|number| format!("t{number}")));
+    let document = json!({"tags": tags, "prices": [3, 9], "parts": [{"size": 1}, {"size": 4}]});
+
+    let pids = Vec::from_iter(cluster.nodes().iter().filter_map(|node| node.pid));
+    let mut peak = 0;
+    std::thread::scope(|scope| {
+        let lines = [json!({"index": {"_id": "wide"}}), document];
+        let restoring = scope.spawn(|| client.post_lines("/_epochal/restore/shop?timeout=120s", lines).ok());
+        while !restoring.is_finished() {
+            peak = pids.iter().filter_map(|&pid| anonymous_bytes(pid)).fold(peak, u64::max);
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        assert_eq!(restoring.join().unwrap()["items"][0]["index"]["status"], 201);
+    });
+    assert!(peak < 768 << 20, "a node took {} MB", peak >> 20);
+
+    // Each tag leads to another group's row.
+    client.put("/shop/_doc/after?timeout=60s", json!({"tags": "t7", "prices": 7})).ok();
+    let large_part = json!({"nested": {"path": "parts", "query": {"range": {"parts.size": {"gt": 3}}}}});
+    for tag in 0..12 {
+        let query = json!({"bool": {"filter": [{"term": {"tags": format!("t{tag}")}}], "should": [large_part]}});
+        let search = json!({"query": query, "sort": [{"prices": "desc"}, "_score"], "_source": false});
+        let answer = client.post("/shop/_search?timeout=60s", search).ok();
+        let found = Value::from_iter(answer["hits"]["hits"].as_array().unwrap().iter().map(|hit| hit["sort"].clone()));
+        assert_eq!(found, if tag == 7 { json!([[9, 1.0], [7, 0.0], [5, 0.0]]) } else { json!([[9, 1.0]]) });
+    }
+}

@@ -118,6 +118,7 @@ impl Machine {
             has_own_cores: false,
             versions: epochal_compat::Supported::BUILD,
             in_background: Default::default(),
+            room_for_reading: tokio::sync::Semaphore::new(crate::host::MEBIBYTES_FOR_READING).into(),
             disk_claims: Default::default(),
             nodes_on_machine: Default::default(),
             damage_found: Arc::default(),

@@ -185,6 +185,12 @@ impl Wal {
         Ok(records)
     }
 
+    /// The size of a record, if the log holds it.
+    pub fn record_len(&self, number: u64) -> Option<usize> {
+        let (_, _, places) = self.locate(number, 0).into_iter().next()?;
+        places.first().map(|place| (place.end - place.start) as usize - PREFIX_BYTES)
+    }
+
     /// Where the records of a read are: a run of one or more in each of some files.
     fn locate(&self, from: u64, max_bytes: usize) -> Vec<Run> {
         let mut runs = Vec::new();

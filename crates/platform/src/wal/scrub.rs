@@ -39,10 +39,10 @@ impl Wal {
         let running = Running(Arc::new(Mutex::new(true)));
         loop {
             sleep(BETWEEN_PASSES).await;
-            let firsts: Vec<u64> = self.0.files.lock().iter().map(|file| file.format.first).collect();
-            for first in firsts {
+            let files = Vec::from_iter(self.0.files.lock().iter().map(|file| (file.format.first, file.len as usize)));
+            for (first, len) in files {
                 let (log, owner, is_running) = (self.clone(), host.clone(), running.0.clone());
-                match host.background(move || log.verify(first, &owner, &is_running)).await {
+                match host.background_reading(len, move || log.verify(first, &owner, &is_running)).await {
                     Ok(bytes) => {
                         sleep(host.scrub_pause(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND))).await
                     }

@@ -14,6 +14,10 @@ impl GroupChanges {
         self.by_index.push((index, changes));
     }
 
+    pub fn bytes(&self) -> usize {
+        self.by_index.iter().map(|(_, changes)| changes.len()).sum()
+    }
+
     pub fn append(&mut self, other: GroupChanges) {
         self.checksum = self.checksum.wrapping_add(other.checksum);
         self.by_index.extend(other.by_index);

@@ -30,18 +30,28 @@ pub(crate) struct EpochFeeds {
     pub records: Vec<Bytes>,
 }
 
+/// Why there are no records.
+pub(crate) enum Unpulled {
+    /// A partition no longer has the epoch.
+    Gone,
+    /// They take a [turn](crate::keeper::large).
+    Large,
+}
+
 impl Feeds {
     pub fn new(groups: Vec<GroupId>) -> Feeds {
         Feeds { groups, partitions: None, unmatched: Vec::new() }
     }
 
-    /// Waits for some epochs from `first` on. `None` if a partition no longer has that one.
-    pub async fn pull(&mut self, context: &Context, first: Epoch) -> Option<Vec<EpochFeeds>> {
+    /// Waits for some epochs from `first` on.
+    pub async fn pull(&mut self, context: &Context, first: Epoch, has_turn: bool) -> Result<Vec<EpochFeeds>, Unpulled> {
         loop {
-            let partitions = context.coordinator.roster().layout.as_ref()?.partitions_at(first)?;
-            let pulled = self.pull_from(partitions, context, first).await?;
+            let partitions = context.coordinator.roster().layout.as_ref().and_then(|it| it.partitions_at(first));
+            let partitions = partitions.ok_or(Unpulled::Gone)?;
+            self.fill(partitions, context, first, has_turn).await?;
+            let pulled = self.join(partitions, context).ok_or(Unpulled::Gone)?;
             if !pulled.is_empty() {
-                return Some(pulled);
+                return Ok(pulled);
             }
             tracing::debug!("a group has asked partitions that no longer own the epoch");
             emit(Event::FormerOwnersAsked);
@@ -49,32 +59,35 @@ impl Feeds {
         }
     }
 
-    /// Only the epochs that these partitions own. The roster may be too old to tell, but their feeds do.
-    async fn pull_from(
+    /// Asks each partition whose feed for `first` is not here yet.
+    async fn fill(
         &mut self,
         partitions: Partitioning,
         context: &Context,
         first: Epoch,
-    ) -> Option<Vec<EpochFeeds>> {
+        has_turn: bool,
+    ) -> Result<(), Unpulled> {
         if self.partitions.replace(partitions) != Some(partitions) {
             self.unmatched = vec![VecDeque::new(); partitions.count.into()];
         }
-
-        // Ask each partition whose feed for `first` is not here yet.
         let groups = &self.groups;
         let fills = partitions.ids().zip(&mut self.unmatched).map(|(partition, feeds)| async move {
             feeds.retain(|feed| feed.head.epoch >= first);
             if feeds.front().is_none_or(|feed| feed.head.epoch > first) {
                 let set = ReplicaSet::Partition(partition);
-                let request = ReadFeed { partition, groups: groups.clone(), first };
-                *feeds =
-                    context.routes.ask_when_due(set, &request, Hedge::Late, || context.is_sealed(first)).await?.into();
-                context.coordinator.learn_sealed(feeds.back()?.head.epoch);
+                let request = ReadFeed { partition, groups: groups.clone(), first, has_turn: Since(has_turn) };
+                let hedge = if has_turn { Hedge::DownloadIfSilent } else { Hedge::Late };
+                let asked = context.routes.ask_when_due(set, &request, hedge, || context.is_sealed(first));
+                *feeds = asked.await.ok_or(Unpulled::Gone)?.into();
+                context.coordinator.learn_sealed(feeds.back().ok_or(Unpulled::Large)?.head.epoch);
             }
-            Some(())
+            Ok(())
         });
-        try_join_all(fills.map(|fill| async { fill.await.ok_or(()) }).collect::<Vec<_>>()).await.ok()?;
+        try_join_all(fills.collect::<Vec<_>>()).await.map(drop)
+    }
 
+    /// Only the epochs that these partitions own. The roster may be too old to tell, but their feeds do.
+    fn join(&mut self, partitions: Partitioning, context: &Context) -> Option<Vec<EpochFeeds>> {
         // An epoch is complete once every partition has sent its feed, even an empty one. Joined in the order of the
         // partitions, their seqs ascend.
         let owned = |feeds: &VecDeque<Feed>| feeds.iter().take_while(|feed| feed.partitions == partitions).count();

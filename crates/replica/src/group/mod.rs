@@ -13,7 +13,7 @@ pub(crate) use steps::run_step;
 
 use crate::context::Context;
 use crate::decode;
-use crate::group::feeds::Feeds;
+use crate::group::feeds::{EpochFeeds, Feeds, Unpulled};
 use crate::group::relay::relay_of;
 use crate::keeper::Upstream;
 use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal};
@@ -72,7 +72,14 @@ impl<'a> Records<'a> {
                 return Some(records);
             }
         }
-        Some(self.feeds.pull(context, first).await?.into_iter().flat_map(|pulled| pulled.records).collect())
+        let records = |pulled: Vec<EpochFeeds>| pulled.into_iter().flat_map(|pulled| pulled.records).collect();
+        match self.feeds.pull(context, first, false).await {
+            Err(Unpulled::Large) => {
+                let turn = context.turn_for_large_record().await;
+                Some(turn.last_for(records(self.feeds.pull(context, first, true).await.ok()?)))
+            }
+            pulled => pulled.ok().map(records),
+        }
     }
 }
 

@@ -156,9 +156,10 @@ impl Block {
                 if first > epoch {
                     return Ok(());
                 }
-                let pulled = timeout(puller.patience, puller.feeds.pull(context, first)).await;
+                let pulled = timeout(puller.patience, puller.feeds.pull(context, first, false)).await;
                 puller.patience = if pulled.is_ok() { RECORD_WAIT } else { MAX_PULL_WAIT.min(2 * puller.patience) };
-                match pulled? {
+                // Large records are left to the groups, since all of theirs would be kept here at once.
+                match pulled?.ok() {
                     Some(pulled) => self.recent.send_modify(|recent| {
                         recent.extend(pulled);
                         let horizon = recent.back().map(|last| last.head.horizon);

@@ -9,6 +9,7 @@ pub mod copy;
 mod fork;
 mod gap;
 pub mod lagging;
+pub mod large;
 pub mod lineage;
 pub mod loans;
 pub mod poison;
@@ -137,7 +138,7 @@ impl Keeper<'_> {
         let mut schedule = None;
         // First comes what is in this replica's own log.
         loop {
-            let records = self.replica.records(self.next_epoch()).await?;
+            let records = self.own_records(self.next_epoch()).await?;
             if records.is_empty() {
                 break;
             }
@@ -200,8 +201,25 @@ impl Keeper<'_> {
         }
     }
 
+    async fn own_records(&self, first: Epoch) -> io::Result<Vec<Bytes>> {
+        let max_usual = self.context.max_usual_record(self.set);
+        if self.replica.log.record_len(first.0) <= Some(max_usual) {
+            return self.replica.records_within(first, max_usual).await;
+        }
+        let turn = self.context.turn_for_large_record().await;
+        Ok(turn.last_for(self.replica.records_within(first, max_usual).await?))
+    }
+
     async fn fetch_from_peers(&self, first: Epoch) -> Result<Option<Vec<Bytes>>, Halt> {
-        match self.context.ask_peers(self.set, self.incarnation.node, &ReadLog { set: self.set, first }).await {
+        let Keeper { context, set, incarnation, .. } = *self;
+        let request = |has_turn| ReadLog { set, first, has_turn: Since(has_turn) };
+        let mut answer = context.ask_peers(set, incarnation.node, &request(false)).await;
+        if answer.as_ref().is_ok_and(Vec::is_empty) {
+            let turn = context.turn_for_large_record().await;
+            let asked = context.ask_peers_singly(set, incarnation.node, &request(true)).await;
+            answer = asked.map(|records| turn.last_for(records));
+        }
+        match answer {
             Ok(records) => Ok(Some(records)),
             Err(Refusal::Behind | Refusal::Busy(_)) => Ok(None),
             Err(Refusal::Collected) => Err(Halt::LeftBehind),

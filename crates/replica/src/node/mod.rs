@@ -54,6 +54,8 @@ impl Replicas {
             catch_up_throttle: Default::default(),
             suspect_turn: Default::default(),
             blame: Default::default(),
+            large_records: Default::default(),
+            commons: Default::default(),
             claims_on_groups: Default::default(),
             groups_lack_a_node: Default::default(),
         };
@@ -96,7 +98,9 @@ impl Replicas {
             self,
             |this, r: Restage| async move { this.partition(r.partition)?.restage(&this.context, r).await },
         );
-        rpc.serve_with(self, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
+        rpc.serve_with(self, |this, r: ReadFeed| async move {
+            this.partition(r.partition)?.read_feed(&this.context, r).await
+        });
         rpc.serve_with(self, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
         rpc.serve_with(self, |this, r: ReadKeptResults| async move {
             this.partition(r.partition)?.read_kept_results(r).await

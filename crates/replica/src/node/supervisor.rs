@@ -296,9 +296,8 @@ impl Supervisor {
         };
         let lineage = copied.clone().continued_by(self.joined.incarnation.node);
         let memtables = if matches!(set, ReplicaSet::Group(_)) { Quota::Postings } else { Quota::Documents };
-        let memtable_bytes = self.share_of(memtables);
-        let replica = match Replica::open(host, home, set, lineage, self.joined.origin, *promised, memtable_bytes).await
-        {
+        let memory = (self.share_of(memtables), self.context.commons.clone());
+        let replica = match Replica::open(host, home, set, lineage, self.joined.origin, *promised, memory).await {
             Ok(replica) => Arc::new(replica),
             Err(error) => return Some(error.into()),
         };
@@ -382,7 +381,8 @@ impl Supervisor {
     pub async fn read_log(&self, request: ReadLog) -> Result<Vec<Bytes>, Refusal> {
         let replica = self.slot.read().replica().cloned();
         if let Some(replica) = replica {
-            return replica.read_log(request).await;
+            let max_usual = self.context.max_usual_record(self.set);
+            return replica.read_log(request, max_usual).await;
         }
         let log = self.old_log.read().clone().ok_or(Refusal::Behind)?;
         let max_bytes = self.context.host.limit(LOG_READ_BYTES);

@@ -13,7 +13,7 @@ use crate::messages::ItemRef;
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
-use epochal_indexer::Indexers;
+use epochal_indexer::{Indexers, Width};
 use epochal_model::cost::{
     CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_SOURCE_BYTES, is_too_costly, too_costly,
 };
@@ -51,7 +51,7 @@ pub struct Edited {
     pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
     /// The changes to the partition's own store.
     pub documents: Bytes,
-    /// The changes for each group that has any.
+    /// The changes for each group that has any, and then their wide rows.
     pub feeds: Vec<(GroupId, Bytes)>,
 }
 
@@ -219,7 +219,7 @@ impl<'a> Edit<'a> {
         let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
         let seq = self.next_seq;
         // The new version is analysed and paid for. A reissue keeps all that a client could see of the old one.
-        let (stamp, routing, cost) = match (live.filter(|_| item.action == Action::Reissue), &source) {
+        let (stamp, routing, (cost, cost_of_rows)) = match (live.filter(|_| item.action == Action::Reissue), &source) {
             (Some((old, source)), _) => {
                 meter.charge(old.cost.min(MAX_DOCUMENT_COST) as usize)?;
                 self.surcharge += size_if_outgrown(old.cost).unwrap_or(0);
@@ -230,7 +230,7 @@ impl<'a> Edit<'a> {
                 if seq < REHEARSAL_SEQ {
                     emit(Event::Reissued { index: &self.index.name, epoch: self.head.epoch.0, seq, id });
                 }
-                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), old.cost)
+                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), (old.cost, quote.values))
             }
             (None, source) => {
                 let precedent = match extras.and_then(|extras| extras.provenance.0.as_ref()) {
@@ -241,20 +241,24 @@ impl<'a> Edit<'a> {
                 let mut pricing =
                     Pricing { schema, group_rows: &mut self.group_rows, surcharge: &mut self.surcharge, for_outgrown };
                 let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
-                let cost = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
-                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), cost)
+                let costs = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
+                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), costs)
             }
         };
+
+        // Only a document that has been excused what more groups or fields add to its price can have such rows.
+        let is_wide = cost_of_rows as u64 > MAX_DOCUMENT_COST && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let width = if is_wide { Width::Wide } else { Width::Usual };
 
         // It has been paid for, so from here on things change: first the postings, and then the row.
         let change = match (live, &source) {
             (None, Some(_)) => {
-                self.postings.add(seq, id, &buffers.new);
+                self.postings.add(seq, id, &buffers.new, width);
                 Change::Created
             }
             (Some((old, old_source)), Some(source)) => {
                 buffers.old.read_again(schema, extent(old), old_source, Some((source, &buffers.new)))?;
-                self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new));
+                self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new), width);
                 if stamp.seq != seq && self.head.cluster_version.0 >= ClusterVersion::V7 {
                     self.postings.keep_seq_no(stamp.seq);
                 }
@@ -290,14 +294,14 @@ struct Pricing<'a> {
 
 impl Pricing<'_> {
     /// Reads a new source and charges for the version that it will make. Gives the part of that cost which is its own,
-    /// unless the version is [outgrown](size_if_outgrown).
+    /// unless the version is [outgrown](size_if_outgrown), and the cost of its rows' values.
     fn analyse(
         &mut self,
         source: &[u8],
         precedent: Option<Precedent>,
         analysis: &mut Analysis,
         meter: &CostMeter,
-    ) -> Result<u64, Error> {
+    ) -> Result<(u64, usize), Error> {
         check_size(source)?;
         let own = CostMeter::new(MAX_DOCUMENT_COST.min(meter.left()));
         let quote = self.read(self.schema, source, analysis, &own);
@@ -310,7 +314,7 @@ impl Pricing<'_> {
         };
         meter.charge(quote.places)?;
         self.group_rows.add(analysis, &quote);
-        Ok(cost)
+        Ok((cost, quote.values))
     }
 
     /// For a source that is too costly for a new document.

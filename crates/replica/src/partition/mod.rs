@@ -44,10 +44,12 @@ use crate::replica::Replica;
 use bytes::Bytes;
 use costly::{Finding, Suspects, ordinary_cost};
 use digests::Digests;
+use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Partitioning, Seq, Written, cost,
+    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Partitioning, ReplicaSet, Seq, Written,
+    cost,
 };
 use epochal_store::{ChangeWriter, Snapshot};
 use footprint::Footprints;
@@ -407,7 +409,9 @@ impl Partition {
         }
     }
 
-    pub async fn read_feed(&self, ReadFeed { groups, first, .. }: ReadFeed) -> Result<Vec<Feed>, Refusal> {
+    pub async fn read_feed(&self, context: &Context, request: ReadFeed) -> Result<Vec<Feed>, Refusal> {
+        let ReadFeed { groups, first, has_turn: Since(has_turn), .. } = request;
+        let max_usual = groups.first().map_or(0, |&group| context.max_usual_record(ReplicaSet::Group(group)));
         self.replica.reach(first, FEED_WAIT).await?;
         let unconfirmed = self.digests.await_confirmed(first, FEED_WAIT).await?;
         self.recall(first, |outputs| {
@@ -419,9 +423,9 @@ impl Partition {
                     partitions: output.partitions,
                     by_group: by_group(),
                 })?;
-                let changes = feed.by_group.iter().flat_map(|of_group| &of_group.by_index);
-                bytes += changes.map(|(_, changes)| changes.len()).sum::<usize>();
-                Some(feed)
+                let sizes = feed.by_group.iter().map(GroupChanges::bytes);
+                bytes += sizes.clone().sum::<usize>();
+                (sizes.max() <= Some(max_usual) || has_turn && feed.head.epoch == first).then_some(feed)
             });
             feeds.collect()
         })

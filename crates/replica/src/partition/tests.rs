@@ -67,7 +67,10 @@ async fn unlogged_replica(world: &World, name: &str, source: &'static str) -> Ar
     let host = world.machine(name).boot();
     let set = ReplicaSet::Partition(ID);
     let home = Home::make(&host, set).unwrap();
-    let replica = Replica::open(&host, &home, set, Lineage::default(), Epoch(0), Epoch(0), 1 << 20).await.unwrap();
+    let replica =
+        Replica::open(&host, &home, set, Lineage::default(), Epoch(0), Epoch(0), (1 << 20, Default::default()))
+            .await
+            .unwrap();
     let digests = Digests::new(Epoch(0), Lineage::default(), true, None);
     let incarnation = Incarnation { node: NodeId(0), number: 1 };
     let (staging, _log) = Staging::open(&home.staging, 1 << 20).unwrap();

@@ -15,6 +15,10 @@
 //!            signed-minimum (distance from the minimum)*?      unless it is constant
 //! blobs    = count length* bytes
 //! ```
+//!
+//! A *wide row* has so many values that a node could not hold a copy for each of its groups. Its changes give it only what
+//! differs between the groups. The rest follows them, and is the same bytes for all: changes with that one row and no terms,
+//! which have [`WIDE_ROW`] in place of the version.
 
 mod mentions;
 mod terms;
@@ -25,12 +29,15 @@ use crate::RowId;
 use crate::codec::{Reader, damaged, put_signed, put_varint};
 use crate::column::{Column, ColumnKey};
 use crate::interner::Key;
+use crate::memtable::WideRow;
 use bytes::Bytes;
 use epochal_model::{ColumnId, FieldId, LogTime, Seq, Signature};
 use mentions::{Mention, Mentions};
-use std::io;
+use std::{io, sync::Arc};
 
 const VERSION: u8 = 2;
+/// Not written before cluster version 7.
+const WIDE_ROW: u8 = 3;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
 /// Only a column with one value for each row can be constant, so the flag alone is free to mean this.
@@ -128,13 +135,24 @@ impl ChangeWriter {
     }
 
     /// The changes, for [`Store::apply`](crate::Store::apply). No changes take no bytes.
-    pub fn finish(mut self) -> Bytes {
+    pub fn finish(self) -> Bytes {
+        self.finish_as(VERSION)
+    }
+
+    /// Makes one row's columns and blob into a *wide row*, which is listed after the changes that have that row and its
+    /// other columns. Stores with the same [`Commons`](crate::Commons) hold one copy of it between them.
+    pub fn finish_as_wide_row(self) -> Bytes {
+        assert!(self.seqs.len() == 1 && self.kills.is_empty() && self.terms.len() == 0, "it has one row's values");
+        self.finish_as(WIDE_ROW)
+    }
+
+    fn finish_as(mut self, version: u8) -> Bytes {
         if self.is_empty() {
             return Bytes::new();
         }
         let estimate = 64 + 6 * self.terms.len() + 32 * self.seqs.len();
         let mut out = Vec::with_capacity(estimate + self.blobs.len());
-        out.push(VERSION);
+        out.push(version);
         self.kills.sort_unstable();
         put_seqs(&mut out, &self.seqs);
         put_seqs(&mut out, &self.kills);
@@ -209,6 +227,9 @@ fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
 /// Tells of each term in some changes how many rows they give it, and whether the newest row that had it is gone after them.
 /// That is right only for a term which one living row has at most.
 pub fn trace_terms(bytes: &Bytes, mut tell: impl FnMut(&[u8], usize, bool)) -> io::Result<()> {
+    if is_wide_row(bytes) {
+        return Ok(());
+    }
     let Changes { seqs, kills, terms, .. } = Changes::decode(bytes)?;
     for term in 0..terms.len() {
         let postings = terms.postings(term..term + 1);
@@ -216,6 +237,10 @@ pub fn trace_terms(bytes: &Bytes, mut tell: impl FnMut(&[u8], usize, bool)) -> i
         tell(terms.key(term).bytes, postings.len(), postings.last().map_or(terms.nets[term] < 0, is_killed));
     }
     Ok(())
+}
+
+pub fn is_wide_row(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&WIDE_ROW)
 }
 
 /// Changes that have been decoded and checked, so that applying them cannot fail. Rows are named by their place.
@@ -227,6 +252,8 @@ pub struct Changes<'a> {
     pub columns: Vec<ColumnChange<'a>>,
     /// By row. Those past the end are empty.
     pub blobs: Vec<Bytes>,
+    /// Each with the place of its row. Those ascend.
+    pub wide_rows: Vec<(usize, Arc<WideRow>)>,
 }
 
 pub struct ColumnChange<'a> {
@@ -239,11 +266,32 @@ pub struct ColumnChange<'a> {
 
 impl<'a> Changes<'a> {
     pub fn decode(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
+        Changes::decode_as(VERSION, bytes)
+    }
+
+    pub fn decode_wide_row(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
+        let changes = Changes::decode_as(WIDE_ROW, bytes)?;
+        let is_sound = changes.seqs.len() == 1 && changes.kills.is_empty() && changes.terms.len() == 0;
+        is_sound.then_some(changes).ok_or_else(|| damaged("a wide row has more than one row's values".to_owned()))
+    }
+
+    /// `None` unless it belongs to one of the rows, and to a later one than the last wide row did.
+    pub fn add_wide_row(&mut self, row: Arc<WideRow>) -> Option<()> {
+        let place = self.seqs.binary_search(&row.seq).ok()?;
+        self.wide_rows.last().is_none_or(|&(last, _)| last < place).then(|| self.wide_rows.push((place, row)))
+    }
+
+    /// The first wide row at this place or after it.
+    pub fn wide_row_from(&self, first: usize) -> Option<&(usize, Arc<WideRow>)> {
+        self.wide_rows.iter().find(|&&(place, _)| place >= first)
+    }
+
+    fn decode_as(version: u8, bytes: &'a Bytes) -> io::Result<Changes<'a>> {
         let mut reader = Reader(bytes);
         let mut changes = Changes::default();
         match reader.byte() {
             None => Ok(changes),
-            Some(VERSION) => match changes.read(&mut reader, bytes) {
+            Some(found) if found == version => match changes.read(&mut reader, bytes) {
                 Some(()) if reader.0.is_empty() => Ok(changes),
                 _ => Err(damaged(format!("changes are malformed near byte {}", bytes.len() - reader.0.len()))),
             },

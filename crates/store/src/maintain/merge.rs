@@ -54,6 +54,12 @@ impl Claim {
         (!batch.is_empty()).then_some(batch)
     }
 
+    /// About the most that merging holds at once: one column's keywords, and the values of a run of its rows.
+    pub(super) fn memory(&self) -> usize {
+        let of_source = |Settled { segment, .. }: &Settled| segment.rows.memory_to_rewrite();
+        self.sources.iter().map(of_source).sum()
+    }
+
     /// Room for the result, and a quarter more, if the disk has it. A merge can wait, but a log that finds no room
     /// takes the node out of action.
     fn room(&self) -> io::Result<Option<DiskClaim>> {

@@ -17,6 +17,7 @@ pub use breaks::Breaks;
 pub use policy::{Candidate, Policy};
 
 use crate::checkpoint::{self, Checkpoint};
+use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
 use crate::segment::{self, Input, Segment, Source};
 use crate::store::{Generation, Shared, Store, Table};
@@ -27,9 +28,14 @@ use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
 
 const MAX_USUAL_READ: Duration = Duration::from_millis(200);
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
+/// A job is *large* if it needs the memory of so many of its store's memtables, and at least so much. All of a node's
+/// stores may have one at the same moment, so those take turns.
+const LARGE_JOB_MEMTABLES: usize = 8;
+const MIN_LARGE_JOB_BYTES: usize = 2 << 20;
 
 /// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
 type Lane = Arc<tokio::sync::Mutex<()>>;
@@ -97,7 +103,8 @@ impl Store {
             };
             let write =
                 |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
-            self.run(lane, next, Awaited::Yes, write, |store, flushed| match flushed {
+            let bytes = |generation: &Option<Generation>| generation.as_ref().map_or(0, |it| it.bytes);
+            self.run(lane, next, bytes, Awaited::Yes, write, |store, flushed| match flushed {
                 Some(flushed) => store.commit_flush(flushed),
                 None => store.commit_pins(),
             })
@@ -109,7 +116,8 @@ impl Store {
         loop {
             let commit =
                 |store: &Shared, merged: Vec<_>| (!merged.is_empty()).then(|| store.commit_merges(merged)).transpose();
-            if self.run(lane, || Claim::next(&self.0), Awaited::No, Shared::merge_all, commit).await?.is_none() {
+            let bytes = |batch: &Vec<Claim>| batch.iter().map(Claim::memory).max().unwrap_or(0);
+            if self.run(lane, || Claim::next(&self.0), bytes, Awaited::No, Shared::merge_all, commit).await?.is_none() {
                 tracing::debug!("a merge is put off for want of room");
                 emit(Event::MergePutOff);
                 tokio::time::sleep(WAIT_FOR_ROOM).await;
@@ -117,20 +125,28 @@ impl Store {
         }
     }
 
-    /// Waits for one job, and does both of its steps.
+    /// Waits for one job, and does both of its steps. `bytes` is about the memory that writing takes.
     async fn run<Job: Send + 'static, Written: Send + 'static, Done: Send + 'static>(
         &self,
         lane: &Lane,
         next: impl FnMut() -> Option<Job>,
+        bytes: fn(&Job) -> usize,
         awaited: Awaited,
         write: fn(&Shared, Job) -> io::Result<Written>,
         commit: fn(&Shared, Written) -> io::Result<Done>,
     ) -> io::Result<Done> {
         let guard = lane.clone().lock_owned().await;
         let job = self.0.until(next).await;
+        let turn = match self.0.turns_for(bytes(&job), &awaited) {
+            Some(turns) => turns.acquire_owned().await.ok(),
+            None => None,
+        };
         check_open(&self.0.maintenance.closed)?;
         let store = self.0.clone();
-        let write = move || (store.read(|| write(&store, job)), store, guard);
+        let write = move || {
+            let _turn = turn;
+            (store.read(|| write(&store, job)), store, guard)
+        };
         let host = &self.0.host;
         let (written, store, guard) = match awaited {
             Awaited::Yes => host.steadily(write).await,
@@ -144,6 +160,17 @@ impl Store {
 }
 
 impl Shared {
+    fn turns_for(&self, job_bytes: usize, awaited: &Awaited) -> Option<Arc<Semaphore>> {
+        let Commons { large_flushes, large_merges, .. } = &*self.commons;
+        let is_large =
+            job_bytes > MIN_LARGE_JOB_BYTES.max(self.options.memtable_bytes.saturating_mul(LARGE_JOB_MEMTABLES));
+        // No two partitions have the same rows.
+        (is_large && self.options.searched).then(|| match awaited {
+            Awaited::Yes => large_flushes.clone(),
+            Awaited::No => large_merges.clone(),
+        })
+    }
+
     fn build<S: Source>(
         &self,
         inputs: &[Input<'_, S>],

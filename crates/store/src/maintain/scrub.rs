@@ -50,8 +50,9 @@ impl Store {
             drop(export);
             let [.., lane] = &self.0.maintenance.lanes;
             let (store, guard) = (self.0.clone(), lane.clone().lock_owned().await);
+            let bytes = checks.iter().map(|check| check.bytes.len()).max().unwrap_or(0).min(STEP_BYTES);
             let step = move || (store.scrub_some(checks), guard).0;
-            checks = self.0.host.background(step).await.inspect_err(|damage| self.0.note(damage))?;
+            checks = self.0.host.background_reading(bytes, step).await.inspect_err(|damage| self.0.note(damage))?;
             sleep(self.0.host.scrub_pause(pause)).await;
         }
         Ok(())

@@ -76,11 +76,11 @@ impl Source for Frozen<'_> {
     }
 
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey> {
-        self.contents.columns.iter().map(|column| column.key)
+        self.contents.all_columns().map(|column| column.key)
     }
 
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn> {
-        self.contents.column(key).map(|place| &self.contents.columns[place])
+        self.contents.column(key).map(|place| self.contents.column_at(place))
     }
 
     fn has_blobs(&self) -> bool {
@@ -177,7 +177,7 @@ impl SourceTerms for SortedTerms<'_> {
         let field = Term::field_of(self.term());
         if field != self.field {
             let column = field.and_then(|field| self.contents.column(ColumnKey::Signatures(field.column())));
-            self.signatures = column.map(|place| &self.contents.columns[place]);
+            self.signatures = column.map(|place| self.contents.column_at(place));
             self.field = field;
         }
         let (terms, id) = self.terms.get(self.term);

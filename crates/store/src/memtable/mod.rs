@@ -14,9 +14,11 @@ mod stripes;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod wide_row;
 
 pub use stripes::{MIN_TERMS_PER_STRIPE, TermId};
 pub use terms::{is_repeated, offset};
+pub use wide_row::WideRow;
 
 use crate::RowId;
 use crate::changes::Changes;
@@ -33,7 +35,7 @@ use column_cache::ColumnCache;
 use epochal_model::{Epoch, Seq, Signature};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sorted_terms::SortedTerms;
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 use stripes::Stripes;
 use terms::{FREQUENCY_BITS, Selection};
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,7 +57,9 @@ pub struct Memtable {
 pub struct Contents {
     pub ranks: RankWords,
     pub deletes: Deletes,
-    pub columns: Vec<Column>,
+    columns: Vec<Column>,
+    /// If it has one, it has no other row, and never gets any. Its columns have the places after those above.
+    wide_row: Option<Arc<WideRow>>,
     /// Slices of the changes, by row. Those past the end are empty.
     blobs: Vec<Blob>,
     blob_bytes: usize,
@@ -111,14 +115,21 @@ impl Memtable {
         self.read().bytes() + self.terms.bytes()
     }
 
-    /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. Returns the
-    /// memory that this took.
+    pub fn has_wide_row(&self) -> bool {
+        self.read().wide_row.is_some()
+    }
+
+    /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. A wide row must
+    /// come alone, to an empty memtable. Returns the memory that this took.
     pub fn insert(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>, counts: bool) -> usize {
         let bytes_before = self.bytes();
         if let Some(last) = rows.clone().next_back() {
             self.make_room(rows.len());
             let mut contents = write(&self.contents);
             contents.insert_rows(self.base, changes, rows.clone());
+            if let Some((_, row)) = changes.wide_row_from(rows.start as usize).filter(|it| it.0 <= last as usize) {
+                contents.widen(row.clone());
+            }
             // No snapshot of this epoch is taken until all of it has been inserted.
             contents.extents.pop_if(|last| last.get().0 == epoch);
             let span = (changes.seqs[last as usize] - self.base) as u32 + 1;
@@ -192,7 +203,23 @@ impl Contents {
 
     /// The place of a column, which never changes.
     pub fn column(&self, key: ColumnKey) -> Option<usize> {
-        self.columns.iter().position(|column| column.key == key)
+        let place_in = |columns: &[Column]| columns.iter().position(|column| column.key == key);
+        // The other rows of a wide row's changes may have left an empty column with the same key.
+        place_in(self.shared_columns()).map(|place| self.columns.len() + place).or_else(|| place_in(&self.columns))
+    }
+
+    #[inline]
+    pub fn column_at(&self, place: usize) -> &Column {
+        self.columns.get(place).unwrap_or_else(|| &self.shared_columns()[place - self.columns.len()])
+    }
+
+    fn all_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().chain(self.shared_columns())
+    }
+
+    #[inline]
+    fn shared_columns(&self) -> &[Column] {
+        self.wide_row.as_ref().map_or(&[], |row| &row.columns)
     }
 
     pub fn blob(&self, row: RowId) -> Blob {
@@ -247,9 +274,20 @@ impl Contents {
         self.columns.iter_mut().for_each(|column| column.note_shape(self.ranks.rows));
     }
 
+    /// Gives the only row the rest of its values.
+    fn widen(&mut self, row: Arc<WideRow>) {
+        assert_eq!(self.ranks.rows, 1, "a wide row has a memtable to itself");
+        if let Some(blob) = &row.blob {
+            self.blobs = vec![blob.clone()];
+            self.blob_bytes = blob.bytes.len();
+        }
+        self.wide_row = Some(row);
+    }
+
+    /// What is shared counts in full, so that every store lets go of it soon.
     fn bytes(&self) -> usize {
         let rows = size_of_val(&self.ranks.words[..]) + size_of::<u32>() * self.ranks.rows as usize;
-        let columns: usize = self.columns.iter().map(Column::bytes).sum();
+        let columns: usize = self.all_columns().map(Column::bytes).sum();
         let blobs = size_of_val(&self.blobs[..]) + self.blob_bytes;
         rows + columns + blobs + size_of_val(&self.extents[..])
     }

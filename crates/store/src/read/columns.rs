@@ -30,7 +30,7 @@ impl<'a> Numbers<'a> {
             Kind::Memtable(memtable, extent) => {
                 let contents = memtable.read();
                 let place = contents.column(key)?;
-                Of::Memtable(memtable, place, contents.columns[place].shape_at(extent.rows)?)
+                Of::Memtable(memtable, place, contents.column_at(place).shape_at(extent.rows)?)
             }
         }))
     }
@@ -91,7 +91,8 @@ impl<'a> Numbers<'a> {
                 }
             }
             Of::Memtable(memtable, column, _) => {
-                let column = &memtable.read().columns[column];
+                let contents = memtable.read();
+                let column = contents.column_at(column);
                 for (place, values) in column.gather(rows).enumerate() {
                     values.iter().for_each(|&value| each(place, value));
                     count_values(values.len());
@@ -155,7 +156,8 @@ impl<'a> Numbers<'a> {
                 self.each(rows, |place, value| out[place] = out[place].filter(|_| !last).or(Some(value)));
             }
             Of::Memtable(memtable, column, _) => {
-                let column = &memtable.read().columns[column];
+                let contents = memtable.read();
+                let column = contents.column_at(column);
                 let values = column.gather(rows);
                 out.extend(values.map(|values| if last { values.last() } else { values.first() }.copied()));
             }
@@ -165,7 +167,7 @@ impl<'a> Numbers<'a> {
     fn either<T>(&self, segment: impl FnOnce(Cells<'a>) -> T, memtable: impl FnOnce(&Column) -> T) -> T {
         match self.0 {
             Of::Segment(cells) => segment(cells),
-            Of::Memtable(table, place, _) => memtable(&table.read().columns[place]),
+            Of::Memtable(table, place, _) => memtable(table.read().column_at(place)),
         }
     }
 }
@@ -214,7 +216,9 @@ impl<'a> Keywords<'a> {
     pub fn keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
         match self.0.0 {
             Of::Segment(cells) => cells.append_keyword(ordinal, out),
-            Of::Memtable(table, place, _) => out.extend_from_slice(table.read().columns[place].keywords.text(ordinal)),
+            Of::Memtable(table, place, _) => {
+                out.extend_from_slice(table.read().column_at(place).keywords.text(ordinal))
+            }
         }
     }
 }

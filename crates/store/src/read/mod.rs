@@ -168,7 +168,7 @@ impl<'a> Row<'a> {
             }
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
-                keys.map(|key| contents.columns[contents.column(key)?].of(self.row).first().copied())
+                keys.map(|key| contents.column_at(contents.column(key)?).of(self.row).first().copied())
             }
         }
     }

@@ -18,6 +18,7 @@ use super::codes::Encoding;
 use super::file::{self, Array, Opened, Soundness};
 use super::lines::{Lines, Window};
 use super::outliers::Outliers;
+use super::rows_writer::RECORDS_AT_ONCE;
 use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, width_of};
@@ -293,6 +294,15 @@ impl Rows {
         let Range { start, end } = self.blob_range(row, |at, width| window.number(at, width));
         // Records always follow the blobs.
         self.file.read(start..end + blobs::OVERREAD, |stored| codebook.decode(stored, out));
+    }
+
+    /// About what it takes to write these rows again, beside a few bytes for each: a column's keywords are sorted, and
+    /// a row's list or blob is buffered whole.
+    pub fn memory_to_rewrite(&self) -> usize {
+        const BYTES_FOR_A_KEYWORD: usize = 64;
+        let keywords = self.footer.columns.iter().map(|layout| layout.keywords.len).max().unwrap_or(0);
+        let run_of_rows = self.file.len() / (self.len() as usize).div_ceil(RECORDS_AT_ONCE as usize).max(1);
+        BYTES_FOR_A_KEYWORD * keywords + run_of_rows
     }
 
     pub fn has_blobs(&self) -> bool {

@@ -25,7 +25,7 @@ const ROWS_PER_SAMPLED_BLOB: usize = 16;
 const SAMPLED_BLOBS: RangeInclusive<usize> = 256..=5000;
 const SAMPLED_BYTES_PER_BLOB: usize = 4 << 10;
 /// Records are filled a column at a time, so many at once.
-const RECORDS_AT_ONCE: u32 = 1024;
+pub const RECORDS_AT_ONCE: u32 = 1024;
 
 pub fn write<S: Source>(
     mut out: Output<'_>,

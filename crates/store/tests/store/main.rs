@@ -63,13 +63,18 @@ fn every_snapshot_agrees_with_the_model() {
         World::run(seed, |world| {
             // This makes lists of a few postings long enough for codes.
             world.shrink_limits([1, 100][seed as usize % 2]);
-            live_through_history(world, seed)
+            live_through_history(world, History::new(seed))
         })
     });
 }
 
-async fn live_through_history(world: World, seed: u64) {
-    let mut history = History::new(seed);
+#[test]
+fn every_snapshot_agrees_with_the_model_where_some_rows_are_wide() {
+    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
+    (0..seeds).for_each(|seed| World::run(seed, |world| live_through_history(world, History::with_wide_rows(seed))));
+}
+
+async fn live_through_history(world: World, mut history: History) {
     let mut machine = world.machine("first");
     // Slow jobs let epochs arrive while segments are written.
     machine.set_disk_delay(Duration::from_millis(world.below(8)));

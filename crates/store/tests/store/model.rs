@@ -33,6 +33,7 @@ pub struct History {
     rng: Rng,
     /// The most rows in one set of changes, and the widest usual gap between seqs.
     scale: (usize, u64),
+    has_wide_rows: bool,
     tables: BTreeMap<IndexId, Table>,
     pub indexes: Vec<IndexId>,
     pub pins: BTreeSet<Epoch>,
@@ -46,11 +47,17 @@ impl History {
         History {
             rng,
             scale,
+            has_wide_rows: false,
             tables: Default::default(),
             indexes: vec![IndexId(0), IndexId(1)],
             pins: Default::default(),
             epochs: Default::default(),
         }
+    }
+
+    /// One in which most changes have a wide row or two, anywhere among their others.
+    pub fn with_wide_rows(seed: u64) -> History {
+        History { has_wide_rows: true, ..History::new(seed) }
     }
 
     pub fn last(&self) -> EpochHead {
@@ -71,19 +78,20 @@ impl History {
             head.dropped.push(self.indexes[1]);
             self.indexes[1].0 += 1;
         }
-        let changes = (0..self.rng.usize(..4)).map(|_| {
+        let changes = (0..self.rng.usize(..4)).flat_map(|_| {
             let index = self.indexes[usize::from(self.rng.u8(..4) == 0)];
-            (index, self.changes(index, epoch))
+            self.changes(index, epoch).into_iter().map(move |changes| (index, changes))
         });
         let changes = changes.collect();
         self.epochs.push((head, changes));
         &self.epochs[self.epochs.len() - 1]
     }
 
-    fn changes(&mut self, index: IndexId, epoch: Epoch) -> Bytes {
+    fn changes(&mut self, index: IndexId, epoch: Epoch) -> Vec<Bytes> {
         let rng = &mut self.rng;
         let table = self.tables.entry(index).or_default();
         let mut writer = ChangeWriter::default();
+        let mut wide_rows = Vec::new();
         let mut counts = Vec::new();
         // Some parts lack columns and blobs altogether.
         let bare = rng.u8(..8) == 0;
@@ -97,7 +105,11 @@ impl History {
                 writer.term(term, frequency);
                 counts.push((term.clone(), 1));
             }
-            for (column, values) in (0..).map(ColumnId).zip(&row.numbers) {
+            row.numbers[0].iter().for_each(|&value| writer.number(ColumnId(0), value));
+            let mut wide = (self.has_wide_rows && rng.usize(..self.scale.0) < 2).then(ChangeWriter::default);
+            wide.iter_mut().for_each(|wide| wide.row(seq));
+            let writer = wide.as_mut().unwrap_or(&mut writer);
+            for (column, values) in (0..).map(ColumnId).zip(&row.numbers).skip(1) {
                 values.iter().for_each(|&value| writer.number(column, value));
             }
             for (column, values) in (NUMBER_COLUMNS..).map(ColumnId).zip(&row.keywords) {
@@ -106,6 +118,7 @@ impl History {
             if !row.blob.is_empty() {
                 writer.blob(&row.blob);
             }
+            wide_rows.extend(wide.map(ChangeWriter::finish_as_wide_row));
             table.rows.insert(seq, row);
         }
         let seqs: Vec<Seq> = table.rows.keys().copied().collect();
@@ -127,7 +140,7 @@ impl History {
             counts.push((term, delta));
         }
         counts.into_iter().for_each(|(term, delta)| table.counts.entry(term).or_default().push((epoch, delta)));
-        writer.finish()
+        [writer.finish()].into_iter().chain(wide_rows).collect()
     }
 
     /// Panics unless the snapshot shows just what the index had at its epoch.
