@@ -35,4 +35,4 @@ The new partitions still fetched their parcels on the connection of the small sl
 The test is `a_small_write_does_not_queue_behind_its_nodes_parcels_on_a_slow_link`. A write takes 0.6 s alone. The story failed without the fix, at 2.6 s; with it, only the write that meets the switch takes twice as long.
 That this was the cause in that run was again read from the logs, and not proven. The seed has not been run with the fix.
 
-Feeds, and what a regrouping or a backup reads, still share the connection of the small slices. Whether they hold up writes in the same way has not been tried.
+Feeds, and what a regrouping or a backup reads, still shared the connection of the small slices, and [held up writes in the same way](e34-small-writes-queued-behind-feeds.md).

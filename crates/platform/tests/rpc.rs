@@ -295,7 +295,7 @@ fn a_call_for_one_node_never_reaches_another_which_is_left_alone_once_that_one_i
         b.introduce_as("new", None, 3);
         let former = Peer::node("former", b.address());
         let served = b.calls_served();
-        for call in [Rpc::call, Rpc::call_bulk, Rpc::upload, Rpc::download] {
+        for call in [Rpc::call, Rpc::call_bulk, Rpc::upload, Rpc::download, Rpc::call_for_feed] {
             let outcome = call(a, &former, &Echo::default()).await;
             assert!(matches!(outcome, Err(Error::NotSent(why)) if why.contains("new answers there, and not former")));
         }

@@ -65,6 +65,8 @@ pub enum Hedge {
     LateDownload,
     /// Likewise, but it is so large that a second copy must not come unless the first replica is silent.
     DownloadIfSilent,
+    /// Like [`Hedge::LateDownload`], but the watermark waits for the reply, so it does not queue behind downloads.
+    Feed,
     /// The request is expensive, and is expected to be slow.
     IfSilent,
 }
@@ -130,6 +132,7 @@ impl Routes {
             Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(replica, request),
             Hedge::Late => self.rpc.call_bulk(replica, request),
             Hedge::LateDownload | Hedge::DownloadIfSilent => self.rpc.download(replica, request),
+            Hedge::Feed => self.rpc.call_for_feed(replica, request),
         }
     }
 
@@ -148,7 +151,7 @@ impl Routes {
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (self.patience(), ROUNDS_FOR_THE_BUSY),
             Hedge::SoonIfSilent => (self.patience(), 3 * ROUNDS_FOR_THE_BUSY),
-            Hedge::Late | Hedge::LateDownload => (self.patience() * 5 / 2, 1),
+            Hedge::Late | Hedge::LateDownload | Hedge::Feed => (self.patience() * 5 / 2, 1),
             Hedge::IfSilent | Hedge::DownloadIfSilent => (self.patience() * 5 / 2, 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.

@@ -1,10 +1,10 @@
 //! Whoever makes the work is the one who waits. Work takes no simulated time, so these count what a write waits behind.
 
 use bytes::Bytes;
-use epochal_gateway::Gateway;
+use epochal_gateway::{Gateway, ReadOptions, Reader};
 use epochal_model::{
-    Account, Action, Error, ErrorKind, Expect, Field, FieldKind, Holder, IdempotencyKey, MappingChange, Schema,
-    UnknownFields, Update, Write, WriteOutcome,
+    Account, Action, Error, ErrorKind, Expect, Field, FieldKind, Holder, IdempotencyKey, MappingChange, PartitionId,
+    Schema, UnknownFields, Update, Write, WriteOutcome,
 };
 use epochal_sim::Condition::{Deaf, Down, Frozen, Mute, SlowNetwork};
 use epochal_sim::Landmark::{StagerRestarted, TargetsChanged};
@@ -269,6 +269,60 @@ fn a_small_write_does_not_queue_behind_its_nodes_parcels_on_a_slow_link() {
             let beside = small().await;
             assert!(beside < 3 * alone, "{alone:?} alone, and {beside:?} after a bulk");
         }
+        cluster.lift(slow);
+    });
+}
+
+/// The far node's group asks every zone for a feed that is so long on its way.
+#[test]
+fn a_small_write_does_not_queue_behind_its_nodes_feeds_on_a_slow_link() {
+    let shape = Shape::new(["gcd gt", "cd t", "cd t"]).with_sets(1).with_memory(8 << 30);
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        let (near, far) = (0, 1);
+        let tagged = |id| {
+            let tags = Vec::from_iter((0..1000).map(|number| format!("{id}{number:0250}")));
+            let action = Action::Index(format!(r#"{{"tags":{tags:?}}}"#).into());
+            Write { index: "tagged".into(), expect: Expect::Nothing, ..write(&format!("{id}"), action) }
+        };
+        create_index(cluster).await;
+        time(cluster, near, vec![tagged(0)]).await;
+        let slow = cluster.impose(&[far], &[SlowNetwork(SECOND / 10)]);
+        let small = || time(cluster, far, vec![put("small", 10)]);
+        small().await;
+        let alone = small().await;
+        time(cluster, near, (1..100).map(tagged).collect()).await;
+        for _ in 0..5 {
+            let beside = small().await;
+            assert!(beside < alone + SECOND / 2, "{alone:?} alone, and {beside:?} after a bulk");
+        }
+        cluster.lift(slow);
+    });
+}
+
+/// A page has at least one document, however large.
+#[test]
+fn a_small_write_does_not_queue_behind_its_gateways_backup_on_a_slow_link() {
+    let shape = Shape::new(["gcd gt", "cd t", "cd t"]).with_sets(1).with_memory(8 << 30);
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        let (near, far) = (0, 1);
+        create_index(cluster).await;
+        time(cluster, near, vec![put("large", 15 << 20)]).await;
+        let slow = cluster.impose(&[far], &[SlowNetwork(SECOND / 10)]);
+        let small = || time(cluster, far, vec![put("small", 10)]);
+        small().await;
+        let alone = small().await;
+        let scan = async |it: Gateway| {
+            let page = async |reader: Reader| reader.scan(&*reader.index(INDEX)?, PartitionId(0), 0).await;
+            it.read(ReadOptions { min_epoch: None, pin: None, timeout: 10 * SECOND }, page).await.map(drop)
+        };
+        let (scanned, ()) = join(cluster.run_on(far, scan).unwrap(), async {
+            for _ in 0..5 {
+                let beside = small().await;
+                assert!(beside < alone + SECOND / 2, "{alone:?} alone, and {beside:?} beside a backup");
+            }
+        })
+        .await;
+        scanned.unwrap().unwrap();
         cluster.lift(slow);
     });
 }

@@ -38,6 +38,6 @@ impl Reader {
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
         let request = Scan { partition, index: index.id, epoch: self.epoch, from };
-        self.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+        self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
 }

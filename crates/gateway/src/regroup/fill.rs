@@ -118,7 +118,7 @@ async fn list_old(
     let reader = &reader;
     let lists = unfinished.iter().map(|(&partition, &from)| async move {
         let request = ListOld { partition, index, epoch, seqs: from..below, max_ids };
-        Ok((partition, reader.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await?))
+        Ok((partition, reader.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await?))
     });
     try_join_all(lists.collect::<Vec<_>>()).await
 }

@@ -85,13 +85,14 @@ struct Shared {
     bulk_links: Links,
     upload_links: Links,
     download_links: Links,
+    feed_links: Links,
 }
 
 type Links = RwLock<HashMap<Peer, Arc<Link>>>;
 
 impl Shared {
     fn all_links(&self) -> impl Iterator<Item = &Links> {
-        [&self.links, &self.bulk_links, &self.upload_links, &self.download_links].into_iter()
+        [&self.links, &self.bulk_links, &self.upload_links, &self.download_links, &self.feed_links].into_iter()
     }
 }
 
@@ -118,6 +119,7 @@ impl Rpc {
             bulk_links: Default::default(),
             upload_links: Default::default(),
             download_links: Default::default(),
+            feed_links: Default::default(),
         }));
         host.spawn(server::accept(rpc.clone(), listener)).detach();
         Ok(rpc)
@@ -226,6 +228,11 @@ impl Rpc {
     /// Likewise on a fourth, for a request with so large a reply.
     pub fn download<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
         self.call_on(&self.0.download_links, to, request)
+    }
+
+    /// Likewise on a fifth, for replies that may be large, but that must not wait behind downloads either.
+    pub fn call_for_feed<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
+        self.call_on(&self.0.feed_links, to, request)
     }
 
     fn call_on<R: Request>(&self, links: &Links, to: &Peer, request: &R) -> Call<R> {

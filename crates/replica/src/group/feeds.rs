@@ -76,7 +76,7 @@ impl Feeds {
             if feeds.front().is_none_or(|feed| feed.head.epoch > first) {
                 let set = ReplicaSet::Partition(partition);
                 let request = ReadFeed { partition, groups: groups.clone(), first, has_turn: Since(has_turn) };
-                let hedge = if has_turn { Hedge::DownloadIfSilent } else { Hedge::Late };
+                let hedge = if has_turn { Hedge::DownloadIfSilent } else { Hedge::Feed };
                 let asked = context.routes.ask_when_due(set, &request, hedge, || context.is_sealed(first));
                 *feeds = asked.await.ok_or(Unpulled::Gone)?.into();
                 context.coordinator.learn_sealed(feeds.back().ok_or(Unpulled::Large)?.head.epoch);

@@ -67,7 +67,7 @@ impl<'a> Records<'a> {
         if let Some(relay) = relay_of(&context.coordinator.roster(), group) {
             let set = ReplicaSet::Partition(relay);
             let request = ReadRelayed { group, first };
-            let relayed = context.routes.ask_when_due(set, &request, Hedge::Late, || context.is_sealed(first));
+            let relayed = context.routes.ask_when_due(set, &request, Hedge::Feed, || context.is_sealed(first));
             if let Some(records) = relayed.await {
                 return Some(records);
             }
