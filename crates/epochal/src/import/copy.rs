@@ -42,6 +42,9 @@ pub struct CopyOptions {
     /// Do not refresh the source first, for want of the right. Writes since its last refresh are then left out
     #[arg(long, requires = "from")]
     no_refresh: bool,
+    /// Copy an index whose mapping leaves fields out of _source. Those fields are lost
+    #[arg(long, requires = "from")]
+    partial_source: bool,
     /// How many documents to ask for at once
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..), requires = "from")]
     page_size: u32,
@@ -54,7 +57,10 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     let name = remote.index.as_ref().or(options.index.as_ref()).context("name the index at the end of --from")?;
     let (source, definition) = remote.definition(name)?;
     let index = options.index.as_ref().unwrap_or(&source);
-    let survey = (!options.copy.documents_only).then(|| survey(&options.copy, &source, &definition)).transpose()?;
+    let survey = (!options.copy.documents_only).then(|| survey(&options.copy, &source, &definition)).transpose();
+    // After the survey has listed its obstacles, but before it offers ways around them that would lose these fields.
+    ensure_source_is_whole(&options.copy, &source, &definition["mappings"]["_source"])?;
+    let survey = survey?;
     if options.copy.check {
         return Ok(writeln!(stdout(), "The index {source} can be copied.")?);
     }
@@ -134,6 +140,22 @@ fn survey(options: &CopyOptions, source: &str, definition: &Value) -> Result<Sur
         survey.obstacles.len()
     );
     Ok(survey)
+}
+
+/// OpenSearch can search a field that it leaves out of `_source`, but cannot give it back.
+fn ensure_source_is_whole(options: &CopyOptions, source: &str, filter: &Value) -> Result<()> {
+    ensure!(filter["enabled"] != false, "{source} keeps no _source, so its documents cannot be copied");
+    let losses = [("excludes", "the fields"), ("includes", "all fields but")].map(|(key, what)| {
+        let patterns = filter.get(key).filter(|patterns| patterns.as_array().is_none_or(|it| !it.is_empty()))?;
+        Some(format!("{what} {patterns}"))
+    });
+    let lost = Vec::from_iter(losses.into_iter().flatten()).join(", and ");
+    ensure!(
+        lost.is_empty() || options.partial_source,
+        "{source} leaves {lost} out of its _source, so a copy would lose them. Nothing was copied. Load the documents \
+         from where they came, or add --partial-source to go on without those fields"
+    );
+    Ok(())
 }
 
 /// For now it ignores unknown fields. Whatever the source could search is in its mapping, so the others are those that

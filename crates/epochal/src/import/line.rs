@@ -10,6 +10,22 @@ use std::fmt;
 
 const MAX_ID_BYTES: usize = 512;
 const MAX_ROUTING_BYTES: usize = 512;
+/// What an action of OpenSearch's or Elasticsearch's `_bulk` may have, beside keys that begin with `_`.
+const BULK_OPTIONS: [&str; 13] = [
+    "dynamic_templates",
+    "if_primary_term",
+    "if_seq_no",
+    "list_executed_pipelines",
+    "op_type",
+    "parent",
+    "pipeline",
+    "require_alias",
+    "require_data_stream",
+    "retry_on_conflict",
+    "routing",
+    "version",
+    "version_type",
+];
 
 type Members<'a> = BTreeMap<String, &'a RawValue>;
 
@@ -76,7 +92,7 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
     {
         return Ok(Line::Skipped);
     }
-    let field = |members: &Members<'a>, name| members.get(name).copied().ok_or(format!("it has no field [{name}]"));
+    let field = |members: &Members<'a>, name| find(members, name).ok_or(format!("it has no field [{name}]"));
     let id = match (reading, wrapped) {
         (Reading::Import(Some(name)), Some(source)) => Some(field(&members(source)?, name)?),
         (Reading::Import(Some(name)), None) => Some(field(&outer, name)?),
@@ -99,6 +115,14 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
         _ => wrapped.unwrap_or(line).into(),
     };
     Ok(Line::Document { action, source })
+}
+
+/// A name with dots may be one key, or lead into objects.
+fn find<'a>(object: &Members<'a>, name: &str) -> Option<&'a RawValue> {
+    object.get(name).copied().or_else(|| {
+        let (parent, rest) = name.split_once('.')?;
+        find(&members(object.get(parent)?.get().as_bytes()).ok()?, rest)
+    })
 }
 
 /// No document may have a field of that name. The others keep their order and their spelling.
@@ -133,9 +157,8 @@ fn members(json: &[u8]) -> Result<Members<'_>, String> {
 }
 
 fn is_bulk_action(line: &Members<'_>) -> bool {
-    let is_metadata = |value: &RawValue| {
-        members(value.get().as_bytes()).is_ok_and(|metadata| metadata.keys().all(|key| key.starts_with('_')))
-    };
+    let is_option = |key: &String| key.starts_with('_') || BULK_OPTIONS.contains(&key.as_str());
+    let is_metadata = |value: &RawValue| members(value.get().as_bytes()).is_ok_and(|it| it.keys().all(is_option));
     let is_verb = |key: &str| ["index", "create", "update", "delete"].contains(&key);
     line.len() == 1 && line.iter().all(|(key, value)| is_verb(key) && is_metadata(value))
 }

@@ -333,6 +333,7 @@ impl<'a> Loader<'a> {
                     bail!(deleted(self.index))
                 }
                 Some(cause) if cause.may_be_of_bulk() && !is_alone => {
+                    ids_again.extend(document.action.id.clone().filter(|_| may_replace));
                     again.push(document);
                     continue;
                 }

@@ -2,20 +2,24 @@
 //!
 //! A cell has no type, and a guessed mapping would make a text of every price. So a column takes its type from the
 //! index's mapping. If that lacks it, the index is shown what its first rows hold, and maps it by its own rules.
-//! An empty cell is a missing field.
+//! An empty cell is a missing field. A name with dots makes objects, which an update can be merged with.
 
 use super::records::{Place, Record, Records};
 use super::rows::{Row, Rows};
 use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::{Number, Value, json};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::BufRead;
+use std::iter::repeat_n;
 
 const SAMPLE_ROWS: usize = 1000;
+/// Deeper than any mapping, and not too deep for a parser.
+const MAX_KEYS: usize = 32;
 const DELIMITERS: [u8; 4] = *b"|\t;,";
 
 pub struct Table<R> {
     rows: Rows<R>,
+    /// Those of one object are next to each other.
     columns: Vec<Column>,
     /// The rows from which the types were guessed, until they are given out.
     sample: VecDeque<Row>,
@@ -23,6 +27,8 @@ pub struct Table<R> {
 
 struct Column {
     name: String,
+    /// Where its cell is in a row.
+    place: usize,
     kind: Kind,
     /// Whether its kind still goes by its first rows.
     is_guessed: bool,
@@ -53,9 +59,11 @@ impl<R: BufRead> Table<R> {
             let cells = Vec::from_iter(whole_rows.map(|row| &row[place][..]).filter(|cell| !cell.is_empty()));
             // An id must stay as it is spelled.
             let is_guessed = name != "_id" && Some(name) != id_field;
-            Column { name: name.into(), kind: if is_guessed { guess_kind(&cells) } else { Kind::Text }, is_guessed }
+            let kind = if is_guessed { guess_kind(&cells) } else { Kind::Text };
+            Column { name: name.into(), place, kind, is_guessed }
         };
-        let columns = names.iter().map(String::as_str).enumerate().map(column).collect();
+        let mut columns = Vec::from_iter(names.iter().map(String::as_str).enumerate().map(column));
+        gather_objects(&mut columns);
         Ok(Table { rows, columns, sample })
     }
 
@@ -77,10 +85,13 @@ impl<R: BufRead> Table<R> {
         if unmapped.is_empty() {
             return Ok(());
         }
-        let specimen = |column: &&mut Column| match column.kind {
-            Kind::Whole => json!({&column.name: 1}),
-            Kind::Flag => json!({&column.name: true}),
-            _ => json!({&column.name: 0.5}),
+        let specimen = |column: &&mut Column| {
+            let value = match column.kind {
+                Kind::Whole => json!(1),
+                Kind::Flag => json!(true),
+                _ => json!(0.5),
+            };
+            keys(&column.name).into_iter().rfold(value, |value, key| json!({key: value}))
         };
         let mappings = map(unmapped.iter().map(specimen).collect())?;
         for column in &mut unmapped {
@@ -98,13 +109,22 @@ impl<R: BufRead> Table<R> {
         let expected = self.columns.len();
         ensure!(row.len() == expected, "it has {} cells, where the first row has {expected}", row.len());
         text.push(b'{');
-        let filled = self.columns.iter().zip(row.iter().map(Vec::as_slice)).filter(|(_, cell)| !cell.is_empty());
-        for (place, (Column { name, kind, .. }, cell)) in filled.enumerate() {
-            if place > 0 {
-                text.push(b',');
+        // Of the last cell that was written. All but the last of them have their objects open.
+        let mut last = Vec::new();
+        for Column { name, place, kind, .. } in self.columns.iter().filter(|column| !row[column.place].is_empty()) {
+            let cell = &row[*place][..];
+            let keys = keys(name);
+            let shared = last.iter().zip(&keys).take_while(|(last, key)| last == key).count();
+            if !last.is_empty() {
+                ensure!(shared < last.len(), "it has both [{}] and [{name}]", last.join("."));
+                text.extend(repeat_n(b'}', last.len() - 1 - shared).chain([b',']));
             }
-            serde_json::to_writer(&mut *text, name)?;
-            text.push(b':');
+            for (depth, key) in keys[shared..].iter().enumerate() {
+                text.extend((depth > 0).then_some(b'{'));
+                serde_json::to_writer(&mut *text, key)?;
+                text.push(b':');
+            }
+            last = keys;
             match kind {
                 Kind::Whole if has_fraction(cell) => bail!(
                     "its [{name}] has a fraction, but by the first rows that has become a long; create the index first"
@@ -117,7 +137,7 @@ impl<R: BufRead> Table<R> {
                 }
             }
         }
-        text.push(b'}');
+        text.extend(repeat_n(b'}', last.len().max(1)));
         Ok(())
     }
 }
@@ -129,6 +149,25 @@ impl<R: BufRead> Records for Table<R> {
         let written = cells.map_err(Error::msg).and_then(|cells| self.write_row(&cells, text));
         Ok(Some(Record { place: Place::Line(line), fault: written.err().map(|fault| fault.to_string()) }))
     }
+}
+
+/// The keys that lead to a field, from the outermost object on. A name such as `No.` has no object in it.
+fn keys(name: &str) -> Vec<&str> {
+    // An object of this name would pass for the whole document, and the other columns be dropped.
+    let is_one_key = name.split('.').any(str::is_empty) || name.starts_with("_source.");
+    if is_one_key { vec![name] } else { name.splitn(MAX_KEYS, '.').collect() }
+}
+
+/// Moves the columns of each object up to its first. One that has the object's own name comes before them.
+fn gather_objects(columns: &mut [Column]) {
+    let mut first_places = BTreeMap::new();
+    let mut ranks = Vec::new();
+    for Column { name, place, .. } in &*columns {
+        let keys = keys(name);
+        let first_place = |depth| *first_places.entry(keys[..depth].join(".")).or_insert(*place);
+        ranks.push(Vec::from_iter((1..=keys.len()).map(first_place)));
+    }
+    columns.sort_by_key(|column| &ranks[column.place]);
 }
 
 fn read_names(rows: &mut Rows<impl BufRead>) -> Result<Vec<String>> {

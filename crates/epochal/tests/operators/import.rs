@@ -360,3 +360,89 @@ fn an_alias_with_a_filter_is_copied_as_it_shows_its_index() {
     target.put("/anns", json!({})).ok();
     assert_eq!(stdout(copy(&["anns", "--documents-only"])), "Imported 1 documents into anns.\n");
 }
+
+#[test]
+fn an_action_of_a_bulk_is_known_whatever_its_options() {
+    let server = Server::start();
+    let client = shop(&server);
+    for action in [
+        json!({"index": {"_id": "1", "routing": "ann"}}),
+        json!({"create": {"version": 3, "version_type": "external", "pipeline": "clean", "require_alias": false}}),
+        json!({"update": {"_id": "1", "retry_on_conflict": 3, "if_seq_no": 1, "if_primary_term": 1}}),
+    ] {
+        assert!(complaint(import(&client.url, format!("{action}\n{{}}\n"), &[])).contains("line 1 is an action"));
+    }
+    assert_eq!(client.get("/shop/_count").ok()["count"], 0);
+}
+
+#[test]
+fn columns_with_dots_make_objects() {
+    let server = Server::start();
+    let client = server.client();
+    let properties = json!({"place": {"type": "geo_point"}, "parts": {"type": "nested"}});
+    client.put("/shop", json!({"mappings": {"properties": properties}})).ok();
+    let csv = "seller.name,place.lat,item.sku,seller.home.zip,place.lon,parts.count,seller.rank,seller.home\n\
+               ann,1.5,007,01067,2.5,4,1,\n\
+               ,,8,,,,2,\n\
+               bob,,9,10115,,,3,here\n";
+    let complaint = complaint(import(&client.url, csv, &["--format", "csv", "--id-field", "item.sku"]));
+    assert!(complaint.starts_with("line 4: it has both [seller.home] and [seller.home.zip]"), "{complaint}");
+    let whole = json!({
+        "seller": {"name": "ann", "home": {"zip": "01067"}, "rank": 1},
+        "place": {"lat": 1.5, "lon": 2.5},
+        "item": {"sku": "007"},
+        "parts": {"count": 4},
+    });
+    assert_eq!(client.get("/shop/_source/007").text, whole.to_string());
+    assert_eq!(client.get("/shop/_source/8").text, r#"{"seller":{"rank":2},"item":{"sku":"8"}}"#);
+
+    client.post("/shop/_update/007", json!({"doc": {"seller": {"name": "eve"}}})).ok();
+    assert_eq!(client.get("/shop/_count?q=seller.name:ann").ok()["count"], 0);
+}
+
+#[test]
+fn a_line_that_is_sent_again_in_a_smaller_bulk_does_not_replace_a_later_one() {
+    let server = Server::start();
+    let client = shop(&server);
+    let bulks = AtomicUsize::new(0);
+    // The first item is over the budget, of which enough is left for the second.
+    let take_the_second = |path: &str| {
+        if !path.starts_with("/shop/_bulk") || bulks.fetch_add(1, Relaxed) > 0 {
+            return Fate::Pass;
+        }
+        client.put("/shop/_doc/1", json!({"price": 2})).ok();
+        let error = json!({"type": "illegal_argument_exception", "reason": "not applied: send smaller bulks"});
+        Fate::Answer(json!({"items": [{"index": {"error": error}}, {"index": {}}]}).to_string())
+    };
+    let lines = "{\"_id\": 1, \"price\": 1}\n{\"_id\": 1, \"price\": 2}\n";
+    let output = through(&client, take_the_second, |url| import(url, lines, &[]));
+    assert_eq!(stdout(output), "Imported 2 documents into shop.\n");
+    assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": 2}));
+}
+
+#[test]
+fn fields_that_are_left_out_of_the_source_are_lost_only_by_who_says_so() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    source.put("/lean/_doc/1", json!({"title": "table"})).ok();
+    target.put("/made", json!({})).ok();
+    for (filter, named) in [("excludes", "description"), ("includes", "title")] {
+        let mappings = json!({"_source": {filter: [named]}});
+        let definition = json!({"lean": {"aliases": {}, "mappings": mappings, "settings": {}}}).to_string();
+        let as_lean =
+            |path: &str| if path.starts_with("/lean?") { Fate::Answer(definition.clone()) } else { Fate::Pass };
+        let copy = |options: &[&str]| through(&source, as_lean, |url| copy(&format!("{url}/lean"), &target, options));
+        let ways = [&["--skip-unsupported"][..], &["--skip-unsupported", "--check"], &["made", "--documents-only"]];
+        for options in ways {
+            let complaint = complaint(copy(options));
+            assert!(complaint.contains(named) && complaint.contains("--partial-source"), "{complaint}");
+        }
+        assert_eq!(target.get("/_count").ok()["count"], 0);
+        for options in ways {
+            stdout(copy(&[options, &["--partial-source"]].concat()));
+        }
+        assert_eq!(target.get("/_count").ok()["count"], 2);
+        target.delete("/lean").ok();
+        target.delete("/made/_doc/1").ok();
+    }
+}
