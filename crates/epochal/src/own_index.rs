@@ -3,6 +3,8 @@
 //! So each is made with an alias that nobody else would use, and is written to and changed only by that. An alias goes
 //! with its index, and the coordinator looks it up in the very epoch of a change. So a new alias also fences off
 //! the requests that were sent by the old one, however long they are held up on their way.
+//!
+//! The alias also tells gateways whether the index's [`Rules`] are its own.
 
 use crate::client::{Gateways, Refused, new_key, segment};
 use anyhow::{Context, Result, ensure};
@@ -13,6 +15,21 @@ pub struct OwnIndex {
     pub name: String,
     pub alias: String,
     uuid: Value,
+}
+
+/// Whose rules for unknown fields an index has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rules {
+    Own,
+    /// It ignores them for the sake of the documents that it is being filled with. Gateways refuse them to anybody else.
+    Suspended,
+}
+
+impl Rules {
+    /// See [`Alias::suspends_rules`].
+    fn options_of_alias(self) -> Value {
+        if self == Rules::Suspended { json!({"is_write_index": true}) } else { json!({}) }
+    }
 }
 
 /// Makes the indexes of one command.
@@ -43,9 +60,15 @@ impl Maker {
     }
 
     /// Makes an index that no template adds to, under a name that was free a moment ago.
-    pub fn create(&mut self, gateways: &mut Gateways, name: &str, mut definition: Value) -> Result<OwnIndex> {
+    pub fn create(
+        &mut self,
+        gateways: &mut Gateways,
+        name: &str,
+        mut definition: Value,
+        rules: Rules,
+    ) -> Result<OwnIndex> {
         let mut own = OwnIndex { name: name.into(), alias: self.new_alias()?, uuid: Value::Null };
-        definition["aliases"] = json!({&own.alias: {}});
+        definition["aliases"] = json!({&own.alias: rules.options_of_alias()});
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
         match gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes()) {
@@ -65,9 +88,10 @@ impl Maker {
 
     /// Gives an index a new alias, so that no attempt at an earlier request can be applied any more. A key would not do
     /// for that: it expires long before a large restore ends, and cluster version 6 keeps none for a change.
-    pub fn fence(&mut self, gateways: &mut Gateways, own: &mut OwnIndex) -> Result<()> {
+    pub fn fence(&mut self, gateways: &mut Gateways, own: &mut OwnIndex, rules: Rules) -> Result<()> {
         let alias = self.new_alias()?;
-        let actions = json!({"actions": [own.removal_of_alias(), {"add": own.action(&alias, &json!({}))}]});
+        let actions =
+            json!({"actions": [own.removal_of_alias(), {"add": own.action(&alias, &rules.options_of_alias())}]});
         match gateways.ask::<Value>("POST", "/_aliases", &actions.to_string()) {
             // An earlier attempt may have removed the old one.
             Err(error) if is_not_found(&error) => ensure!(gateways.has_index(&alias)?, deleted(&own.name)),

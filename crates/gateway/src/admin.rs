@@ -70,6 +70,12 @@ impl Remapped<'_> {
                 tokio::task::yield_now().await;
             }
             let change = change(&index.schema)?;
+            if change.replaces_something() && catalog.lacks_its_rules(&target) {
+                return Err(ErrorKind::IllegalArgument.because(format!(
+                    "the index [{}] is still being restored or copied, which would undo this; until then, only fields can be added",
+                    index.name
+                )));
+            }
             weight += change.weight();
             changes.push((target, change));
         }

@@ -39,6 +39,14 @@ pub struct MappingChange {
     pub analyzers: Option<Analyzers>,
 }
 
+impl MappingChange {
+    /// Whether it sets a rule for unknown fields, the dynamic templates or `_meta`, even to what that is already.
+    pub fn replaces_something(&self) -> bool {
+        let sets_rule = self.unknown_fields.is_some() || !self.unknown_fields_in.is_empty();
+        sets_rule || self.templates.is_some() || self.meta.is_some()
+    }
+}
+
 /// What `PUT _settings` asks of each of its indexes, apart from `analysis`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SettingsChange {

@@ -42,6 +42,11 @@ impl Alias {
         })
     }
 
+    /// Whether it is a restore's, and says that its index ignores unknown fields only for the sake of that restore.
+    pub fn suspends_rules(&self) -> bool {
+        self.takes_writes == Some(true) && Alias::is_of_a_restore(&self.name)
+    }
+
     /// Only a pattern that asks for a restore's alias finds it.
     pub fn is_hidden_from(&self, pattern: &str) -> bool {
         Alias::is_of_a_restore(&self.name) && !pattern.starts_with(Alias::OF_A_RESTORE)

@@ -10,7 +10,7 @@ use crate::templates::Templates;
 use crate::{Analysis, date, excerpt};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
-use epochal_model::{Error, Extent, Field, MappingChange, Schema, UnknownFields};
+use epochal_model::{Error, ErrorKind, Extent, Field, MappingChange, Schema, UnknownFields};
 use serde_json::{Value as Json, json};
 
 /// So many keys or values are read between two requests for leave.
@@ -30,6 +30,8 @@ pub struct Discovery<'a> {
     has_present_rules: bool,
     /// See [`Discovery::with_precedents`].
     has_precedents: bool,
+    /// See [`Discovery::without_rules`].
+    lacks_rules: bool,
     /// Made for the first document that needs more than a glance.
     grown: Option<Schema>,
     /// Of `grown`.
@@ -45,8 +47,15 @@ impl<'a> Discovery<'a> {
 
     /// The same, in a cluster that may not have finished an upgrade.
     pub fn at(version: ClusterVersion, known: &'a Schema) -> Discovery<'a> {
-        let has_present_rules = version >= ClusterVersion::V7;
-        Discovery { known, has_present_rules, has_precedents: false, grown: None, weight: 0, path: String::new() }
+        Discovery {
+            known,
+            has_present_rules: version >= ClusterVersion::V7,
+            has_precedents: false,
+            lacks_rules: false,
+            grown: None,
+            weight: 0,
+            path: String::new(),
+        }
     }
 
     /// Tells whether stored documents may already hold the fields that it adds. Then a source gets its fields whatever they
@@ -54,6 +63,12 @@ impl<'a> Discovery<'a> {
     pub fn with_precedents(self, has_precedents: bool) -> Discovery<'a> {
         // Before version 7 they are held against it, and the document could never be edited again.
         Discovery { has_precedents: has_precedents && self.has_present_rules, ..self }
+    }
+
+    /// Tells whether a restore has put other rules in place of the index's own. Then a source with an unknown field is
+    /// refused, since to ignore the field would hide it from searches for good.
+    pub fn without_rules(self, lacks_rules: bool) -> Discovery<'a> {
+        Discovery { lacks_rules, ..self }
     }
 
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
@@ -78,6 +93,11 @@ impl<'a> Discovery<'a> {
         }
         if matches!(all_known, Ok(true)) || start.clone().check().is_err() {
             return Ok(());
+        }
+        if self.lacks_rules {
+            return Err(ErrorKind::UnmappedField.because(
+                "the index is still being restored or copied, and until then takes only fields that are in its mapping",
+            ));
         }
 
         let has_present_rules = self.has_present_rules;
@@ -109,10 +129,10 @@ impl<'a> Discovery<'a> {
 
     fn knows_all(&mut self, start: &Cursor, yielder: &mut Yielder) -> Result<bool, Error> {
         let mut all_known = true;
-        if self.known.may_add_fields() {
+        if self.known.may_add_fields() || self.lacks_rules {
             self.path.clear();
             let schema = self.grown.as_ref().unwrap_or(self.known);
-            glance(schema, &mut self.path, &mut start.clone(), &mut all_known, yielder)?;
+            glance(schema, self.lacks_rules, &mut self.path, &mut start.clone(), &mut all_known, yielder)?;
         }
         Ok(all_known)
     }
@@ -178,6 +198,7 @@ impl Yielder<'_> {
 /// Reads an object, or the arrays and nulls that may stand for one. It does not check that the text is valid.
 fn glance(
     schema: &Schema,
+    lacks_rules: bool,
     path: &mut String,
     cursor: &mut Cursor,
     all_known: &mut bool,
@@ -186,7 +207,7 @@ fn glance(
     let parent = path.len();
     match cursor.shape() {
         Shape::Scalar => cursor.skip().map(drop),
-        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known, yielder)),
+        Shape::Array => cursor.array(|cursor| glance(schema, lacks_rules, path, cursor, all_known, yielder)),
         Shape::Object => cursor.object(|cursor, key| {
             yielder.tick()?;
             path.push_str(&key.decode());
@@ -198,7 +219,7 @@ fn glance(
                 }
             } else if schema.objects.contains(path) {
                 path.push('.');
-                glance(schema, path, cursor, all_known, yielder)?;
+                glance(schema, lacks_rules, path, cursor, all_known, yielder)?;
             } else {
                 // Some clients send every optional field, and those that are always empty are never mapped.
                 let has_parent =
@@ -206,7 +227,7 @@ fn glance(
                 *all_known &= match cursor.skip()? {
                     "null" => true,
                     "[]" if has_parent() => true,
-                    _ => !may_add(schema.rule_for_unknown(path)),
+                    _ => !lacks_rules && !may_add(schema.rule_for_unknown(path)),
                 };
             }
             path.truncate(parent);

@@ -117,6 +117,13 @@ impl Catalog {
         self.current().filter(|index| ids.contains(&index.id)).map(|index| self.target(&index.name)).collect()
     }
 
+    /// Whether a restore has [suspended](Alias::suspends_rules) the rules of a target's index, and this is not that
+    /// restore's own name for it.
+    pub fn lacks_its_rules(&self, target: &Target) -> bool {
+        let suspends = |(alias, id): (&Alias, IndexId)| id == target.index && alias.suspends_rules();
+        self.aliases_at(LATEST).any(suspends) && !Alias::is_of_a_restore(&target.name)
+    }
+
     pub(crate) fn holds(&self, target: &Target) -> bool {
         let entry = self.entry_for_writes(&target.name);
         entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))

@@ -3,7 +3,7 @@
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
 use crate::client::{Gateways, Target, new_key, segment};
 use crate::import::{Lines, Loader, progress_bar, text_of};
-use crate::own_index::{Maker, OwnIndex, hand_over};
+use crate::own_index::{Maker, OwnIndex, Rules, hand_over};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_http::SETTINGS_LEFT_BEHIND;
@@ -140,26 +140,28 @@ fn restore(
     let mut shortfalls = Vec::new();
     for ((name, index), own) in manifest.indexes.iter().zip(&mut made) {
         let SavedIndex { definition, documents, files, .. } = index;
-        for (number, mapping) in mappings(index) {
-            if number.is_some() {
+        let mut arrived = 0;
+        for (place, (number, mapping, rules)) in mappings(index).enumerate() {
+            if place > 0 {
                 progress.inc_length(files.iter().map(|file| archive.len(file)).sum::<Result<u64>>()?);
+                set_mapping(gateways, maker, own, &mapping, rules)?;
             }
-            own.ask(gateways, "PUT", "_mapping", &mapping.to_string())?;
-            // An attempt that was held up would undo the next mapping.
-            maker.fence(gateways, own)?;
             let loader = Loader::filling(gateways, own, number, progress).of_backup();
             for file in files {
                 archive.read(file, |file| loader.load(&mut Lines::new(text_of(progress.wrap_read(file))?)))?;
             }
+            arrived += loader.loaded() + loader.superseded();
         }
-        set_rules(gateways, own, &definition["mappings"])?;
+        put_rules_back(gateways, maker, own, &definition["mappings"])?;
         if let Some(limits) = definition["settings"]["index"].get("mapping") {
             let body = json!({"mapping": limits}).to_string();
             own.ask(gateways, "PUT", "_settings", &body)?;
         }
-        let count = &own.ask(gateways, "GET", "_count", "")?["count"];
-        if count != documents {
-            shortfalls.push(format!("{name} has {count} documents, where the backup has {documents}"));
+        // Clients may have added some, which must neither fail the restore nor hide a shortfall.
+        let count = own.ask(gateways, "GET", "_count", "")?["count"].as_u64().context("the index was not counted")?;
+        let present = arrived.min(count);
+        if present != *documents {
+            shortfalls.push(format!("{name} has {present} documents, where the backup has {documents}"));
         }
     }
     ensure!(shortfalls.is_empty(), shortfalls.join("; "));
@@ -169,17 +171,45 @@ fn restore(
     hand_over(gateways, &Vec::from_iter(made.iter().zip(aliases)))
 }
 
-/// Puts back the rules for unknown fields, which [`mappings`] leaves out.
-pub fn set_rules(gateways: &mut Gateways, own: &OwnIndex, mappings: &Value) -> Result<()> {
+/// The mapping to fill an index under. Documents may have fields from a time when unknown ones were ignored, and those
+/// must neither be refused now nor change the mapping.
+pub fn suspend_rules(mappings: &Value) -> (Value, Rules) {
+    let mut lax = mappings.clone();
+    remove_rules_of_objects(&mut lax);
+    if lax == *mappings && (lax["dynamic"] == false || lax["dynamic"] == "false") {
+        return (lax, Rules::Own);
+    }
+    lax["dynamic"] = false.into();
+    lax["dynamic_templates"] = json!([]);
+    (lax, Rules::Suspended)
+}
+
+/// Undoes [`suspend_rules`].
+pub fn put_rules_back(gateways: &mut Gateways, maker: &mut Maker, own: &mut OwnIndex, mappings: &Value) -> Result<()> {
+    if suspend_rules(mappings).1 == Rules::Own {
+        return Ok(());
+    }
     let mut mappings = mappings.clone();
     if mappings.get("dynamic").is_none() {
         mappings["dynamic"] = true.into();
     }
-    own.ask(gateways, "PUT", "_mapping", &mappings.to_string()).map(drop)
+    set_mapping(gateways, maker, own, &mappings, Rules::Own)
+}
+
+fn set_mapping(
+    gateways: &mut Gateways,
+    maker: &mut Maker,
+    own: &mut OwnIndex,
+    mapping: &Value,
+    rules: Rules,
+) -> Result<()> {
+    own.ask(gateways, "PUT", "_mapping", &mapping.to_string())?;
+    // An attempt that was held up would undo the next mapping, or a client's.
+    maker.fence(gateways, own, rules)
 }
 
 /// Leaves it to the index to say what becomes of unknown fields.
-pub fn remove_rules_of_objects(parent: &mut Value) {
+fn remove_rules_of_objects(parent: &mut Value) {
     for child in parent.get_mut("properties").and_then(Value::as_object_mut).into_iter().flat_map(|it| it.values_mut())
     {
         if let Some(definition) = child.as_object_mut() {
@@ -195,21 +225,20 @@ fn create(gateways: &mut Gateways, maker: &mut Maker, name: &str, index: &SavedI
     settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
     // These limits come back after the documents, which may be from before they were lowered.
     settings.remove("mapping");
-    maker.create(gateways, name, json!({"settings": settings}))
+    let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
+    let mut own = maker.create(gateways, name, blank, Rules::Suspended)?;
+    // At once, since clients can write only the fields that it has.
+    let (_, mapping, rules) = mappings(index).next().expect("it has its last mapping");
+    set_mapping(gateways, maker, &mut own, &mapping, rules)?;
+    Ok(own)
 }
 
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.
-fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value)> {
-    let earlier = index.earlier_mappings.iter().map(|(&number, mapping)| (Some(number), mapping));
-    earlier.chain([(None, &index.definition["mappings"])]).map(|(number, mapping)| {
-        // Documents may have fields from a time when unknown ones were ignored, and those must neither be refused now
-        // nor change the mapping.
-        let mut mapping = mapping.clone();
-        remove_rules_of_objects(&mut mapping);
-        mapping["dynamic"] = false.into();
-        mapping["dynamic_templates"] = json!([]);
-        (number, mapping)
-    })
+fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value, Rules)> {
+    let earlier = index.earlier_mappings.iter();
+    let earlier = earlier.map(|(&number, mapping)| (Some(number), suspend_rules(mapping).0, Rules::Suspended));
+    let (last, rules) = suspend_rules(&index.definition["mappings"]);
+    earlier.chain([(None, last, rules)])
 }
 
 fn aliases(index: &SavedIndex) -> impl Iterator<Item = (&String, &Value)> {

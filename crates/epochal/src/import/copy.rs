@@ -4,7 +4,7 @@ use super::loader::Loader;
 use super::remote::{Access, Remote, Scroll};
 use super::survey::Survey;
 use super::{Options, Reading};
-use crate::backup::restore::{remove_rules_of_objects, set_rules};
+use crate::backup::restore::{put_rules_back, suspend_rules};
 use crate::client::Gateways;
 use crate::own_index::{Maker, OwnIndex, hand_over};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -103,7 +103,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     );
 
     Maker::run(&mut gateways, |gateways, maker| {
-        let own = create(gateways, maker, index, &survey)?;
+        let mut own = create(gateways, maker, index, &survey)?;
         let mut filling = gateways.clone();
         filling.begin_restoring();
         let loader = Loader::filling(&filling, &own, None, &progress);
@@ -111,7 +111,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         loader.report()?;
         finished.with_context(|| format!("the copy is unfinished; delete {index} before trying again"))?;
         let complete = loader.ensure_none_refused().and_then(|()| loader.ensure_all_are_there());
-        set_rules(gateways, &own, &survey.mappings.clone().into())?;
+        put_rules_back(gateways, maker, &mut own, &survey.mappings.clone().into())?;
         complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))?;
         // Last, so that clients who go by an alias never see part of the index.
         let mut aliases = survey.aliases.clone();
@@ -161,9 +161,6 @@ fn ensure_source_is_whole(options: &CopyOptions, source: &str, filter: &Value) -
 /// For now it ignores unknown fields. Whatever the source could search is in its mapping, so the others are those that
 /// it ignored too, or that were left out here, and they must be neither refused nor given a guessed type.
 fn create(gateways: &mut Gateways, maker: &mut Maker, index: &str, survey: &Survey) -> Result<OwnIndex> {
-    let mut mappings = Value::from(survey.mappings.clone());
-    remove_rules_of_objects(&mut mappings);
-    mappings["dynamic"] = false.into();
-    mappings["dynamic_templates"] = json!([]);
-    maker.create(gateways, index, json!({"settings": survey.settings, "mappings": mappings}))
+    let (mappings, rules) = suspend_rules(&survey.mappings.clone().into());
+    maker.create(gateways, index, json!({"settings": survey.settings, "mappings": mappings}), rules)
 }

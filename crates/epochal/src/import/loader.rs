@@ -39,6 +39,7 @@ pub struct Loader<'a> {
     progress: &'a ProgressBar,
     loaded: AtomicU64,
     refused: AtomicU64,
+    superseded: AtomicU64,
 }
 
 /// The records that are left to send.
@@ -108,6 +109,10 @@ struct Cause {
 }
 
 impl Cause {
+    fn is_conflict(&self) -> bool {
+        self.r#type == "version_conflict_engine_exception"
+    }
+
     /// It has the type of any other illegal argument, and the manual has clients go by these words.
     fn may_be_of_bulk(&self) -> bool {
         self.is_of_request || self.reason.contains("send smaller bulks")
@@ -116,7 +121,7 @@ impl Cause {
 
 impl<'a> Loader<'a> {
     pub fn new(gateways: &'a Gateways, index: &'a str, reading: Reading<'a>, progress: &'a ProgressBar) -> Self {
-        let (loaded, refused, last_try, known_fields) = Default::default();
+        let (loaded, refused, superseded, last_try, known_fields) = Default::default();
         Loader {
             gateways,
             index,
@@ -128,6 +133,7 @@ impl<'a> Loader<'a> {
             progress,
             loaded,
             refused,
+            superseded,
         }
     }
 
@@ -144,6 +150,11 @@ impl<'a> Loader<'a> {
     /// The documents that have been acknowledged.
     pub fn loaded(&self) -> u64 {
         self.loaded.load(Relaxed)
+    }
+
+    /// Those that were refused because a client had written their ids first.
+    pub fn superseded(&self) -> u64 {
+        self.superseded.load(Relaxed)
     }
 
     /// Says how many were loaded.
@@ -318,7 +329,7 @@ impl<'a> Loader<'a> {
         // A later line with the id of one that goes again must still win, so it goes again too.
         let mut ids_again = HashSet::new();
         for (mut document, cause) in documents.into_iter().zip(causes) {
-            let is_behind = cause.as_ref().is_some_and(|cause| cause.r#type == "version_conflict_engine_exception");
+            let is_behind = cause.as_ref().is_some_and(Cause::is_conflict);
             let may_replace = matches!(self.reading, Reading::Import(_));
             if (is_behind && may_replace && document.action.drop_version())
                 || document.action.id.as_ref().is_some_and(|id| ids_again.contains(id))
@@ -354,7 +365,10 @@ impl<'a> Loader<'a> {
                 document.new_fields.iter().for_each(|fields| self.known_fields().learn(fields));
                 self.loaded.fetch_add(1, Relaxed);
             }
-            Some(cause) => self.refuse(&document.place, &cause.reason),
+            Some(cause) => {
+                self.superseded.fetch_add(cause.is_conflict().into(), Relaxed);
+                self.refuse(&document.place, &cause.reason);
+            }
         }
     }
 

@@ -126,6 +126,81 @@ fn a_restore_or_a_copy_changes_nothing_in_an_index_that_takes_the_name_of_its_ow
 }
 
 #[test]
+fn a_new_field_that_a_client_writes_during_a_restore_or_a_copy_is_found_or_refused() {
+    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+        let is_taken = AtomicBool::new(false);
+        let write = |client: &Client, is_due| {
+            if is_due {
+                is_taken.store(false, Relaxed);
+            }
+            // A write would make the index, if the command has not.
+            if is_due && client.get("/shop").status == 200 {
+                let reply = client.put("/shop/_doc/new", json!({"price": 2, "colour": "red"}));
+                assert!(reply.status == 201 || reply.text.contains("is still being"), "{}", reply.text);
+                is_taken.store(reply.status == 201, Relaxed);
+            }
+            Fate::Pass
+        };
+        before_each_request(version, write, |client, has_succeeded| {
+            assert!(has_succeeded);
+            assert_eq!(client.get("/shop/_count?q=colour:red").ok()["count"], u64::from(is_taken.load(Relaxed)));
+            client.put("/shop/_doc/later", json!({"size": 7})).ok();
+            assert_eq!(client.get("/shop/_count?q=size:7").ok()["count"], 1);
+        });
+    }
+}
+
+#[test]
+fn a_restore_or_a_copy_undoes_no_rule_that_a_client_sets_meanwhile() {
+    let is_taken = AtomicBool::new(false);
+    let make_strict = |client: &Client, is_due| {
+        if is_due {
+            is_taken.store(client.put("/shop/_mapping", json!({"dynamic": "strict"})).status == 200, Relaxed);
+        }
+        Fate::Pass
+    };
+    before_each_request(ClusterVersion::V7, make_strict, |client, has_succeeded| {
+        let is_strict = client.get("/shop/_mapping").ok()["shop"]["mappings"]["dynamic"] == "strict";
+        assert_eq!((is_strict, has_succeeded), (is_taken.load(Relaxed), true));
+    });
+}
+
+#[test]
+fn a_restore_or_a_copy_lets_clients_write_what_needs_no_rule_of_the_index() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    for dynamic in ["true", "strict", "false"] {
+        let dir = tempfile::tempdir().unwrap();
+        let mappings = json!({"dynamic": dynamic, "properties": {"price": {"type": "long"}}});
+        source.put("/shop", json!({"mappings": mappings})).ok();
+        source.put("/shop/_doc/1", json!({"price": 1})).ok();
+        stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+        let from = format!("{}/shop", source.url);
+        for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
+            let statuses = Mutex::new(Vec::new());
+            let write = |path: &str| {
+                if path.starts_with("/shop/_bulk") {
+                    let replies = [
+                        target.put("/shop/_doc/known", json!({"price": 2})),
+                        target.put("/shop/_mapping", json!({"properties": {"size": {"type": "long"}}})),
+                        target.put("/shop/_doc/mapped", json!({"size": 7})),
+                        target.put("/shop/_doc/unknown", json!({"colour": "red"})),
+                        target.post("/shop/_update/known", json!({"doc": {"colour": "red"}})),
+                    ];
+                    statuses.lock().unwrap().extend(replies.map(|reply| reply.status < 300));
+                }
+                Fate::Pass
+            };
+            stdout(through(&target, write, |url| epochal().args(command).args(["--url", url]).output().unwrap()));
+            assert_eq!(statuses.into_inner().unwrap(), [true, true, true, dynamic == "false", dynamic == "false"]);
+            assert_eq!(target.get("/shop/_count?q=price:2%20OR%20size:7").ok()["count"], 2);
+            target.delete("/shop").ok();
+        }
+        source.delete("/shop").ok();
+    }
+}
+
+#[test]
 fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_finished() {
     let lose = |_: &Client, is_due| if is_due { Fate::HangUp } else { Fate::Pass };
     before_each_request(ClusterVersion::V6, lose, |client, has_succeeded| {

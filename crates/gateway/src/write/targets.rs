@@ -157,7 +157,9 @@ async fn survey(
         let lookup = found.entry(name).or_insert_with(|| {
             let (target, index) = catalog.target(name)?;
             let has_precedents = catalog.may_add_what_it_ignored(&target);
-            Ok::<_, Error>((target, &**index, Discovery::at(version, &index.schema).with_precedents(has_precedents)))
+            let discovery = Discovery::at(version, &index.schema).with_precedents(has_precedents);
+            let discovery = discovery.without_rules(catalog.lacks_its_rules(&target));
+            Ok::<_, Error>((target, &**index, discovery))
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),

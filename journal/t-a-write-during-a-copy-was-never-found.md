@@ -1,0 +1,19 @@
+# T: A write during a copy or a restore was never found by its new fields
+
+**How it showed.** Found by a tester of clients and of switching, with `tools/reproducers/write_during_a_copy_is_never_found.py` and with OpenSearch 3.9. A document with a new field got a 201 while `import --from` ran.
+The index was dynamic before and after, but no search of that field found it. `restore` did the same. The tester also saw a client's `"dynamic": "strict"` undone at the end, and a restore call itself unfinished because a client had added a document.
+
+**The cause.** Both commands fill their index under `"dynamic": false`, since their documents may have fields that were ignored when they were written. That held for every writer.
+
+**The fix.** The index's [own alias](e24-a-restore-acted-by-name.md) now says whether its rules are suspended, by `is_write_index`, which meant nothing on it. While they are, a gateway refuses anybody else's unknown field,
+and any change that the command would undo. Mapped fields can be written, and fields can be added by `PUT _mapping`. An index that ignores unknown fields anyway is not marked. No format changes, so this holds at cluster version 6 too.
+
+To map the client's field instead was rejected: the documents that are still to come may have that field with values of another type, which their source ignored. They would then be lost, or be searchable in part.
+
+A restore now counts the documents that were acknowledged or that a client had written first, and needs the index to have at least as many.
+
+**The tests.** `a_new_field_that_a_client_writes_during_a_restore_or_a_copy_is_found_or_refused`, `a_restore_or_a_copy_undoes_no_rule_that_a_client_sets_meanwhile` and
+`a_restore_or_a_copy_lets_clients_write_what_needs_no_rule_of_the_index` failed without the fix. The script holds.
+
+**What it cost.** Such writes get a 400 until the index is full, and for good if the command is killed and its index kept. Each index takes one more change to the catalog, and each request that writes looks through the aliases.
+A gateway of `de33e19` cannot be taught this. If a client deletes a document that has arrived, the count still fails the command, since that cannot be told from a loss.
