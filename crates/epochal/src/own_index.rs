@@ -40,7 +40,7 @@ pub struct Maker {
 }
 
 impl Maker {
-    /// Leaves none of its aliases behind if the job fails, unless the cluster is out of reach.
+    /// If the job fails, it removes its aliases, but for those of indexes whose rules are still suspended.
     pub fn run<T>(gateways: &mut Gateways, job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>) -> Result<T> {
         let mut maker = Maker { randoms: Vec::new(), made: 0 };
         job(gateways, &mut maker).inspect_err(|_| {
@@ -51,12 +51,14 @@ impl Maker {
         })
     }
 
-    fn new_alias(&mut self) -> Result<String> {
+    fn new_alias(&mut self, rules: Rules) -> Result<String> {
         if self.made == 0 {
             self.randoms.push(getrandom::u64().map_err(std::io::Error::from)?);
         }
         self.made = self.made.wrapping_add(1);
-        Ok(Alias::name_in_restore(*self.randoms.last().expect("one was drawn for the first"), self.made))
+        let random = *self.randoms.last().expect("one was drawn for the first");
+        // Those that are to outlast a failure begin otherwise.
+        Ok(Alias::name_in_restore(if rules == Rules::Own { random } else { !random }, self.made))
     }
 
     /// Makes an index that no template adds to, under a name that was free a moment ago.
@@ -67,7 +69,7 @@ impl Maker {
         mut definition: Value,
         rules: Rules,
     ) -> Result<OwnIndex> {
-        let mut own = OwnIndex { name: name.into(), alias: self.new_alias()?, uuid: Value::Null };
+        let mut own = OwnIndex { name: name.into(), alias: self.new_alias(rules)?, uuid: Value::Null };
         definition["aliases"] = json!({&own.alias: rules.options_of_alias()});
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
@@ -89,7 +91,7 @@ impl Maker {
     /// Gives an index a new alias, so that no attempt at an earlier request can be applied any more. A key would not do
     /// for that: it expires long before a large restore ends, and cluster version 6 keeps none for a change.
     pub fn fence(&mut self, gateways: &mut Gateways, own: &mut OwnIndex, rules: Rules) -> Result<()> {
-        let alias = self.new_alias()?;
+        let alias = self.new_alias(rules)?;
         let actions =
             json!({"actions": [own.removal_of_alias(), {"add": own.action(&alias, &rules.options_of_alias())}]});
         match gateways.ask::<Value>("POST", "/_aliases", &actions.to_string()) {
@@ -190,6 +192,22 @@ impl Portion<'_> {
         }
         Ok(())
     }
+}
+
+/// Fails for an index whose rules a restore or a copy has suspended, and may never put back.
+pub fn ensure_has_its_rules(gateways: &mut Gateways, index: &str) -> Result<()> {
+    let path = format!("/{}/_alias/{}*", segment(index), Alias::OF_A_RESTORE);
+    let indexes: Map<String, Value> = gateways.ask("GET", &path, "")?;
+    for (index, found) in indexes {
+        for (name, options) in found["aliases"].as_object().into_iter().flatten() {
+            let alias = Alias { name: name.clone(), takes_writes: options["is_write_index"].as_bool() };
+            ensure!(
+                !alias.suspends_rules(),
+                "{index} is unfinished. Unless the copy or restore that made it is still running, delete it and begin again"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn is_not_found(error: &anyhow::Error) -> bool {

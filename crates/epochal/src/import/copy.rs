@@ -1,12 +1,12 @@
 //! Imports an index from a running OpenSearch: its definition, then its documents, and last its aliases.
 
+use super::Options;
 use super::loader::Loader;
 use super::remote::{Access, Remote, Scroll};
 use super::survey::Survey;
-use super::{Options, Reading};
 use crate::backup::restore::{put_rules_back, suspend_rules};
-use crate::client::Gateways;
-use crate::own_index::{Maker, OwnIndex, hand_over};
+use crate::client::{Gateways, segment};
+use crate::own_index::{Maker, OwnIndex, ensure_has_its_rules, hand_over};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -36,7 +36,7 @@ pub struct CopyOptions {
     // Lets the operator choose the definition. Off, since it writes over documents in an index that exists. Give it
     // after creating the index from an edited `--save-definition`. There is no gain to measure. See
     // journal/a14-import-lost-documents.md.
-    /// Copy only the documents, into an index that you have made. They replace those with their ids
+    /// Copy only the documents, into an index that you have made. They replace those that it had with their ids
     #[arg(long, requires = "from", conflicts_with_all = ["check", "save_definition", "skip_unsupported"])]
     documents_only: bool,
     /// Do not refresh the source first, for want of the right. Writes since its last refresh are then left out
@@ -74,7 +74,11 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     let mut gateways = options.target.connect()?;
     let style = ProgressStyle::with_template("Copying {wide_bar} {human_pos}/{human_len} documents, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
+    gateways.keep_to_upgraded()?;
     let exists = gateways.has_index(index)?;
+    if exists {
+        ensure_has_its_rules(&mut gateways, index)?;
+    }
     let open = || {
         if !options.copy.no_refresh {
             let cure = "refresh it yourself, and add --no-refresh";
@@ -87,14 +91,16 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     };
     let Some(survey) = survey else {
         ensure!(exists, "--documents-only needs an index called {index}");
-        let loader = Loader::new(&gateways, index, Reading::Import(None), &progress);
+        let present: Value = gateways.ask("GET", &format!("/{}/_search?size=0", segment(index)), "")?;
+        let began = present["epoch"].as_u64().context("the cluster did not tell its epoch")?;
+        gateways.begin_restoring();
+        let loader = Loader::replacing_up_to(began, &gateways, index, &progress);
         let finished = options.load(&loader, &mut open()?);
         loader.report()?;
         finished.context("the copy is unfinished")?;
         return loader.ensure_none_refused().and_then(|()| loader.ensure_all_are_there());
     };
     ensure!(!exists, "the cluster already has {index}; delete it, name another index, or add --documents-only");
-    gateways.keep_to_upgraded()?;
     let mut scroll = open()?;
     let (source_now, definition_now) = remote.definition(name)?;
     ensure!(

@@ -41,7 +41,7 @@ pub enum Reading<'a> {
 }
 
 /// What the action line of a `_bulk` says of a document.
-#[derive(Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Action {
     #[serde(rename = "_id", skip_serializing_if = "Option::is_none")]
     pub id: Option<String>,
@@ -51,12 +51,25 @@ pub struct Action {
     version: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     version_type: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    if_seq_no: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    if_primary_term: Option<u64>,
 }
 
 impl Action {
     /// About how long its line is.
     pub fn bytes(&self) -> usize {
         32 + self.id.iter().chain(&self.routing).map(String::len).sum::<usize>()
+    }
+
+    /// The same, to replace just one version of a document. If that one's number is higher, it counts on from there.
+    pub fn in_place_of(&self, seq_no: u64, version: u64) -> Action {
+        let mut action = Action { if_seq_no: Some(seq_no), if_primary_term: Some(1), ..self.clone() };
+        if self.version < Some(version) {
+            action.drop_version();
+        }
+        action
     }
 
     /// Has it replace a document whatever that one's version is. False if it would already.
@@ -109,6 +122,7 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
         routing: beside("_routing").map(read_routing).transpose()?,
         version: version.map(read_version).transpose()?,
         version_type: version.and(version_type),
+        ..Action::default()
     };
     let source = match wrapped {
         None if outer.contains_key("_id") => without_id(line)?.into(),

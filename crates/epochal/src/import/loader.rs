@@ -33,6 +33,8 @@ pub struct Loader<'a> {
     alias: Option<&'a str>,
     reading: Reading<'a>,
     is_of_backup: bool,
+    /// The last epoch whose documents it may replace, if it is to spare later ones.
+    last_epoch: Option<u64>,
     /// Held for a document's last try, so that the other lanes' do not compete with it.
     last_try: Mutex<()>,
     known_fields: Mutex<KnownFields>,
@@ -87,6 +89,9 @@ struct Lookup {
     /// It is left out if there is no index yet.
     #[serde(default)]
     found: bool,
+    _epoch: Option<u64>,
+    _seq_no: Option<u64>,
+    _version: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -128,6 +133,7 @@ impl<'a> Loader<'a> {
             alias: None,
             reading,
             is_of_backup: false,
+            last_epoch: None,
             last_try,
             known_fields,
             progress,
@@ -140,6 +146,12 @@ impl<'a> Loader<'a> {
     /// For the documents with one `_mapping`. They go to no other index, and replace nothing that a client has written.
     pub fn filling(gateways: &'a Gateways, own: &'a OwnIndex, mapping: Option<u64>, progress: &'a ProgressBar) -> Self {
         Loader { alias: Some(&own.alias), ..Loader::new(gateways, &own.name, Reading::Restore(mapping), progress) }
+    }
+
+    /// For an index that clients may be writing to, through gateways that have begun restoring. What they have written
+    /// after an epoch stays.
+    pub fn replacing_up_to(epoch: u64, gateways: &'a Gateways, index: &'a str, progress: &'a ProgressBar) -> Self {
+        Loader { last_epoch: Some(epoch), ..Loader::new(gateways, index, Reading::Import(None), progress) }
     }
 
     /// For documents that a cluster has accepted, and which this one must take although they are beyond its limits.
@@ -297,8 +309,7 @@ impl<'a> Loader<'a> {
             return Ok(());
         }
         // Asked for without a routing, only those are found that have none.
-        let path = format!("/{}/_mget?_source=false", segment(&self.destination(gateways)?));
-        let Lookups { docs } = gateways.ask("POST", &path, &json!({"ids": routed}).to_string())?;
+        let docs = self.look_up(gateways, json!({"ids": routed}))?;
         let mut unrouted = HashSet::<String>::from_iter(docs.into_iter().filter(|it| it.found).map(|it| it._id));
         documents.retain(|Document { place, action, .. }| {
             let Some(id) = &action.id else { return true };
@@ -330,7 +341,7 @@ impl<'a> Loader<'a> {
         let mut ids_again = HashSet::new();
         for (mut document, cause) in documents.into_iter().zip(causes) {
             let is_behind = cause.as_ref().is_some_and(Cause::is_conflict);
-            let may_replace = matches!(self.reading, Reading::Import(_));
+            let may_replace = !self.only_creates();
             if (is_behind && may_replace && document.action.drop_version())
                 || document.action.id.as_ref().is_some_and(|id| ids_again.contains(id))
             {
@@ -340,7 +351,7 @@ impl<'a> Loader<'a> {
             }
             let cause = match cause {
                 Some(cause) if cause.r#type == "invalid_index_name_exception" => bail!(cause.reason),
-                Some(cause) if cause.r#type == "index_not_found_exception" && !may_replace => {
+                Some(cause) if cause.r#type == "index_not_found_exception" && self.alias.is_some() => {
                     bail!(deleted(self.index))
                 }
                 Some(cause) if cause.may_be_of_bulk() && !is_alone => {
@@ -379,15 +390,65 @@ impl<'a> Loader<'a> {
         Ok(self.send(gateways, &path, std::slice::from_ref(document))?.remove(0))
     }
 
+    fn only_creates(&self) -> bool {
+        self.alias.is_some() || self.last_epoch.is_some()
+    }
+
     fn path_of_bulks(&self) -> String {
         // A gateway of the last release would take a restore's actions for what they say, but refuses the parameter.
-        format!("/{}/_bulk{}", segment(self.index), if self.alias.is_some() { "?restoring" } else { "" })
+        format!("/{}/_bulk{}", segment(self.index), if self.only_creates() { "?restoring" } else { "" })
     }
 
     /// Tells of each document why it failed, if it did.
     fn send(&self, gateways: &mut Gateways, path: &str, documents: &[Document]) -> Result<Vec<Option<Cause>>> {
+        let items = Vec::from_iter(documents.iter().map(|it| (&it.action, &it.source[..])));
+        let mut causes = self.post(gateways, path, &items)?;
+        let is_conflict = |cause: &Option<Cause>| cause.as_ref().is_some_and(Cause::is_conflict);
+        let conflicts = Vec::from_iter(documents.iter().zip(&mut causes).filter(|(_, cause)| is_conflict(cause)));
+        if let Some(last_epoch) = self.last_epoch.filter(|_| !conflicts.is_empty()) {
+            self.replace_older(gateways, path, conflicts, last_epoch)?;
+        }
+        Ok(causes)
+    }
+
+    /// Puts documents that could not be created in place of those with their ids, unless these are from after an epoch.
+    fn replace_older(
+        &self,
+        gateways: &mut Gateways,
+        path: &str,
+        conflicts: Vec<(&Document, &mut Option<Cause>)>,
+        last_epoch: u64,
+    ) -> Result<()> {
+        let wanted = |Action { id, routing, .. }: &Action| match routing {
+            Some(routing) => json!({"_id": id, "routing": routing}),
+            None => json!({"_id": id}),
+        };
+        let wanted = Vec::from_iter(conflicts.iter().map(|(document, _)| wanted(&document.action)));
+        let mut replacements = Vec::new();
+        for ((document, cause), old) in conflicts.into_iter().zip(self.look_up(gateways, json!({"docs": wanted}))?) {
+            if let Lookup { _epoch: Some(epoch), _seq_no: Some(seq_no), _version: Some(version), .. } = old
+                && epoch <= last_epoch
+            {
+                replacements.push((document.action.in_place_of(seq_no, version), &document.source[..], cause));
+            }
+        }
+        if replacements.is_empty() {
+            return Ok(());
+        }
+        let items = Vec::from_iter(replacements.iter().map(|(action, source, _)| (action, *source)));
+        let outcomes = self.post(gateways, path, &items)?;
+        replacements.into_iter().zip(outcomes).for_each(|((.., cause), outcome)| *cause = outcome);
+        Ok(())
+    }
+
+    fn look_up(&self, gateways: &mut Gateways, wanted: Value) -> Result<Vec<Lookup>> {
+        let path = format!("/{}/_mget?_source=false", segment(&self.destination(gateways)?));
+        gateways.ask("POST", &path, &wanted.to_string()).map(|Lookups { docs }| docs)
+    }
+
+    fn post(&self, gateways: &mut Gateways, path: &str, documents: &[(&Action, &[u8])]) -> Result<Vec<Option<Cause>>> {
         let mut body = Vec::new();
-        for Document { action, source, .. } in documents {
+        for &(action, source) in documents {
             let mut action = serde_json::to_value(action)?;
             if let Some(alias) = self.alias {
                 action["_index"] = alias.into();

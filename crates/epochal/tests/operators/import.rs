@@ -1,11 +1,13 @@
 use crate::complaint;
 use crate::harness::{Client, Server, epochal, stdout};
 use crate::proxy::{Fate, through};
+use epochal_compat::ClusterVersion;
 use flate2::{Compression, write::GzEncoder};
 use serde_json::{Value, json};
 use std::io::{Seek, Write};
 use std::process::{Output, Stdio};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::Once;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 fn shop(server: &Server) -> Client {
     let properties = json!({"sku": {"type": "keyword"}, "title": {"type": "text"}, "price": {"type": "integer"}});
@@ -192,7 +194,14 @@ fn a_copy_that_loses_a_page_fails_and_gives_the_index_no_alias() {
     assert!(complaint.contains("the copy is unfinished") && !complaint.contains("hunter2"), "{complaint}");
     assert_eq!(target.get("/live/_count").status, 404);
 
-    stdout(copy(&source.url, &target, &["shop", "--documents-only"]));
+    // It lacks the source's rules for unknown fields, so nothing may pass it for a whole index.
+    for options in [&["shop"][..], &["shop", "--documents-only"]] {
+        let refusal = crate::complaint(copy(&source.url, &target, options));
+        assert!(refusal.contains("shop is unfinished") && !refusal.contains("--documents-only"), "{refusal}");
+    }
+    target.put("/shop/_doc/new", json!({"colour": "red"})).expect(400);
+    target.delete("/shop").ok();
+    stdout(copy(&source.url, &target, &["shop"]));
     assert_eq!(target.get("/shop/_count").ok()["count"], 251);
 }
 
@@ -425,8 +434,8 @@ fn fields_that_are_left_out_of_the_source_are_lost_only_by_who_says_so() {
     let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
     source.put("/lean/_doc/1", json!({"title": "table"})).ok();
-    target.put("/made", json!({})).ok();
     for (filter, named) in [("excludes", "description"), ("includes", "title")] {
+        target.put("/made", json!({})).ok();
         let mappings = json!({"_source": {filter: [named]}});
         let definition = json!({"lean": {"aliases": {}, "mappings": mappings, "settings": {}}}).to_string();
         let as_lean =
@@ -443,6 +452,48 @@ fn fields_that_are_left_out_of_the_source_are_lost_only_by_who_says_so() {
         }
         assert_eq!(target.get("/_count").ok()["count"], 2);
         target.delete("/lean").ok();
-        target.delete("/made/_doc/1").ok();
+        target.delete("/made").ok();
+    }
+}
+
+#[test]
+fn documents_alone_replace_nothing_that_a_client_writes_meanwhile() {
+    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+        let servers = [Server::start(), Server::start_at(version)];
+        let [source, target] = servers.each_ref().map(Server::client);
+        let versioned = |id: &str, number: u64| format!("/shop/_doc/{id}?version={number}&version_type=external");
+        for id in ["higher", "lower", "deleted", "edited", "edited-late", "untouched"] {
+            source.put(&versioned(id, 5), json!({"price": 1})).ok();
+        }
+        for id in ["edited", "edited-late", "untouched"] {
+            target.put(&format!("/shop/_doc/{id}"), json!({"price": 0})).ok();
+        }
+        // The first is before any bulk, and the second between a document's lookup and its replacement.
+        let (before_bulks, before_replacement) = (Once::new(), Once::new());
+        let has_looked = AtomicBool::new(false);
+        let write = |path: &str| {
+            if path.starts_with("/shop/_bulk") {
+                before_bulks.call_once(|| {
+                    target.put(&versioned("higher", 6), json!({"price": 2})).ok();
+                    target.put("/shop/_doc/lower", json!({"price": 2})).ok();
+                    target.put("/shop/_doc/edited", json!({"price": 2})).ok();
+                    target.delete(&versioned("deleted", 6)).expect(404);
+                });
+                if has_looked.load(Relaxed) {
+                    before_replacement
+                        .call_once(|| drop(target.put("/shop/_doc/edited-late", json!({"price": 2})).ok()));
+                }
+            }
+            has_looked.fetch_or(path.contains("/_mget"), Relaxed);
+            Fate::Pass
+        };
+        let output = through(&target, write, |url| copy(&source.url, &Client::new(url), &["shop", "--documents-only"]));
+        for id in ["higher", "lower", "edited", "edited-late"] {
+            assert_eq!(target.get(&format!("/shop/_source/{id}")).ok(), json!({"price": 2}), "{id}");
+        }
+        target.get("/shop/_doc/deleted").expect(404);
+        let untouched = target.get("/shop/_doc/untouched").ok();
+        assert_eq!((&untouched["_source"], &untouched["_version"]), (&json!({"price": 1}), &json!(5)));
+        assert!(complaint(output).contains("left out: 5"));
     }
 }

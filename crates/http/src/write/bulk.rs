@@ -129,6 +129,7 @@ fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> 
         require_alias: metadata.require_alias.unwrap_or(defaults.require_alias),
         pipeline: metadata.pipeline.or_else(|| defaults.pipeline.clone()),
         source: source.map(Into::into).or_else(|| defaults.source.clone()),
+        is_restoring: defaults.is_restoring,
     };
     let index =
         index.or_else(|| default_index.map(str::to_owned)).ok_or_else(|| Failure::invalid("index is missing"))?;

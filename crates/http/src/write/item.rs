@@ -59,6 +59,8 @@ pub struct Shared {
     pub require_alias: bool,
     pub pipeline: Option<String>,
     pub source: Option<Arc<SourceFilter>>,
+    /// A copy replaces the very document that it has seen, and gives it its version from elsewhere.
+    pub is_restoring: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -81,7 +83,7 @@ impl Item {
     /// Charges for the write, and for its place in the response, which cannot be refused later. Also gives the filter
     /// for the source that it is to show.
     pub fn into_write(self, body: Bytes, meter: Meter) -> Result<(Write, Option<Arc<SourceFilter>>)> {
-        let Shared { routing, require_alias, pipeline, source } = self.shared;
+        let Shared { routing, require_alias, pipeline, source, is_restoring } = self.shared;
         let mut show = None;
         let action = match self.verb {
             Verb::Index => Action::Index(body),
@@ -104,7 +106,7 @@ impl Item {
         let version = external_version(self.verb, self.version, self.version_type)?;
         let conditional = if_seq.is_some() || version.is_some();
         let mistake = match (&action, self.id.as_deref()) {
-            _ if if_seq.is_some() && version.is_some() => "if_seq_no can not be used with a version",
+            _ if if_seq.is_some() && version.is_some() && !is_restoring => "if_seq_no can not be used with a version",
             _ if routing.as_ref().is_some_and(|it| it.len() > MAX_ROUTING_BYTES) => "routing is longer than 512 bytes",
             (_, Some(id)) if id.len() > MAX_ID_BYTES => "id is too long, must be no longer than 512 bytes",
             (Action::Update(_) | Action::Delete, None) => "id is missing",

@@ -86,8 +86,9 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
 }
 
 pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
-    let (shared, is_forced) = take_common_params(&mut request)?;
+    let (mut shared, is_forced) = take_common_params(&mut request)?;
     if request.is_restoring() {
+        shared.is_restoring = true;
         // It is there to be refused by a gateway that would ignore the header.
         request.params.ignore(&["restoring"]);
     }
@@ -145,12 +146,12 @@ pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
 }
 
 /// `epochal restore` and `import --from` fill an index that they have made. Whatever is there has been written by a client,
-/// though their own version may well be higher.
+/// though their own version may well be higher. Where they mean to replace a document, they name its `_seq_no`.
 fn spare_what_clients_made(request: &Request<'_>, writes: &mut [Write]) {
     if !request.is_restoring() {
         return;
     }
-    for write in writes {
+    for write in writes.iter_mut().filter(|write| write.if_seq.is_none()) {
         if let Action::Index(source) = &write.action {
             write.action = Action::Create(source.clone());
         }
@@ -178,6 +179,7 @@ fn take_common_params(request: &mut Request<'_>) -> Result<(Shared, bool)> {
         require_alias: params.flag("require_alias")?.unwrap_or(false),
         pipeline: params.take("pipeline").map(String::from),
         source: source_filter::from_params(params)?.map(Into::into),
+        is_restoring: false,
     };
     // Retries may differ in `refresh`, and must not in their results.
     Ok((shared, is_forced? == Some(true) && !request.headers.contains_key("idempotency-key")))
@@ -188,7 +190,7 @@ fn meaning_of(shared: &Shared) -> Vec<u8> {
     if *shared == Shared::default() {
         return Vec::new();
     }
-    let Shared { routing, require_alias, pipeline, source } = shared;
+    let Shared { routing, require_alias, pipeline, source, is_restoring: _ } = shared;
     serde_json::json!([routing, require_alias, pipeline, source]).to_string().into_bytes()
 }
 
