@@ -1,4 +1,6 @@
-# E32: Of 48 writers of one document, many got a 429 (partly open)
+# E32: Of 48 writers of one document, many got a 429
+
+[The last section](#closed) has the rest of the fix, and replaces the limits that are given before it.
 
 ## How it showed
 
@@ -34,3 +36,24 @@ More writers than can be served at that rate within their timeout are an overloa
 
 **Nor did it close this one.** On a very busy machine, four runs of a debug build had 14, 27, 0 and 0 refusals. In the last, the debt mostly stayed below the second at which a turn is refused.
 So what is left seems to be that patches come in one at a time, an epoch each, and 48 epochs must take under 4 s. The next thing to try is to let a turn be shared by slices whose excess is small.
+
+## Closed
+
+That guess was only a part of it. A list of when each patch was sent, and how long it took, showed four causes. In a release build 39 of 306 patches had a 429.
+
+| The cause | The fix |
+| --- | --- |
+| A replica's answer lay unread while its request stood in line. At the front, the wait that it named was counted from then, and 37 requests were refused at once with 2 s left. | The wait is counted from the question (`gateway/write/staging.rs`). A request may now stand in line until half a second is left. |
+| The first 63 patches were in before any had made a debt. The next 48 then waited for all of those, which no rate could pay for in time. | A replica foresees what small slices will owe, by their old versions. As many share a turn as would keep nobody waiting, and the rest go to the line (`WriteThrottle::share_turn`). |
+| One in ten newcomers passed the line, since only a refusal sends a request there. | During a debt, a slice that is found costly is refused once in any case. |
+| At half of the rate, a round of 48 took 3.9 s, even on an idle machine. | Costly bytes count once, and not twice, while all slices together are less than 0.4 s ahead of the rate. |
+
+The last is not the cure that was undone. That one told the other accounts less than had been made. Here they are charged in full, and the bound is below the lead at which any of their slices would wait.
+
+With only the first fix, 18 of 287 patches were refused. With all but the third, none was, but the slowest took 4.4 s. With all, four runs of a debug build at a load of about 110 had no 429. The slowest patch, in the second round,
+took 3.8 to 4.0 s, and later rounds took 2.7 s. The stories in `fairness.rs` pass unchanged, and `tiny_patches_stop_other_writes.py` holds.
+
+**The tests.** `writers_of_one_large_document_whom_the_rate_can_serve_in_time_are_not_refused` failed without the fix. `throttle.rs` has one for the shared turn and one for the rate.
+
+**What it cost.** No format has changed. A costly write takes 25 ms more during a debt. A batch with several is split sooner, and a burst of them is paced from its start.
+At 1G that document takes 17 patches a second, so many more writers than these are still an overload. So are these, if the machine stalls for over half a second in their second round.

@@ -2,7 +2,7 @@
 """Of 48 clients that patch one document of 60 KB in a cluster that has nothing else to do, some get a 429.
 
 Promised (docs/overload.md at de33e19): a gateway starts refusing when more than 64 requests are in hand.
-Cause: at the rate that memory allows, costly writes go one at a time, so a turn in their line comes close to the timeout.
+Cause: their first patches all came in before any had made a debt, and the next waited for that at half of the rate.
 """
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor

@@ -567,6 +567,23 @@ fn dozens_of_writers_of_one_large_document_get_their_turns_in_order() {
     });
 }
 
+/// They begin together, and a patch for each is nearly 3 s of the partition's rate.
+#[test]
+fn writers_of_one_large_document_whom_the_rate_can_serve_in_time_are_not_refused() {
+    Simulation::run(0, shape(16), async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        time(cluster, GATEWAYS[0], vec![put("large", 300_000)]).await;
+        let end = Instant::now() + 10 * SECOND;
+        let writers = (0..48).map(async |_| {
+            while Instant::now() < end {
+                let write = async |it: Gateway| it.write(vec![patch("large")], None, 5 * SECOND).await;
+                cluster.run_on(GATEWAYS[0], write).unwrap().await.unwrap().unwrap();
+            }
+        });
+        join_all(writers).await;
+    });
+}
+
 #[test]
 fn one_key_cannot_fill_the_line_of_costly_writes_or_put_others_at_its_end() {
     Simulation::run(0, shape(16), async |Simulation { cluster, .. }| {

@@ -41,8 +41,6 @@ const RESULTS_PATIENCE: Duration = Duration::from_millis(200);
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 /// A costly request whose turn would leave it less than this is refused, rather than left with an unknown outcome.
 const TIME_TO_APPLY: Duration = Duration::from_millis(500);
-/// Likewise, one that would reach the front of its line with less.
-const TIME_AT_THE_FRONT: Duration = Duration::from_secs(1);
 /// How long a request waits for the room that is kept for others, which is more than they take.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -327,7 +325,7 @@ impl BatchTask {
                 Deferral::DisksFull(_) => continue,
                 _ => {}
             }
-            let Deferral::Costly(partition, wait) = deferral else {
+            let Deferral::Costly(partition, earliest) = deferral else {
                 if self.requests.iter().all(|request| request.reply.is_closed()) {
                     return Err(not_sealed().into());
                 }
@@ -335,12 +333,12 @@ impl BatchTask {
                 continue;
             };
             let [request] = &self.requests[..] else { return Err(Unsealed::Mixed) };
-            let Some(wait) = wait else { continue };
-            let is_too_late = Instant::now() + wait + TIME_TO_APPLY > self.deadline;
+            let Some(earliest) = earliest else { continue };
+            let is_too_late = earliest.max(Instant::now()) + TIME_TO_APPLY > self.deadline;
             if place.is_none() && !is_too_late {
                 request.claim.note_put_off();
                 // Its staging rests meanwhile.
-                let by = self.deadline - TIME_AT_THE_FRONT.min((self.deadline - Instant::now()) / 2);
+                let by = self.deadline - TIME_TO_APPLY;
                 place = self.gateway.queue.lines.reach_front(&request.account, partition, by).await;
             }
             if place.is_none() || is_too_late {

@@ -20,8 +20,8 @@ const TIME_FOR_THE_OTHERS: Duration = Duration::from_millis(100);
 
 /// News that a slice has been put off.
 pub(crate) enum Deferral {
-    /// A replica finds a request in it costly. With the least that it has to wait, if no majority will take it sooner.
-    Costly(PartitionId, Option<Duration>),
+    /// A replica finds a request in it costly. With the earliest time of its turn, if no majority will take it sooner.
+    Costly(PartitionId, Option<Instant>),
     /// A replica has no room for it, and the others do not make up for that.
     NoRoom,
     /// No majority has room for it, and some replica says that it is the disks that lack it.
@@ -109,7 +109,7 @@ async fn stage_slice(
         }
         for attempt in 1.. {
             let call = uploads.send(rpc, &coordinator.roster(), node, stage);
-            let mut pause = STAGE_AGAIN * attempt.min(8);
+            let (asked, mut pause) = (Instant::now(), STAGE_AGAIN * attempt.min(8));
             match call.await {
                 // An older build answers for whichever node had its address.
                 Ok(Ok(stager)) if stager.node == node => {
@@ -121,7 +121,10 @@ async fn stage_slice(
                     let is_decisive = deferring.lock().len() + needed > replicas.len();
                     full.lock().extend((refusal == Refusal::DISK_FULL).then_some(node));
                     if ![Refusal::NO_ROOM, Refusal::DISK_FULL, Refusal::DISK_NEEDED].contains(&refusal) {
-                        let _ = deferrals.send(Deferral::Costly(stage.partition, is_decisive.then_some(wait)));
+                        // The answer may have lain unread for seconds, while the request stood in line.
+                        let turn = asked + wait;
+                        let _ = deferrals.send(Deferral::Costly(stage.partition, is_decisive.then_some(turn)));
+                        let wait = turn.saturating_duration_since(Instant::now());
                         // If it asked less often as it waited, each turn would go to a newcomer.
                         pause = wait.max(if stage.slice.len() < LARGE_SLICE_BYTES { STAGE_AGAIN } else { pause });
                     } else if refusal == Refusal::NO_ROOM {

@@ -2,7 +2,7 @@
 //!
 //! What they cost beyond the ordinary is their *excess*, which the [`throttle`](super::throttle) charges to an account of
 //! its own. While that is in debt, each slice is examined before it is staged, so that only the costly ones wait. At other
-//! times small slices get a glance, lest many of the costliest be sealed before the first has made a debt.
+//! times small slices get a glance, lest many costly ones be sealed before the first has made a debt.
 //! Nothing here affects what an epoch comes to, and replicas need not agree on it.
 
 use super::budget::Budget;
@@ -24,8 +24,8 @@ const ORDINARY_FOR_A_REQUEST: u64 = 1_000_000;
 const MAX_ITEMS_OF_SMALL: usize = 200;
 /// A request that takes longer than this to rehearse is taken for costly.
 const MAX_REHEARSAL: u64 = 32_000_000;
-/// An excess at which requests take turns, even without a debt.
-const GREAT_EXCESS: u64 = 64_000_000;
+/// Slices with more than this share no turn.
+pub(super) const GREAT_EXCESS: u64 = 64_000_000;
 /// Above that of any version.
 pub(super) const REHEARSAL_SEQ: Seq = 1 << 48;
 
@@ -36,13 +36,12 @@ pub(super) struct Suspects {
     head: EpochHead,
 }
 
-/// What a slice has been found to be.
-#[derive(PartialEq)]
+/// What a slice has been found to be, with the excess that is expected of it.
 pub(super) enum Finding {
     Ordinary,
-    Costly,
-    /// One of its several requests is costly.
-    Mixed,
+    Costly(u64),
+    /// Some of its several requests are costly.
+    Mixed(u64),
 }
 
 /// The most that a request may cost without being costly, if it came in a slice of this size.
@@ -53,25 +52,36 @@ pub(super) fn ordinary_cost(request: &SliceRequest<ItemRef>, slice_bytes: usize)
     ORDINARY_FOR_A_REQUEST + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64
 }
 
-/// Looks only for a great excess, and only at the old versions.
+/// Looks only at the old versions.
 pub(super) fn glance(replica: &Replica, slice: &[u8]) -> io::Result<Finding> {
-    find(slice, |request| {
+    find(slice, GREAT_EXCESS, |request| {
         let mut cost = 0;
         for items in request.items.chunk_by(|a, b| a.index == b.index) {
             cost += cost_of_old_versions(replica, items[0].index, items.iter())?;
         }
-        Ok(cost > ordinary_cost(request, slice.len()) + GREAT_EXCESS)
+        Ok(cost.saturating_sub(ordinary_cost(request, slice.len())))
     })
 }
 
-fn find(slice: &[u8], is_costly: impl Fn(&SliceRequest<ItemRef>) -> io::Result<bool>) -> io::Result<Finding> {
+/// Stops looking once it has found more than `enough`.
+fn find(
+    slice: &[u8],
+    enough: u64,
+    excess_of: impl Fn(&SliceRequest<ItemRef>) -> io::Result<u64>,
+) -> io::Result<Finding> {
     let Slice::<ItemRef> { requests } = decode(slice)?;
+    let mut excess = 0;
     for request in &requests {
-        if is_costly(request)? {
-            return Ok(if requests.len() == 1 { Finding::Costly } else { Finding::Mixed });
+        excess += excess_of(request)?;
+        if excess > enough {
+            break;
         }
     }
-    Ok(Finding::Ordinary)
+    Ok(match excess {
+        0 => Finding::Ordinary,
+        _ if requests.len() == 1 => Finding::Costly(excess),
+        _ => Finding::Mixed(excess),
+    })
 }
 
 fn cost_of_old_versions<'a>(
@@ -97,10 +107,10 @@ impl Suspects {
 
     /// Goes by the documents as they are now, so it can be wrong. Blocks.
     pub fn examine(&self, replica: &Replica, slice: &[u8]) -> io::Result<Finding> {
-        find(slice, |request| self.is_costly(replica, request, slice.len()))
+        find(slice, 0, |request| self.excess_of(replica, request, slice.len()))
     }
 
-    fn is_costly(&self, replica: &Replica, request: &SliceRequest<ItemRef>, slice_bytes: usize) -> io::Result<bool> {
+    fn excess_of(&self, replica: &Replica, request: &SliceRequest<ItemRef>, slice_bytes: usize) -> io::Result<u64> {
         let mut budget = Budget::new(0, MAX_REHEARSAL);
         let ordinary = ordinary_cost(request, slice_bytes);
         let payer = budget.admit(Grant { allowance: ordinary, ..Grant::default() });
@@ -115,13 +125,13 @@ impl Suspects {
                 };
                 let outcomes = replica.read_latest(index, rehearse)?;
                 if outcomes.iter().any(|it| it.as_ref().is_err_and(|error| error.kind == ErrorKind::OverBudget)) {
-                    return Ok(true);
+                    return Ok(GREAT_EXCESS + 1);
                 }
             } else if slice_bytes < LARGE_SLICE_BYTES {
                 // Without the mapping, only the old versions can tell.
                 of_old_versions += cost_of_old_versions(replica, index, items.iter().map(|&(item, _)| item))?;
             }
         }
-        Ok(budget.spent(payer) + of_old_versions > ordinary)
+        Ok((budget.spent(payer) + of_old_versions).saturating_sub(ordinary))
     }
 }

@@ -42,7 +42,7 @@ use crate::decode;
 use crate::messages::*;
 use crate::replica::Replica;
 use bytes::Bytes;
-use costly::{Finding, Suspects, ordinary_cost};
+use costly::{Finding, GREAT_EXCESS, Suspects, ordinary_cost};
 use digests::Digests;
 use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
@@ -86,8 +86,8 @@ pub(crate) struct Partition {
     recent: Mutex<VecDeque<Output>>,
     editor: Mutex<Editor>,
     suspects: Mutex<Suspects>,
-    /// The latest batches that were found costly. They ask often for their turn, and are not examined each time.
-    found_costly: Mutex<VecDeque<ProposalId>>,
+    /// The latest batches that were found costly, and their excess. They ask often for their turn, and are not examined each time.
+    found_costly: Mutex<VecDeque<(ProposalId, u64)>>,
     footprints: Footprints,
     transfer_pace: Mutex<TransferPace>,
     second_look: SecondLook,
@@ -299,6 +299,7 @@ impl Partition {
         if excess > 0 {
             throttle.charge_costly(took.mul_f64(part_of(excess)), of_costly);
         }
+        throttle.end_sharing(batches.iter().map(|&(batch, _)| batch));
     }
 
     /// The requests that this partition is to apply, without those that the coordinator has left out.
@@ -385,8 +386,13 @@ impl Partition {
             return Ok(self.staging.is_vouched(stage.batch));
         }
         let is_in_debt = !throttle.debt().is_zero();
-        if is_in_debt && self.found_costly.lock().contains(&stage.batch) {
-            return throttle.take_turn().map(|()| false).map_err(Refusal::Busy);
+        let may_share = |excess| excess <= GREAT_EXCESS && throttle.share_turn(stage.batch, excess);
+        let take_turn = |excess| match may_share(excess) {
+            true => Ok(false),
+            false => throttle.take_turn().map(|()| false).map_err(Refusal::Busy),
+        };
+        if is_in_debt && let Some(&(_, excess)) = self.found_costly.lock().iter().find(|it| it.0 == stage.batch) {
+            return take_turn(excess);
         }
         let finding = if is_in_debt {
             let (suspects, replica, slice) = (self.suspects.lock().clone(), self.replica.clone(), stage.slice.clone());
@@ -398,14 +404,16 @@ impl Partition {
         };
         match finding.map_err(|_| Refusal::Behind)? {
             Finding::Ordinary => Ok(is_in_debt),
-            Finding::Costly => {
+            Finding::Costly(excess) => {
                 let mut found = self.found_costly.lock();
-                found.push_front(stage.batch);
+                found.push_front((stage.batch, excess));
                 found.truncate(MAX_FOUND_COSTLY);
-                throttle.take_turn().map(|()| false).map_err(Refusal::Busy)
+                // During a debt a newcomer is to join its gateway's line, and not to pass those who stand in it.
+                if is_in_debt { Err(Refusal::Busy(Duration::ZERO)) } else { take_turn(excess) }
             }
+            Finding::Mixed(excess) if !is_in_debt && may_share(excess) => Ok(false),
             // Its gateway then sends each request by itself.
-            Finding::Mixed => Err(Refusal::Busy(throttle.debt())),
+            Finding::Mixed(_) => Err(Refusal::Busy(throttle.debt())),
         }
     }
 

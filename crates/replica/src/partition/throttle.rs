@@ -8,8 +8,9 @@
 //! for [`costly`](super::costly) ones of any size.
 
 use crate::messages::LARGE_SLICE_BYTES;
+use epochal_coordinator::ProposalId;
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
 /// A little more than the time from a write's arrival until the horizon passes it.
@@ -22,11 +23,15 @@ const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
 const MAX_AGAINST_SMALL: Duration = Duration::from_secs(1);
 /// Likewise, the most that costly requests count against large slices.
 const MAX_AGAINST_LARGE: Duration = Duration::from_secs(2);
-/// Costly requests get one part in so many of the rate, and of the partition's time.
+/// Costly requests get one part in so many of the partition's time, and of the rate unless that is to spare.
 const COSTLY_SHARE: u32 = 2;
-/// Beyond this they are *in debt*. For as long again they still come in, but one at a time. So those that wait keep the
-/// debt standing, and do not all get in together when it ends.
+/// It is to spare while all slices together are no further ahead of it than this, so that none has to wait.
+const LEAD_TO_SPARE: Duration = Duration::from_millis(400);
+/// Beyond this they are *in debt*. For as long again they still come in, but by turns. So those that wait keep the debt
+/// standing, and do not all get in together when it ends.
 const LEAD_OF_COSTLY: Duration = Duration::from_secs(1);
+/// About what a large document costs for each byte that its new version takes.
+const COST_OF_A_BYTE: u64 = 16;
 /// A costly slice that has come in keeps out the next until it has been applied, or for this long.
 const MAX_TURN: Duration = Duration::from_millis(500);
 /// Gateways ask again, so this bounds the slices that wait.
@@ -36,6 +41,8 @@ pub(crate) struct WriteThrottle {
     /// What may be held at once.
     max_bytes: usize,
     paid_until: Mutex<PaidUntil>,
+    /// The costly slices that have come in together and are not yet applied: what each is expected to owe, and when it came.
+    sharing: Mutex<BTreeMap<ProposalId, (Duration, Instant)>>,
 }
 
 /// When all that counts against each kind of slice would have come in, at the rate.
@@ -53,6 +60,7 @@ impl WriteThrottle {
         WriteThrottle {
             max_bytes,
             paid_until: Mutex::new(PaidUntil { large: now, small: now, costly: now, turn: now }),
+            sharing: Mutex::default(),
         }
     }
 
@@ -83,7 +91,28 @@ impl WriteThrottle {
         self.paid_until.lock().costly <= Instant::now()
     }
 
-    /// Lets a costly slice in, or tells the least that it has to wait.
+    /// Lets a costly slice in beside others, if what they are all expected to owe would keep nobody waiting. Without that
+    /// foresight, a burst would be in before its first had made a debt, and later ones would wait too long for it.
+    pub fn share_turn(&self, batch: ProposalId, excess: u64) -> bool {
+        let time = self.time_for((excess / COST_OF_A_BYTE) as usize).max(Duration::from_nanos(excess));
+        let (expected, now) = (COSTLY_SHARE * time, Instant::now());
+        let owed = self.paid_until.lock().costly.saturating_duration_since(now);
+        let mut sharing = self.sharing.lock();
+        // One that is never sealed must not keep its share.
+        sharing.retain(|&other, &mut (_, came)| other != batch && now < came + LEAD_OF_COSTLY);
+        let of_others: Duration = sharing.values().map(|&(expected, _)| expected).sum();
+        let fits = owed + of_others + expected <= 2 * LEAD_OF_COSTLY;
+        sharing.extend(fits.then_some((batch, (expected, now))));
+        fits
+    }
+
+    /// Takes note that these batches have been applied and charged for.
+    pub fn end_sharing(&self, batches: impl Iterator<Item = ProposalId>) {
+        let mut sharing = self.sharing.lock();
+        batches.for_each(|batch| _ = sharing.remove(&batch));
+    }
+
+    /// Lets a costly slice in by itself, or tells the least that it has to wait.
     pub fn take_turn(&self) -> Result<(), Duration> {
         let wait = self.debt().saturating_sub(LEAD_OF_COSTLY);
         let mut paid_until = self.paid_until.lock();
@@ -116,10 +145,11 @@ impl WriteThrottle {
         let now = Instant::now();
         let time = self.time_for(bytes);
         let after = |paid_until: Instant, time, most| (paid_until.max(now) + time).min(now + most).max(paid_until);
+        let share_of_rate = if large.max(now) + time <= now + LEAD_TO_SPARE { 1 } else { COSTLY_SHARE };
         *paid_until = PaidUntil {
             large: after(large, time, MAX_AGAINST_LARGE),
             small: after(small, time, MAX_AGAINST_SMALL),
-            costly: after(costly, COSTLY_SHARE * time.max(took), HELD_FOR),
+            costly: after(costly, (share_of_rate * time).max(COSTLY_SHARE * took), HELD_FOR),
             turn: now,
         };
     }
@@ -189,5 +219,52 @@ fn costly_slices_come_in_one_at_a_time_and_pay_for_their_time_alone() {
         assert!(throttle.admit(100).await && throttle.admit(1 << 20).await && asked.elapsed().is_zero());
         tokio::time::sleep(wait).await;
         assert!(throttle.take_turn().is_ok() && !throttle.debt().is_zero());
+    });
+}
+
+#[test]
+fn costly_slices_get_the_whole_rate_only_while_it_is_to_spare() {
+    // The rate is 10 MB a second.
+    for (has_load, expected) in [(false, 1000), (true, 500)] {
+        epochal_platform::sim::World::run(0, |_| async move {
+            let throttle = WriteThrottle::new(70 << 20);
+            let end = Instant::now() + Duration::from_secs(100);
+            let costly = async {
+                let mut megabytes = 0_u64;
+                while Instant::now() < end {
+                    if throttle.take_turn().is_ok() {
+                        throttle.charge_costly(Duration::ZERO, 1 << 20);
+                        megabytes += 1;
+                    }
+                    let asked = Instant::now();
+                    assert!(throttle.admit(100).await && asked.elapsed().is_zero());
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+                megabytes
+            };
+            let load = async {
+                while has_load && Instant::now() < end {
+                    throttle.admit(1 << 20).await;
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            };
+            let (megabytes, ()) = futures::future::join(costly, load).await;
+            assert!(megabytes.abs_diff(expected) < 30, "{megabytes}");
+        });
+    }
+}
+
+#[test]
+fn a_turn_is_shared_by_as_many_as_would_make_no_wait_until_they_are_applied_or_given_up() {
+    epochal_platform::sim::World::run(0, |_| async {
+        let throttle = WriteThrottle::new(70 << 20);
+        let batch = |number| ProposalId { gateway: 1, number };
+        let burst = |first| (first..).take_while(|&it| throttle.share_turn(batch(it), COST_OF_A_BYTE << 20)).count();
+        assert_eq!(burst(0), 10);
+        throttle.end_sharing((0..3).map(batch));
+        assert_eq!(burst(100), 3);
+        tokio::time::sleep(LEAD_OF_COSTLY).await;
+        throttle.charge_costly(Duration::from_millis(500), 0);
+        assert_eq!(burst(200), 5);
     });
 }
