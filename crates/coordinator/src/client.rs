@@ -306,7 +306,27 @@ impl Client {
 
     /// Has an operator's order recorded, or gives the reason why it cannot be carried out.
     pub async fn order(&self, order: Order, deadline: Instant) -> Result<Result<(), String>, Unanswered> {
-        self.change(Change::Order(order), deadline).await
+        let mut fate = Unanswered::NeverSealed;
+        // One whose time has run out may have lain in a socket for hours.
+        while Instant::now() < deadline {
+            let roster = self.roster();
+            if roster.cluster_version < ClusterVersion::V7 {
+                return self.change(Change::Order(order), deadline).await;
+            }
+            match self.ask_leader(Operation::Change(Change::OrderFor(roster.version, order.clone())), deadline).await {
+                Ok((Answer::Changed(outcome), _)) => return Ok(outcome.map(|roster| self.learn_roster(Some(roster)))),
+                Ok((Answer::Outdated(roster), of_others)) => {
+                    self.learn_roster(Some(roster));
+                    // It may be another attempt that has changed the roster.
+                    if of_others == Unanswered::Unknown {
+                        fate = of_others;
+                    }
+                }
+                Err(Unanswered::NeverSealed) => break,
+                _ => return Err(Unanswered::Unknown),
+            }
+        }
+        Err(fate)
     }
 
     /// Asks for a move's hand-over, on behalf of its new node. The roster shows whether it was granted.

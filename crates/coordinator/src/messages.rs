@@ -74,6 +74,8 @@ pub(crate) enum Answer {
     Unknown,
     /// This attempt is certainly not in the log, and none will be taken for so long. Only a second try is told so.
     PutOff(Duration),
+    /// The order was for an earlier roster than this, and had no effect.
+    Outdated(Arc<Roster>),
 }
 
 /// Asks a member to see to it that a pin is renewed, and whether it will. It is sent from version 7 on.

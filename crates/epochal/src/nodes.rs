@@ -5,7 +5,7 @@
 use crate::client::{Client, Refused, Target, is_distrust, segment};
 use crate::status::Status;
 use anyhow::{Result, anyhow};
-use serde::de::IgnoredAny;
+use serde::Deserialize;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
@@ -52,14 +52,14 @@ pub fn run(command: Command) -> Result<()> {
         Command::Wait { names, gateways } => wait(&gateways.clients()?, &names, || Ok(())),
         Command::Remove { names, gateways } => remove(&gateways.clients_of_one_cluster()?, &names),
         Command::FinishUpgrade(gateways) => {
-            let gateway = order(&gateways.clients_of_one_cluster()?, "POST", "/_epochal/upgrade/finish")?;
+            let (gateway, _) = order(&gateways.clients_of_one_cluster()?, "POST", "/_epochal/upgrade/finish")?;
             println!("the cluster is at version {}", Status::from_any(&[gateway])?.cluster_version);
             Ok(())
         }
         Command::Set { rebuild_after, copy_rate, gateways } => {
             let delay = rebuild_after.map(|delay| format!("rebuild_after={delay}"));
             let settings = Vec::from_iter(delay.into_iter().chain(copy_rate.map(|rate| format!("copy_rate={rate}"))));
-            let gateway =
+            let (gateway, _) =
                 order(&gateways.clients_of_one_cluster()?, "PUT", &format!("/_epochal/policy?{}", settings.join("&")))?;
             println!("{}", Status::from_any(&[gateway])?.policy);
             Ok(())
@@ -77,19 +77,31 @@ pub fn wait(gateways: &[Client], names: &[String], keep_waiting: impl Fn() -> Re
 }
 
 pub fn remove(gateways: &[Client], names: &[String]) -> Result<()> {
-    order(gateways, "DELETE", &format!("/_epochal/nodes/{}", segment(&names.join(","))))?;
+    let (_, taken) = order(gateways, "DELETE", &format!("/_epochal/nodes/{}", segment(&names.join(","))))?;
     show_progress(gateways, |status| {
+        // It may never have heard of these nodes, which would pass for their being gone.
+        if status.roster_version.is_some_and(|version| version < taken.roster_version) {
+            return Ok(vec!["the gateway has not heard of the order yet".into()]);
+        }
         let left = names.iter().filter_map(|name| status.node(name));
         Ok(left.map(|node| format!("{}: holds {}", node.name, node.holds.len())).collect())
     })
 }
 
+/// The answer to an order.
+#[derive(Deserialize)]
+struct Taken {
+    /// A gateway of the last release does not say.
+    #[serde(default)]
+    roster_version: u64,
+}
+
 /// Orders can be repeated, so each gateway is tried in turn. Gives the one that took it.
-fn order(gateways: &[Client], method: &str, path: &str) -> Result<Client> {
+fn order(gateways: &[Client], method: &str, path: &str) -> Result<(Client, Taken)> {
     let mut failures = Vec::new();
     for gateway in gateways {
-        match gateway.send::<IgnoredAny>(method, path, "") {
-            Ok(_) => return Ok(gateway.clone()),
+        match gateway.send(method, path, "") {
+            Ok(taken) => return Ok((gateway.clone(), taken)),
             Err(error) => failures.push(error),
         }
     }

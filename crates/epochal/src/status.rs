@@ -21,6 +21,8 @@ pub struct Status {
     pub watermark: u64,
     progress: Option<Progress>,
     pub leader: Option<String>,
+    /// A gateway of the last release does not say.
+    pub roster_version: Option<u64>,
     #[serde(default)]
     pub cluster_version: ClusterVersion,
     next_version: Option<ClusterVersion>,

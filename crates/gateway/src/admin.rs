@@ -262,6 +262,12 @@ impl Gateway {
         }
     }
 
+    /// A status with this [`roster_version`](epochal_model::Status::roster_version) or a later one shows every order that
+    /// this gateway has acknowledged.
+    pub fn roster_version(&self) -> u64 {
+        self.0.coordinator.roster().version
+    }
+
     /// Pins a fresh epoch for searches of an index, and with it what `now` means to them.
     pub async fn open_pin(
         &self,

@@ -12,6 +12,8 @@ pub struct Status {
     pub watermark: Epoch,
     /// The name of the node that leads the coordinator, if one is known.
     pub leader: Option<String>,
+    /// Of the roster that the nodes, the moves and the policy are taken from. It grows with each change to those.
+    pub roster_version: u64,
     /// The version at which the nodes work together.
     pub cluster_version: ClusterVersion,
     /// A later one that some node supports, until the upgrade to that is finished.

@@ -2,13 +2,14 @@
 //!
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
+use epochal_gateway::Gateway;
 use epochal_model::NodeState::Failed;
-use epochal_model::{ErrorKind, NodeStatus, Status};
+use epochal_model::{ErrorKind, NodeStatus, Order, Status};
 use epochal_sim::Condition::{self, Down, Frozen, Mute, SyncsFailing};
 use epochal_sim::Landmark::{self, CheckpointCopied, DiskFailed, PinCopied, StagerMoved};
 use epochal_sim::{Client, FIRST_CHANGING_SEED, Shape, Simulation, sweep};
 use futures::future::join;
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -49,6 +50,41 @@ async fn keep_writing(client: &mut Client<'_>, length: Duration) {
         client.write(GATEWAYS[1]).await.unwrap();
         sleep(SECOND / 4).await;
     }
+}
+
+#[test]
+fn the_first_status_of_a_gateway_that_was_cut_off_has_the_nodes_that_joined_meanwhile() {
+    Simulation::run(0, Shape::new(["g c d t +d", "g c d t", "g c d t"]).with_sets(1), async |simulation| {
+        let (cluster, gateway, newcomer) = (&simulation.cluster, GATEWAYS[0], DOCUMENTS[1]);
+        let before = cluster.status(gateway).await.unwrap();
+        let cut = cluster.impose(&[gateway], &Condition::apart_from(&Vec::from_iter(1..13)));
+        cluster.switch_on(newcomer);
+        assert!(cluster.comes_to_serve(newcomer).await);
+        cluster.lift(cut);
+        let after = cluster.await_status(gateway, |status| status.leader.is_some()).await;
+        assert_eq!(after.nodes.len(), before.nodes.len() + 1);
+    });
+}
+
+/// A copy of the first order lies in the frozen leader's socket, while its successor takes another copy and a second order.
+#[test]
+fn an_order_that_was_held_up_undoes_no_later_one() {
+    play(async |Simulation { cluster, .. }, _| {
+        let set = async |copy_rate, timeout| {
+            let order = Order::Set { rebuild_after: None, copy_rate: NonZeroU32::new(copy_rate) };
+            let given = cluster.run_on(GATEWAYS[0], async move |it: Gateway| it.order(order, timeout).await);
+            given.unwrap().await.unwrap().map_err(|error| error.kind)
+        };
+        for member in MEMBERS {
+            let frozen = cluster.impose(&[member], &[Frozen]);
+            assert_eq!([set(7, 10 * SECOND).await, set(8, 10 * SECOND).await], [Ok(()); 2]);
+            cluster.lift(frozen);
+            // As a gateway finds one that has waited for it.
+            assert_eq!(set(9, Duration::ZERO).await, Err(ErrorKind::Unavailable));
+            sleep(5 * SECOND).await;
+            assert_eq!(cluster.status(GATEWAYS[0]).await.unwrap().policy.copy_rate.get(), 8);
+        }
+    });
 }
 
 #[test]

@@ -92,7 +92,7 @@ impl Roster {
     }
 
     /// The node of this number, unless it has been removed or has yet to register.
-    pub(crate) fn present(&self, node: NodeId) -> Option<&Member> {
+    pub fn present(&self, node: NodeId) -> Option<&Member> {
         let entry = self.nodes.get(usize::from(node.0))?;
         (entry.membership != Membership::Removed).then_some(&entry.member)
     }

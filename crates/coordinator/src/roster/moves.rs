@@ -63,6 +63,9 @@ pub(crate) enum Change {
     Space(NodeId, SpaceReport),
     /// The new node, in the incarnation of this number, has caught up.
     TakeOver(Move, u64),
+    /// An order that holds only for this version of the roster, so that a copy which is held up on its way cannot meet
+    /// other nodes of the same names, or undo a later order. From cluster version 7.
+    OrderFor(u64, Order),
 }
 
 impl Roster {
@@ -79,6 +82,7 @@ impl Roster {
     /// Makes a change, or leaves all as it was and says why. Making one twice does no harm.
     pub(crate) fn change(&mut self, change: Change, sealed: Epoch, incarnations: &[u64]) -> Result<(), String> {
         match change {
+            Change::OrderFor(_, order) => return self.change(Change::Order(order), sealed, incarnations),
             Change::Order(Order::Remove(names)) => self.decommission(&names)?,
             Change::Order(Order::Set { rebuild_after, copy_rate }) => {
                 if rebuild_after.is_some_and(|delay| delay < MIN_REBUILD_DELAY) {

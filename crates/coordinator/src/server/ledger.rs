@@ -1,6 +1,7 @@
 //! One member's copy of the replicated state, and its watermark, which is not replicated through the log.
 
 use crate::messages::Answer;
+use crate::roster::Change;
 use crate::state::{Command, State};
 use crate::{Roster, Seat, Verdict};
 use bytes::Bytes;
@@ -141,6 +142,9 @@ impl StateMachine for Ledger {
         let applied = match command {
             Command::Register(registration) => Applied::Answer(Answer::Admission(state.register(registration))),
             Command::Renew(pin, keep_alive) => Applied::Answer(Answer::Renewed(state.renew(pin, keep_alive))),
+            Command::Change(Change::OrderFor(version, _)) if version < state.roster.version => {
+                Applied::Answer(Answer::Outdated(state.roster.clone()))
+            }
             Command::Change(change) => Applied::Answer(Answer::Changed(state.change(change))),
             Command::Seal(seal) => Applied::Verdicts(state.seal(seal)),
         };

@@ -365,6 +365,20 @@ fn an_order_that_one_cluster_has_not_taken_is_not_given_to_another() {
 }
 
 #[test]
+fn a_removal_is_not_done_by_a_status_that_is_older_than_its_order() {
+    let server = Server::start();
+    let statuses = AtomicUsize::new(0);
+    let decide = |path: &str| match path {
+        "/_epochal/nodes/b2" => Fate::Answer(r#"{"acknowledged": true, "roster_version": 1000000}"#.into()),
+        // Only this ends the command's wait.
+        "/_epochal/status" if statuses.fetch_add(1, Relaxed) > 1 => Fate::Refuse(401),
+        _ => Fate::Pass,
+    };
+    let remove = |url: &str| epochal().args(["nodes", "remove", "b2", "--url", url]).output().unwrap();
+    assert!(complaint(through(&server.client(), decide, remove)).contains("has not heard of the order"));
+}
+
+#[test]
 fn a_gateway_that_has_yet_to_join_does_not_take_a_write_for_another_cluster_along() {
     let cluster = Cluster::start(3);
     (0..3).for_each(|node| cluster.kill(node));

@@ -68,24 +68,19 @@ impl Gateway {
     /// The cluster, as far as it answers.
     pub async fn status(&self) -> Status {
         let gateway = &*self.0;
-        let roster = gateway.coordinator.roster();
-        let health = |peer| async move {
-            match gateway.rpc.call(peer, &ReadHealth).await {
-                // A connection that was idle while its machine lost power is found dead only by using it.
-                Err(rpc::Error::Lost(_)) => gateway.rpc.call(peer, &ReadHealth).await,
-                reply => reply,
-            }
-        };
-        let healths = roster.members().map(|(node, _)| timeout(PATIENCE, health(roster.peer(node))));
-        let healths = join_all(healths.collect::<Vec<_>>());
-        let ((overviews, healths), (shards, split_terms, groups_of_indexes)) =
+        let known = gateway.coordinator.roster();
+        let healths = self.healths(&known, known.members().map(|(node, _)| node).collect());
+        let ((overviews, mut healths), (shards, split_terms, groups_of_indexes)) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
+        // After a pause or a cut, it is the overviews that bring the roster up to date.
+        let roster = gateway.coordinator.roster();
+        healths.retain(|&node, _| known.present(node) == roster.present(node));
+        let newcomers = roster.members().filter(|&(node, member)| known.present(node) != Some(member));
+        healths.extend(self.healths(&roster, newcomers.map(|(node, _)| node).collect()).await);
 
         let watermark =
             overviews.iter().flatten().map(|overview| overview.progress.watermark).max().unwrap_or_default();
         let leader = overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
-        let mut healths: BTreeMap<NodeId, Health> =
-            roster.members().zip(healths).filter_map(|((node, _), health)| Some((node, health.ok()?.ok()?))).collect();
         let obstacles: BTreeSet<String> = overviews.iter().flatten().filter_map(|it| it.obstacle.clone()).collect();
         let progress = best_informed(overviews);
         let stall = progress.as_ref().filter(|progress| progress.watermark_age > STALL);
@@ -131,6 +126,7 @@ impl Gateway {
         Status {
             watermark,
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
+            roster_version: roster.version,
             cluster_version: roster.cluster_version,
             next_version: roster.next_version(),
             available: leader.is_some() && stall.is_none() && has_majorities(&roster, &healths),
@@ -149,6 +145,20 @@ impl Gateway {
             shards,
             split_terms,
         }
+    }
+
+    /// Of those that answer in time.
+    async fn healths(&self, roster: &Roster, nodes: Vec<NodeId>) -> BTreeMap<NodeId, Health> {
+        let health = |peer| async move {
+            match self.0.rpc.call(peer, &ReadHealth).await {
+                // A connection that was idle while its machine lost power is found dead only by using it.
+                Err(rpc::Error::Lost(_)) => self.0.rpc.call(peer, &ReadHealth).await,
+                reply => reply,
+            }
+        };
+        let healths = nodes.iter().map(|&node| timeout(PATIENCE, health(roster.peer(node))));
+        let healths = join_all(healths.collect::<Vec<_>>()).await;
+        nodes.into_iter().zip(healths).filter_map(|(node, health)| Some((node, health.ok()?.ok()?))).collect()
     }
 
     /// A node goes by the newest epoch that it has heard of, so one that hears nothing believes that it serves. It does

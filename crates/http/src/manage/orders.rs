@@ -24,5 +24,5 @@ pub async fn finish_upgrade(request: Request<'_>) -> Result<Reply> {
 async fn give(request: Request<'_>, order: Order) -> Result<Reply> {
     request.finish_without_body()?;
     request.gateway.order(order, request.deadline.left()).await?;
-    Ok(Reply::ok(&json!({"acknowledged": true})))
+    Ok(Reply::ok(&json!({"acknowledged": true, "roster_version": request.gateway.roster_version()})))
 }

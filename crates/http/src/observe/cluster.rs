@@ -52,6 +52,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
     let summary = Reply::ok(&json!({
         "watermark": status.watermark,
         "leader": status.leader,
+        "roster_version": status.roster_version,
         "cluster_version": status.cluster_version,
         "next_version": status.next_version,
         "available": status.available,

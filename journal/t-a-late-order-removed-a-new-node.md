@@ -1,0 +1,15 @@
+# T: An order that was held up removed a new node of the same name
+
+**How it showed.** Found by a tester of the operator's tools, with `tools/reproducers/late_order_removes_a_new_node.py`. `nodes remove b2` gave up on a paused gateway, and the next one took the order.
+When the first woke, it carried out its copy, on the new b2 that had been added since. An old `nodes set` could come back in the same way, and so could a `finish-upgrade` that had been refused.
+
+**The cause.** A gateway sent an order once before it looked at the deadline. And unlike a proposal, an order had nothing by which the coordinator could tell that it was late,
+so a copy that lay in the socket of a frozen member did the same.
+
+**The fix.** A gateway sends no order whose time has run out. An order names the version of the roster that its gateway knows, and has no effect on a later one (`Change::OrderFor`).
+Every order and every registration makes a later one. A gateway that is told so in time gives the order again, for that roster.
+
+**The test.** `an_order_that_was_held_up_undoes_no_later_one` failed without the check of the roster, and has a late order for the gateway to refuse too. The scripts hold.
+
+**What it cost.** A new kind of entry in the coordinator's log and a new answer, from cluster version 7. Until then only the gateway's check holds, so a copy in a frozen member's socket can still be carried out late.
+That includes a `finish-upgrade`, which is then done if every node has become ready.
