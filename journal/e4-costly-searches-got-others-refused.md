@@ -28,3 +28,13 @@ Light clients now have a line of their own, ahead of light shapes, and after thr
 Such a flood is still taken on by the groups, and times out where a plain one is refused. Searches that share its gateway and its key wait with it, 1.5 s at the median, and a few got a 429.
 **That is open,** and `tools/reproducers/new_shapes_hold_up_cheap_searches.py` shows it.
 In five runs of a debug build on four cores, they took 0.7 to 2.1 s at the median, and in one run four were refused.
+
+**A line for shapes that have proved cheap was tried, and not kept.** It spared a shape whose passes took under a third of the mean one, ahead of light shapes. Each of two forms had three runs of a debug build.
+
+| A shape's first pass was expected to take | The cheap searches' median | Refused in each run |
+| --- | --- | --- |
+| As much as the mean pass | 0.08 to 0.19 s | 29, 7 and 6 |
+| As much as its brief steps, as now | 0.10 to 0.17 s | 0, 21 and 0 |
+
+So the wait was gone, but there were more 429s than before. The likely cause is that a shape can prove itself only by a pass that is taken on, and until then looks like the flood's. That was not traced.
+A cure would have to judge a new shape before it has run, as by the lengths of its lists.

@@ -42,3 +42,12 @@ One more connection from a gateway to each node that it sends a large slice to. 
 ## Attacked
 
 Searches do not stall behind a large epoch. Beside a bulk of 500,000 documents, with three nodes of a debug build on four cores, 203 searches took 3 ms at the median and 0.26 s at most.
+
+## Smaller cures
+
+These were weighed for keeping other clients' writes from failing, though they wait. None would, and none was built.
+
+- **Letting them wait** is what happens already, up to their `timeout`. The contract has a gateway answer by then, and the reproducers' writes have 2 s.
+- **Acknowledging them before the bulk has been applied** would be before the watermark covers them.
+- **Sealing them ahead of the bulk** is done while that waits for its turn. It does nothing for those that come once it is sealed.
+- **Sealing nothing until the bulk is through** would turn their 504 into a 503 or a 429. They would know that they were not applied, but fail all the same, and more would, as each would wait for an epoch of its own afterwards.
