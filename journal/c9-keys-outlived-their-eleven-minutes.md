@@ -25,7 +25,20 @@ arrived, and the coordinator passes over uses and receipts up to that. Nothing i
 
 **What it cost.** A field in each key, from version 7, and up to 20 KB in a gateway.
 
-**What is open.** A gateway that did not see the key's epoch in time, because it was down or cut off, still goes by log time. If every node was down, nothing better exists. Take two histories: all machines
+**What is open.** If every gateway was down, they still go by log time. If every node was, nothing better exists. Take two histories: all machines
 are off for twelve minutes; or they are off for one, and their clocks jump by eleven. The disks, the messages and every clock are the same in both, so the answer is too. In the first the key must be as good as new.
 In the second the request is a retry, which must be applied once, and the contract lets nothing depend on clocks. That is the stronger promise, so it is the one that is kept:
-`a_key_lasts_for_less_than_eleven_minutes_though_every_node_is_down_for_five` is expected to fail. Where some other node has stayed up, its clock could be asked. That has not been done.
+`a_key_lasts_for_less_than_eleven_minutes_though_every_node_is_down_for_five` is expected to fail.
+
+## At a gateway that was down
+
+**How it showed.** Found by reading. A gateway that had not seen the key's epoch, because it was down or cut off, went by log time, though another had stayed up and knew better.
+
+**The fix.** With each round a gateway tells the members the newest epoch that is 10 min 45 s old by its clock, and they pass the highest on in their answers. Forgetting a key too soon would apply a write twice,
+so no time is sent, and no two clocks are compared. All that travels is that an epoch has expired, which a delay only makes truer. And a request is judged by what its gateway had heard when it arrived.
+
+Members' own clocks are not used. A member may hold a watermark long before a second one does, and the ten minutes for retries begin only then.
+
+**The tests.** `a_key_lasts_for_ten_minutes_and_not_for_eleven_though_only_one_gateway_stays_up` failed first. `a_request_is_not_judged_by_what_was_heard_after_its_arrival` is for the other direction.
+
+**What it cost.** A field in each round's question and answer, from version 7, and up to 100 KB in a gateway. One gateway whose monotonic clock ran 7% fast, where the contract allows 1%, would now shorten keys at the others too.

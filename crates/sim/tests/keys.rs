@@ -141,6 +141,12 @@ fn a_key_lasts_for_ten_minutes_and_not_for_eleven_though_no_epoch_is_sealed_for_
     after_an_outage_of(|shape| shape.having(|roles| roles.coordinator));
 }
 
+/// The retries go to others, which have not seen the key's first use.
+#[test]
+fn a_key_lasts_for_ten_minutes_and_not_for_eleven_though_only_one_gateway_stays_up() {
+    after_an_outage_of(|shape| shape.except(&shape.gateways()[..1]));
+}
+
 /// No clock has run through the outage but the wall's, which may have jumped.
 #[test]
 #[should_panic(expected = "the key has outlived its eleven minutes")]

@@ -82,6 +82,7 @@ impl Server {
             announced: Default::default(),
             omitted: Default::default(),
             times_of_day: Since(Vec::from_iter(time_of_day.map(|time| (epoch, time)))),
+            expired: self.watermarks().expired(),
         })
     }
 

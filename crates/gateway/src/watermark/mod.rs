@@ -240,16 +240,22 @@ impl Watermarks {
         self.heard.lock().time
     }
 
-    /// The newest epoch that this gateway knew to be confirmed at some time of its host's clock.
-    pub fn confirmed_by(&self, time: Duration) -> Epoch {
-        self.ages.lock().confirmed_by(time)
+    /// The newest epoch whose keys this gateway knew to have expired, at some time of its host's clock.
+    pub fn expired_by(&self, time: Duration) -> Epoch {
+        self.ages.lock().expired_by(time)
+    }
+
+    /// What it can tell others of that.
+    pub fn expired(&self) -> Since<7, Epoch> {
+        let may_tell = self.coordinator.roster().cluster_version >= ClusterVersion::V7;
+        Since(if may_tell { self.expired_by(self.host.now()) } else { Epoch(0) })
     }
 
     /// Waits until an epoch is confirmed.
     pub async fn confirm(&self, epoch: Epoch) {
         if self.latest.borrow().view.as_ref().is_none_or(|view| view.epoch < epoch) {
             self.wait_for_majority(epoch, HEDGE_WHEN_WAITING, Asker::Waiter).await;
-            self.ages.lock().note(epoch, self.host.now());
+            self.ages.lock().confirmed.note(epoch, self.host.now());
         }
     }
 
@@ -275,7 +281,7 @@ impl Watermarks {
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
             };
-            self.ages.lock().note(epoch, self.host.now());
+            self.ages.lock().confirmed.note(epoch, self.host.now());
             self.heard.lock().times_of_day.retain(|&other, _| other >= epoch);
             let view = View { epoch, time, time_of_day: times_of_day.get(&epoch).copied(), catalog, sealed, asked };
             if recent.back().is_some_and(|last| last.epoch == epoch) {
@@ -461,12 +467,22 @@ impl Watermarks {
     fn request(&self, known: Epoch, wait_for: Epoch, asker: Asker) -> ReadWatermark {
         let roster = self.coordinator.roster().version;
         let notice = Since(if asker == Asker::Round { self.wanted_notice() } else { Duration::ZERO });
+        let expired = self.expired();
         let heard = self.heard.lock();
         let catalog = if asker == Asker::Round { heard.catalog.version } else { NO_CATALOG };
-        ReadWatermark { known: known.max(heard.epoch), wait_for, roster, catalog, notice, may_omit: Since(false) }
+        ReadWatermark {
+            known: known.max(heard.epoch),
+            wait_for,
+            roster,
+            catalog,
+            notice,
+            may_omit: Since(false),
+            expired,
+        }
     }
 
-    fn hear(&self, Watermark { epoch, time, roster, announced, .. }: Watermark) {
+    fn hear(&self, Watermark { epoch, time, roster, announced, expired, .. }: Watermark) {
+        self.ages.lock().expired_elsewhere.note(expired.0, self.host.now());
         self.coordinator.learn_roster(roster);
         let mut heard = self.heard.lock();
         heard.epoch = heard.epoch.max(epoch);

@@ -5,9 +5,7 @@
 
 use crate::{Gateway, Shared, proposal_deadline};
 use epochal_compat::Since;
-use epochal_coordinator::{
-    Decision, Intent, KEY_SLACK, KEY_TTL, KeyUse, Outcome, PROPOSAL_TTL, Proposal, RETRY_TIME, Verdict,
-};
+use epochal_coordinator::{Decision, Intent, KEY_SLACK, KeyUse, Outcome, PROPOSAL_TTL, Proposal, RETRY_TIME, Verdict};
 use epochal_model::{Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use epochal_platform::Task;
 use parking_lot::Mutex;
@@ -60,7 +58,7 @@ impl Patience {
         let arrived = arrived.unwrap_or(now);
         let age = now.saturating_sub(arrived);
         let until = Arc::new(Mutex::new(LogTime((time + SOON).0.saturating_sub(age.as_millis() as u64))));
-        let expired = gateway.watermarks.confirmed_by(arrived.saturating_sub(KEY_TTL));
+        let expired = gateway.watermarks.expired_by(arrived);
         let key = IdempotencyKey { life: Since(KeyLife::After(expired)), ..key };
         let look_up = || {
             let patience = Patience { key, arrived, until: until.clone(), _looking_up: None };
