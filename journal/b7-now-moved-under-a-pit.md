@@ -16,7 +16,7 @@ A pit that is held for hours no longer follows the clock.
 ## Attacked
 
 The check of promises found `now` still moving under a pit until an upgrade was finished. At cluster version 6 an upgraded gateway now puts the time into the pin's token and the
-nanoseconds of its keep-alive (`gateway/opening.rs`), which the last release keeps without looking. Such an id has 41 random bits, and not 64. An old gateway takes it, but goes by its own clock.
+nanoseconds of its keep-alive (`gateway/opening.rs`), which the last release keeps without looking. Such an id had 41 random bits, and not 64, [until it was masked](#the-random-bits-of-an-id). An old gateway takes it, but goes by its own clock.
 `now_stands_still_before_an_upgrade_is_finished_too` failed without this.
 
 Run on one `serve`: `de33e19` searched a pit that this build had opened at version 6.
@@ -30,14 +30,23 @@ The test is `only_a_stamped_pin_tells_a_time`, which fails without this.
 The security manual promises 64. It had been reworded to allow 41 at version 6, and now says 64 again. A scroll keeps its own time, so its token has all 64 once more:
 `all_of_a_scrolls_token_is_random_before_an_upgrade_is_finished_too`.
 
-For a pit at version 6 this stays open, as `a_stamped_token_keeps_all_of_its_random_bits`, which is expected to fail. Three things are asked of it, and only two can be had.
+For a pit at version 6 this was long left open. Three things are asked of it, and it seemed that only two could be had.
 
 1. Every upgraded gateway gives it one `now`, even one that has just started. So the time is in the id or in the catalog.
 2. The last release takes the id, since a client may go to any gateway, and the upgrade may be undone. That takes 32 hexadecimal digits, which are the epoch and the token. Of a pin it keeps only those, the index and the keep-alive.
 3. The token has 64 random bits, and so tells nothing of the time.
 
 That leaves the keep-alive below its milliseconds: a million values, or 17 minutes of a pit that can be renewed for years. More could be had only by changing how long pits last, or from a second pin for each,
-which would take all 300 that backups and slow reads need. The first is about answers and the second about upgrading, so the third gives way until the upgrade is finished.
+which would take all 300 that backups and slow reads need. A longer id would not help either, since an old gateway refuses it, and takes its first 32 digits from anybody.
+
+**The fix.** The token may tell the time to gateways, as long as it tells nothing to clients. Its 23 bits of time are masked by a SHA-256 of its 41 random ones, keyed with the cluster's number. That has 64 random bits,
+lasts as long as the cluster, and `de33e19` shows it to no client. This build did, as `cluster_uuid`, which is now a hash of it, in answers and in logs. So a guess is right once in 2^64 tries, as at version 7.
+To do better takes an operator's access: a node's disk, an old node's log, or the port between nodes.
+
+**The tests.** `no_bit_of_a_stamped_token_follows_from_its_time` and `all_of_a_pits_token_varies_before_an_upgrade_is_finished_too` both failed first. They replace an expected failure,
+which asked that each of 64 random bits reach the token. No token that also holds a time can do that.
+
+**What it cost.** A hash for each use of such a pit. At a gateway that has yet to register, those uses wait until it has.
 
 ## Without a pit
 

@@ -180,8 +180,9 @@ impl Client {
                 Ok((Answer::Admission(Admission::Joined(Joined { cluster, .. })), _))
                     if let Some(ours) = self.rpc.cluster().filter(|&ours| ours != cluster) =>
                 {
+                    let [theirs, ours] = [cluster, ours].map(rpc::cluster_uuid);
                     return Err(format!(
-                        "the seeds are now of cluster {cluster:016x}, and this node has been in cluster {ours:016x}. \
+                        "the seeds are now of cluster {theirs}, and this node has been in cluster {ours}. \
                          To have it join them, start it again with an empty directory"
                     ));
                 }

@@ -323,7 +323,8 @@ impl Shared {
                 Intent::OpenPointInTime { index, keep_alive, token, now }
             }
             Holder::PointInTime(index, now) => {
-                let (token, keep_alive) = opening::stamp(token, keep_alive, now);
+                let cluster = timeout_at(by, self.joined_cluster()).await.map_err(|_| no_majority())?;
+                let (token, keep_alive) = opening::stamp(cluster, token, keep_alive, now);
                 Intent::OpenPin { index: Some(index), keep_alive, token }
             }
             Holder::Scroll(index, _) => {

@@ -167,6 +167,16 @@ impl Shared {
         WallTime(self.host.wall_clock().as_millis() as i64)
     }
 
+    /// A new gateway may have a view before it has registered, and so learnt this.
+    async fn joined_cluster(&self) -> u64 {
+        loop {
+            match self.rpc.cluster() {
+                Some(cluster) => return cluster,
+                None => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    }
+
     /// Unique in the cluster, for all time.
     fn new_id(&self) -> ProposalId {
         ProposalId { gateway: self.name, number: self.ids_made.fetch_add(1, Relaxed) }

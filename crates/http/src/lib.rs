@@ -43,6 +43,7 @@ mod write;
 use epochal_platform::in_proportion_to;
 
 pub use access::{Keys, Right};
+pub use epochal_platform::rpc::cluster_uuid;
 pub use manage::backup::{
     SETTINGS_LEFT_BEHIND, definition as backup_definition, render_page as backup_page, templates as backup_templates,
 };
@@ -54,8 +55,3 @@ const PRIMARY_TERM: u64 = 1;
 
 /// With this header, only a gateway of the cluster with that [`cluster_uuid`] takes a request.
 pub const CLUSTER_HEADER: &str = "epochal-cluster";
-
-/// How clients know a cluster's number.
-pub fn cluster_uuid(cluster: u64) -> String {
-    format!("{cluster:016x}")
-}

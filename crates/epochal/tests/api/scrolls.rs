@@ -179,6 +179,16 @@ fn an_update_by_query_sets_fields_or_only_indexes_again() {
 }
 
 #[test]
+fn all_of_a_pits_token_varies_before_an_upgrade_is_finished_too() {
+    let server = Server::start_at(epochal_compat::ClusterVersion::V6);
+    let client = server.client();
+    client.put("/shop", json!({})).ok();
+    let open = || client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok();
+    let first_digits = |_| open()["pit_id"].as_str().unwrap()[16..20].to_owned();
+    assert!(std::collections::BTreeSet::from_iter((0..8).map(first_digits)).len() > 4);
+}
+
+#[test]
 fn all_of_a_scrolls_token_is_random_before_an_upgrade_is_finished_too() {
     let server = Server::start_at(epochal_compat::ClusterVersion::V6);
     let client = server.client();

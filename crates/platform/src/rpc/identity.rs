@@ -11,8 +11,20 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use super::Address;
+
+/// Bits that only the nodes of a cluster can work out, as its number is random and is shown to nobody else.
+pub fn keyed_hash(cluster: u64, input: &[u8]) -> u64 {
+    let digest = Sha256::new().chain_update(cluster.to_le_bytes()).chain_update(input).finalize();
+    u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// How clients and logs know a cluster.
+pub fn cluster_uuid(cluster: u64) -> String {
+    format!("{:016x}", keyed_hash(cluster, b"uuid"))
+}
 
 /// Whom a call is meant for, and where that one should be.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -121,9 +133,12 @@ impl Identity {
         }
         match (self.cluster(), met.cluster) {
             (Some(ours), Some(theirs)) if ours != theirs => {
-                Err(format!("{name} belongs to cluster {theirs:016x}, and this node to cluster {ours:016x}"))
+                let [theirs, ours] = [theirs, ours].map(cluster_uuid);
+                Err(format!("{name} belongs to cluster {theirs}, and this node to cluster {ours}"))
             }
-            (None, Some(theirs)) => Err(format!("{name} is of cluster {theirs:016x}, which no other seed bears out")),
+            (None, Some(theirs)) => {
+                Err(format!("{name} is of cluster {}, which no other seed bears out", cluster_uuid(theirs)))
+            }
             _ => Ok(()),
         }
     }

@@ -24,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::identity::Identity;
-pub use self::identity::{Introduction, Peer};
+pub use self::identity::{Introduction, Peer, cluster_uuid, keyed_hash};
 pub use self::link::Call;
 use self::link::Link;
 use self::server::Handler;

@@ -195,7 +195,8 @@ fn dispatch(rpc: &Rpc, cluster: Option<u64>, peer: &str, header: Header, body: &
 fn handler(rpc: &Rpc, cluster: Option<u64>, header: Header) -> Result<Handler, String> {
     match (cluster, header.cluster) {
         (Some(ours), Some(theirs)) if ours != theirs => {
-            return Err(format!("it belongs to cluster {ours:016x}, and the caller to cluster {theirs:016x}"));
+            let [ours, theirs] = [ours, theirs].map(super::cluster_uuid);
+            return Err(format!("it belongs to cluster {ours}, and the caller to cluster {theirs}"));
         }
         (None, Some(_)) if !rpc.0.open_methods.read().contains(&header.method) => {
             return Err("it has not joined a cluster yet".into());
