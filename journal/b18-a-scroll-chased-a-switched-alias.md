@@ -12,6 +12,7 @@ answered had the deletion come a moment later, and as then, the next page is a 4
 `timeout`, since it needs an index that lasts until its matches have been read. So does a scroll of a pattern or a list of aliases that move in every epoch, with nothing deleted.
 A point in time is opened by one proposal, and a backup's pin outlives deletions, so neither ever begins again.
 
-**The test.** `a_scroll_does_not_wait_for_deletions_to_end`, which failed first.
+**The test.** `a_scroll_does_not_wait_for_deletions_to_end`, which failed first. On a busy machine it then showed that a request by a query with no match read its empty page a second time, and got a 404
+if the index had gone in between. It now ends after the first.
 
 **What it cost.** Nothing for a scroll that meets no deletion. No format has changed.

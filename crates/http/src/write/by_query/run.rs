@@ -171,6 +171,10 @@ impl Run<'_> {
             },
             Task::Delete | Task::Update(_) => None,
         };
+        // Reading that page again could only fail, if the pin has ended since.
+        if !has_work {
+            return Ok(self.end(Counts::default()));
+        }
         let progress = Progress { scroll, destination, page_size: search.size(), counts: Counts::default() };
         Ok(Stage::Running(progress.into()))
     }
