@@ -306,7 +306,7 @@ impl Gateway {
             .pins
             .iter()
             .filter(|info| info.index.is_some() && info.pin.epoch <= view.epoch)
-            .copied()
+            .map(|info| PinInfo { opened: Since(opening::time_of(info, view.epoch, self.0.wall_time())), ..*info })
             .collect())
     }
 }

@@ -13,6 +13,8 @@ use serde_json::Value as Json;
 use std::sync::Arc;
 
 const MAX_DOCUMENTS: usize = 65_536;
+/// How Java's high-level client says that it asks for none.
+const ANY_VERSION: i64 = -3;
 /// What a document has around its source in a response, or what an error has around its reason.
 const WRAPPING_BYTES: usize = 256;
 /// The most that a byte of a source takes, as part of a stored field's value and again in the response.
@@ -193,6 +195,9 @@ fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes, meter
     };
     for doc in docs {
         let mut doc = Object::new("docs", doc)?;
+        ["_source", "stored_fields", "routing"].into_iter().for_each(|key| doc.drop_default(key, Json::Null));
+        doc.drop_default("version", ANY_VERSION.into());
+        doc.drop_default("version_type", "internal".into());
         let wishes = Wishes {
             source: doc.read("_source", source_filter::from_json)?.map(Arc::new).or_else(|| defaults.source.clone()),
             stored_fields: doc

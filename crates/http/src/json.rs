@@ -81,7 +81,14 @@ impl Object {
         self.members.retain(|key, _| !keys.contains(&key.as_str()));
     }
 
-    /// Accepts a switch only in the position that is supported. Some clients spell out every default.
+    /// Drops a member that has the value which it means to be left out. Some clients spell out every default.
+    pub fn drop_default(&mut self, key: &str, default: Json) {
+        if self.members.get(key) == Some(&default) {
+            self.take(key);
+        }
+    }
+
+    /// Accepts a switch only in the position that is supported.
     pub fn allow(&mut self, key: &str, supported: bool) -> Result<()> {
         match self.read(key, flag)? {
             Some(given) if given != supported => {

@@ -16,13 +16,26 @@ const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_IDS_TO_CLOSE: usize = 1000;
 
 pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
-    let keep_alive = request.params.take("keep_alive").ok_or_else(|| Failure::invalid("[keep_alive] is missing"))?;
-    let keep_alive = parse_keep_alive("keep_alive", &keep_alive)?;
+    let given_keep_alive =
+        request.params.take("keep_alive").ok_or_else(|| Failure::invalid("[keep_alive] is missing"))?;
+    let keep_alive = parse_keep_alive("keep_alive", &given_keep_alive)?;
     // They have nothing to choose among, as the one index must exist.
     Selection::from_params(&mut request.params)?;
     request.params.flag("allow_partial_pit_creation")?;
     let min_epoch = request.read_options(None)?.min_epoch;
-    request.finish_without_body()?;
+    // Java's high-level client repeats its URL there.
+    let mut body = request.object("point_in_time")?;
+    body.drop_default("keep_alive", given_keep_alive.as_ref().into());
+    body.drop_default("indices", json!([index]));
+    body.ignore(&[
+        "allow_partial_pit_creation",
+        "expand_wildcards",
+        "ignore_unavailable",
+        "allow_no_indices",
+        "ignore_throttled",
+    ]);
+    body.finish()?;
+    request.params.finish()?;
     wait_for(&request, min_epoch).await?;
     let pin = request.gateway.open_pin(index, request.deadline.now, keep_alive, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({
@@ -75,9 +88,11 @@ async fn close_these(request: &Request<'_>, pins: Vec<Pin>) -> Result<Reply> {
 
 pub async fn list(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
-    let describe = |&PinInfo { pin, keep_alive, .. }: &PinInfo| {
+    let describe = |&PinInfo { pin, keep_alive, opened, .. }: &PinInfo| {
         let keep_alive_ms = keep_alive.as_millis() as u64;
-        json!({"pit_id": encode(pin), "keep_alive": keep_alive_ms, "epoch": pin.epoch})
+        // Java's high-level client needs one, and a gateway of the last release kept none.
+        let creation_time = opened.0.map_or(0, |time| time.0);
+        json!({"pit_id": encode(pin), "creation_time": creation_time, "keep_alive": keep_alive_ms, "epoch": pin.epoch})
     };
     let open = request.gateway.pins(request.deadline.left()).await?;
     Ok(Reply::ok(&json!({"pits": open.iter().map(describe).collect::<Json>()})))

@@ -14,6 +14,7 @@ mod fields;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod indexes;
+mod java;
 mod listings;
 mod mappings;
 mod multiplying;

@@ -109,6 +109,7 @@ pub fn parse_all(name: &str, json: Json) -> Result<Vec<Alias>> {
 }
 
 fn parse_alias(name: String, mut definition: Object) -> Result<Alias> {
+    definition.drop_default("is_write_index", Json::Null);
     let takes_writes = definition.read("is_write_index", json::flag)?;
     definition.finish().map(|()| Alias { name, takes_writes })
 }

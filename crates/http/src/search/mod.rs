@@ -33,7 +33,7 @@ use crate::failure::{Failure, Result, own_fault};
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::params::check_preference;
-use crate::reply::{Reply, emit, separated};
+use crate::reply::{Reply, emit, needs_bare_errors, separated};
 use crate::request::Request;
 use crate::{in_proportion_to, manage::selection::Selection};
 use answer::Answer;
@@ -144,7 +144,10 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Resu
                 Ok(answer) => answer.write_members(out, body, took_ms, typed_keys),
                 Err(failure) => failure.write_error(out),
             }
-            emit!(out, snapshot, r#","status":"#, answer.as_ref().map_or_else(|failure| failure.status, |_| 200), "}");
+            if answer.is_ok() || !needs_bare_errors(request.headers) {
+                emit!(out, snapshot);
+            }
+            emit!(out, r#","status":"#, answer.as_ref().map_or_else(|failure| failure.status, |_| 200), "}");
         };
         in_proportion_to(request.account.total(), || separated(&mut out, in_time, write));
         emit!(&mut out, "]", snapshot, "}");

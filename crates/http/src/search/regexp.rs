@@ -91,6 +91,13 @@ pub fn operators(name: &str, flags: Json) -> Result<String> {
     }
 }
 
+/// Reads `flags_value`, in which Java's clients send each flag as one of Lucene's bits.
+pub fn operators_by_bits(name: &str, bits: Json) -> Result<String> {
+    let bits = json::count(name, bits)?;
+    let operators = [(0x01, '&'), (0x02, '~'), (0x04, '#'), (0x08, '@'), (0x20, '<')];
+    Ok(operators.into_iter().filter_map(|(bit, operator)| (bits & bit != 0).then_some(operator)).collect())
+}
+
 /// Numbers the states that can be reached. Their size limit keeps them below [`Automaton::DEAD`].
 fn tabulate(dfa: &dense::DFA<Vec<u32>>) -> Automaton {
     let columns = Vec::from_iter((0..=u8::MAX).map(|byte| dfa.byte_classes().get(byte)));

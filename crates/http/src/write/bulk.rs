@@ -1,6 +1,6 @@
 //! Cuts a `_bulk` body into writes. Documents stay slices of the body: the partitions parse them.
 
-use super::item::{Item, Shared, Verb, VersionType};
+use super::item::{Item, Shared, Verb, VersionType, version_of};
 use super::shown::Filters;
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
@@ -32,7 +32,7 @@ struct Metadata<'a> {
     id: Option<&'a RawValue>,
     if_seq_no: Option<u64>,
     if_primary_term: Option<u64>,
-    version: Option<u64>,
+    version: Option<i128>,
     version_type: Option<VersionType>,
     routing: Option<&'a RawValue>,
     require_alias: Option<bool>,
@@ -139,7 +139,7 @@ fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> 
         id: id.map(|id| read_name("_id", id)).transpose()?,
         if_seq_no,
         if_primary_term,
-        version,
+        version: version_of(verb, version)?,
         version_type,
         shared,
     })

@@ -85,17 +85,19 @@ impl Item {
     pub fn into_write(self, body: Bytes, meter: Meter) -> Result<(Write, Option<Arc<SourceFilter>>)> {
         let Shared { routing, require_alias, pipeline, source, is_restoring } = self.shared;
         let mut show = None;
+        let mut condition = (self.if_seq_no, self.if_primary_term);
         let action = match self.verb {
             Verb::Index => Action::Index(body),
             Verb::Create => Action::Create(body),
             Verb::Update => {
-                let (update, own_source) = parse_update(&body, meter)?;
+                let Parsed { update, source: own_source, if_seq_no, if_primary_term } = parse_update(&body, meter)?;
+                condition = (if_seq_no.or(self.if_seq_no), if_primary_term.or(self.if_primary_term));
                 show = own_source.map(Arc::new).or(source).filter(|filter| **filter != SourceFilter::Nothing);
                 Action::Update(update)
             }
             Verb::Delete => Action::Delete,
         };
-        let if_seq = match (self.if_seq_no, self.if_primary_term) {
+        let if_seq = match condition {
             (None, None) => None,
             (Some(seq), Some(PRIMARY_TERM)) => Some(seq),
             (Some(_), None | Some(0)) => return Err(Failure::invalid("if_seq_no is set, but if_primary_term is not")),
@@ -143,6 +145,14 @@ impl Item {
     }
 }
 
+/// Java's high-level client gives each `create` the version -4, which says no more than that there must be no document.
+pub fn version_of(verb: Verb, given: Option<i128>) -> Result<Option<u64>> {
+    let wrong =
+        |number| Failure::illegal(format!("[version] must be a whole number that is not negative, not [{number}]"));
+    let given = given.filter(|&number| (verb, number) != (Verb::Create, -4));
+    given.map(|number| u64::try_from(number).map_err(|_| wrong(number))).transpose()
+}
+
 fn external_version(verb: Verb, number: Option<u64>, kind: Option<VersionType>) -> Result<Option<ExternalVersion>> {
     Err(Failure::invalid(match (verb, number, kind.filter(|&kind| kind != VersionType::Internal)) {
         (_, None, None) => return Ok(None),
@@ -171,10 +181,19 @@ struct UpdateBody<'a> {
     source: Option<&'a RawValue>,
     doc_as_upsert: Option<bool>,
     detect_noop: Option<bool>,
+    if_seq_no: Option<u64>,
+    if_primary_term: Option<u64>,
 }
 
-/// Also gives its `_source`.
-fn parse_update(body: &Bytes, meter: Meter) -> Result<(Update, Option<SourceFilter>)> {
+/// An update, with what its body says in place of its URL or its action.
+struct Parsed {
+    update: Update,
+    source: Option<SourceFilter>,
+    if_seq_no: Option<u64>,
+    if_primary_term: Option<u64>,
+}
+
+fn parse_update(body: &Bytes, meter: Meter) -> Result<Parsed> {
     let malformed = |reason: &dyn std::fmt::Display| {
         Failure::bad_request("x_content_parse_exception", format!("the update is malformed: {reason}"))
     };
@@ -200,7 +219,9 @@ fn parse_update(body: &Bytes, meter: Meter) -> Result<(Update, Option<SourceFilt
         Some(true) => Some(patch.clone()),
         _ => update.upsert.map(|upsert| object("upsert", upsert)).transpose()?,
     };
-    Ok((Update { patch, upsert, detect_noop: update.detect_noop.unwrap_or(true) }, source.transpose()?))
+    let UpdateBody { detect_noop, if_seq_no, if_primary_term, .. } = update;
+    let update = Update { patch, upsert, detect_noop: detect_noop.unwrap_or(true) };
+    Ok(Parsed { update, source: source.transpose()?, if_seq_no, if_primary_term })
 }
 
 fn misspelling(update: &[u8]) -> Option<Failure> {
@@ -222,7 +243,7 @@ mod tests {
     use super::*;
 
     fn update(body: &'static str) -> Result<Update> {
-        parse_update(&body.into(), Meter::unlimited()).map(|(update, _)| update)
+        parse_update(&body.into(), Meter::unlimited()).map(|parsed| parsed.update)
     }
 
     #[test]

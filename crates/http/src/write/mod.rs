@@ -35,7 +35,8 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
     }
     let if_seq_no = params.number("if_seq_no")?;
     let if_primary_term = params.number("if_primary_term")?;
-    let version = params.number("version")?;
+    let version = item::version_of(verb, params.parsed("version", &"a whole number", |text| text.parse().ok())?)?;
+    let must_upsert = verb == Verb::Update && params.flag("doc_as_upsert")? == Some(true);
     let version_type = VersionType::take(params)?;
     let body = match verb {
         Verb::Delete => request.finish_without_body().map(|()| Bytes::new())?,
@@ -63,6 +64,11 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
         )
     });
     let (write, filter) = write?;
+    // Java's high-level client says it in both places.
+    if must_upsert && !matches!(&write.action, Action::Update(update) if update.upsert.as_ref() == Some(&update.patch))
+    {
+        return Err(Failure::illegal("[doc_as_upsert] must be in the update's body, and not only in its URL"));
+    }
     let mut filters = Filters::default();
     filters.add(0, filter);
     let mut outcomes = request.gateway.write_for(request.account, vec![write], key?, request.deadline.left()).await?;

@@ -57,6 +57,7 @@ impl Dates {
         if !extent.is_sorted() {
             return Err(Failure::illegal("[extended_bounds] has its [max] below its [min]"));
         }
+        super::allow_order_by_key(options);
         let keyed = options.read("keyed", json::flag)?.unwrap_or(false);
         Ok(Dates { field: field.map(|(id, _)| id), calendar, min_count, extent, keyed, is_spelled })
     }

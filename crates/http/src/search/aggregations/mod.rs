@@ -320,6 +320,11 @@ fn look_up<'a>(schema: &'a Schema, type_name: &str, field: &str) -> Result<Optio
     Ok(schema.find(field))
 }
 
+/// A histogram's buckets are in that order anyway.
+fn allow_order_by_key(options: &mut Object) {
+    options.drop_default("order", serde_json::json!({"_key": "asc"}));
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

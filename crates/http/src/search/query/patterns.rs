@@ -33,6 +33,7 @@ impl Compiler<'_> {
     pub(super) fn regexp(&mut self, name: &str, options: &mut Object) -> Result<Query> {
         let mut regexp = Regexp::new(self.text(name, &options.require("value")?)?);
         regexp.operators = options.read("flags", regexp::operators)?.unwrap_or(regexp.operators);
+        regexp.operators = options.read("flags_value", regexp::operators_by_bits)?.unwrap_or(regexp.operators);
         regexp.ignores_case = options.read("case_insensitive", json::flag)?.unwrap_or(false);
         // The limit on an automaton is fixed here.
         options.ignore(&["max_determinized_states"]);

@@ -30,7 +30,7 @@ impl Compiler<'_> {
         let names = options.read("fields", json::strings)?.unwrap_or_default();
         let fields = Fields { others: 1.0, ..self.fields(&names, options)? };
         let settings = Settings::parse(Manner::Words, options)?;
-        let flags = options.read("flags", json::string)?.filter(|flags| flags != "-1").unwrap_or("ALL".into());
+        let flags = options.read("flags", json::string)?.map_or("ALL".into(), names_of_flags);
         let mut special = String::new();
         for flag in flags.split('|').filter(|flag| !flag.is_empty()) {
             if special.len() > FLAGS.len() * FLAGS[0].1.len() {
@@ -47,6 +47,15 @@ impl Compiler<'_> {
         let query = meter.in_turn(settings.text.len().pow(2), || parser.sequence(&settings.text, depth))??;
         settings.finish(query.map(|branch| branch.query))
     }
+}
+
+/// Java's clients send a number, in which each flag is a bit.
+fn names_of_flags(flags: String) -> String {
+    const BY_BIT: [&str; 10] =
+        ["AND", "NOT", "OR", "PREFIX", "PHRASE", "PRECEDENCE", "ESCAPE", "WHITESPACE", "FUZZY", "NEAR"];
+    let Ok(bits) = flags.parse::<i32>() else { return flags };
+    Vec::from_iter(BY_BIT.into_iter().enumerate().filter_map(|(bit, name)| (bits >> bit & 1 == 1).then_some(name)))
+        .join("|")
 }
 
 struct Parser<'a, 'b> {
