@@ -197,3 +197,31 @@ fn all_of_a_scrolls_token_is_random_before_an_upgrade_is_finished_too() {
         |_| client.get("/shop/_search?scroll=1m").ok()["_scroll_id"].as_str().unwrap()[16..20].to_owned();
     assert!(std::collections::BTreeSet::from_iter((0..8).map(first_digits)).len() > 4);
 }
+
+#[test]
+fn only_the_last_page_of_a_scroll_of_several_indexes_is_short() {
+    let (_server, client) = shop();
+    for (index, count) in [("shop", 6), ("shop-a", 1), ("shop-b", 0), ("shop-c", 5), ("shop-d", 3)] {
+        match count {
+            0 => drop(client.put(&format!("/{index}"), json!({})).ok()),
+            _ => load(&client, index, count),
+        }
+    }
+    // Only some hits have highlights and names, and each must get its own.
+    let query =
+        json!({"bool": {"must": {"match_all": {}}, "should": {"match": {"title": {"query": "table", "_name": "t"}}}}});
+    let detailed =
+        json!({"sort": "_doc", "query": query, "highlight": {"fields": {"title": {}}}, "track_scores": true});
+    for search in [json!({}), detailed] {
+        let mut expected = Vec::new();
+        for index in ["shop", "shop-a", "shop-c", "shop-d"] {
+            expected.extend_from_slice(hits(&client.post(&format!("/{index}/_search?scroll=1m"), search.clone()).ok()));
+        }
+        let mut page = client.post("/shop*/_search?scroll=1m&size=4", search).ok();
+        for part in expected.chunks(4) {
+            assert_eq!(hits(&page), part);
+            page = next(&client, &page).ok();
+        }
+        assert!(hits(&page).is_empty());
+    }
+}

@@ -35,6 +35,21 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// Adds the hits of one more index, which must be in the same kind of order. All else stays that of the first.
+    pub fn append(&mut self, Answer { indexes, found, documents, highlights, extras, .. }: Answer) {
+        let before = self.found.hits.len();
+        self.origins.resize(before, 0);
+        self.origins.resize(before + found.hits.len(), self.indexes.len());
+        self.indexes.extend(indexes);
+        self.found.hits.extend(found.hits);
+        self.found.max_score = self.found.max_score.into_iter().chain(found.max_score).reduce(f32::max);
+        self.documents.extend(documents);
+        self.highlights.resize_with(before, Map::new);
+        self.highlights.extend(highlights);
+        self.extras.resize_with(before, Vec::new);
+        self.extras.extend(extras);
+    }
+
     /// About how much of the response it takes, apart from buckets and highlights, which are charged as they are made.
     pub fn room_for_hits(&self) -> usize {
         const SORT_VALUE_BYTES: usize = 24;

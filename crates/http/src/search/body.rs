@@ -280,8 +280,8 @@ impl SearchBody {
     }
 
     /// A page of a scroll. Only one of them has to look at every match.
-    pub fn for_scroll(&self, after: Option<Vec<Option<Value>>>, counts: bool) -> SearchBody {
-        let mut page = SearchBody { scrolls_after: Some(after), ..self.clone() };
+    pub fn for_scroll(&self, after: Option<Vec<Option<Value>>>, size: usize, counts: bool) -> SearchBody {
+        let mut page = SearchBody { scrolls_after: Some(after), size, ..self.clone() };
         page.count_up_to = counts.then_some(COUNT_ALL);
         page.aggregations.take_if(|_| !counts);
         page.suggest.take_if(|_| !counts);

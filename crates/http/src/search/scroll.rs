@@ -219,21 +219,32 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
     }
 
     let all = reader.indexes();
-    let mut answer = loop {
-        let Some(&number) = cursor.indexes.last() else { break several::run(reader, body, Vec::new()).await? };
+    let mut page: Option<Answer> = None;
+    while let Some(&number) = cursor.indexes.last() {
+        let taken = page.as_ref().map_or(0, |page| page.found.hits.len());
+        // Clients may take a short page for the last. But a batch of writes is for one index.
+        if taken == body.size() || (taken > 0 && body.chooses_writes) {
+            break;
+        }
         let index = all.iter().find(|index| index.id.0 == number).ok_or_else(ended)?;
         Meter::of(reader).check_time()?;
-        let of_page = body.for_scroll(cursor.after.take(), cursor.total.is_none());
-        let answer = run_on(reader, &of_page, index.clone()).await?;
-        cursor.total.get_or_insert(answer.total().0);
-        cursor.after = answer.found.hits.last().map(|hit| hit.sort.to_vec());
-        if answer.found.hits.len() < body.size() {
+        let room = body.size() - taken;
+        let of_part = body.for_scroll(cursor.after.take(), room, cursor.total.is_none());
+        let part = run_on(reader, &of_part, index.clone()).await?;
+        cursor.total.get_or_insert(part.total().0);
+        cursor.after = part.found.hits.last().map(|hit| hit.sort.to_vec());
+        if part.found.hits.len() < room {
             cursor.indexes.pop();
             cursor.after = None;
         }
-        if !answer.found.hits.is_empty() || cursor.indexes.is_empty() {
-            break answer;
+        match &mut page {
+            Some(page) if taken > 0 => page.append(part),
+            _ => page = Some(part),
         }
+    }
+    let mut answer = match page {
+        Some(page) => page,
+        None => several::run(reader, body, Vec::new()).await?,
     };
     answer.found.total = Total::Exactly(*cursor.total.get_or_insert(0));
     Ok((answer, cursor))

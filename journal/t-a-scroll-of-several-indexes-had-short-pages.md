@@ -1,0 +1,12 @@
+# T: A scroll of several indexes had short pages
+
+**How it showed.** Found by a tester of OpenSearch's clients. A scroll of an alias or a wildcard gave a short page at the end of each index. OpenSearch fills every page but the last, so a client that
+stops at the first short one got 25 of 60 documents, and no error: `tools/reproducers/scroll_of_several_has_short_pages.py`.
+
+**The cause.** A page ended with the first index that gave any hit.
+
+**The fix.** It is filled from the next indexes. The pages of a request by a query still end with their index, since no client sees them and each batch is for one index.
+
+**The test.** `only_the_last_page_of_a_scroll_of_several_indexes_is_short` failed first.
+
+**What it cost.** Nothing: the same searches are made, in fewer requests.
