@@ -35,3 +35,25 @@ fn a_backup_is_not_among_the_points_in_time_even_for_one_who_knows_its_id() {
     client.delete(&path).ok();
     client.get(&path).expect(404);
 }
+
+#[test]
+fn each_search_of_an_msearch_renews_its_point_in_time() {
+    let (_server, client) = shop();
+    let open = || client.send("POST", "/shop/_search/point_in_time?keep_alive=1s", "").ok()["pit_id"].take();
+    let renewed = loop {
+        let id = open();
+        let search = |pit| [json!({}), json!({"pit": pit})];
+        let pits = [json!({"id": id}), json!({"id": id, "keep_alive": "10m"}), json!({"id": id, "keep_alive": "1s"})];
+        // On a busy machine it may have expired already.
+        if client.post_lines("/_msearch", pits.into_iter().flat_map(search)).status == 200 {
+            break id;
+        }
+    };
+    let later = open();
+    let is_open = |id: &Value| {
+        let pits = client.get("/_search/point_in_time/_all").ok()["pits"].take();
+        pits.as_array().unwrap().iter().any(|pit| pit["pit_id"] == *id)
+    };
+    crate::harness::wait_until("a later one has expired", || !is_open(&later));
+    assert!(is_open(&renewed));
+}

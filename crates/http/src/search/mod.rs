@@ -39,7 +39,7 @@ use crate::{in_proportion_to, manage::selection::Selection};
 use answer::Answer;
 use body::{Outer, Plan};
 use collapse::Collapse;
-use epochal_gateway::{PinUse, Read, Reader};
+use epochal_gateway::{PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Search, SourceFilter};
 use futures::{StreamExt, TryStreamExt, stream};
 use highlight::Highlighter;
@@ -114,8 +114,15 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Resu
     if let Some(timeout) = bodies.iter().filter_map(|body| body.timeout).min() {
         request.deadline.set(timeout);
     }
-    let options = request.read_options(bodies[0].pit())?;
+    let longest = bodies.iter().filter_map(SearchBody::pit).max_by_key(|pit| pit.keep_alive);
+    let mut options = request.read_options(longest)?;
     request.params.finish()?;
+    // A search that gives no keep-alive means the one that the pin was opened with, which may be longer still.
+    let as_opened = bodies.iter().filter_map(SearchBody::pit).find(|pit| pit.keep_alive.is_none());
+    if as_opened.is_some() && longest.is_some_and(|pit| pit.keep_alive.is_some()) {
+        request.read(ReadOptions { pin: as_opened, ..options }, |_| async { Ok(()) }).await?;
+        options.timeout = request.deadline.left();
+    }
 
     let run_all = |reader: Reader| async move {
         let reader = &reader;
