@@ -325,14 +325,19 @@ impl Gateway {
         let ticket = self.ticket()?;
         let view = self.0.watermarks.fresh().await?;
         let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(pin_missing)?;
-        let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
+        let keep_alive = keep_alive.unwrap_or(info.keep_alive);
+        let renewal = self.0.renew(pin, keep_alive, deadline);
         let is_of_version_6 = info.index.is_some() && info.opened.0.is_none();
         let opened = match opening::may_be_stamped(info) {
             true => opening::time_of(self.0.joined_cluster().await, info, view.epoch, self.0.wall_time()),
             false => info.opened.0,
         };
         let kind = Kind::Pinned { index: info.index, opened, is_of_version_6 };
-        let (open, value) = join(renewal, self.run(ticket, resources, &view, epoch, kind, body)).await;
+        let (open, value) = tokio::select! {
+            biased;
+            both = join(renewal, self.run(ticket, resources, &view, epoch, kind, body)) => both,
+            never = self.keep_open(pin, keep_alive) => match never {},
+        };
         let value = if open? { value.map_err(|_| pin_missing())?? } else { return Err(pin_missing()) };
         Ok(Read::fresh(epoch, value))
     }

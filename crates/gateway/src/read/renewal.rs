@@ -5,11 +5,11 @@
 //! A pin in steady use is renewed ahead of need, and its searches never wait for the leader. Nor does the first use of an
 //! idle one wait out an election, since the members then hold its renewal.
 
-use crate::{Pin, Shared};
+use crate::{Gateway, Pin, Shared};
 use epochal_coordinator::PIN_GRACE;
 use epochal_model::{Error, ErrorKind};
-use std::{sync::Arc, time::Duration};
-use tokio::time::Instant;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep_until};
 
 /// How long a renewal stands for later uses. The rest of the grace allows for clocks whose rates differ.
 const SHARED_FOR: Duration = PIN_GRACE.saturating_sub(Duration::from_millis(100));
@@ -21,6 +21,20 @@ pub(crate) struct Renewal {
     asked: Duration,
     keep_alive: Duration,
     has_successor: bool,
+}
+
+impl Gateway {
+    /// Renews a pin that has just been used, again and again, for work that may take longer than its keep-alive.
+    pub async fn keep_open(&self, pin: Pin, keep_alive: Duration) -> Infallible {
+        let period = AHEAD.max(keep_alive / 4);
+        let mut next = Instant::now() + period;
+        loop {
+            sleep_until(next).await;
+            next = Instant::now() + period;
+            // If it has gone, its next use says so.
+            let _ = Box::pin(self.0.renew(pin, keep_alive, next)).await;
+        }
+    }
 }
 
 impl Shared {

@@ -23,7 +23,7 @@ use serde_json::json;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// Each page renews the pin. If the client goes, this is for how long it stays.
+/// The pin is renewed while the request runs. If the client goes, this is for how long it stays.
 const KEEP_ALIVE: Duration = Duration::from_secs(60);
 const PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(250);
 /// The answer to a request with a key is kept in the coordinator's memory, so it lists no more than these.
@@ -98,7 +98,7 @@ impl Run<'_> {
             }
             let next = match stage {
                 Stage::New => self.begin().await,
-                Stage::Running(progress) => self.advance(progress).await,
+                Stage::Running(progress) => holding(self.request, progress.scroll.pin(), self.advance(progress)).await,
                 Stage::Ended { status, body } => return Ok(Reply::new(status, body.into_bytes())),
             };
             stage = match next {
@@ -165,10 +165,12 @@ impl Run<'_> {
         self.pins.insert(scroll.pin());
         scroll.rewind();
         let destination = match &self.job.task {
-            Task::Copy(destination) => match self.find(destination, &scroll, has_work).await? {
-                None => return Ok(self.end(Counts::default())),
-                found => found,
-            },
+            Task::Copy(destination) => {
+                match holding(self.request, scroll.pin(), self.find(destination, &scroll, has_work)).await? {
+                    None => return Ok(self.end(Counts::default())),
+                    found => found,
+                }
+            }
             Task::Delete | Task::Update(_) => None,
         };
         // Reading that page again could only fail, if the pin has ended since.
@@ -239,8 +241,6 @@ impl Run<'_> {
         }
         progress.counts.retries += 1;
         tokio::time::sleep(PAUSE_WHEN_OVERLOADED.min(self.request.deadline.left())).await;
-        // Keeps the pin open. If that is gone, the next page says so.
-        let _ = progress.scroll.indexes(self.request, &self.job.search).await;
         self.request.meter().check_time().map_err(|_| failure)
     }
 
@@ -412,6 +412,15 @@ impl Run<'_> {
 impl Counts {
     fn written(&self) -> u64 {
         self.created + self.updated + self.deleted
+    }
+}
+
+/// One page may take many times the keep-alive to write.
+async fn holding<T>(request: &Request<'_>, pin: Pin, work: impl Future<Output = T>) -> T {
+    tokio::select! {
+        biased;
+        done = work => done,
+        never = request.gateway.keep_open(pin, KEEP_ALIVE) => match never {},
     }
 }
 
