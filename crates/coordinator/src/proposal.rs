@@ -57,7 +57,7 @@ pub enum KeyUse {
     UnlessClaimed(IdempotencyKey),
 }
 
-/// How far a request of many steps has come. Only gateways read it.
+/// How far a request of many steps has come. Only gateways read its state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bookmark {
     /// The epoch in which step 0 was kept, which the coordinator fills in. It tells the uses of a key apart.
@@ -66,6 +66,9 @@ pub struct Bookmark {
     pub step: u64,
     /// If so, it does not replace one that a batch has followed.
     pub starts_over: bool,
+    /// The pin that the request reads. From the first batch on, it lasts as long as the bookmark. It is closed when this
+    /// is turned down or replaced, unless the one that stands has it too.
+    pub pin: Option<Pin>,
     /// What it takes to go on, or to answer.
     pub state: Vec<u8>,
 }

@@ -1,5 +1,6 @@
 //! Indexes, aliases, templates and pins: one proposal each, answered once it is visible.
 
+use crate::read::HOUSEKEEPING_TIMEOUT;
 use crate::write::patience::{Patience, too_late};
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, opening, proposal_deadline};
 use epochal_compat::{ClusterVersion, Since};
@@ -287,7 +288,28 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.0.open_pin(Holder::Scroll(index.into(), now), keep_alive, deadline(timeout)).await
+        let (this, holder, by) = (self.0.clone(), Holder::Scroll(index.into(), now), deadline(timeout));
+        let mut opening = Box::pin(async move { this.open_pin(holder, keep_alive, by + HOUSEKEEPING_TIMEOUT).await });
+        if let Ok(opened) = timeout_at(by, &mut opening).await {
+            return opened;
+        }
+        // A client whose timeout is too short would leave a pin with each retry.
+        let this = self.clone();
+        let undo = async move {
+            if let Ok(pin) = opening.await {
+                this.abandon_pin(pin, Duration::ZERO).await;
+            }
+        };
+        self.0.host.spawn(undo).detach();
+        Err(not_pinned())
+    }
+
+    /// Closes a client's pin, even if the request has no time left to wait for that. If it fails, the pin expires.
+    pub async fn abandon_pin(&self, pin: Pin, timeout: Duration) {
+        let (this, (done, when_done)) = (self.clone(), tokio::sync::oneshot::channel());
+        let close = async move { drop(done.send(this.close_pins(vec![pin], HOUSEKEEPING_TIMEOUT).await)) };
+        self.0.host.spawn(close).detach();
+        let _ = timeout_at(deadline(timeout), when_done).await;
     }
 
     /// Ends pins that [`Gateway::open_pin`] made, and no others. It tells whether each was open.
@@ -338,7 +360,7 @@ impl Shared {
             Ok(Outcome::Opened(pin)) => Ok(pin),
             Err(error) if error.kind != ErrorKind::OutcomeUnknown => Err(error),
             // A pin that nobody knows of changes no answer, and expires by itself.
-            _ => Err(ErrorKind::Unavailable.because("no epoch could be pinned in time")),
+            _ => Err(not_pinned()),
         }
     }
 
@@ -491,6 +513,10 @@ impl Shared {
             Err(Unanswered::Unknown) => Err(outcome_unknown()),
         }
     }
+}
+
+fn not_pinned() -> Error {
+    ErrorKind::Unavailable.because("no epoch could be pinned in time")
 }
 
 /// Does at version 6 what the coordinator does later, but cannot know of other proposals that are under way.

@@ -63,9 +63,13 @@ impl State {
     /// Turns the renewals since the last seal into deadlines.
     pub(super) fn apply_renewals(&mut self) {
         for (pin, keep_alive) in std::mem::take(&mut self.renewals) {
-            let renewed = self.time() + keep_alive + PIN_GRACE;
-            self.pin_deadlines.entry(pin).and_modify(|deadline| *deadline = renewed.max(*deadline));
+            self.prolong_pin(pin, keep_alive);
         }
+    }
+
+    pub(super) fn prolong_pin(&mut self, pin: Pin, keep_alive: Duration) {
+        let renewed = self.time() + keep_alive + PIN_GRACE;
+        self.pin_deadlines.entry(pin).and_modify(|deadline| *deadline = renewed.max(*deadline));
     }
 
     /// Leaves a backup's pin alone, and tells of it what it would of one that is not open.

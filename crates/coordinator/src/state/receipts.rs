@@ -6,7 +6,7 @@
 
 use super::keys::{KEY_TTL, reused};
 use super::{Draft, State};
-use crate::catalog::Limits;
+use crate::catalog::{Limits, Pin};
 use crate::proposal::{Bookmark, Intent, Outcome, Repeat};
 use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use serde::{Deserialize, Serialize};
@@ -71,8 +71,15 @@ impl State {
         if let Some(receipt) = self.receipts.0.get_mut(&request).filter(|_| repeat.is_none()) {
             receipt.batches.insert(key.key, (key.body, self.sealed));
             (receipt.changed, receipt.expires) = (self.sealed, now + KEY_TTL);
+            if let Some(pin) = self.pin_of(request) {
+                self.prolong_pin(pin, KEY_TTL);
+            }
         }
         repeat
+    }
+
+    fn pin_of(&self, request: u128) -> Option<Pin> {
+        self.receipt(request)?.bookmark()?.pin
     }
 
     fn receipt(&self, request: u128) -> Option<&KeyReceipt> {
@@ -83,8 +90,31 @@ impl State {
         self.receipt(key.with_body()).filter(|receipt| !key.has_outlived(receipt.changed))
     }
 
-    /// A refusal is kept too, or a late copy of a `DELETE` that found no index would destroy one that was made since.
+    /// Also sees to the pins of bookmarks, since a gateway that runs out of time cannot know which one stands.
     pub(super) fn carry_out_once(
+        &mut self,
+        key: IdempotencyKey,
+        intent: Intent,
+        limits: Limits,
+        draft: &mut Draft,
+    ) -> Result<Outcome, Error> {
+        let offered = if let Intent::Bookmark(new) = &intent { new.pin } else { None };
+        let former = self.pin_of(key.with_body());
+        let outcome = self.recall_or_carry_out(key, intent, limits, draft);
+        let standing = self.pin_of(key.with_body());
+        for pin in [former, offered].into_iter().flatten().filter(|&pin| Some(pin) != standing) {
+            self.close_point_in_time(pin);
+        }
+        // A further step at the same pin follows a batch.
+        let is_new = self.receipt(key.with_body()).is_some_and(|receipt| receipt.changed == self.sealed);
+        if let Some(pin) = standing.filter(|_| is_new && standing == former) {
+            self.prolong_pin(pin, KEY_TTL);
+        }
+        outcome
+    }
+
+    /// A refusal is kept too, or a late copy of a `DELETE` that found no index would destroy one that was made since.
+    fn recall_or_carry_out(
         &mut self,
         key: IdempotencyKey,
         mut intent: Intent,

@@ -267,6 +267,52 @@ fn a_request_by_a_query_starts_over_or_has_its_first_batch_applied_and_never_bot
     }
 }
 
+impl ByQuery {
+    fn open_pin(&mut self) -> Option<Pin> {
+        let id = self.0.sealed.0;
+        let opened = decide(&mut self.0, id, opening(Some("things"), Duration::from_secs(60)));
+        let Ok(Outcome::Opened(pin)) = opened.outcome else { panic!() };
+        Some(pin)
+    }
+
+    fn open_pins(&self) -> Vec<Option<Pin>> {
+        self.0.catalog.pins.iter().map(|info| Some(info.pin)).collect()
+    }
+}
+
+#[test]
+fn only_the_pin_of_the_bookmark_that_stands_stays_open() {
+    let mut request = ByQuery(cluster());
+    let first = request.keep(Bookmark::default()).unwrap();
+    let [winner, loser] = [(); 2].map(|()| request.open_pin());
+    for (step, pin, open) in [(1, winner, vec![winner, loser]), (1, loser, vec![winner]), (2, winner, vec![winner])] {
+        request.keep(Bookmark { step, pin, ..first.clone() }).unwrap();
+        assert_eq!(request.open_pins(), open);
+    }
+    request.keep(Bookmark { step: 3, ..first }).unwrap();
+    assert_eq!(request.open_pins(), []);
+}
+
+#[test]
+fn a_pin_lasts_as_long_as_its_bookmark_once_a_batch_has_followed() {
+    let mut request = ByQuery(cluster());
+    let first = request.keep(Bookmark::default()).unwrap();
+    let pin = request.open_pin();
+    request.keep(Bookmark { step: 1, pin, ..first.clone() }).unwrap();
+    pass(&mut request.0, Duration::from_secs(62));
+    assert_eq!(request.open_pins(), []);
+
+    let pin = request.open_pin();
+    let running = request.keep(Bookmark { step: 2, pin, ..first }).unwrap();
+    assert_eq!(request.write(&running, 1), Some(true));
+    pass(&mut request.0, KEY_TTL);
+    request.keep(Bookmark { step: 3, ..running }).unwrap();
+    pass(&mut request.0, KEY_TTL);
+    assert_eq!(request.open_pins(), [pin]);
+    pass(&mut request.0, Duration::from_secs(2));
+    assert_eq!(request.open_pins(), []);
+}
+
 #[test]
 fn a_bookmark_and_its_batches_are_kept_for_ten_minutes_after_the_last_batch() {
     let mut request = ByQuery(cluster());

@@ -200,3 +200,23 @@ fn a_gateway_with_more_memory_finishes_a_request_by_a_query_that_another_began()
     let done = copy(&large, 120_000).ok();
     assert_eq!((&done["created"], &done["updated"]), (&json!(240), &json!(0)));
 }
+
+/// The timeout grows, so that attempts end at every stage. A pin whose closing is lost lasts for a minute.
+#[test]
+fn attempts_at_a_request_by_a_query_that_time_out_leave_no_point_in_time() {
+    let (_server, client) = shop();
+    load(&client, "shop", 20, "old");
+    for key in 0..10 {
+        let keyed = client.with_header("Idempotency-Key", &key.to_string());
+        let mut timeout_ms: u64 = 2;
+        while keyed.post(&format!("/shop/_update_by_query?timeout={timeout_ms}ms"), json!({})).status != 200 {
+            timeout_ms += timeout_ms.div_ceil(10);
+            assert!(timeout_ms < 120_000);
+        }
+    }
+    let ended = std::time::Instant::now();
+    while client.get("/_search/point_in_time/_all").ok()["pits"] != json!([]) {
+        assert!(ended.elapsed().as_secs() < 90, "some are still open");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}

@@ -41,7 +41,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 use tokio::time::Instant;
 
-const HOUSEKEEPING_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HOUSEKEEPING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps each request's work, and the size of its reply, within bounds.
 const MAX_DOCUMENTS_IN_A_FETCH: usize = 256;
 

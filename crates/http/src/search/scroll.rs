@@ -174,7 +174,7 @@ impl Scroll {
         Ok(Read { epoch, stale, expiry, value: answer })
     }
 
-    /// Those that its search is of. Like any use, this renews the pin.
+    /// Those that its search is of.
     pub async fn indexes(&self, request: &Request<'_>, body: &SearchBody) -> Result<Vec<Arc<Index>>> {
         let options = ReadOptions { min_epoch: None, pin: Some(self.pit), timeout: request.deadline.left() };
         request.read(options, |reader| async move { own_fault(body.indexes(&reader)) }).await?.value
@@ -191,7 +191,7 @@ impl Scroll {
 
     /// If this fails, the pin expires.
     pub async fn close(&self, request: &Request<'_>) {
-        let _ = request.gateway.close_pins(vec![self.pit.pin], request.deadline.left()).await;
+        request.gateway.abandon_pin(self.pit.pin, request.deadline.left()).await;
     }
 }
 

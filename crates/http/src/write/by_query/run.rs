@@ -5,6 +5,7 @@
 //! of any that have been applied. Whatever it writes is bound to the bookmark, and is refused once that has moved or gone.
 //!
 //! Until a batch has been applied, the request may have been refused, and so a copy starts over at a new pin.
+//! The coordinator closes each pin that a bookmark has named.
 
 use super::{Destination, Job, Task};
 use crate::failure::{Failure, Result};
@@ -13,14 +14,14 @@ use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
 use crate::search::Scroll;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_gateway::{Bookmark, KEY_TTL, Pin, ReadOptions, Reader};
+use epochal_gateway::{Bookmark, Pin, ReadOptions, Reader};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Provenance, Write, WriteOutcome, Written,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The pin is renewed while the request runs. If the client goes, this is for how long it stays.
@@ -70,19 +71,16 @@ struct Run<'a> {
     bookmark: Bookmark,
     /// Set once it, or an earlier copy, may have written something.
     has_effect: bool,
-    /// To be closed at the end.
-    pins: BTreeSet<Pin>,
+    /// The one that it has opened, unless a bookmark may name it.
+    own_pin: Option<Pin>,
 }
 
 impl Job {
     pub(super) async fn run(&self, request: &Request<'_>) -> Result<Reply> {
         let (key, bookmark) = (request.key_of_whole()?, Bookmark::default());
-        let mut run = Run { job: self, request, key, bookmark, has_effect: false, pins: BTreeSet::new() };
+        let mut run = Run { job: self, request, key, bookmark, has_effect: false, own_pin: None };
         let outcome = run.all_steps().await;
-        // A retry goes on at the same pin. One that is not closed expires.
-        if !run.pins.is_empty() && (outcome.is_ok() || run.key.is_none()) {
-            let _ = request.gateway.close_pins(Vec::from_iter(run.pins.clone()), request.deadline.left()).await;
-        }
+        run.close_own_pin().await;
         outcome.map_err(|failure| run.truthful(failure))
     }
 }
@@ -119,24 +117,30 @@ impl Run<'_> {
         let Run { request, .. } = *self;
         let encode = |stage: &Stage| serde_json::to_vec(stage).expect("plain values serialize");
         let decode = |kept: &Bookmark| serde_json::from_slice::<Stage>(&kept.state).map_err(|_| Failure::panic());
-        let own = Bookmark { began: self.bookmark.began, step, starts_over: false, state: encode(stage) };
-        let mut kept = request.gateway.bookmark(own.clone(), key, request.deadline.left()).await?;
+        let pin = if let Stage::Running(progress) = stage { Some(progress.scroll.pin()) } else { None };
+        let own = Bookmark { began: self.bookmark.began, step, starts_over: false, pin, state: encode(stage) };
+        let kept = request.gateway.bookmark(own.clone(), key, request.deadline.left()).await;
+        if kept.as_ref().err().is_none_or(|error| error.kind == ErrorKind::OutcomeUnknown) {
+            self.own_pin.take_if(|own| Some(*own) == pin);
+        }
+        let mut kept = kept?;
         if let Stage::Running(earlier) = decode(&kept)?
             && (step, earlier.counts.batches) == (0, 0)
         {
-            let anew = Bookmark { step: kept.step + 1, starts_over: true, state: encode(&Stage::New), ..kept };
-            kept = request.gateway.bookmark(anew.clone(), key, request.deadline.left()).await?;
-            if kept == anew {
-                earlier.scroll.close(request).await;
-            }
+            let state = encode(&Stage::New);
+            let anew = Bookmark { began: kept.began, step: kept.step + 1, starts_over: true, pin: None, state };
+            kept = request.gateway.bookmark(anew, key, request.deadline.left()).await?;
         }
         let stage = decode(&kept)?;
-        if let Stage::Running(progress) = &stage {
-            self.has_effect |= kept != own;
-            self.pins.insert(progress.scroll.pin());
-        }
+        self.has_effect |= matches!(stage, Stage::Running(_)) && kept != own;
         self.bookmark = kept;
         Ok(stage)
+    }
+
+    async fn close_own_pin(&mut self) {
+        if let Some(pin) = self.own_pin.take() {
+            self.request.gateway.abandon_pin(pin, self.request.deadline.left()).await;
+        }
     }
 
     /// Any status but a 504 would tell the client that nothing was done.
@@ -148,11 +152,11 @@ impl Run<'_> {
     }
 
     async fn begin(&mut self) -> Result<Stage> {
+        self.close_own_pin().await;
         let search = &self.job.search;
-        let keep_alive = if self.key.is_some() { KEY_TTL } else { KEEP_ALIVE };
         let (mut scroll, has_work) = loop {
             let (account, first) = (self.request.account.part(), search.with_size(1));
-            let Some(begun) = Scroll::begin(self.request, &account, &first, keep_alive).await? else {
+            let Some(begun) = Scroll::begin(self.request, &account, &first, KEEP_ALIVE).await? else {
                 return Ok(self.end(Counts::default()));
             };
             match (begun.has_ended, !begun.page.value.documents.is_empty() && self.job.max_docs > 0) {
@@ -162,7 +166,7 @@ impl Run<'_> {
                 (true, true) => {}
             }
         };
-        self.pins.insert(scroll.pin());
+        self.own_pin = Some(scroll.pin());
         scroll.rewind();
         let destination = match &self.job.task {
             Task::Copy(destination) => {
@@ -300,10 +304,6 @@ impl Run<'_> {
             // The next batch is as large as what this epoch could pay for.
             at_once = if unpaid.is_empty() { 2 * count } else { (count - unpaid.len()).max(1) };
             unpaid.into_iter().rev().for_each(|write| left.push_front(write));
-            if !left.is_empty() && self.key.is_some() {
-                // The pin must last for as long as the bookmark, which each batch renews.
-                let _ = progress.scroll.indexes(request, &job.search).await;
-            }
         }
         progress.scroll = advanced;
         Ok(true)

@@ -1,0 +1,15 @@
+# T: Attempts at a request by a query leaked points in time
+
+**How it showed.** Found by a tester of the promises. A client retried its keyed requests by a query after each timeout, and 40 of them left over 200 points in time open for almost eleven minutes. At 300, nobody could open another:
+`tools/reproducers/keyed_by_query_leaks_points_in_time.py`.
+
+**The cause.** With a key, a pin was opened for as long as the key lasts, and an attempt that failed closed none, since a retry might need it. Only the coordinator knows which bookmark stands, and it did not know their pins.
+Besides, a pin was closed with the time that the request had left, which after a timeout is none. And one whose opening had timed out was never closed.
+
+**The fix.** A bookmark names its pin. The coordinator closes that as it turns the bookmark down, or replaces it by one with another pin or none. A pin is opened for a minute, and each batch prolongs it together with its bookmark.
+The gateway closes the pins that no bookmark can name, and goes on with that after the request has ended. If the opening of a scroll's pin times out, it waits for the pin in the background, and closes it.
+
+**The tests.** `attempts_at_a_request_by_a_query_that_time_out_leave_no_point_in_time` failed first. `only_the_pin_of_the_bookmark_that_stands_stays_open` and
+`a_pin_lasts_as_long_as_its_bookmark_once_a_batch_has_followed` are for the coordinator's part.
+
+**What it cost.** A field in a bookmark, in version 7. A keyed request takes one epoch less, and no read between its batches. A pin whose gateway dies or is cut off before the first batch still stays for a minute.
