@@ -352,6 +352,25 @@ impl Client {
         replies.into_iter().max_by_key(|&(version, _)| version).map(|(_, indexes)| indexes)
     }
 
+    /// The text of this length that was attached to a pin by an epoch, unless the pin has gone. It waits for any member.
+    pub async fn attachment(&self, pin: Pin, bytes: usize, epoch: Epoch) -> Option<Arc<str>> {
+        let request = &ReadAttachment { pin, bytes, epoch };
+        // The leader has enough to do.
+        let first = self.responsive_from(self.leader.load(Relaxed) + 1);
+        let ask = |turn: usize| async move {
+            if turn > 0 {
+                sleep(CALM_RETRY * turn as u32).await;
+            }
+            loop {
+                match self.rpc.download(&self.members[(first + turn) % self.members.len()], request).await {
+                    Ok(Some(attachment)) => return attachment,
+                    _ => sleep(CALM_RETRY).await,
+                }
+            }
+        };
+        (0..self.members.len()).map(ask).collect::<FuturesUnordered<_>>().next().await?
+    }
+
     async fn ask_majority<R: Request>(&self, request: &R, patience: Duration) -> Option<Vec<R::Reply>> {
         let calls: FuturesUnordered<_> = self.members.iter().map(|it| self.rpc.call(it, request)).collect();
         let replies = calls.filter_map(|reply| ready(reply.ok())).take(self.majority()).collect::<Vec<_>>();

@@ -23,6 +23,7 @@ requests! {
     226 => ConfirmExpiry -> bool,
     227 => ShareHeadroom -> Option<Headroom>,
     228 => ReadIndexes -> (u64, Vec<Arc<Index>>),
+    232 => ReadAttachment -> Option<Option<Arc<str>>>,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -172,6 +173,17 @@ pub struct Headroom {
 /// Asks for the version of a member's catalog, and for those of these indexes that it has. It is sent from version 7 on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadIndexes(pub BTreeSet<IndexId>);
+
+/// Asks for what is [attached](Intent::Attach) to a pin. The answer is `None` if the member does not get to the epoch
+/// soon. It is sent from version 7 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadAttachment {
+    pub pin: Pin,
+    /// Its length. One of any other is not sent, as the asker has paid only for this.
+    pub bytes: usize,
+    /// It was attached by then.
+    pub epoch: Epoch,
+}
 
 /// Asks one member for its watermark. The answer is `None` if it cannot give one soon.
 #[derive(Clone, Copy, Serialize, Deserialize)]

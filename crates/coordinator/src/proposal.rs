@@ -168,6 +168,8 @@ pub enum Intent {
     Nothing,
     /// Do nothing but have an epoch sealed whose time of day is this one, or a little later. From version 7.
     Tick(WallTime),
+    /// Keep a text for as long as a client's pin is open, if there is room. A pin has only one. From version 7.
+    Attach(Pin, Arc<str>),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

@@ -304,6 +304,31 @@ impl Gateway {
         Err(not_pinned())
     }
 
+    /// Has the coordinator keep a text for as long as a client's pin is open. Tells whether it could take it.
+    pub async fn attach(&self, pin: Pin, text: Arc<str>, timeout: Duration) -> Result<bool, Error> {
+        let by = deadline(timeout);
+        if !self.0.is_at(ClusterVersion::V7, by).await? {
+            return Ok(false);
+        }
+        match self.0.decide(Intent::Attach(pin, text), by).await.map_err(|error| error.kind) {
+            Ok(_) | Err(ErrorKind::PinMissing) => Ok(true),
+            Err(ErrorKind::Overloaded) => Ok(false),
+            Err(_) => Err(not_pinned()),
+        }
+    }
+
+    /// The text of this length that has been [attached](Self::attach) to a pin, if that is still open.
+    pub async fn attachment(&self, pin: Pin, bytes: usize, timeout: Duration) -> Result<Option<Arc<str>>, Error> {
+        let read = async {
+            let view = self.0.watermarks.fresh().await?;
+            if self.0.coordinator.roster().cluster_version < ClusterVersion::V7 || view.catalog.pin(pin).is_none() {
+                return Ok(None);
+            }
+            Ok(self.0.coordinator.attachment(pin, bytes, view.epoch).await)
+        };
+        timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?
+    }
+
     /// Closes a client's pin, even if the request has no time left to wait for that. If it fails, the pin expires.
     pub async fn abandon_pin(&self, pin: Pin, timeout: Duration) {
         let (this, (done, when_done)) = (self.clone(), tokio::sync::oneshot::channel());

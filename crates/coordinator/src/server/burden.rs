@@ -137,6 +137,7 @@ impl Tally<'_> {
                 let others: usize = catalog.templates.iter().map(|other| other.patterns.len()).sum();
                 template.weight() + WEIGHT_OF_WEIGHING + patterns(template) * others
             }
+            Intent::Attach(_, text) => text.len(),
             _ => 0,
         }
     }

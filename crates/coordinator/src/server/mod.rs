@@ -122,6 +122,7 @@ impl Coordinator {
         rpc.serve_with(&this, Self::check_in);
         rpc.serve_with(&this, Self::share_headroom);
         rpc.serve_with(&this, Self::read_indexes);
+        rpc.serve_with(&this, Self::read_attachment);
         rpc.serve_with(&this, Self::hold_renewal);
         host.spawn(this.clone().keep_renewals()).detach();
         host.spawn(this.clone().detect_failures()).detach();
@@ -360,6 +361,15 @@ impl Coordinator {
     async fn read_indexes(self: Arc<Self>, ReadIndexes(ids): ReadIndexes) -> (u64, Vec<Arc<Index>>) {
         let catalog = self.ledger.state.lock().catalog.clone();
         (catalog.version, ids.into_iter().filter_map(|id| Some(catalog.entry(id)?.index.clone())).collect())
+    }
+
+    async fn read_attachment(
+        self: Arc<Self>,
+        ReadAttachment { pin, bytes, epoch }: ReadAttachment,
+    ) -> Option<Option<Arc<str>>> {
+        self.ledger.wait_until(|progress| progress.sealed >= epoch).await;
+        let state = self.ledger.state.lock();
+        (state.sealed >= epoch).then(|| state.attachment(pin).filter(|text| text.len() == bytes))
     }
 
     async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {

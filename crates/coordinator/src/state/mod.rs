@@ -80,6 +80,8 @@ pub(crate) struct State {
     receipts: Since<7, BTreeMap<u128, KeyReceipt>>,
     /// What `now` means at each epoch from the horizon on.
     times_of_day: Since<7, BTreeMap<Epoch, WallTime>>,
+    /// Only gateways read them. They are too large for the catalog, which every gateway gets at each change.
+    attachments: Since<7, BTreeMap<Pin, Arc<str>>>,
 }
 
 /// The epoch being sealed.
@@ -338,6 +340,7 @@ impl State {
             Intent::OpenPointInTime { index, keep_alive, token, now } => {
                 self.open_pin(Some(&index), keep_alive, token, Some(now))
             }
+            Intent::Attach(pin, text) => self.attach(pin, text),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));
                 Ok(Outcome::Done)

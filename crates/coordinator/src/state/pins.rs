@@ -5,10 +5,12 @@ use crate::catalog::{Pin, PinInfo};
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Epoch, Error, ErrorKind, LogTime, WallTime};
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Clients may have this many open, and gateways as many again for their own reads.
 pub(super) const MAX_PINS: usize = 300;
+/// Of the attachments of all pins.
+pub(super) const MAX_ATTACHED_BYTES: usize = 16 << 20;
 /// Stores once compared epochs by their low 32 bits, and the rule outlived that.
 pub(super) const MAX_EPOCHS_PINNED_BEFORE_V7: u64 = 1 << 30;
 /// How long new pins are refused after a replica has asked for that.
@@ -37,6 +39,23 @@ impl State {
         self.pin_deadlines.insert(pin, self.time() + keep_alive + PIN_GRACE);
         self.edit_catalog().pins.push(PinInfo { pin, index, keep_alive, opened: Since(opened) });
         Ok(Outcome::Opened(pin))
+    }
+
+    pub(super) fn attach(&mut self, pin: Pin, text: Arc<str>) -> Result<Outcome, Error> {
+        if self.catalog.pin(pin).is_none_or(|info| info.index.is_none()) {
+            return Err(ErrorKind::PinMissing.because("the point in time has ended"));
+        }
+        let taken: usize = self.attachments.0.values().map(|text| text.len()).sum();
+        // As at most half of what is free may be taken, large ones always leave room for smaller ones.
+        if taken + 2 * text.len() > MAX_ATTACHED_BYTES {
+            return Err(ErrorKind::Overloaded.because("there is no room for the search of another scroll"));
+        }
+        self.attachments.0.entry(pin).or_insert(text);
+        Ok(Outcome::Done)
+    }
+
+    pub fn attachment(&self, pin: Pin) -> Option<Arc<str>> {
+        self.attachments.0.get(&pin).cloned()
     }
 
     /// Keeps a pin open for at least this long from now, and tells whether it was still open.
@@ -81,6 +100,7 @@ impl State {
     pub(super) fn close_pin(&mut self, pin: Pin) -> bool {
         let open = self.pin_deadlines.remove(&pin).is_some();
         if open {
+            self.attachments.0.remove(&pin);
             self.edit_catalog().pins.retain(|info| info.pin != pin);
         }
         open

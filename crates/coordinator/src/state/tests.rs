@@ -370,6 +370,20 @@ fn opening(index: Option<&str>, keep_alive: Duration) -> Intent {
 }
 
 #[test]
+fn attachments_are_bounded_and_go_with_their_pins() {
+    let mut request = ByQuery(cluster());
+    let [first, second] = [(); 2].map(|()| request.open_pin().unwrap());
+    let mut state = request.0;
+    let half: Arc<str> = "x".repeat(pins::MAX_ATTACHED_BYTES / 2).into();
+    let attach = |state: &mut State, pin| state.attach(pin, half.clone()).map(drop).map_err(|error| error.kind);
+    assert_eq!([first, second].map(|pin| attach(&mut state, pin)), [Ok(()), Err(ErrorKind::Overloaded)]);
+    let mut state = State::restore(&state.snapshot()).unwrap();
+    assert!(state.attachment(first) == Some(half.clone()));
+    state.close_pin(first);
+    assert_eq!([first, second].map(|pin| attach(&mut state, pin)), [Err(ErrorKind::PinMissing), Ok(())]);
+}
+
+#[test]
 fn a_pin_lasts_while_it_is_renewed() {
     let mut state = cluster();
     let minute = Duration::from_secs(60);

@@ -225,3 +225,33 @@ fn only_the_last_page_of_a_scroll_of_several_indexes_is_short() {
         assert!(hits(&page).is_empty());
     }
 }
+
+#[test]
+fn the_id_of_a_scroll_fits_in_a_url_however_large_its_search_is() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    load(&client, "shop", 30);
+    let values = Vec::from_iter((0..20).map(|id| id.to_string()).chain((0..5000).map(|id| format!("{id:036}"))));
+    let search = json!({"size": 8, "query": {"ids": {"values": values}}});
+    let mut page = client.post("/shop/_search?scroll=5m&timeout=60s", search).ok();
+    let path = |page: &Value| format!("/_search/scroll/{}?timeout=60s", page["_scroll_id"].as_str().unwrap());
+    assert!(path(&page).len() < 1000);
+    cluster.kill(0);
+    for (node, size) in [(1, 8), (2, 4), (1, 0)] {
+        page = cluster.client(node).get(&path(&page)).ok();
+        assert_eq!(hits(&page).len(), size);
+    }
+    assert_eq!(cluster.client(2).delete(&path(&page)).ok()["num_freed"], 1);
+    refused(cluster.client(2).get(&path(&page)), 404, "search_context_missing_exception", "");
+}
+
+#[test]
+fn a_large_search_is_in_its_scrolls_id_before_an_upgrade_is_finished() {
+    let mut server = Server::start_at(epochal_compat::ClusterVersion::V6);
+    load(&server.client(), "shop", 30);
+    let search = json!({"size": 8, "query": {"ids": {"values": Vec::from_iter((10..5000).map(|id| id.to_string()))}}});
+    let first = server.client().post("/shop/_search?scroll=5m", search).ok();
+    assert_eq!(rest_of(&[server.client()], first.clone()).len(), 20);
+    server.upgrade();
+    assert_eq!(rest_of(&[server.client()], first).len(), 20);
+}

@@ -1,7 +1,7 @@
 //! Scrolls: every hit of a search, page by page, at one pinned epoch.
 //!
-//! Nothing is kept but the pin. A scroll's id holds the search and the place of its last hit, so any gateway can give
-//! the next page, and a request whose answer was lost can be sent again.
+//! A scroll's id holds the search and the place of its last hit, so any gateway can give the next page, and a request
+//! whose answer was lost can be sent again. A search that would make the id too long for a URL is attached to the pin.
 
 use super::answer::Answer;
 use super::body::SearchBody;
@@ -25,8 +25,10 @@ use std::time::Duration;
 
 /// An id begins with that of its point in time.
 const PIN_CHARACTERS: usize = 32;
-/// The search is sent back and forth with every page, and has to fit in a body.
+/// The search may have to be sent back and forth with every page, and so to fit in a body.
 const MAX_SEARCH_BYTES: usize = 2 << 20;
+/// Some clients put the id in the URL, of which proxies allow 4 or 8 KB.
+const MAX_SEARCH_BYTES_IN_ID: usize = 2 << 10;
 /// An id's text, its bytes, and what they are parsed into.
 const ID_EXPANSION: usize = 16;
 
@@ -44,11 +46,45 @@ struct Cursor {
 /// What an id holds besides its pin. Clients can forge one, so it is trusted no more than a request.
 #[derive(Serialize, Deserialize)]
 struct Id {
+    /// Both are empty if the search is attached.
     parameters: String,
     body: String,
+    /// The length of the attachment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    attached: Option<usize>,
     /// When it began. A pin of cluster version 6 does not know.
     now: WallTime,
     cursor: Cursor,
+}
+
+impl Id {
+    /// For a scroll that has had its first page.
+    async fn new(request: &Request<'_>, scroll: &Scroll, parameters: String) -> Result<Id> {
+        let mut search = (parameters, String::from_utf8_lossy(&request.body).into_owned());
+        let text = serde_json::to_string(&search).expect("plain values serialize");
+        let bytes = text.len();
+        request.account.charge(bytes * 4)?;
+        let mut attached = None;
+        if bytes > MAX_SEARCH_BYTES_IN_ID
+            && request.gateway.attach(scroll.pin(), text.into(), request.deadline.left()).await?
+        {
+            (search, attached) = (Default::default(), Some(bytes));
+        }
+        Ok(Id { parameters: search.0, body: search.1, attached, now: scroll.now, cursor: scroll.cursor.clone() })
+    }
+
+    /// The parameters and the body, as they were sent.
+    async fn search(&self, request: &Request<'_>, pin: Pin) -> Result<(String, String)> {
+        let Some(bytes) = self.attached else { return Ok((self.parameters.clone(), self.body.clone())) };
+        // Escapes make no search so much longer.
+        if bytes > 8 * MAX_SEARCH_BYTES {
+            return Err(not_an_id());
+        }
+        request.account.charge(bytes * 4)?;
+        let text = request.gateway.attachment(pin, bytes, request.deadline.left()).await?;
+        let text = text.ok_or_else(|| ErrorKind::PinMissing.because("the scroll has expired or was closed"))?;
+        in_proportion_to(bytes * 10, || serde_json::from_str(&text)).map_err(|_| not_an_id())
+    }
 }
 
 /// An open scroll.
@@ -279,7 +315,8 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
         let nothing = |reader| async move { own_fault(several::run(&reader, body, Vec::new()).await) };
         return Ok(render(&request, request.read(options, nothing).await?, body, None, typed_keys));
     };
-    let outcome = reply(&request, &scroll, parameters, page, &body, typed_keys);
+    let id = Id::new(&request, &scroll, parameters).await;
+    let outcome = id.and_then(|id| reply(&request, scroll.pin(), &id, page, &body, typed_keys));
     if outcome.is_err() {
         scroll.close(&request).await;
     }
@@ -302,13 +339,14 @@ pub async fn resume(mut request: Request<'_>, in_path: Option<&str>) -> Result<R
 
     let pit = PinUse { pin: pin_of(&id)?, keep_alive };
     request.account.charge(id.len() * ID_EXPANSION)?;
-    let Id { parameters, body, now, cursor } = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_an_id)?;
+    let id = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_an_id)?;
+    let (parameters, body) = id.search(&request, pit.pin).await?;
     let mut original = Request { params: Params::parse(&parameters)?, body: body.into(), ..request };
     let (mut body, typed_keys) = parse_search(&mut original, None)?;
     body.total_as_number = total_as_number;
-    let mut scroll = Scroll { pit, now, cursor };
+    let mut scroll = Scroll { pit, now: id.now, cursor: id.cursor };
     let page = scroll.next(&original, original.account, &body, min_epoch).await?;
-    reply(&original, &scroll, parameters.clone(), page, &body, typed_keys)
+    reply(&original, pit.pin, &Id { cursor: scroll.cursor, ..id }, page, &body, typed_keys)
 }
 
 /// `DELETE _search/scroll`.
@@ -343,17 +381,15 @@ fn parse_search(request: &mut Request<'_>, index: Option<&str>) -> Result<(Searc
 
 fn reply(
     request: &Request<'_>,
-    scroll: &Scroll,
-    parameters: String,
+    pin: Pin,
+    id: &Id,
     page: Read<Answer>,
     body: &SearchBody,
     typed_keys: bool,
 ) -> Result<Reply> {
-    let now = scroll.now;
-    let id = Id { parameters, body: String::from_utf8_lossy(&request.body).into(), now, cursor: scroll.cursor.clone() };
-    let id = serde_json::to_vec(&id).expect("plain values serialize");
+    let id = serde_json::to_vec(id).expect("plain values serialize");
     request.account.charge(id.len() * 4)?;
-    let id = pins::encode(scroll.pit.pin) + &BASE64_URL_SAFE_NO_PAD.encode(id);
+    let id = pins::encode(pin) + &BASE64_URL_SAFE_NO_PAD.encode(id);
     Ok(render(request, page.map(Ok), body, Some(id), typed_keys))
 }
 

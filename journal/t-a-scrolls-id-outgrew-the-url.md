@@ -1,0 +1,14 @@
+# T: A scroll's id outgrew the URL
+
+**How it showed.** Found by a tester of OpenSearch's clients. The JavaScript client puts a scroll's id in the path. With a search of over some 48 KB, such as 2,000 ids, the next page got a 414, and so did the clearing:
+`tools/reproducers/scroll_id_outgrows_the_url.py`.
+
+**The cause.** The id held the whole search. The server's URLs end at 64 KB, and a proxy's often at 8 KB.
+
+**The fix.** A search of over 2 KB is attached to the scroll's pin, in the coordinator's state, and goes when that does. The id holds only its length. For each page the gateway gets it from any one member, on the connection for large replies.
+Compressing the id would only have moved the limit, and a gateway's own memory would not outlast that gateway.
+
+**The tests.** `the_id_of_a_scroll_fits_in_a_url_however_large_its_search_is` failed first. `attachments_are_bounded_and_go_with_their_pins` and `a_large_search_is_in_its_scrolls_id_before_an_upgrade_is_finished` are for its limits.
+
+**What it cost.** A proposal, a request and a field of the coordinator's state, in version 7. Such a scroll takes one more epoch to begin, which is paced like a change to a mapping of its size, and one more call for each page.
+A member holds up to 16 MB more. Beyond that, and at version 6, the id holds the search as before, and works in a body.
