@@ -3,7 +3,7 @@
 **How it showed.** Found by a tester of the core. With no fault, a `_reindex` whose first page took over a minute to write ended with a 504, half done, and did so each time:
 `tools/reproducers/by_query_loses_its_own_pin.py`.
 
-**The cause.** Its pin lasts 60 s, and only the reading of a page renewed it. Any other read under a pin had the same fault: it renewed the pin as it began, and so lost it if it took longer than the `keep_alive`.
+**The cause.** Its pin lasts 60 s, and only the reading of a page renewed it. [Searches](t-a-point-in-time-expired-while-it-was-searched.md) had the same fault.
 
 **The fix.** `Gateway::keep_open` renews a pin four times in each keep-alive. It runs beside each read under a pin, and beside each step of a request by a query. It needs no turn, so an overload cannot refuse it.
 

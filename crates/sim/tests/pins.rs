@@ -45,3 +45,12 @@ fn a_pin_that_is_kept_open_lasts_without_any_read() {
         let _ = timeout(LONG, gateway.keep_open(pit.pin, KEEP_ALIVE)).await;
     });
 }
+
+#[test]
+fn a_keep_alive_counts_from_the_end_of_a_read() {
+    assert_held_by(|gateway, pit| async move {
+        let keep_alive = Duration::from_secs(16);
+        read(&gateway, PinUse { keep_alive: Some(keep_alive), ..pit }, Duration::from_millis(3900)).await.unwrap();
+        sleep(keep_alive).await;
+    });
+}

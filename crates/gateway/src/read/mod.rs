@@ -338,6 +338,7 @@ impl Gateway {
             both = join(renewal, self.run(ticket, resources, &view, epoch, kind, body)) => both,
             never = self.keep_open(pin, keep_alive) => match never {},
         };
+        self.0.renew_after_use(pin, keep_alive, resources.began);
         let value = if open? { value.map_err(|_| pin_missing())?? } else { return Err(pin_missing()) };
         Ok(Read::fresh(epoch, value))
     }

@@ -53,6 +53,14 @@ impl Shared {
         self.ask_to_renew(pin, keep_alive, by).await
     }
 
+    /// A keep-alive counts from the end of a use. Only a slow one has used up the grace of its first renewal.
+    pub(crate) fn renew_after_use(self: &Arc<Self>, pin: Pin, keep_alive: Duration, began: Instant) {
+        if began.elapsed() > SHARED_FOR - AHEAD {
+            let (this, by) = (self.clone(), Instant::now() + super::HOUSEKEEPING_TIMEOUT);
+            self.host.spawn(async move { drop(this.renew(pin, keep_alive, by).await) }).detach();
+        }
+    }
+
     async fn ask_to_renew(&self, pin: Pin, keep_alive: Duration, by: Instant) -> Result<bool, Error> {
         let asked = self.host.now();
         let no_leader = |_| ErrorKind::Unavailable.because("the coordinator has no leader to renew the point in time");

@@ -1,0 +1,12 @@
+# T: A point in time expired while it was searched
+
+**How it showed.** Found by a tester of the core. A search that ran for longer than its `keep_alive` got a 404 well inside its timeout, and the point in time was gone, though its client had never paused:
+`tools/reproducers/pit_expires_while_it_is_searched.py`.
+
+**The cause.** A read renewed its pin once, as it began. So even one that succeeded left its client less than the keep-alive.
+
+**The fix.** The pin is [kept open](t-a-request-by-a-query-lost-its-own-pin.md) while the read runs. One that has taken over a second renews it again as it ends, in the background. For a quicker one, the grace of the first renewal does that.
+
+**The tests.** `a_pin_outlasts_a_read_that_takes_longer_than_its_keep_alive` and `a_keep_alive_counts_from_the_end_of_a_read` fail without it.
+
+**What it cost.** Some more entries in the coordinator's log for a slow read. No read waits for them.
