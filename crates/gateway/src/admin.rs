@@ -347,14 +347,14 @@ impl Gateway {
 
     /// The clients' open pins.
     pub async fn pins(&self, timeout: Duration) -> Result<Vec<PinInfo>, Error> {
-        let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-        Ok(view
-            .catalog
-            .pins
-            .iter()
-            .filter(|info| info.index.is_some() && info.pin.epoch <= view.epoch)
-            .map(|info| PinInfo { opened: Since(opening::time_of(info, view.epoch, self.0.wall_time())), ..*info })
-            .collect())
+        let by = deadline(timeout);
+        let view = timeout_at(by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        let mut pins = Vec::new();
+        for info in view.catalog.pins.iter().filter(|info| info.index.is_some() && info.pin.epoch <= view.epoch) {
+            let opened = timeout_at(by, self.0.opening_of(info, view.epoch)).await.map_err(|_| no_majority())?;
+            pins.push(PinInfo { opened: Since(opened), ..*info });
+        }
+        Ok(pins)
     }
 }
 

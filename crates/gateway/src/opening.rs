@@ -5,7 +5,7 @@
 //!
 //! Those bits of the token are masked by a keyed hash of the others. So to a client all 64 are as hard to guess as ever.
 
-use crate::PinInfo;
+use crate::{PinInfo, Shared};
 use epochal_model::{Epoch, WallTime};
 use epochal_platform::rpc::keyed_hash;
 use std::time::Duration;
@@ -35,12 +35,22 @@ fn mask(cluster: u64, token: u64) -> u64 {
     token ^ keyed_hash(cluster, &random.to_le_bytes()) << RANDOM_BITS
 }
 
-pub(crate) fn may_be_stamped(info: &PinInfo) -> bool {
+impl Shared {
+    /// When a pin was opened, at any version, if that is known. `newest` is the present epoch.
+    pub(crate) async fn opening_of(&self, info: &PinInfo, newest: Epoch) -> Option<WallTime> {
+        match may_be_stamped(info) {
+            true => time_of(self.joined_cluster().await, info, newest, self.wall_time()),
+            false => info.opened.0,
+        }
+    }
+}
+
+fn may_be_stamped(info: &PinInfo) -> bool {
     info.opened.0.is_none() && info.index.is_some() && info.keep_alive.subsec_nanos() % 2 == 1
 }
 
 /// `None` if a gateway of the last release opened it. `newest` and `now` are the present epoch and time.
-pub(crate) fn time_of(cluster: u64, info: &PinInfo, newest: Epoch, now: WallTime) -> Option<WallTime> {
+fn time_of(cluster: u64, info: &PinInfo, newest: Epoch, now: WallTime) -> Option<WallTime> {
     let nanos = u64::from(info.keep_alive.subsec_nanos() % NANOS_IN_A_MILLI);
     let stamped = WallTime(((mask(cluster, info.pin.token) >> RANDOM_BITS) * PERIOD + nanos / 2) as i64);
     // That release took any keep-alive, also one of odd nanoseconds. Its random token then reads as any time up to 2102.

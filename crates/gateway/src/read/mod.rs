@@ -21,7 +21,7 @@ use crate::read::metering::Replies;
 use crate::read::timeline::Timeline;
 use crate::relay::{FetchPage, READ_PATIENCE};
 use crate::watermark::{Arrival, View};
-use crate::{Gateway, Pin, Shared, deadline, opening, punctual};
+use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, Intent};
@@ -328,10 +328,7 @@ impl Gateway {
         let keep_alive = keep_alive.unwrap_or(info.keep_alive);
         let renewal = self.0.renew(pin, keep_alive, deadline);
         let is_of_version_6 = info.index.is_some() && info.opened.0.is_none();
-        let opened = match opening::may_be_stamped(info) {
-            true => opening::time_of(self.0.joined_cluster().await, info, view.epoch, self.0.wall_time()),
-            false => info.opened.0,
-        };
+        let opened = self.0.opening_of(info, view.epoch).await;
         let kind = Kind::Pinned { index: info.index, opened, is_of_version_6 };
         let (open, value) = tokio::select! {
             biased;
