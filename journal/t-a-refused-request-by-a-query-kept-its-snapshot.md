@@ -12,3 +12,8 @@ And once a batch has been decided, even one that changed nothing, a failure is a
 **The tests.** `the_retry_of_a_refused_request_by_a_query_finds_what_was_written_in_between` failed first. `a_request_by_a_query_starts_over_or_has_its_first_batch_applied_and_never_both` is for the coordinator's part.
 
 **What it cost.** A flag in a bookmark, in version 7. Such a retry takes four epochs more. A refused attempt still holds its pin until its retry comes, or for [a minute](t-attempts-by-a-query-leaked-pins.md).
+
+## Attacked
+
+A tester of this fix found another way. A first batch of one very costly document is tried twice. The first try was decided, so no copy could start over, and yet the second try's 429 went to the client.
+The gateway now tells the request that a try was decided, so it waits the 429 out, and gets a 504 if its time ends. The test is `tools/reproducers/second_try_keeps_the_snapshot.py`, which failed first.

@@ -147,10 +147,23 @@ impl Gateway {
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
+        self.write_noting(account, writes, key, timeout, &mut false).await
+    }
+
+    /// The same, and notes whether a try was decided. One may have been, though the second is refused.
+    pub async fn write_noting(
+        &self,
+        account: &Account,
+        writes: Vec<Write>,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+        was_decided: &mut bool,
+    ) -> Result<Vec<WriteOutcome>, Error> {
         let began = Instant::now();
         let lone = (writes.len() == 1).then(|| writes.clone());
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
+        *was_decided = true;
         // A gateway of the previous build would tell a retry that the write has failed, whatever came of a second try.
         // This one may have heard of the upgrade only during the attempt.
         let lone = lone.filter(|_| key.is_none() || self.0.can_look_keys_up());

@@ -274,7 +274,11 @@ impl Run<'_> {
             let room = usize::try_from(job.max_docs - progress.counts.written()).unwrap_or(usize::MAX);
             let batch = Vec::from_iter(left.iter().take(at_once.min(room)).map(|(write, _)| write.clone()));
             let (count, key) = (batch.len(), self.key_of(&batch, progress));
-            let outcomes = match request.gateway.write_for(&account, batch, key, request.deadline.left()).await {
+            let (timeout, mut was_decided) = (request.deadline.left(), false);
+            let written = request.gateway.write_noting(&account, batch, key, timeout, &mut was_decided).await;
+            // A copy does not start over after any try at a batch, even one that has changed nothing.
+            self.has_effect |= key.is_some() && was_decided;
+            let outcomes = match written {
                 Ok(outcomes) => outcomes,
                 Err(error) if progress.counts.batches == first_batch => return Err(error.into()),
                 Err(error) if error.kind == ErrorKind::OverBudget && count > 1 => {
@@ -287,8 +291,7 @@ impl Run<'_> {
                 }
             };
             progress.counts.batches += 1;
-            // A copy does not start over after any batch, even one that has changed nothing.
-            self.has_effect |= key.is_some() || outcomes.iter().any(|outcome| outcome.result.is_ok());
+            self.has_effect |= outcomes.iter().any(|outcome| outcome.result.is_ok());
             let mut unpaid = Vec::new();
             for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
                 match &outcome.result {
