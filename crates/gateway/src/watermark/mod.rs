@@ -10,6 +10,8 @@
 
 mod ages;
 pub mod speculation;
+#[cfg(test)]
+mod tests;
 
 use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
@@ -80,7 +82,7 @@ pub(crate) struct Arrival(u64);
 struct Heard {
     epoch: Epoch,
     announced: Epoch,
-    /// The catalog covers every epoch up to this.
+    /// The catalog and the roster cover every epoch up to this.
     sealed: Epoch,
     time: LogTime,
     /// Those of the epochs from the last round's up to `sealed`.
@@ -90,7 +92,9 @@ struct Heard {
 
 impl Heard {
     /// Takes what a member has said of its log, in an answer that would have had any newer catalog.
-    fn learn_catalog(heard: &Mutex<Heard>, watermark: &mut Watermark) {
+    fn learn_catalog(heard: &Mutex<Heard>, coordinator: &Client, watermark: &mut Watermark) {
+        // It says which partitions own the epochs up to `sealed`, and no round may be there to hear this answer.
+        coordinator.learn_roster(watermark.roster.take());
         let known = heard.lock().catalog.clone();
         let mut newer = watermark.catalog.take().filter(|catalog| catalog.version > known.version);
         // Reads that are under way keep the older copies alive.
@@ -380,7 +384,7 @@ impl Watermarks {
             || ReadView { roster: self.coordinator.roster().version, catalog: self.heard.lock().catalog.version };
         let take = |mut watermark: Watermark| {
             let epoch = watermark.epoch;
-            Heard::learn_catalog(&self.heard, &mut watermark);
+            Heard::learn_catalog(&self.heard, &self.coordinator, &mut watermark);
             self.hear(watermark);
             epoch
         };
@@ -450,12 +454,13 @@ impl Watermarks {
         let call = self.rpc.call(&self.coordinator.members()[member], &request).map(|reply| reply.ok().flatten());
         let Some(known) = known else { return call.left_future() };
         let (answer, answered) = oneshot::channel();
-        let (heard, is_fetching) = (self.heard.clone(), self.is_fetching.clone());
+        let (heard, coordinator, is_fetching) =
+            (self.heard.clone(), self.coordinator.clone(), self.is_fetching.clone());
         let fetch = async move {
             let mut reply = timeout(MAX_FETCH, call).await.ok().flatten();
             if let Some(watermark) = &mut reply {
                 watermark.catalog.iter_mut().for_each(|it| Arc::make_mut(it).complete(&watermark.omitted.0, &known));
-                Heard::learn_catalog(&heard, watermark);
+                Heard::learn_catalog(&heard, &coordinator, watermark);
             }
             is_fetching[member].store(false, SeqCst);
             let _ = answer.send(reply);

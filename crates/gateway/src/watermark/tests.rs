@@ -1,0 +1,63 @@
+use super::*;
+use epochal_model::{Grouping, GroupingLayout, Layout, Partitioning, PartitioningLayout};
+use epochal_platform::sim::World;
+
+const OLD: Partitioning = Partitioning { first: 0, count: 1 };
+const NEW: Partitioning = Partitioning { first: 1, count: 1 };
+/// The first epoch that the new partitions own.
+const SWITCH: Epoch = Epoch(7);
+const WATERMARK: Epoch = Epoch(8);
+
+/// What a member says once it has applied the log up to an epoch.
+fn answer(sealed: Epoch) -> Watermark {
+    let replicas = || vec![Vec::new()];
+    let origin = Epoch(0);
+    let owners =
+        |partitions, since, until| PartitioningLayout { partitions, origin, since, until, replicas: replicas() };
+    let switch = (sealed >= SWITCH).then_some(SWITCH);
+    let mut roster = Roster::default();
+    roster.version = sealed.0;
+    roster.layout = Some(Layout {
+        partitionings: vec![owners(OLD, Some(origin), switch), owners(NEW, switch, None)],
+        groupings: vec![GroupingLayout { groups: Grouping { first: 0, count: 1 }, origin, replicas: replicas() }],
+    });
+    Watermark {
+        epoch: WATERMARK,
+        sealed,
+        time: LogTime::default(),
+        roster: Some(Arc::new(roster)),
+        catalog: None,
+        announced: Since::default(),
+        omitted: Since::default(),
+        times_of_day: Since::default(),
+        expired: Since::default(),
+    }
+}
+
+#[test]
+fn an_answer_that_outlives_its_round_brings_the_roster_with_the_catalog() {
+    World::run(0, async |world| {
+        let host = world.machine("all").boot();
+        let process = host.clone();
+        let test = async move {
+            let seeds = ["all:1", "all:2", "all:3"].map(String::from);
+            let mut members = Vec::new();
+            // The one that has applied the switch is always outrun by the two that have not.
+            for (seat, (sealed, delay)) in [(WATERMARK, 10), (Epoch(5), 0), (Epoch(5), 0)].into_iter().enumerate() {
+                let member = Rpc::bind(&process, &seeds[seat], &seeds[seat]).await.unwrap();
+                member.introduce_as(&seeds[seat], Some(seat), seeds.len());
+                member.serve(move |_: ReadWatermark| sleep(delay * TICK).map(move |()| Some(answer(sealed))));
+                members.push(member);
+            }
+            let rpc = Rpc::bind(&process, "all:4", "all:4").await.unwrap();
+            rpc.introduce_as("gateway", None, seeds.len());
+            let coordinator = Client::new(&rpc, &seeds);
+            let routes = Routes::new(&process, &rpc, &coordinator, "a");
+            let view = Watermarks::start(&process, &rpc, &coordinator, &routes, None).fresh().await.unwrap();
+            (view.epoch, coordinator.roster().layout.as_ref().unwrap().partitions_at(view.epoch))
+        };
+        let (sender, owners) = oneshot::channel();
+        host.spawn(async move { _ = sender.send(test.await) }).detach();
+        assert_eq!(owners.await.unwrap(), (WATERMARK, Some(NEW)));
+    });
+}
