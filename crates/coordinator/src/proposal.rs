@@ -1,6 +1,6 @@
 //! What the coordinator is asked to decide, and what it decides.
 
-use crate::{Limits, Pin, Roster, Target};
+use crate::{Grounds, Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate, KeyLife,
@@ -209,6 +209,8 @@ pub struct Batch {
     pub withdrawn: Vec<u32>,
     /// Set if it is the second try of a single write, which may make many times the work that its allowance says.
     pub second_try: Since<7, Option<Sender>>,
+    /// Set if the gateway has refused some of their writes for what its catalog lacked.
+    pub grounds: Since<7, Option<Grounds>>,
 }
 
 /// Who wants a write. Neither waits for what the other has cost.

@@ -2,8 +2,8 @@
 
 use epochal_gateway::{Gateway, Terms};
 use epochal_model::{
-    Action, Alias, AliasChange, ErrorKind, Expect, IndexTemplate, MappingChange, Schema, Sharding, TemplateKind,
-    UnknownFields, Write,
+    Action, Alias, AliasChange, ErrorKind, Expect, Field, FieldKind, IndexTemplate, MappingChange, Schema, Sharding,
+    TemplateKind, UnknownFields, Write,
 };
 use epochal_sim::Condition::{Frozen, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
@@ -212,5 +212,72 @@ fn a_write_that_a_change_has_turned_away_for_good_holds_up_no_other_change() {
             join(ask(cluster, GATEWAYS[0], send), forbid).await.0.unwrap();
             set(UnknownFields::Add).await;
         }
+    });
+}
+
+/// Has a slow gateway refuse a write, while another is given what that lacks and then writes the same, at each moment
+/// of the first one's way. No refusal may be of an epoch that has the other's document.
+fn assert_refusals_hold_at_their_epochs<F: Future<Output = ()> + Send + 'static>(
+    refusal: ErrorKind,
+    write: fn(u32) -> Write,
+    provide: fn(Gateway, u32) -> F,
+) {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;
+        ask(cluster, GATEWAYS[1], create).await.unwrap();
+        let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
+        let (mut applied, mut refused) = (0, 0);
+        for number in 0..20 {
+            let send =
+                async move |it: Gateway| it.write(vec![write(number)], None, 10 * SECOND).await.unwrap().remove(0);
+            let overtake = async {
+                sleep(number * SECOND / 15).await;
+                ask(cluster, GATEWAYS[1], |it| provide(it, number)).await;
+                ask(cluster, GATEWAYS[1], send).await
+            };
+            let (slow, quick) = join(ask(cluster, GATEWAYS[0], send), overtake).await;
+            quick.result.unwrap();
+            match slow.result {
+                Ok(_) => applied += 1,
+                Err(error) => {
+                    assert_eq!(error.kind, refusal);
+                    assert!(slow.epoch < quick.epoch, "refused at {}, and taken at {}", slow.epoch, quick.epoch);
+                    refused += 1;
+                }
+            }
+        }
+        assert!(applied > 0 && refused > 0, "{applied} were applied, and {refused} refused");
+    });
+}
+
+fn write_to_late_name(number: u32) -> Write {
+    Write { action: Action::Index("{}".into()), ..Write::reissue(&format!("late-{number}"), "1".into()) }
+}
+
+#[test]
+fn an_index_that_a_write_did_not_find_is_still_missing_at_its_epoch() {
+    assert_refusals_hold_at_their_epochs(ErrorKind::IndexNotFound, write_to_late_name, |it, number| async move {
+        it.create_index(&format!("late-{number}"), 1, Schema::default(), 5 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
+fn an_alias_that_a_write_did_not_find_is_still_missing_at_its_epoch() {
+    assert_refusals_hold_at_their_epochs(ErrorKind::IndexNotFound, write_to_late_name, |it, number| async move {
+        let alias = Alias { name: format!("late-{number}"), takes_writes: None };
+        it.change_aliases(vec![AliasChange::Add("shop".into(), alias)], None, 5 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
+fn a_field_whose_guessed_type_did_not_fit_is_still_unmapped_at_its_epoch() {
+    let write = |number| {
+        let action = Action::Index(format!(r#"{{"f{number}": [1, "oak"]}}"#).into());
+        Write { action, ..Write::reissue("shop", "1".into()) }
+    };
+    assert_refusals_hold_at_their_epochs(ErrorKind::BadDocument, write, |it, number| async move {
+        let fields = vec![Field::new(&format!("f{number}"), FieldKind::Keyword)];
+        let change = MappingChange { fields, ..MappingChange::default() };
+        it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await.unwrap();
     });
 }

@@ -11,7 +11,7 @@ mod rules;
 pub(crate) use abridged::Abridger;
 pub use abridged::Omitted;
 pub(crate) use names::Link;
-pub use names::Target;
+pub use names::{Grounds, Target};
 pub(crate) use room::OWN_WEIGHT;
 pub use room::{Limits, MappingRoom};
 pub(crate) use rules::FormerRules;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Counts those that are kept only for older epochs, too.
 const MAX_ALIASES: usize = 10_000;
@@ -73,6 +74,38 @@ pub struct Target {
     pub(crate) rules: u64,
 }
 
+/// What a gateway missed in its catalog, and has refused writes for. Those get the epoch of their batch like any other,
+/// so it must still be missing then.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grounds {
+    /// The last epoch that the catalog covered.
+    sealed: Epoch,
+    /// Hashes of the names that took no writes, since a client can send many long ones. A collision costs one more try.
+    names: BTreeSet<u64>,
+    /// The indexes that lacked some field of a document, and could not be given it.
+    mappings: BTreeSet<IndexId>,
+}
+
+impl Grounds {
+    /// `None` if nothing was missed.
+    pub fn new<'a>(
+        sealed: Epoch,
+        names: impl Iterator<Item = &'a str>,
+        mappings: BTreeSet<IndexId>,
+    ) -> Option<Grounds> {
+        let names = BTreeSet::from_iter(names.map(|name| xxh3_64(name.as_bytes())));
+        (!names.is_empty() || !mappings.is_empty()).then_some(Grounds { sealed, names, mappings })
+    }
+
+    /// Those of two requests in one batch.
+    pub fn and(mut self, other: Grounds) -> Grounds {
+        self.sealed = self.sealed.min(other.sealed);
+        self.names.extend(other.names);
+        self.mappings.extend(other.mappings);
+        self
+    }
+}
+
 impl Catalog {
     /// Every alias at an epoch, with its index.
     pub fn aliases_at(&self, epoch: Epoch) -> impl Iterator<Item = (&Alias, IndexId)> {
@@ -127,6 +160,15 @@ impl Catalog {
     pub(crate) fn holds(&self, target: &Target) -> bool {
         let entry = self.entry_for_writes(&target.name);
         entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))
+    }
+
+    pub(crate) fn bears_out(&self, Grounds { sealed, names, mappings }: &Grounds) -> bool {
+        let created = self.entries.iter().filter(|entry| entry.created > *sealed).map(|entry| &entry.index.name);
+        // An alias of several indexes may come to take writes by losing one.
+        let relinked = self.links.iter().filter(|link| link.removed.unwrap_or(link.added) > *sealed);
+        let mut changed = created.chain(relinked.map(|link| &link.alias.name));
+        !changed.any(|name| names.contains(&xxh3_64(name.as_bytes())))
+            && !mappings.iter().any(|&index| self.has_changed_since(index, *sealed))
     }
 
     fn entry_for_writes(&self, name: &str) -> Result<&Entry, Error> {

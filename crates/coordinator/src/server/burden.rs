@@ -119,7 +119,10 @@ impl Tally<'_> {
             of_mapping(schema.weight() + change.weight()) + of_pairs + of_comparing(1)
         };
         match intent {
-            Intent::Write(batch) => of_comparing(batch.targets.len().saturating_sub(FREE_TARGETS)),
+            Intent::Write(batch) => {
+                let lookups = batch.targets.len() + usize::from(batch.grounds.0.is_some());
+                of_comparing(lookups.saturating_sub(FREE_TARGETS))
+            }
             Intent::CreateIndex(_, _, schema, aliases) => of_mapping(schema.weight()) + of_comparing(1 + aliases.len()),
             Intent::DeleteIndex(_) => of_comparing(1),
             Intent::ChangeAliases(changes) => of_aliases(changes),

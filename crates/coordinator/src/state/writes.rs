@@ -29,7 +29,8 @@ impl State {
             emit(Event::StagerMoved);
             return Err(Verdict::StagerMoved(self.roster.clone()));
         }
-        if !batch.targets.iter().all(|target| self.catalog.holds(target)) {
+        let has_lost_grounds = batch.grounds.0.as_ref().is_some_and(|grounds| !self.catalog.bears_out(grounds));
+        if has_lost_grounds || !batch.targets.iter().all(|target| self.catalog.holds(target)) {
             tracing::debug!(?id, "a batch is turned away, as its targets have changed");
             emit(Event::TargetsChanged);
             return Ok(Outcome::Outdated);

@@ -9,8 +9,8 @@ use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{
-    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Sender, Share, Target,
-    Unanswered, Verdict,
+    Decision, Grounds, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Sender, Share,
+    Target, Unanswered, Verdict,
 };
 use epochal_model::cost::{self, Grant, Portion};
 use epochal_model::{
@@ -390,6 +390,7 @@ impl BatchTask {
         let keys = keyed.filter_map(|(request, number)| Some((number, request.key()?.at(sliced.version)))).collect();
         let requests = self.requests.len() as u32;
         let shares = sliced.shares.clone();
+        let grounds = self.requests.iter().filter_map(|request| request.targets.grounds.clone()).reduce(Grounds::and);
         let batch = epochal_coordinator::Batch {
             requests,
             targets: sliced.targets.clone(),
@@ -400,6 +401,7 @@ impl BatchTask {
             keys,
             withdrawn,
             second_try: Since(self.requests[0].second_try().filter(|_| sliced.version >= ClusterVersion::V7)),
+            grounds: Since(grounds.filter(|_| sliced.version >= ClusterVersion::V7)),
         };
         Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch))
     }

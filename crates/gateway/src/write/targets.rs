@@ -10,9 +10,9 @@ use crate::write::rehearsal::{is_amplified, may_amplify};
 use crate::write::retries::Stop;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
-use epochal_coordinator::{Catalog, Intent, MappingRoom, Target};
+use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
 use epochal_model::{
-    Account, Action, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Write, check_index_name,
+    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -43,6 +43,30 @@ pub(crate) struct Targets {
     pub refusals: BTreeMap<u32, Error>,
     /// Whether their mappings make them [far costlier](super::rehearsal) than their size suggests.
     pub is_amplified: bool,
+    /// What the coordinator must check of the refusals.
+    pub grounds: Option<Grounds>,
+}
+
+impl Targets {
+    /// Notes what its refusals rest on, in a catalog that covers the epochs up to `sealed`.
+    fn with_grounds(mut self, writes: &[Write], sealed: Epoch) -> Targets {
+        let mut names = BTreeSet::new();
+        let mut mappings = BTreeSet::new();
+        for (&position, error) in &self.refusals {
+            let write = &writes[position as usize];
+            match (self.by_name.get(&write.index), error.kind) {
+                _ if matches!(write.action, Action::Refuse(_)) => {}
+                (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::BadDocument) => {
+                    _ = mappings.insert(target.index)
+                }
+                // The second is for a name beyond those that a request may have, which was not looked up.
+                (Some(_), _) | (None, ErrorKind::OverBudget) => {}
+                (None, _) => _ = names.insert(write.index.as_str()),
+            }
+        }
+        self.grounds = Grounds::new(sealed, names.into_iter(), mappings);
+        self
+    }
 }
 
 impl Shared {
@@ -81,7 +105,7 @@ impl Shared {
                 needs = timeout_at(deadline, Box::pin(read)).await.map_err(|_| out_of_time())??;
             }
             if needs.is_empty() && is_settled {
-                return Ok(targets);
+                return Ok(targets.with_grounds(writes, view.sealed));
             }
             while fresh && !needs.is_empty() {
                 let mut has_room = until_full(MAX_BYTES_IN_A_WAVE);
@@ -214,7 +238,7 @@ async fn survey(
         by_name.insert(target.name.clone(), (target, aliased));
     }
     let is_amplified = needs.is_empty() && is_amplified(writes, &amplifying, scratch);
-    Ok((Targets { by_name, refusals, is_amplified }, needs))
+    Ok((Targets { by_name, refusals, is_amplified, grounds: None }, needs))
 }
 
 /// Says yes to proposals until they have filled so many bytes, and so always to the first.

@@ -1,0 +1,14 @@
+# T: A refusal was older than its epoch
+
+**How it showed.** Found by a tester of the core, by reading, and then seen in the simulation. A write got `index_not_found_exception` with an `_epoch` of 18, though the index had taken a document in epoch 17.
+Whoever orders results by their epochs would take a delete's 404 to mean that there was no such document then.
+
+**The cause.** A gateway refuses such a write by its own catalog, and sends it on with the rest of its request, whose epoch it gets. The coordinator checked the names that a gateway had found, but not those that it had missed.
+The same went for a missing alias, and for a document whose new fields could not be mapped.
+
+**The fix.** A batch has the `Grounds` of its refusals: hashes of the names, the indexes of such documents, and the last epoch of the catalog. If any of them has changed since, the coordinator turns the batch away,
+and its gateway aims again. To go by the catalog's version would be simpler, but every point in time raises that, and a slow bulk might never get through.
+
+**The tests.** The three stories in `crates/sim/tests/catalog.rs` whose names end in `at_its_epoch`.
+
+**What it cost.** A field in a batch, so it holds only from version 7. A batch with such a document is staged again if its index's mapping grows meanwhile, and may get a 503 if that happens at every try.
