@@ -204,6 +204,23 @@ fn a_batch_that_is_too_costly_for_one_epoch_is_spread_over_several() {
 }
 
 #[test]
+fn no_batch_is_larger_than_a_bulk_may_be() {
+    let (_cluster, client) = crate::overload::cramped_shop();
+    for index in ["/old", "/new"] {
+        client.put(index, json!({"mappings": {"properties": {"raw": {"type": "object", "enabled": false}}}})).ok();
+    }
+    // Ten megabytes, which a request's memory has room for.
+    for _ in 0..4 {
+        let lines = (0..25).flat_map(|_| [json!({"index": {}}), json!({"raw": "x".repeat(100_000)})]);
+        assert_eq!(client.post_lines("/old/_bulk?timeout=30s", lines).ok()["errors"], false);
+    }
+    let copied = client.post("/_reindex", json!({"source": {"index": "old"}, "dest": {"index": "new"}})).ok();
+    assert!(copied["created"] == 100 && copied["batches"].as_u64() > Some(1), "{copied}");
+    let updated = client.post("/old/_update_by_query", json!({})).ok();
+    assert!(updated["updated"] == 100 && updated["batches"].as_u64() > Some(1), "{updated}");
+}
+
+#[test]
 fn a_copy_that_meets_an_unfit_document_is_a_400_only_if_it_has_copied_nothing() {
     let (_server, client) = shop();
     client.put("/from/_doc/unfit", json!({"price": "high"})).ok();

@@ -17,7 +17,8 @@ use epochal_compat::{ClusterVersion, Since};
 use epochal_gateway::{Bookmark, Pin, ReadOptions, Reader};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
-    Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Provenance, Write, WriteOutcome, Written,
+    Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Provenance, Quota, Write, WriteOutcome,
+    Written,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -267,6 +268,11 @@ impl Run<'_> {
             Ok((job.task.write(&index, document, meter)?, written))
         });
         let mut left = in_proportion_to(bytes, || writes.collect::<Result<VecDeque<_>>>())?;
+        // Others' writes wait while a batch is applied. It is the page that shrinks, so that copies cut the same batches.
+        let size: usize = left.iter().map(|(write, _)| write.action.bytes() + write.option_bytes()).sum();
+        if left.len() > 1 && size > Quota::Body.of(request.gateway.memory()) {
+            return Err(ErrorKind::OverBudget.because("a batch may be no larger than a bulk").into());
+        }
 
         let first_batch = progress.counts.batches;
         let mut at_once = left.len();
