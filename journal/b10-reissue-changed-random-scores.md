@@ -16,3 +16,8 @@ has no such number. Its score changes once more, back to what it first was, if i
 
 A cluster grew from 3 nodes to 15, which regrouped and repartitioned an index that nobody wrote, and was restarted. 142 searches gave the same answers throughout, but for the order of ties. They had seeded scores
 with a `min_score`, in a filter, over a phrase, ids or nested objects, in a `rescore` and in `top_hits`. Nothing was found.
+
+## What is still open
+
+That one more change is a reissue that clients can see, as is every reissue until the upgrade is finished. `tools/reproducers/reissue_after_version_6_changes_scores.py` is expected to fail:
+all 100 reissued listings changed their scores, and all 200 their places among ties, both before the upgrade and after it. It ends for a document once it has been written or reissued at version 7.

@@ -30,3 +30,6 @@ To read ahead would have taken memory without bound, and to throw the backlog aw
 **The tests.** `a_search_ends_with_its_connection_though_the_close_lies_behind_megabytes` timed out before. `megabytes_may_be_pipelined_behind_a_search_that_waits_for_all_of_the_usual_timeout` is the control.
 
 **What it cost.** A client that is still there gets that 429 too, if it pipelines over some 32 KB behind a read that takes over 6 s. Writes are never refused for it.
+
+**What it leaves out.** A `_mapping`, a `_cat` table or the opening of a point in time that waits for a `min_epoch` still outlives such a close, until its `timeout`. That is not listed as a bug. Cancelling is promised of searches
+alone. While these wait they do no work, and hold only a connection, which their client could as well have kept open.

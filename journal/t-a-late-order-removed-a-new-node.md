@@ -13,3 +13,8 @@ Every order and every registration makes a later one. A gateway that is told so 
 
 **What it cost.** A new kind of entry in the coordinator's log and a new answer, from cluster version 7. Until then only the gateway's check holds, so a copy in a frozen member's socket can still be carried out late.
 That includes a `finish-upgrade`, which is then done if every node has become ready.
+
+## What is still open
+
+At version 6 that is no mere theory. In `tools/reproducers/late_order_of_version_6_undoes_a_later_one.py`, which is expected to fail, a member that woke put back a copy rate that a later order had replaced.
+At version 7 the same script holds. Until then, kill a frozen member rather than wake it, if orders were given meanwhile.

@@ -12,3 +12,8 @@ Compressing the id would only have moved the limit, and a gateway's own memory w
 
 **What it cost.** A proposal, a request and a field of the coordinator's state, in version 7. Such a scroll takes one more epoch to begin, which is paced like a change to a mapping of its size, and one more call for each page.
 A member holds up to 16 MB more. Beyond that, and at version 6, the id holds the search as before, and works in a body.
+
+## What is still open
+
+At version 6, and once the 16 MB are used up, the JavaScript client still gets its 414. That the manual says so is no fix. `scroll_id_of_version_6_outgrows_the_url.py` and
+`scroll_id_outgrows_the_url_beside_large_ones.py` in `tools/reproducers` are expected to fail.

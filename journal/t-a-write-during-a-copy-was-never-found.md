@@ -17,3 +17,11 @@ A restore now counts the documents that were acknowledged or that a client had w
 
 **What it cost.** Such writes get a 400 until the index is full, and for good if the command is killed and its index kept. Each index takes one more change to the catalog, and each request that writes looks through the aliases.
 A gateway of `de33e19` cannot be taught this. If a client deletes a document that has arrived, the count still fails the command, since that cannot be told from a loss.
+
+## What is still open
+
+Both leftovers break a promise.
+
+- After a client's delete, a copy says that its index lacks documents, exits with 1, and gives it no aliases. The index is whole. `tools/reproducers/delete_during_a_copy_fails_it.py` is expected to fail. A restore counts in the same way.
+- A gateway of `de33e19` gives a 201 for an unknown field that no search then finds. So upgrade all gateways before clients write to an index that is being filled.
+  `old_gateway_ignores_a_field_during_a_copy.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only the control.

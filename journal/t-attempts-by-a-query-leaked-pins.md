@@ -13,3 +13,8 @@ The gateway closes the pins that no bookmark can name, and goes on with that aft
 `a_pin_lasts_as_long_as_its_bookmark_once_a_batch_has_followed` are for the coordinator's part.
 
 **What it cost.** A field in a bookmark, in version 7. A keyed request takes one epoch less, and no read between its batches. A pin whose gateway dies or is cut off before the first batch still stays for a minute.
+
+## What is still open
+
+A point in time whose opening timed out is opened all the same, though its client gets a 503, which means "not applied". Nobody has its id, so it holds one of the 300 for its `keep_alive`,
+unless an operator closes it. `tools/reproducers/refused_pit_stays_open.py` is expected to fail: 19 such 503s left 19 open. A scroll's way, to wait in the background and close it, has not been tried for these.

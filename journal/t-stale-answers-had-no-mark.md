@@ -10,3 +10,8 @@ answered `min_epoch` from a stale snapshot, and looked just like fresh answers.
 **The test.** `every_stale_answer_says_so_in_a_header` failed without the fix.
 
 **What it cost.** Nothing for fresh answers.
+
+## What is still open
+
+`_open` and `_close` take a `min_epoch`, and on the minority side then answer without the header, which is promised of every such response. They change nothing, so all that can be out of date is whether the index exists
+or has fields. `tools/reproducers/open_and_close_are_stale_without_a_mark.py` is expected to fail. No fix has been tried.

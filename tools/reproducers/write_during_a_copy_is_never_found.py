@@ -8,6 +8,7 @@ Control: the same write just after the copy. A write that is refused meanwhile p
 import http.server, threading
 from rig import *
 
+PAGE = 200
 is_halfway, may_go_on = threading.Event(), threading.Event()
 
 
@@ -18,7 +19,7 @@ def answer(method, path):
     if is_next:
         is_halfway.set()
         may_go_on.wait(60)
-    return page({str(id + 200 * is_next): {"price": id} for id in range(200)}, 400)
+    return page({str(id + PAGE * is_next): {"price": id} for id in range(PAGE)}, 2 * PAGE)
 
 
 class OpenSearch(http.server.BaseHTTPRequestHandler):
@@ -62,4 +63,5 @@ def body(c):
         return f"{c.must('GET', '/shop/_source/during')} got a 201 and the copy exited with 0, but colour:red finds only {found}"
 
 
-Cluster(22300, "--memory", "1G").attack(body)
+if __name__ == "__main__":
+    Cluster(22300, "--memory", "1G").attack(body)
