@@ -11,3 +11,8 @@ where it could reach none of them, so it keeps the address that it used. To refu
 **The test.** `a_client_that_sniffs_is_told_of_every_gateway_unless_it_came_through_a_proxy` failed before. The script holds.
 
 **What it cost.** A new request between gateways, from cluster version 7. A client that knows the gateways by other names than their own still keeps only one, and the guide to switching says so.
+
+## Attacked
+
+A tester of this fix found that a gateway which had not yet heard from the coordinator listed no nodes, after which JavaScript's client had nobody left to ask (`restarted_gateway_empties_a_sniffing_client.py`).
+One that hears no majority of the coordinator now refuses `_nodes/_all/http`, which leaves a client its gateways (`a_gateway_that_hears_no_majority_refuses_a_client_that_sniffs`).

@@ -10,3 +10,7 @@
 **The test.** `a_new_field_is_not_made_a_long_by_a_document_that_has_a_fraction_in_it`.
 
 **What it cost.** That 400. `[9.99, 10]` and `[1, 2.0]` lose nothing and are still taken, though OpenSearch refuses the first.
+
+## Attacked
+
+A tester of this fix found that a template which makes whole numbers an `integer` went around it, and so did a quoted `"9.99"` (`template_for_integers_cuts_fractions.py`). It now holds for both, and for every whole type.

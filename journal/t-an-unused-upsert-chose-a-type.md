@@ -5,9 +5,14 @@ in `upsert`, a sound update got a 400 (`tools/reproducers/unused_upsert_chooses_
 
 **The cause.** A gateway maps a write before its partition decides it, so it read both, and always the `upsert` first.
 
-**The fix.** Before it changes a mapping for a request with such an update, the gateway asks whether the document exists, and reads first what would be stored (`upserts_that_will_patch`).
+**The fix.** Before it changes a mapping for a request with such an update, the gateway asks whether the document exists, and reads first what would be stored (`which_upserts_will_patch`).
 The request's own earlier writes count. Both are still mapped, since another client may make or delete the document meanwhile; the type is then that of a moment during the request.
 
 **The test.** `of_a_patch_and_its_upsert_the_one_that_is_stored_chooses_the_types`.
 
-**What it cost.** A read of those ids, only when a mapping is about to grow.
+**What it cost.** A read of those ids, only when a mapping is about to grow, or has refused a document.
+
+## Attacked
+
+A tester of this fix found that the half which is not stored could still get a sound update a 400, now also in three cases that had been taken (`unused_upsert_refuses_a_sound_update.py`). A refusal now has the gateway ask too.
+That half may have any fault for which its partition would refuse it (`Discovery::read_spare`; `the_half_of_an_update_that_is_not_stored_need_not_fit`). A field that only that half has is still mapped by it, as the manual says.

@@ -9,3 +9,9 @@
 **The test.** `what_asks_every_node_keeps_to_its_timeout_while_one_is_silent` failed before. The script holds.
 
 **What it cost.** While a node is silent, they need a `timeout` of about a second or more. The usual 5 s will do.
+
+## Attacked
+
+A tester of this fix found that it made overlapping polls cancel each other's surveys: with a node silent, nine in ten with a `timeout` of 500 ms failed (`polls_cancel_each_others_status.py`). A survey now runs to its end
+whoever gives up (`a_survey_of_the_nodes_outlasts_the_poll_that_began_it`). A poll that has less time than the rest of one survey and the whole of the next still gets a 503.
+Health that had heard nothing by its `timeout` said "red", with no nodes. It is now that 503 too (`a_health_that_has_heard_nothing_is_not_red`).

@@ -138,6 +138,10 @@ pub struct Deadline {
     timeout: OnceLock<Duration>,
 }
 
+pub fn nodes_unheard() -> Failure {
+    ErrorKind::Unavailable.because("not every node was heard within the [timeout]").into()
+}
+
 impl Deadline {
     /// For a request that lay unread for so long.
     pub fn start(unread: Duration) -> Deadline {
@@ -159,8 +163,7 @@ impl Deadline {
 
     /// For what asks every node, and waits for a silent one. To wait for less would have a slow node pass for dead.
     pub async fn hear_nodes<T>(&self, survey: impl Future<Output = T>) -> Result<T> {
-        let late = |_| ErrorKind::Unavailable.because("not every node was heard within the [timeout]").into();
-        tokio::time::timeout(self.left(), survey).await.map_err(late)
+        tokio::time::timeout(self.left(), survey).await.map_err(|_| nodes_unheard())
     }
 
     pub fn meter<'a>(&self, account: &'a Account) -> Meter<'a> {

@@ -85,6 +85,33 @@ impl<'a> Discovery<'a> {
         leave: Leave,
         take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        self.grow(source, true, leave, take_room)
+    }
+
+    /// The same for a source that is not expected to be stored. It may have any fault for which its partition would
+    /// refuse it, were it stored after all.
+    pub fn read_spare(
+        &mut self,
+        source: &[u8],
+        leave: Leave,
+        take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.grow(source, false, leave, take_room).or_else(|error| {
+            let schema = self.grown.as_ref().unwrap_or(self.known);
+            let is_unfit = |error: &Error| error.kind == ErrorKind::BadDocument;
+            let is_harmless =
+                is_unfit(&error) && check_fit(schema, schema.extent(), source, leave).is_err_and(|it| is_unfit(&it));
+            if is_harmless { Ok(()) } else { Err(error) }
+        })
+    }
+
+    fn grow(
+        &mut self,
+        source: &[u8],
+        guards_fractions: bool,
+        leave: Leave,
+        take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let all_known = self.knows_all(&start, &mut yielder);
@@ -110,8 +137,15 @@ impl<'a> Discovery<'a> {
         });
         let before = schema.extent();
         let templates = Templates::of(schema)?;
-        let outcome = Growth { schema, templates: &templates, has_present_rules, yielder, new_longs: Vec::new() }
-            .members("", &mut start.clone());
+        let outcome = Growth {
+            schema,
+            templates: &templates,
+            has_present_rules,
+            yielder,
+            guards_fractions,
+            new_integers: Vec::new(),
+        }
+        .members("", &mut start.clone());
         let weight = self.weight + schema.weight_beyond(before);
         let check = || match check_fit(schema, before, source, leave) {
             Err(error) if !(self.has_precedents && is_too_costly(&error)) => Err(error),
@@ -242,8 +276,9 @@ struct Growth<'a> {
     templates: &'a Templates,
     has_present_rules: bool,
     yielder: Yielder<'a>,
-    /// The fields that have been made `long` only because this source's first value of them is whole.
-    new_longs: Vec<String>,
+    guards_fractions: bool,
+    /// The fields that take only whole numbers just because this source's first value of them is whole.
+    new_integers: Vec<String>,
 }
 
 impl Growth<'_> {
@@ -288,8 +323,8 @@ impl Growth<'_> {
         }
         let as_fraction = (detected.name == "long").then(|| self.choose(path, Detected::fraction())).flatten();
         let Some(definition) = self.choose(path, detected).filter(|_| self.may_map(path)) else { return Ok(()) };
-        if definition["type"] == "long" && as_fraction.is_some_and(|other| other["type"] != "long") {
-            self.new_longs.push(path.into());
+        if self.guards_fractions && is_integer(&definition) && as_fraction.is_some_and(|other| !is_integer(&other)) {
+            self.new_integers.push(path.into());
         }
         self.add(path, definition)
     }
@@ -297,9 +332,8 @@ impl Growth<'_> {
     /// As a `long`, a field would lose the fractions of its very first document, and of every later one.
     fn check_against_first_value(&self, path: &str, cursor: &Cursor) -> Result<(), Error> {
         if cursor.shape() == Shape::Scalar
-            && self.new_longs.iter().any(|it| it == path)
-            && let Scalar::Number(digits) = cursor.clone().scalar()?
-            && digits.parse::<f64>().is_ok_and(|number| number.fract() != 0.0)
+            && self.new_integers.iter().any(|it| it == path)
+            && has_fraction(cursor.clone().scalar()?)
         {
             return Err(bad(format!(
                 "mapper [{}] cannot be changed from type [long] to [float]; map the field first, or give its first value a fraction",
@@ -353,6 +387,19 @@ impl Growth<'_> {
         let by_template = self.templates.definition(path, detected.name, &detected.definition["type"]);
         by_template.or((self.schema.rule_for_unknown(path) == UnknownFields::Add).then_some(detected.definition))
     }
+}
+
+fn is_integer(definition: &Json) -> bool {
+    ["long", "integer", "short", "byte", "unsigned_long"].iter().any(|kind| definition["type"] == *kind)
+}
+
+fn has_fraction(value: Scalar) -> bool {
+    let number = match value {
+        Scalar::Number(digits) => digits.parse::<f64>(),
+        Scalar::String(text) => text.decode().parse(),
+        Scalar::Null | Scalar::Boolean(_) => return false,
+    };
+    number.is_ok_and(|number| number.fract() != 0.0)
 }
 
 fn disables(definition: &Json) -> bool {

@@ -337,10 +337,14 @@ fn a_new_field_is_not_made_a_long_by_a_document_that_has_a_fraction_in_it() {
     let server = Server::start();
     let client = server.client();
     let variants = json!({"variants": [{"price": 10}, {"price": 9.99}]});
-    for document in [variants, json!({"sizes": [1, 2.5]})] {
+    for document in [variants, json!({"sizes": [1, 2.5]}), json!({"sizes": [1, "2.5"]})] {
         refused(client.put("/shop/_doc/1", document), 400, "mapper_parsing_exception", "from type [long] to [float]");
     }
     assert!(properties(&client, "shop").as_object().is_none_or(|fields| fields.is_empty()));
+
+    let narrow = json!([{"narrow": {"match_mapping_type": "long", "mapping": {"type": "integer"}}}]);
+    client.put("/narrow", json!({"mappings": {"dynamic_templates": narrow}})).ok();
+    client.put("/narrow/_doc/1", json!({"sizes": [1, 2.5]})).expect(400);
 
     // Where nothing is cut off, or somebody has asked for a `long`, it is taken.
     client.put("/shop/_doc/1", json!({"sizes": [2.5, 1], "stock": [1, 2.0]})).ok();
@@ -373,4 +377,20 @@ fn of_a_patch_and_its_upsert_the_one_that_is_stored_chooses_the_types() {
     let properties = properties(&client, "shop");
     let types = ["patched", "upserted", "after_index", "after_delete"].map(|field| &properties[field]["type"]);
     assert_eq!(types, ["float", "long", "float", "long"]);
+}
+
+#[test]
+fn the_half_of_an_update_that_is_not_stored_need_not_fit() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop/_doc/there", json!({"title": "Oak"})).ok();
+    for (id, doc, upsert) in [
+        ("there", json!({"size": 42}), json!({"size": "unknown", "views": 0})),
+        ("there", json!({"stock": 1}), json!({"stock": 1, "weights": [10, 9.99]})),
+        ("there", json!({"prices": [9.99, 10]}), json!({"prices": [10, 9.99]})),
+        ("new", json!({"width": "unknown", "likes": 1}), json!({"width": 42})),
+    ] {
+        client.post(&format!("/shop/_update/{id}"), json!({"doc": doc, "upsert": upsert})).ok();
+    }
+    assert_eq!(properties(&client, "shop")["prices"]["type"], "float");
 }

@@ -1,8 +1,9 @@
-use crate::harness::{Client, Cluster, Ports, Server, epochal, wait_until};
+use crate::harness::{Client, Cluster, Ports, Server, epochal, stdout, wait_until};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 /// One scrape.
 pub struct Metrics(String);
@@ -183,6 +184,40 @@ fn what_asks_every_node_keeps_to_its_timeout_while_one_is_silent() {
         });
         wait_until(&format!("{path} is answered"), || client.get(&format!("/{path}")).status == 200);
     }
+}
+
+#[test]
+fn a_survey_of_the_nodes_outlasts_the_poll_that_began_it() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    cluster.freeze(2);
+    // Each turn goes to the poll that has waited longest, and so has less time left than a survey takes.
+    let answered = AtomicUsize::new(0);
+    let poll = || answered.fetch_add(usize::from(client.get("/_epochal/status?timeout=500ms").status == 200), SeqCst);
+    std::thread::scope(|scope| {
+        wait_until("overlapping polls are answered", || {
+            scope.spawn(poll);
+            answered.load(SeqCst) >= 20
+        });
+    });
+}
+
+#[test]
+fn a_health_that_has_heard_nothing_is_not_red() {
+    let cluster = Cluster::start(3);
+    cluster.freeze(2);
+    wait_until("it says so", || cluster.client(0).get("/_cluster/health?timeout=100ms").status == 503);
+}
+
+#[test]
+fn a_gateway_that_hears_no_majority_refuses_a_client_that_sniffs() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    stdout(cluster.run(&["cluster", "down"]));
+    cluster.start_node(0);
+    let sniff = || client.try_send("GET", "/_nodes/_all/http", "");
+    wait_until("it listens", || sniff().is_ok());
+    assert_eq!(sniff().unwrap().status, 503);
 }
 
 #[test]

@@ -25,15 +25,16 @@ impl Gateway {
 
     /// Those of the gateways that answer, by their names. There are none before version 7.
     pub async fn http_addresses(&self) -> Arc<BTreeMap<String, String>> {
-        let gather = async {
-            let roster = self.0.coordinator.roster();
+        let gateway = self.0.clone();
+        let gather = async move {
+            let roster = gateway.coordinator.roster();
             let can_ask = roster.cluster_version >= ClusterVersion::V7;
             let asked = roster.members().filter(|(_, member)| can_ask && member.roles.gateway).map(|(node, member)| {
-                let reply = timeout(PATIENCE, self.0.rpc.call(roster.peer(node), &ReadHttpAddress));
+                let reply = timeout(PATIENCE, gateway.rpc.call(roster.peer(node), &ReadHttpAddress));
                 async move { Some((member.name.clone(), reply.await.ok()?.ok()?)) }
             });
             join_all(asked.collect::<Vec<_>>()).await.into_iter().flatten().collect()
         };
-        self.0.http_addresses.answer(|_| true, gather).await
+        self.0.http_addresses.lasting_answer(&self.0.host, gather).await
     }
 }

@@ -57,7 +57,8 @@ pub struct Health {
 impl Gateway {
     /// A status that was gathered wholly after this call. Callers share it, so that only one is ever being gathered.
     pub async fn shared_status(&self) -> Arc<Status> {
-        self.0.statuses.answer(|_| true, self.status()).await
+        let gateway = self.clone();
+        self.0.statuses.lasting_answer(&self.0.host, async move { gateway.status().await }).await
     }
 
     /// The newest [shared status](Gateway::shared_status), if there has been one.

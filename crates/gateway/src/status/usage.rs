@@ -53,7 +53,8 @@ impl Gateway {
 
     /// Like [`Gateway::shared_status`], for [`Gateway::usage`].
     pub async fn shared_usage(&self) -> Arc<Vec<ReplicaUsage>> {
-        self.0.usages.answer(|_| true, self.usage()).await
+        let gateway = self.clone();
+        self.0.usages.lasting_answer(&self.0.host, async move { gateway.usage().await }).await
     }
 
     /// Of every replica that is open, on every node that answers.

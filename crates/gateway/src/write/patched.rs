@@ -136,18 +136,18 @@ impl Shared {
         Ok(targets.into_values().zip(changes).filter_map(|(target, it)| Some(Intent::Remap(target, it?))).collect())
     }
 
-    /// The positions of the updates that have an `upsert` unlike their patch, and will meet a document all the same.
-    pub(super) async fn upserts_that_will_patch(
+    /// For each update that has an `upsert` unlike its patch, by position: whether it will meet a document.
+    pub(super) async fn which_upserts_will_patch(
         &self,
         writes: &[Write],
         targets: &Targets,
         view: &View,
-    ) -> Result<BTreeSet<u32>, Error> {
+    ) -> Result<BTreeMap<u32, bool>, Error> {
         let has_choice = |write: &Write| match &write.action {
             Action::Update(update) => update.upsert.as_ref().is_some_and(|upsert| *upsert != update.patch),
             _ => false,
         };
-        let mut patching = BTreeSet::new();
+        let mut patching = BTreeMap::new();
         if !writes.iter().any(has_choice) {
             return Ok(patching);
         }
@@ -157,10 +157,9 @@ impl Shared {
         for (write, position) in writes.iter().zip(0..) {
             let (Some((target, _)), Some(id)) = (targets.by_name.get(&write.index), &write.id) else { continue };
             let document = (target.index, id.as_str());
-            match is_there.get(&document).filter(|_| has_choice(write)) {
-                Some(true) => _ = patching.insert(position),
-                None if has_choice(write) => _ = unknown.insert(document, position),
-                _ => {}
+            if has_choice(write) {
+                patching.insert(position, is_there.get(&document) == Some(&true));
+                unknown.extend((!is_there.contains_key(&document)).then_some((document, position)));
             }
             match &write.action {
                 Action::Delete => _ = is_there.insert(document, false),
@@ -178,7 +177,7 @@ impl Shared {
                 continue;
             };
             for (key, document) in found {
-                patching.extend(unknown.remove(&key).filter(|_| document.is_some()));
+                patching.extend(unknown.remove(&key).map(|position| (position, document.is_some())));
             }
         }
         Ok(patching)

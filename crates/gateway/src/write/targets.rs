@@ -12,7 +12,8 @@ use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
 use epochal_model::{
-    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Write, check_index_name,
+    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Update, Write,
+    check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -86,13 +87,14 @@ impl Shared {
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
             let version = self.coordinator.roster().cluster_version;
-            let survey = async |patching: &BTreeSet<u32>| {
+            let survey = async |patching: &BTreeMap<u32, bool>| {
                 let (scratch, deadline) = (account.part(), Deadline::at(deadline));
                 survey(&view.catalog, version, writes, patching, &uncreatable, &scratch, deadline).await
             };
-            let (mut targets, mut needs) = survey(&BTreeSet::new()).await?;
-            if fresh && needs.iter().any(|need| matches!(need, Intent::Remap(..))) {
-                let patching = Box::pin(self.upserts_that_will_patch(writes, &targets, &view));
+            let (mut targets, mut needs) = survey(&BTreeMap::new()).await?;
+            let is_remapping = needs.iter().any(|need| matches!(need, Intent::Remap(..)));
+            if fresh && (is_remapping || targets.refusals.values().any(|error| error.kind == ErrorKind::BadDocument)) {
+                let patching = Box::pin(self.which_upserts_will_patch(writes, &targets, &view));
                 let patching = timeout_at(deadline, patching).await.map_err(|_| out_of_time())??;
                 if !patching.is_empty() {
                     (targets, needs) = survey(&patching).await?;
@@ -150,7 +152,7 @@ async fn survey(
     catalog: &Catalog,
     version: ClusterVersion,
     writes: &[Write],
-    patching: &BTreeSet<u32>,
+    patching: &BTreeMap<u32, bool>,
     uncreatable: &BTreeMap<String, Error>,
     scratch: &Account,
     deadline: Deadline,
@@ -191,7 +193,7 @@ async fn survey(
                 let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
                 work_done += work;
                 in_proportion_to(work, || {
-                    admit(write, patching.contains(&position), index, discovery, &mut room, &leave)
+                    admit(write, patching.get(&position).copied(), index, discovery, &mut room, &leave)
                 })
             }
             (_, Err(error)) => match (error.kind, write.expect) {
@@ -254,7 +256,7 @@ fn until_full(max_bytes: usize) -> impl FnMut(&Intent) -> bool {
 /// Shows a write's documents to `discovery`, which collects the fields that the mapping lacks.
 fn admit(
     write: &Write,
-    will_patch: bool,
+    will_patch: Option<bool>,
     index: &Index,
     discovery: &mut Discovery,
     room: &mut MappingRoom,
@@ -265,9 +267,11 @@ fn admit(
         _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
         _ if matches!(write.expect, Expect::Same(id) if id != index.id) => Err(deleted(&write.index)),
         Action::Index(source) | Action::Create(source) => read(source),
-        // The one that is likely to be stored chooses the types. Only its partition knows for sure, so both are mapped.
-        Action::Update(update) if will_patch => {
-            [&update.patch].into_iter().chain(&update.upsert).try_for_each(|it| read(it))
+        // Only its partition knows for sure which of the two will be stored, so both are mapped.
+        Action::Update(Update { patch, upsert: Some(upsert), .. }) if will_patch.is_some() => {
+            let (stored, spare) = if will_patch == Some(true) { (patch, upsert) } else { (upsert, patch) };
+            read(stored)?;
+            discovery.read_spare(spare, leave, |before, after| room.take(before, after))
         }
         Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| read(it)),
         Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),

@@ -6,7 +6,7 @@ use crate::in_proportion_to;
 use crate::manage::selection::Selection;
 use crate::observe::{describe_progress, role_names, state_name};
 use crate::reply::{Quoted, Reply, emit, separated};
-use crate::request::Request;
+use crate::request::{Request, nodes_unheard};
 use epochal_gateway::Gateway;
 use epochal_model::{CatchUp, MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
 use serde_json::{Value as Json, json};
@@ -207,24 +207,25 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let options = request.read_options(None)?;
     request.finish_without_body()?;
 
-    let mut status = Arc::default();
+    let mut heard = None;
     let mut indexes = index.map(|name| vec![name.to_owned()]);
     let wait = async {
         loop {
-            status = request.gateway.shared_status().await;
+            let status = heard.insert(request.gateway.shared_status().await);
             // It may be an alias, a list or a pattern.
-            if let Some(name) = index.filter(|_| status.available && shards(&status, indexes.as_deref()) == 0) {
+            if let Some(name) = index.filter(|_| status.available && shards(status, indexes.as_deref()) == 0) {
                 let select = |reader| async move { Ok(Selection::default().select(&reader, name)) };
                 let selected = request.read(options, select).await.ok().and_then(|read| read.value.ok());
                 indexes = Some(selected.into_iter().flatten().map(|index| index.name.clone()).collect());
             }
-            if Health::of(&status, indexes.as_deref()) >= wanted && (!must_be_still || status.moves.is_empty()) {
+            if Health::of(status, indexes.as_deref()) >= wanted && (!must_be_still || status.moves.is_empty()) {
                 break;
             }
             sleep(PAUSE_BETWEEN_HEALTH_CHECKS).await;
         }
     };
     let timed_out = timeout(request.deadline.left(), wait).await.is_err();
+    let status = heard.ok_or_else(nodes_unheard)?;
     let body = describe_health(&status, indexes.as_deref(), request.gateway.copies(), timed_out);
     Ok(Reply::new(if timed_out { 408 } else { 200 }, body.to_string().into_bytes()))
 }

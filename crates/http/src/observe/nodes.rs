@@ -4,7 +4,7 @@ use super::cluster::{API_VERSION, CLUSTER_NAME};
 use crate::failure::{Failure, Result};
 use crate::reply::Reply;
 use crate::request::Request;
-use epochal_model::{Member, NodeState, Pattern};
+use epochal_model::{ErrorKind, Member, NodeState, Pattern};
 use futures::future::join;
 use hyper::header::HOST;
 use serde_json::{Map, Value as Json, json};
@@ -50,8 +50,17 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
 
     let survey = join(request.gateway.shared_status(), request.gateway.http_addresses());
     let (status, addresses) = request.deadline.hear_nodes(survey).await?;
+    // A client that sniffs keeps only the gateways that it is told of, and a refusal leaves it those that it has.
+    let members = || status.nodes.iter().filter(|node| node.member.roles.coordinator);
+    let is_with_majority =
+        2 * members().filter(|node| node.state != NodeState::Unreachable).count() > members().count();
+    if status.nodes.is_empty() || parts.last() == Some(&"http") && !is_with_majority {
+        return Err(ErrorKind::Unavailable
+            .because("this gateway cannot tell which nodes there are, as it hears no majority of the coordinator")
+            .into());
+    }
     let reached_by = request.headers.get(HOST).and_then(|it| it.to_str().ok());
-    // A client that sniffs keeps only the addresses that it is told. Behind a proxy, it can reach none but the proxy's.
+    // Behind a proxy, it can reach none but the proxy's.
     let is_direct = reached_by.zip(addresses.get(own_name)).is_some_and(|(used, own)| is_same_address(used, own));
 
     let mut nodes = Map::new();
