@@ -5,12 +5,13 @@
 
 **The cause.** A field's first value chose its type, and the others were coerced to it.
 
-**The fix.** A document is refused, as by OpenSearch, if it would make a field a `long` and has a fraction in it. That is not so where a template asks for a `long` whatever the value.
+**The fix.** If any of a document's values of a new field has a fraction, the field is mapped as if that one had come first.
 
 **The test.** `a_new_field_is_not_made_a_long_by_a_document_that_has_a_fraction_in_it`.
 
-**What it cost.** That 400. `[9.99, 10]` and `[1, 2.0]` lose nothing and are still taken, though OpenSearch refuses the first.
+**What it cost.** Such a document is read once more. We take it, as we always took `[9.99, 10]`, where OpenSearch refuses both.
 
 ## Attacked
 
-A tester of this fix found that a template which makes whole numbers an `integer` went around it, and so did a quoted `"9.99"` (`template_for_integers_cuts_fractions.py`). It now holds for both, and for every whole type.
+The first fix refused the document, as OpenSearch does. A tester of it found three ways around: a template that makes whole numbers an `integer`, a quoted `"9.99"` (`template_for_integers_cuts_fractions.py`),
+and a bulk whose next document mapped the `long` after all, so that the first was then taken (`bulk_cuts_a_first_documents_fractions.py`). Choosing the right type has no such order to keep, and refuses nothing that was taken before.

@@ -11,3 +11,7 @@ relative, or shared with a copy of the cluster's directory.
 **The test.** `replace_empties_the_directory_that_a_node_uses_or_says_why_not`.
 
 **What it cost.** Nothing.
+
+## Attacked
+
+A tester of this fix found that it still failed on a disk's `lost+found`, unless run as root (`replace_fails_on_lost_and_found.py`). That is now passed over. `cluster remove` also left the data in a configured `dir`, and now says so.

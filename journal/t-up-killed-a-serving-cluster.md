@@ -10,3 +10,8 @@ killed all of them (`tools/reproducers/up_kills_a_serving_cluster.py`). Such a c
 **The test.** `an_up_that_fails_stops_no_node_of_a_cluster_whose_first_up_was_interrupted`.
 
 **What it cost.** A second `up` of a cluster that was half founded leaves its nodes running if it fails.
+
+## Attacked
+
+A tester of this fix found an older bug in the same case: Ctrl-C between starting a node and writing its pid left one that no command could stop (`interrupted_up_leaves_a_node_without_a_pid.py`).
+Such a node is now found by its standard input, which is that file (`a_node_whose_pid_was_never_written_is_stopped_all_the_same`).

@@ -244,9 +244,10 @@ fn replace_empties_the_directory_that_a_node_uses_or_says_why_not() {
     fs::remove_dir_all(data).unwrap();
     std::os::unix::fs::symlink(disk.path(), data).unwrap();
     fs::write(disk.path().join("old"), "").unwrap();
+    fs::create_dir(disk.path().join("lost+found")).unwrap();
     cluster.up();
     stdout(cluster.run(&["cluster", "replace", "c1"]));
-    assert!(data.is_symlink() && !disk.path().join("old").exists());
+    assert!(data.is_symlink() && !disk.path().join("old").exists() && disk.path().join("lost+found").exists());
     stdout(cluster.run(&["cluster", "down"]));
 }
 

@@ -99,6 +99,16 @@ fn an_up_that_fails_stops_no_node_of_a_cluster_whose_first_up_was_interrupted() 
 }
 
 #[test]
+fn a_node_whose_pid_was_never_written_is_stopped_all_the_same() {
+    let cluster = Cluster::start(3);
+    let (path, pid) = (cluster.dir.path().join("run/b1.pid"), cluster.nodes()[1].pid.unwrap());
+    std::fs::write(&path, "").unwrap();
+    let down = cluster.run(&["cluster", "down"]);
+    std::fs::write(&path, pid.to_string()).unwrap();
+    stdout(down);
+}
+
+#[test]
 fn a_node_is_told_to_found_a_cluster_by_its_environment() {
     let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
     let [http, listen] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.first + offset));

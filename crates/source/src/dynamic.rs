@@ -12,6 +12,7 @@ use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{Error, ErrorKind, Extent, Field, MappingChange, Schema, UnknownFields};
 use serde_json::{Value as Json, json};
+use std::collections::BTreeSet;
 
 /// So many keys or values are read between two requests for leave.
 const ITEMS_AT_A_STRETCH: u32 = 1024;
@@ -85,33 +86,6 @@ impl<'a> Discovery<'a> {
         leave: Leave,
         take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        self.grow(source, true, leave, take_room)
-    }
-
-    /// The same for a source that is not expected to be stored. It may have any fault for which its partition would
-    /// refuse it, were it stored after all.
-    pub fn read_spare(
-        &mut self,
-        source: &[u8],
-        leave: Leave,
-        take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        self.grow(source, false, leave, take_room).or_else(|error| {
-            let schema = self.grown.as_ref().unwrap_or(self.known);
-            let is_unfit = |error: &Error| error.kind == ErrorKind::BadDocument;
-            let is_harmless =
-                is_unfit(&error) && check_fit(schema, schema.extent(), source, leave).is_err_and(|it| is_unfit(&it));
-            if is_harmless { Ok(()) } else { Err(error) }
-        })
-    }
-
-    fn grow(
-        &mut self,
-        source: &[u8],
-        guards_fractions: bool,
-        leave: Leave,
-        take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
-    ) -> Result<(), Error> {
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let all_known = self.knows_all(&start, &mut yielder);
@@ -137,15 +111,14 @@ impl<'a> Discovery<'a> {
         });
         let before = schema.extent();
         let templates = Templates::of(schema)?;
-        let outcome = Growth {
-            schema,
-            templates: &templates,
-            has_present_rules,
-            yielder,
-            guards_fractions,
-            new_integers: Vec::new(),
+        let (whole, fractional) = Default::default();
+        let mut growth = Growth { schema, templates: &templates, has_present_rules, yielder, whole, fractional };
+        let mut outcome = growth.members("", &mut start.clone());
+        // As a `long`, a field would lose the fractions of its very first document, and of every later one.
+        if outcome.is_ok() && !growth.fractional.is_empty() {
+            growth.schema.truncate(before);
+            outcome = growth.members("", &mut start.clone());
         }
-        .members("", &mut start.clone());
         let weight = self.weight + schema.weight_beyond(before);
         let check = || match check_fit(schema, before, source, leave) {
             Err(error) if !(self.has_precedents && is_too_costly(&error)) => Err(error),
@@ -153,6 +126,23 @@ impl<'a> Discovery<'a> {
         };
         let outcome = outcome.and_then(|()| if schema.extent() != before { check() } else { Ok(()) });
         outcome.map(|()| self.weight = weight).inspect_err(|_| schema.truncate(before))
+    }
+
+    /// The same for a source that is not expected to be stored. It may have any fault for which its partition would
+    /// refuse it, were it stored after all.
+    pub fn read_spare(
+        &mut self,
+        source: &[u8],
+        leave: Leave,
+        take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.read_with_leave(source, leave, take_room).or_else(|error| {
+            let schema = self.grown.as_ref().unwrap_or(self.known);
+            let is_unfit = |error: &Error| error.kind == ErrorKind::BadDocument;
+            let is_harmless =
+                is_unfit(&error) && check_fit(schema, schema.extent(), source, leave).is_err_and(|it| is_unfit(&it));
+            if is_harmless { Ok(()) } else { Err(error) }
+        })
     }
 
     /// Whether it takes more than a glance to tell that a source would add nothing.
@@ -276,9 +266,10 @@ struct Growth<'a> {
     templates: &'a Templates,
     has_present_rules: bool,
     yielder: Yielder<'a>,
-    guards_fractions: bool,
-    /// The fields that take only whole numbers just because this source's first value of them is whole.
-    new_integers: Vec<String>,
+    /// The new fields whose first value is a whole number.
+    whole: BTreeSet<String>,
+    /// Those of them that have a fraction further on.
+    fractional: BTreeSet<String>,
 }
 
 impl Growth<'_> {
@@ -310,10 +301,14 @@ impl Growth<'_> {
     fn map_if_unknown(&mut self, path: &str, cursor: &Cursor) -> Result<(), Error> {
         self.yielder.tick()?;
         if !self.may_map(path) {
-            return self.check_against_first_value(path, cursor);
+            if cursor.shape() == Shape::Scalar && self.whole.contains(path) && has_fraction(cursor.clone().scalar()?) {
+                self.fractional.insert(path.into());
+            }
+            return Ok(());
         }
         check_path(&self.schema.fields, path)?;
         let detected = match cursor.shape() {
+            Shape::Scalar if self.fractional.contains(path) => Some(Detected::fraction()),
             Shape::Scalar => detect(cursor.clone().scalar()?),
             _ => Some(Detected::object()),
         };
@@ -321,26 +316,10 @@ impl Growth<'_> {
         if !self.map_parents(path)? {
             return Ok(());
         }
-        let as_fraction = (detected.name == "long").then(|| self.choose(path, Detected::fraction())).flatten();
+        let may_be_fractional = detected.name == "long" && self.choose(path, Detected::fraction()).is_some();
         let Some(definition) = self.choose(path, detected).filter(|_| self.may_map(path)) else { return Ok(()) };
-        if self.guards_fractions && is_integer(&definition) && as_fraction.is_some_and(|other| !is_integer(&other)) {
-            self.new_integers.push(path.into());
-        }
+        self.whole.extend(may_be_fractional.then(|| path.to_owned()));
         self.add(path, definition)
-    }
-
-    /// As a `long`, a field would lose the fractions of its very first document, and of every later one.
-    fn check_against_first_value(&self, path: &str, cursor: &Cursor) -> Result<(), Error> {
-        if cursor.shape() == Shape::Scalar
-            && self.new_integers.iter().any(|it| it == path)
-            && has_fraction(cursor.clone().scalar()?)
-        {
-            return Err(bad(format!(
-                "mapper [{}] cannot be changed from type [long] to [float]; map the field first, or give its first value a fraction",
-                excerpt(path)
-            )));
-        }
-        Ok(())
     }
 
     /// A dotted key, or a copy, brings objects that the source does not spell out. Tells whether all are there now.
@@ -387,10 +366,6 @@ impl Growth<'_> {
         let by_template = self.templates.definition(path, detected.name, &detected.definition["type"]);
         by_template.or((self.schema.rule_for_unknown(path) == UnknownFields::Add).then_some(detected.definition))
     }
-}
-
-fn is_integer(definition: &Json) -> bool {
-    ["long", "integer", "short", "byte", "unsigned_long"].iter().any(|kind| definition["type"] == *kind)
 }
 
 fn has_fraction(value: Scalar) -> bool {

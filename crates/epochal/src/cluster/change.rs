@@ -64,7 +64,13 @@ impl Cluster {
         leaving.iter().try_for_each(|node| self.stop(node))?;
         self.nodes.retain(|node| !names.contains(&node.name));
         self.dir.write_manifest(&self.nodes, &lock)?;
-        names.iter().try_for_each(|name| self.dir.forget(name, &lock))
+        for name in names {
+            if let Some(dir) = Settings::read(&self.dir.config(name))?.dir {
+                eprintln!("the data of {name} is left in {}, which its settings named", dir.display());
+            }
+            self.dir.forget(name, &lock)?;
+        }
+        Ok(())
     }
 
     pub(super) fn replace(&mut self, name: &str) -> Result<()> {

@@ -133,6 +133,8 @@ impl Directory {
     pub fn empty(&self, name: &str, _: &Lock) -> Result<()> {
         let data = self.data(name);
         let remove = |entry: DirEntry| match entry.file_type()?.is_dir() {
+            // It is the file system's own, and only root may enter it.
+            true if entry.file_name() == "lost+found" => Ok(()),
             true => fs::remove_dir_all(entry.path()),
             false => fs::remove_file(entry.path()),
         };

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -36,7 +37,17 @@ impl Process {
 
     /// `None` unless it is running.
     pub fn pid(&self) -> Option<i32> {
-        self.is_running().then(|| fs::read_to_string(&self.pid_file).ok()?.parse().ok())?
+        let written = || fs::read_to_string(&self.pid_file).ok()?.parse().ok();
+        self.is_running().then(|| written().or_else(|| self.holder()))?
+    }
+
+    /// Whoever has the file as its standard input. The command that started it may have been interrupted before it wrote.
+    fn holder(&self) -> Option<i32> {
+        let inode = |path: &PathBuf| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
+        let own = inode(&self.pid_file)?;
+        let mut holders =
+            fs::read_dir("/proc").ok()?.flatten().filter(|it| inode(&it.path().join("fd/0")) == Some(own));
+        holders.find_map(|it| it.file_name().to_str()?.parse().ok())
     }
 
     /// Whether it has been sent SIGKILL. Unmapping its memory, or finishing a sync, can still take it seconds.

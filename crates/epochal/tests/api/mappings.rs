@@ -336,22 +336,21 @@ fn a_patch_fails_alone_if_its_document_cannot_be_mapped() {
 fn a_new_field_is_not_made_a_long_by_a_document_that_has_a_fraction_in_it() {
     let server = Server::start();
     let client = server.client();
-    let variants = json!({"variants": [{"price": 10}, {"price": 9.99}]});
-    for document in [variants, json!({"sizes": [1, 2.5]}), json!({"sizes": [1, "2.5"]})] {
-        refused(client.put("/shop/_doc/1", document), 400, "mapper_parsing_exception", "from type [long] to [float]");
-    }
-    assert!(properties(&client, "shop").as_object().is_none_or(|fields| fields.is_empty()));
-
-    let narrow = json!([{"narrow": {"match_mapping_type": "long", "mapping": {"type": "integer"}}}]);
-    client.put("/narrow", json!({"mappings": {"dynamic_templates": narrow}})).ok();
-    client.put("/narrow/_doc/1", json!({"sizes": [1, 2.5]})).expect(400);
-
-    // Where nothing is cut off, or somebody has asked for a `long`, it is taken.
-    client.put("/shop/_doc/1", json!({"sizes": [2.5, 1], "stock": [1, 2.0]})).ok();
-    client.put("/shop/_doc/2", json!({"stock": [1, 2.5]})).ok();
-    let whole = json!([{"whole": {"match": "n", "mapping": {"type": "long"}}}]);
-    client.put("/other", json!({"mappings": {"dynamic_templates": whole}})).ok();
-    client.put("/other/_doc/1", json!({"n": [1, 2.5]})).ok();
+    let templates = json!([
+        {"always": {"match": "count", "mapping": {"type": "long"}}},
+        {"narrow": {"match": "n*", "match_mapping_type": "long", "mapping": {"type": "integer"}}},
+    ]);
+    client.put("/shop", json!({"mappings": {"dynamic_templates": templates}})).ok();
+    let first = json!({
+        "sizes": [1, 2.5], "quoted": [1, "2.5"], "narrow": [1, 2.5], "stock": [1, 2.0], "count": [1, 2.5], "n": [1, 2],
+        "variants": [{"price": 10}, {"price": 9.99}],
+    });
+    let lines = [json!({"index": {}}), first, json!({"index": {}}), json!({"variants": [{"price": 5}]})];
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+    let properties = properties(&client, "shop");
+    let types = ["sizes", "quoted", "narrow", "stock", "count", "n"].map(|field| &properties[field]["type"]);
+    assert_eq!(types, ["float", "float", "float", "long", "long", "integer"]);
+    assert_eq!(ids(&search(&client, json!({"range": {"variants.price": {"gt": 9.5, "lt": 10}}}))).len(), 1);
 }
 
 #[test]
