@@ -99,6 +99,47 @@ fn an_up_that_fails_stops_no_node_of_a_cluster_whose_first_up_was_interrupted() 
 }
 
 #[test]
+fn no_cluster_is_founded_again_once_a_command_has_seen_its_disks() {
+    let cluster = Cluster::start(3);
+    let founding = cluster.dir.path().join("founding");
+    std::fs::write(&founding, "").unwrap();
+    stdout(cluster.run(&["cluster", "down"]));
+    assert!(!founding.exists());
+}
+
+#[test]
+fn a_first_up_that_fails_leaves_the_nodes_that_have_joined() {
+    let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
+    let machines = hosts.map(|_| Cluster::unstarted());
+    let (port, all) = (machines[0].ports.first.to_string(), hosts.join(","));
+    // Three machines never come, so it goes on waiting.
+    let all = format!("{all},127.0.0.4,127.0.0.5,127.0.0.6");
+    let mut ups = [0, 1, 2].map(|at| {
+        let mut up = epochal();
+        up.args([
+            "cluster",
+            "up",
+            "--nodes",
+            "9",
+            "--port",
+            &port,
+            "--machines",
+            &all,
+            "--machine",
+            hosts[at],
+            "--dir",
+        ]);
+        Stopping(up.arg(machines[at].dir.path()).stderr(Stdio::null()).spawn().unwrap())
+    });
+    let has_joined = |name| machines[0].dir.path().join(format!("data/{name}/identity")).exists();
+    wait_until("both of its nodes have joined", || has_joined("a1") && has_joined("a3"));
+    // It starts a node once.
+    machines[0].kill(1);
+    assert!(!ups[0].0.wait().unwrap().success());
+    assert!(machines[0].nodes()[0].pid.is_some());
+}
+
+#[test]
 fn a_node_whose_pid_was_never_written_is_stopped_all_the_same() {
     let cluster = Cluster::start(3);
     let (path, pid) = (cluster.dir.path().join("run/b1.pid"), cluster.nodes()[1].pid.unwrap());

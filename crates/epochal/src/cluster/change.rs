@@ -120,10 +120,6 @@ impl Cluster {
     fn lock_for_change(&mut self) -> Result<Lock> {
         let (cluster, lock) = self.lock()?;
         *self = cluster;
-        // While a disk still shows that it was founded: the change may empty that one.
-        if !self.is_new() {
-            self.dir.end_founding(&lock)?;
-        }
         Ok(lock)
     }
 

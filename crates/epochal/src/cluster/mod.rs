@@ -97,7 +97,12 @@ impl Cluster {
     /// Only a list of nodes that was read under the lock may be acted on, or written back.
     fn lock(&self) -> Result<(Cluster, Lock)> {
         let lock = self.dir.lock()?;
-        Ok((self.reread()?, lock))
+        let cluster = self.reread()?;
+        // While a disk still shows that it was founded. Otherwise a start without the disks would found another.
+        if !cluster.is_new() {
+            self.dir.end_founding(&lock)?;
+        }
+        Ok((cluster, lock))
     }
 
     /// The file alone does not tell, since the first `up` may have been interrupted while its nodes went on.

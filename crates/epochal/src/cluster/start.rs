@@ -20,11 +20,10 @@ impl Cluster {
         if self.urls().iter().any(|url| url.starts_with("https://")) {
             Credentials::get()?;
         }
-        let is_new = self.is_new();
-        match self.start_until_serving(is_new, keep_waiting) {
+        match self.start_until_serving(self.is_new(), keep_waiting) {
             Ok(()) => self.dir.end_founding(&self.dir.lock()?),
-            // Half of a cluster that has never served is of no use to anybody.
-            Err(error) if is_new => self.down().and(Err(error)),
+            // Nodes that have yet to join a cluster are of no use to anybody.
+            Err(error) if self.is_new() => self.down().and(Err(error)),
             Err(error) => Err(error),
         }
     }

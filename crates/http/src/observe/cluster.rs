@@ -10,7 +10,6 @@ use crate::request::{Request, nodes_unheard};
 use epochal_gateway::Gateway;
 use epochal_model::{CatchUp, MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
 use serde_json::{Value as Json, json};
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
