@@ -12,3 +12,13 @@ To take the index over was rejected: nothing tells whether the first command is 
 after deleting the index. It failed without the fix. The script holds.
 
 **What it cost.** The index of a failed copy or restore takes no new fields until it is deleted, or its `~~~` alias is.
+
+## Attacked
+
+A tester of the fix found that a backup made during a copy saved the suspended `"dynamic": false` as the index's own, with `tools/reproducers/backup_launders_an_unfinished_index.py`. Once restored, that index
+passed for finished and ignored new fields for good.
+
+`backup` and `salvage` now mark such an index as `unfinished` in the manifest. `backup` and `restore` name it, and the restored index keeps a `~~~` alias, so it is listed and refuses new fields as the original did.
+To leave it out was rejected, since clients may have written to it. `an_index_that_is_backed_up_during_a_copy_is_restored_as_unfinished` failed without this, and the script holds.
+
+The manifest has one more optional field, which an earlier build ignores and its gateways do not report. An index whose own rules are in force is not marked, and is saved with the documents that it had so far.

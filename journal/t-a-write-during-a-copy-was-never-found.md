@@ -18,6 +18,15 @@ A restore now counts the documents that were acknowledged or that a client had w
 **What it cost.** Such writes get a 400 until the index is full, and for good if the command is killed and its index kept. Each index takes one more change to the catalog, and each request that writes looks through the aliases.
 A gateway of `de33e19` cannot be taught this. If a client deletes a document that has arrived, the count still fails the command, since that cannot be told from a loss.
 
+## Attacked
+
+A tester of the fix found that a document written during a restore was never found by a multi-field, with `tools/reproducers/write_during_a_restore_misses_a_multi_field.py`. The index goes through its earlier
+mappings, in which the field was known but lacked its multi-field, so nothing was refused.
+
+If any field of an earlier mapping differs from that in the last, the alias now says so, by the last character of its name. Until the index has its last mapping, gateways then refuse all documents but the restore's.
+`a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused` failed without this, and the script holds. The cost is a 400 for those writes, for as long as the older documents take to load.
+Deletions are taken, and so are writes to an index that has only gained new fields.
+
 ## What is still open
 
 Both leftovers break a promise.

@@ -12,3 +12,14 @@ by its `_seq_no`. For that, a restoring bulk takes `if_seq_no` together with an 
 
 **What it cost.** A document that the index already has is sent twice, and looked up between. The command needs an upgraded gateway. A deletion has no epoch to look up, so one from up to ten minutes before the copy
 keeps its document out too if its version is higher, which is reported.
+
+## Attacked
+
+A tester of the fix found that a plain `DELETE` was still undone, with `tools/reproducers/copy_brings_back_a_plain_delete.py`. The copy looked at epochs only after a conflict, and its create passed any deletion
+whose version was not higher. A full copy and a restore did the same where their version was higher.
+
+From cluster version 7, a create with an external version conflicts with any deletion that is remembered. Only these commands can send one. The document is reported as left out, and the command fails.
+`a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile` failed without this, and the script holds.
+
+It changes a rule of the partitions, so until the upgrade is finished only a deletion with a higher version is sure to be spared. A deletion from up to ten minutes before `--documents-only` now keeps its document out
+whatever its version, which is reported. So does a deletion of an id that was not there.

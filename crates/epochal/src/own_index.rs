@@ -14,6 +14,8 @@ use serde_json::{Map, Value, json};
 pub struct OwnIndex {
     pub name: String,
     pub alias: String,
+    /// It was so when it was backed up, and keeps its alias to say so.
+    pub stays_unfinished: bool,
     uuid: Value,
 }
 
@@ -23,12 +25,14 @@ pub enum Rules {
     Own,
     /// It ignores them for the sake of the documents that it is being filled with. Gateways refuse them to anybody else.
     Suspended,
+    /// Besides, its fields are not yet as they will be, so gateways refuse all documents but those that it is filled with.
+    Barred,
 }
 
 impl Rules {
     /// See [`Alias::suspends_rules`].
     fn options_of_alias(self) -> Value {
-        if self == Rules::Suspended { json!({"is_write_index": true}) } else { json!({}) }
+        if self == Rules::Own { json!({}) } else { json!({"is_write_index": true}) }
     }
 }
 
@@ -55,10 +59,11 @@ impl Maker {
         if self.made == 0 {
             self.randoms.push(getrandom::u64().map_err(std::io::Error::from)?);
         }
-        self.made = self.made.wrapping_add(1);
+        self.made = (self.made + 1) % Alias::BARRING;
+        let number = if rules == Rules::Barred { self.made | Alias::BARRING } else { self.made };
         let random = *self.randoms.last().expect("one was drawn for the first");
         // Those that are to outlast a failure begin otherwise.
-        Ok(Alias::name_in_restore(if rules == Rules::Own { random } else { !random }, self.made))
+        Ok(Alias::name_in_restore(if rules == Rules::Own { random } else { !random }, number))
     }
 
     /// Makes an index that no template adds to, under a name that was free a moment ago.
@@ -69,7 +74,8 @@ impl Maker {
         mut definition: Value,
         rules: Rules,
     ) -> Result<OwnIndex> {
-        let mut own = OwnIndex { name: name.into(), alias: self.new_alias(rules)?, uuid: Value::Null };
+        let alias = self.new_alias(rules)?;
+        let mut own = OwnIndex { name: name.into(), alias, stays_unfinished: false, uuid: Value::Null };
         definition["aliases"] = json!({&own.alias: rules.options_of_alias()});
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
@@ -148,7 +154,10 @@ pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Va
                 portion.actions.push(json!({"add": index.action(alias, options)}));
             }
             let is_last = left.peek().is_none();
-            portion.actions.extend((!is_last).then(|| json!({"add": index.action(&index.alias, &json!({}))})));
+            if !is_last || index.stays_unfinished {
+                let rules = if index.stays_unfinished { Rules::Suspended } else { Rules::Own };
+                portion.actions.push(json!({"add": index.action(&index.alias, &rules.options_of_alias())}));
+            }
             portions.push(portion);
             if is_last {
                 break;

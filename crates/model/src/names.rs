@@ -21,6 +21,9 @@ impl Alias {
     /// nothing that clients' names are made of.
     const DIGITS: [char; 4] = ['~', '=', '@', '$'];
 
+    /// Set in the number of a name that [bars documents](Alias::bars_documents).
+    pub const BARRING: u16 = 1 << 15;
+
     /// How the names of one restore begin.
     pub fn prefix_of_restore(random: u64) -> String {
         Alias::OF_A_RESTORE.chars().chain(Alias::spell(random, u64::BITS)).collect()
@@ -45,6 +48,11 @@ impl Alias {
     /// Whether it is a restore's, and says that its index ignores unknown fields only for the sake of that restore.
     pub fn suspends_rules(&self) -> bool {
         self.takes_writes == Some(true) && Alias::is_of_a_restore(&self.name)
+    }
+
+    /// Whether it also says that its index's fields are still to change, so that it takes only the restore's documents.
+    pub fn bars_documents(&self) -> bool {
+        self.suspends_rules() && self.name.ends_with(&Alias::DIGITS[2..])
     }
 
     /// Only a pattern that asks for a restore's alias finds it.

@@ -33,6 +33,8 @@ pub struct Discovery<'a> {
     has_precedents: bool,
     /// See [`Discovery::without_rules`].
     lacks_rules: bool,
+    /// See [`Discovery::barred`].
+    is_barred: bool,
     /// Made for the first document that needs more than a glance.
     grown: Option<Schema>,
     /// Of `grown`.
@@ -53,6 +55,7 @@ impl<'a> Discovery<'a> {
             has_present_rules: version >= ClusterVersion::V7,
             has_precedents: false,
             lacks_rules: false,
+            is_barred: false,
             grown: None,
             weight: 0,
             path: String::new(),
@@ -72,6 +75,11 @@ impl<'a> Discovery<'a> {
         Discovery { lacks_rules, ..self }
     }
 
+    /// Tells whether a restore has yet to give the index's fields their multi-fields. Then any source is refused.
+    pub fn barred(self, is_barred: bool) -> Discovery<'a> {
+        Discovery { is_barred, ..self }
+    }
+
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
     /// and must not be written. Any other fault of a document is left for its partition to find.
     pub fn read(&mut self, source: &[u8]) -> Result<(), Error> {
@@ -86,6 +94,10 @@ impl<'a> Discovery<'a> {
         leave: Leave,
         take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        if self.is_barred {
+            return Err(ErrorKind::IllegalArgument
+                .because("the index is still being restored, and takes no documents until it has its last mapping"));
+        }
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let all_known = self.knows_all(&start, &mut yielder);

@@ -157,6 +157,11 @@ impl Catalog {
         self.aliases_at(LATEST).any(suspends) && !Alias::is_of_a_restore(&target.name)
     }
 
+    /// Whether a restore [bars](Alias::bars_documents) the documents of others from an index.
+    pub fn bars_documents(&self, index: IndexId) -> bool {
+        self.aliases_at(LATEST).any(|(alias, id)| id == index && alias.bars_documents())
+    }
+
     pub(crate) fn holds(&self, target: &Target) -> bool {
         let entry = self.entry_for_writes(&target.name);
         entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))

@@ -63,6 +63,9 @@ pub struct SavedIndex {
     /// Those that documents name as their `_mapping`, because they hold fields that were mapped only later.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_mappings: Mappings,
+    /// A restore or a copy had suspended its rules for unknown fields, so the definition lacks them.
+    #[serde(default, rename = "unfinished", skip_serializing_if = "std::ops::Not::not")]
+    pub is_unfinished: bool,
 }
 
 /// By numbers that grow with time.
@@ -71,6 +74,15 @@ pub type Mappings = BTreeMap<u64, Value>;
 impl Manifest {
     pub fn files(&self) -> impl Iterator<Item = &String> {
         self.indexes.values().flat_map(|index| &index.files)
+    }
+
+    pub fn name_unfinished(&self) -> io::Result<()> {
+        self.indexes.iter().filter(|(_, index)| index.is_unfinished).try_for_each(|(name, _)| {
+            writeln!(
+                io::stderr(),
+                "Note: a restore or a copy had not finished {name}. It may lack documents, and once restored takes no new fields."
+            )
+        })
     }
 
     pub fn summary(&self) -> String {

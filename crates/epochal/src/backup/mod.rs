@@ -115,6 +115,7 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
     }
     let manifest = Manifest { format: FORMAT, epoch, after_epoch: None, indexes, templates };
     archive.commit(&manifest, sums)?;
+    manifest.name_unfinished()?;
     Ok(manifest)
 }
 

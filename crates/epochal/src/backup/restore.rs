@@ -35,6 +35,7 @@ pub fn run(Options { from, check, target }: &Options) -> Result<()> {
         archive.read(name, |file| Ok(io::copy(&mut progress.wrap_read(file), &mut io::sink()).map(drop)?))?;
     }
     progress.finish_and_clear();
+    manifest.name_unfinished()?;
     if *check {
         return Ok(writeln!(stdout(), "The backup is whole, and holds {}.", manifest.summary())?);
     }
@@ -152,7 +153,11 @@ fn restore(
             }
             arrived += loader.loaded() + loader.superseded();
         }
-        put_rules_back(gateways, maker, own, &definition["mappings"])?;
+        if index.is_unfinished {
+            own.stays_unfinished = true;
+        } else {
+            put_rules_back(gateways, maker, own, &definition["mappings"])?;
+        }
         if let Some(limits) = definition["settings"]["index"].get("mapping") {
             let body = json!({"mapping": limits}).to_string();
             own.ask(gateways, "PUT", "_settings", &body)?;
@@ -226,19 +231,29 @@ fn create(gateways: &mut Gateways, maker: &mut Maker, name: &str, index: &SavedI
     // These limits come back after the documents, which may be from before they were lowered.
     settings.remove("mapping");
     let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
-    let mut own = maker.create(gateways, name, blank, Rules::Suspended)?;
-    // At once, since clients can write only the fields that it has.
     let (_, mapping, rules) = mappings(index).next().expect("it has its last mapping");
+    let mut own = maker.create(gateways, name, blank, if rules == Rules::Own { Rules::Suspended } else { rules })?;
+    // At once, since clients can write only the fields that it has.
     set_mapping(gateways, maker, &mut own, &mapping, rules)?;
     Ok(own)
 }
 
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.
 fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value, Rules)> {
-    let earlier = index.earlier_mappings.iter();
-    let earlier = earlier.map(|(&number, mapping)| (Some(number), suspend_rules(mapping).0, Rules::Suspended));
     let (last, rules) = suspend_rules(&index.definition["mappings"]);
-    earlier.chain([(None, last, rules)])
+    let earlier = || index.earlier_mappings.iter().map(|(&number, mapping)| (number, suspend_rules(mapping).0));
+    let are_alike = earlier().all(|(_, mapping)| has_its_fields_as_in(&mapping, &last));
+    let until_last = if are_alike { Rules::Suspended } else { Rules::Barred };
+    let rules = if index.is_unfinished { Rules::Suspended } else { rules };
+    earlier().map(move |(number, mapping)| (Some(number), mapping, until_last)).chain([(None, last, rules)])
+}
+
+/// Whether a document with only the fields of an earlier mapping is indexed by it as by a later one.
+fn has_its_fields_as_in(earlier: &Value, later: &Value) -> bool {
+    earlier["properties"].as_object().into_iter().flatten().all(|(name, field)| {
+        let later = &later["properties"][name];
+        if later["properties"].is_object() { has_its_fields_as_in(field, later) } else { field == later }
+    })
 }
 
 fn aliases(index: &SavedIndex) -> impl Iterator<Item = (&String, &Value)> {

@@ -220,7 +220,10 @@ fn save(
         let aliases = remains.catalog.aliases_at(remains.sealed);
         let aliases = aliases.filter(|(alias, _)| indexes.iter().all(|index| index.name != alias.name));
         let definition = epochal_http::backup_definition(index, aliases, COPIES);
-        let saved = SavedIndex { definition, documents: 0, files: Vec::new(), earlier_mappings: BTreeMap::new() };
+        let is_unfinished =
+            remains.catalog.aliases_at(remains.sealed).any(|(alias, id)| id == index.id && alias.suspends_rules());
+        let (documents, files, earlier_mappings) = Default::default();
+        let saved = SavedIndex { definition, documents, files, earlier_mappings, is_unfinished };
         manifest.indexes.insert(index.name.clone(), saved);
     }
     let mut sums = BTreeMap::new();

@@ -5,9 +5,9 @@ use crate::harness::{Client, Cluster, Server, epochal, stdout, wait_until};
 use crate::proxy::{Delivery, Fate, through};
 use epochal_compat::ClusterVersion;
 use serde_json::json;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::channel;
+use std::sync::{Mutex, Once, OnceLock};
 use std::time::{Duration, Instant};
 
 #[test]
@@ -58,6 +58,110 @@ fn a_restore_replaces_nothing_that_a_client_writes_meanwhile() {
     let restored = through(&client, write_first, |url| run("restore", url));
     assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": 2}));
     assert!(String::from_utf8_lossy(&restored.stderr).contains("document already exists"));
+}
+
+#[test]
+fn a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    for (id, version) in [("same", 1), ("higher", 5), ("untouched", 5)] {
+        source.put(&format!("/shop/_doc/{id}?version={version}&version_type=external"), json!({"price": 1})).ok();
+    }
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    let from = format!("{}/shop", source.url);
+    let documents_only = ["import", "--from", &from, "--documents-only"];
+    for command in [&["restore", dir.path().to_str().unwrap()][..], &documents_only[..3], &documents_only] {
+        if command == documents_only {
+            target.put("/shop/_doc/higher", json!({"price": 0})).ok();
+        }
+        let before_bulks = Once::new();
+        let delete = |path: &str| {
+            if path.starts_with("/shop/_bulk") {
+                before_bulks.call_once(|| {
+                    target.delete("/shop/_doc/same");
+                    target.delete("/shop/_doc/higher");
+                });
+            }
+            Fate::Pass
+        };
+        let output = through(&target, delete, |url| epochal().args(command).args(["--url", url]).output().unwrap());
+        let statuses = ["same", "higher", "untouched"].map(|id| target.get(&format!("/shop/_doc/{id}")).status);
+        assert_eq!(statuses, [404, 404, 200], "{command:?}");
+        assert!(complaint(output).contains("was deleted"));
+        target.delete("/shop").ok();
+    }
+}
+
+#[test]
+fn a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused() {
+    let server = Server::start();
+    let client = server.client();
+    let multi_field = json!({"title": {"type": "text", "fields": {"raw": {"type": "keyword"}}}});
+    for (added, is_barred) in [(multi_field, true), (json!({"colour": {"type": "keyword"}}), false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+        client.put("/shop", json!({"mappings": {"dynamic": false, "properties": {"title": {"type": "text"}}}})).ok();
+        client.put("/shop/_doc/old", json!({"title": "Old", "colour": "red"})).ok();
+        client.put("/shop/_mapping", json!({"properties": added})).ok();
+        client.put("/shop/_doc/new", json!({"title": "New"})).ok();
+        stdout(run("backup", &client.url));
+        client.delete("/shop").ok();
+
+        let (taken, taken_before_bulks) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
+        let write = |path: &str| {
+            if client.get("/shop").status == 200 {
+                let reply = client.post("/shop/_doc", json!({"title": "During"}));
+                assert!(reply.status == 201 || reply.text.contains("is still being"), "{}", reply.text);
+                taken.fetch_add((reply.status == 201).into(), Relaxed);
+                if path.starts_with("/shop/_bulk") {
+                    taken_before_bulks.lock().unwrap().push(reply.status == 201);
+                }
+            }
+            Fate::Pass
+        };
+        stdout(through(&client, write, |url| run("restore", url)));
+        let field = if is_barred { "title.raw" } else { "title" };
+        assert_eq!(client.get(&format!("/shop/_count?q={field}:During")).ok()["count"], taken.into_inner());
+        assert_eq!(taken_before_bulks.into_inner().unwrap(), [!is_barred, true]);
+        client.delete("/shop").ok();
+    }
+}
+
+#[test]
+fn an_index_that_is_backed_up_during_a_copy_is_restored_as_unfinished() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    let run = |command| epochal().arg(command).arg(dir.path()).args(["--url", &target.url]).output().unwrap();
+    source.put("/shop/_doc/1", json!({"price": 1})).ok();
+    target.put("/whole/_doc/1", json!({"price": 1})).ok();
+    let backup = OnceLock::new();
+    let back_up = |path: &str| {
+        if path.starts_with("/shop/_bulk") {
+            backup.get_or_init(|| {
+                target.put("/shop/_doc/early", json!({"price": 2})).ok();
+                target.put("/shop/_alias/live", json!({})).ok();
+                run("backup")
+            });
+        }
+        Fate::Pass
+    };
+    let from = format!("{}/shop", source.url);
+    stdout(through(&target, back_up, |url| {
+        epochal().args(["import", "--from", &from, "--url", url]).output().unwrap()
+    }));
+    target.delete("/shop").ok();
+    target.delete("/whole").ok();
+
+    for output in [backup.into_inner().unwrap(), run("restore")] {
+        let notes = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert!(output.status.success() && notes.contains("not finished shop") && !notes.contains("whole"), "{notes}");
+    }
+    assert_eq!(Vec::from_iter(target.get("/_alias/~~~*").ok().as_object().unwrap().keys()), ["shop"]);
+    assert_eq!(target.get("/live/_count").ok()["count"], 1);
+    target.put("/shop/_doc/new", json!({"colour": "red"})).expect(400);
+    target.put("/whole/_doc/new", json!({"colour": "red"})).ok();
 }
 
 /// Restores and copies one index, and has something happen before each request in turn, until the command makes fewer.

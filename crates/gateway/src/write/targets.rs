@@ -184,7 +184,9 @@ async fn survey(
             let (target, index) = catalog.target(name)?;
             let has_precedents = catalog.may_add_what_it_ignored(&target);
             let discovery = Discovery::at(version, &index.schema).with_precedents(has_precedents);
-            let discovery = discovery.without_rules(catalog.lacks_its_rules(&target));
+            let lacks_rules = catalog.lacks_its_rules(&target);
+            let discovery =
+                discovery.without_rules(lacks_rules).barred(lacks_rules && catalog.bars_documents(index.id));
             Ok::<_, Error>((target, &**index, discovery))
         });
         let outcome = match (&write.action, lookup) {

@@ -78,7 +78,11 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
         for index in reader.indexes() {
             let definition = definition(&index, reader.aliases(), copies);
             let documents = search::count_documents(reader, index.clone()).await?;
-            all.insert(index.name.clone(), json!({"definition": definition, "documents": documents}));
+            let mut saved = json!({"definition": definition, "documents": documents});
+            if reader.aliases().any(|(alias, id)| id == index.id && alias.suspends_rules()) {
+                saved["unfinished"] = true.into();
+            }
+            all.insert(index.name.clone(), saved);
         }
         Ok(
             json!({"partitions": reader.partitions()?.count, "indexes": all, "templates": templates(reader.templates())}),

@@ -192,7 +192,13 @@ impl<'a> Edit<'a> {
         // A tombstone is an old version too, but not a live one.
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
-        let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
+        let given = extras.and_then(|extras| extras.version);
+        // Only a restore or a copy creates with a version. Its numbers say nothing of those that a client's deletion got.
+        let is_restored = matches!(item.action, Action::Create(_)) && given.is_some();
+        if is_restored && old.is_some() && live.is_none() && self.head.cluster_version.0 >= ClusterVersion::V7 {
+            return Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, document was deleted")));
+        }
+        let number = next_number(id, old.as_ref(), given)?;
         let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
             Some(source) => {
                 meter.charge(prices::SHOWN_BYTE * source.len()).map(|()| Some(Bytes::copy_from_slice(source)))
