@@ -20,4 +20,4 @@ if the index had gone in between. It now ends after the first.
 ## What is still open
 
 The two siblings that try until their `timeout` break the promise that requests succeed. `tools/reproducers/moving_aliases_starve_scrolls_and_queries.py` is expected to fail: with no fault, a scroll of a pattern got a 503
-while four of its aliases kept moving. The script also sends updates by a query to an index that keeps being replaced. Those mostly lose it after they have begun, and then get the 404, 409 or 504 that the manual describes.
+while four of its aliases kept moving. The script also sends updates by a query to an index that keeps being replaced. On a busy machine one of those got a 503 too. More often they lose the index after they have begun, and get a 404, a 409 or a 504.

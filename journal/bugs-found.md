@@ -570,3 +570,22 @@ Somebody who wrote none of them read the changes to the witness, the fault table
 | In `6e5027c`, the scheduler's test takes 20 ms for cheap and 60 for costly, and not 1 and 20 | As strict, **of a weaker promise.** The threshold went from 5 ms to 50, and the test brackets it more closely than it did. Steps of 5 to 50 ms no longer leave a third of the workers free. |
 | In `a403079`, `tools/amplify` sends a read again if reissuing kept the nodes busy | **Weaker.** The old check blamed a read for the reissuing. But the second attempt was judged only if it timed out too. |
 | `8de148f` mends that | As strict as a check of CPU time can be: the nodes must rest once reissuing ends, and a read that cannot be made to time out again is a finding. It misses work that overruns only during reissuing and ends first. It was read, and not run. |
+
+### Since `bf56941`
+
+A second reader, who wrote none of them, read every line that was changed or removed in a test or a check. **No limit, seed or workload of a fault test has changed.** Three checks were more lenient than they
+had to be, and were tightened. The reader made those changes, and nobody else has read them.
+
+| Change | What the reader found |
+| --- | --- |
+| A reused `Idempotency-Key` under another API key gets a 422 again (`4ef54cc8`) | The old tests demanded that it be applied, which the contract rules out. The new ones are as exact, and cover changes to indexes too. What was given up is an expected failure, and a known issue. |
+| `now` has lost its slack, and three unit tests of that slack are gone (`a4b9deba`) | Stricter: by 150 ms in the simulation and 200 on a real process, and with a second lead of the leader's clock. The unit tests' code is gone, and the stories hold the new rule. |
+| The bound of 100 epochs on an idle cluster that is searched is gone (the same) | It demanded the saving that was the bug, and reads that come together must still share their ticks. **But nothing would have noticed ticks that never end.** `ticks_end_with_the_reads_that_need_them` now does. |
+| The expected failure for a token's 64 random bits is replaced (`eb8edf11`) | **It asks for less, and rightly.** The old one asked what no token with a time can do. The promise is that an id cannot be guessed, and the new one fails unless all the other 23 bits depend on the cluster's number. That this number reaches no client rests on reading alone. |
+| An unfinished copy is deleted and made again, and not filled up (`f046d68c`) | The old test demanded the bug. The count of 251 stays, and three refusals are new. The test of `--partial-source` has a new index for each round, and the same assertions. |
+| A CSV's `3` stays `3`, and is not `3.0` (`2544fccd`) | Both tests demanded the bug. They still compare every byte, and 2.5 must still be found in that column. |
+| The store's model has wide rows (`3fb9cda8`) | As strict. Without them no further random number is drawn, and the columns are written in the same order, so the old seeds tell the old stories. |
+| `open.txt` names another script for A8, and none for E32 (`3fb9cda8`, `33f7d962`) | Neither script's limits or load changed. Both now count as fixed, so they must hold. |
+| `second_try_keeps_the_snapshot.py` accepts a 504 (`f0c86910`) | Rightly: after a 504 a copy may keep its matches, and after a 429 it still may not. **But after a 504 it judged nothing, not even its control.** Now the old match must be updated, the total must agree with what was, and a new key must find the new match. |
+| `every_stale_answer_says_so_in_a_header` (`fcab3b72`) | It is new, and **passed if every reply was a 503.** Now it asks again until five of its six paths have been answered, with the header. The sixth, a table of a missing index, turned out to get a 503 every time, so no test sees a stale 404 of a table. |
+| Waiting for the launcher's lock moved to a function; one more kind of call must not reach the wrong node; `now` on a real process | The same or more. |

@@ -34,8 +34,10 @@ def body(c):
         assert status == 200, answer
         marked = c.must("GET", "/shop/_source/between?timeout=60s").get("mark")
         say(f"the retry with {'the same' if keeps_key else 'a new'} key: total {answer['total']} of 2, and the new match has the mark {marked}")
+        assert c.must("GET", "/shop/_source/large?timeout=60s").get("mark") == (key if keeps_key else name), "the old match was missed"
+        assert answer["total"] == (2 if marked else 1), answer
         c.must("DELETE", "/shop/_doc/between?timeout=60s")
-        return is_refused and marked is None
+        return marked is None and (is_refused or not keeps_key)
 
     text, keyword = {"type": "text"}, {"type": "keyword"}
     c.must("PUT", "/shop?timeout=30s", {"mappings": {"properties": {"text": text, "kind": keyword, "mark": keyword}}})

@@ -315,15 +315,23 @@ fn every_stale_answer_says_so_in_a_header() {
     client.put("/shop/_doc/1?timeout=25s", json!({"price": 1})).ok();
     assert_eq!(client.get("/shop/_source/1?timeout=25s").header("epochal-stale"), None);
 
-    [1, 2].into_iter().for_each(|node| cluster.freeze(node));
     let paths = ["shop/_source/1", "shop/_doc/1", "shop/_mapping", "_alias", "_cat/aliases", "_cat/indices/missing"];
     let ask = |path| client.get(&format!("/{path}?min_epoch=0"));
-    let replies =
-        std::thread::scope(|scope| paths.map(|path| scope.spawn(move || ask(path))).map(|it| it.join().unwrap()));
-    [1, 2].into_iter().for_each(|node| cluster.thaw(node));
-    for reply in replies {
-        assert!(matches!(reply.status, 429 | 503) || reply.header("epochal-stale") == Some("true"), "{}", reply.text);
-    }
+    // A refusal is allowed, and shows nothing. So they are asked again until each has been answered, but for the
+    // last: the minority side does not say that an index is missing.
+    let mut unanswered = paths[..paths.len() - 1].to_vec();
+    wait_until("each has had a stale answer", || {
+        client.get("/shop/_source/1?timeout=25s").ok();
+        [1, 2].into_iter().for_each(|node| cluster.freeze(node));
+        let replies =
+            std::thread::scope(|scope| paths.map(|path| scope.spawn(move || ask(path))).map(|it| it.join().unwrap()));
+        [1, 2].into_iter().for_each(|node| cluster.thaw(node));
+        for (path, reply) in paths.iter().zip(replies).filter(|(_, reply)| !matches!(reply.status, 429 | 503)) {
+            assert_eq!(reply.header("epochal-stale"), Some("true"), "{path}: {}", reply.text);
+            unanswered.retain(|other| other != path);
+        }
+        unanswered.is_empty()
+    });
 }
 
 #[test]

@@ -64,6 +64,19 @@ fn now_is_never_before_a_read_though_the_cluster_is_idle() {
 }
 
 #[test]
+fn ticks_end_with_the_reads_that_need_them() {
+    play(async |simulation| {
+        assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
+        let epoch = async || read_now(simulation, &mut simulation.client(), GATEWAYS[0], Duration::ZERO).await.epoch.0;
+        let first = epoch().await;
+        sleep(10 * SECOND).await;
+        // An idle cluster seals one every second or so.
+        let sealed = epoch().await - first;
+        assert!(sealed < 20, "{sealed} epochs");
+    });
+}
+
+#[test]
 fn reads_that_come_together_share_their_ticks() {
     play(async |simulation| {
         let read = async |_| read_now(simulation, &mut simulation.client(), GATEWAYS[0], Duration::ZERO).await.epoch;
