@@ -195,9 +195,12 @@ fn a_survey_of_the_nodes_outlasts_the_poll_that_began_it() {
     let answered = AtomicUsize::new(0);
     let poll = || answered.fetch_add(usize::from(client.get("/_epochal/status?timeout=500ms").status == 200), SeqCst);
     std::thread::scope(|scope| {
-        wait_until("overlapping polls are answered", || {
+        let mut sent = 0;
+        // Two in three arrive in time for the next survey.
+        wait_until("a third of the overlapping polls are answered", || {
             scope.spawn(poll);
-            answered.load(SeqCst) >= 20
+            sent += 1;
+            sent >= 100 && 3 * answered.load(SeqCst) >= sent
         });
     });
 }
