@@ -11,7 +11,7 @@ answered `min_epoch` from a stale snapshot, and looked just like fresh answers.
 
 **What it cost.** Nothing for fresh answers.
 
-## What is still open
+## Attacked
 
-`_open` and `_close` take a `min_epoch`, and on the minority side then answer without the header, which is promised of every such response. They change nothing, so all that can be out of date is whether the index exists
-or has fields. `tools/reproducers/open_and_close_are_stale_without_a_mark.py` is expected to fail. No fix has been tried.
+A tester of this fix found that `_open` and `_close` dropped the snapshot at which they looked the index up, and so the header (`tools/reproducers/open_and_close_are_stale_without_a_mark.py`).
+They now answer as other reads do, and the test has both.

@@ -315,8 +315,20 @@ fn every_stale_answer_says_so_in_a_header() {
     client.put("/shop/_doc/1?timeout=25s", json!({"price": 1})).ok();
     assert_eq!(client.get("/shop/_source/1?timeout=25s").header("epochal-stale"), None);
 
-    let paths = ["shop/_source/1", "shop/_doc/1", "shop/_mapping", "_alias", "_cat/aliases", "_cat/indices/missing"];
-    let ask = |path| client.get(&format!("/{path}?min_epoch=0"));
+    let paths = [
+        "shop/_source/1",
+        "shop/_doc/1",
+        "shop/_mapping",
+        "shop/_open",
+        "shop/_close",
+        "_alias",
+        "_cat/aliases",
+        "_cat/indices/missing",
+    ];
+    let ask = |path: &str| {
+        let method = if ["shop/_open", "shop/_close"].contains(&path) { "POST" } else { "GET" };
+        client.send(method, &format!("/{path}?min_epoch=0"), "")
+    };
     // A refusal is allowed, and shows nothing. So they are asked again until each has been answered, but for the
     // last: the minority side does not say that an index is missing.
     let mut unanswered = paths[..paths.len() - 1].to_vec();

@@ -208,18 +208,21 @@ pub async fn exists(mut request: Request<'_>, name: &str) -> Result<Reply> {
 /// No index is ever closed. Tools close a new one in order to give it analyzers, which it takes here as it is.
 pub async fn close(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
-    if read(&mut request, Some(name), |_, index| index.schema.is_blank()).await?.value?.contains(&false) {
-        return Err(Failure::illegal("[_close] is not supported for an index that has fields"));
-    }
-    request.warnings.add("the index stays open, and takes [analysis] settings for as long as it has no fields");
-    Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": {}})))
+    let are_blank = read(&mut request, Some(name), |_, index| index.schema.is_blank()).await?;
+    Ok(Reply::of_read(are_blank, |are_blank, _| {
+        if are_blank.contains(&false) {
+            return Failure::illegal("[_close] is not supported for an index that has fields").into();
+        }
+        request.warnings.add("the index stays open, and takes [analysis] settings for as long as it has no fields");
+        Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": {}}))
+    }))
 }
 
 /// Has nothing to do, as every index is open.
 pub async fn open(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
-    read(&mut request, Some(name), |_, _| ()).await?.value?;
-    Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true})))
+    let found = read(&mut request, Some(name), |_, _| ()).await?;
+    Ok(Reply::of_read(found, |_, _| Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true}))))
 }
 
 /// Has nothing to do, as an acknowledged write is already visible and durable, and segments merge by themselves.
