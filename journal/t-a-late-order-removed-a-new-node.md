@@ -14,6 +14,14 @@ Every order and every registration makes a later one. A gateway that is told so 
 **What it cost.** A new kind of entry in the coordinator's log and a new answer, from cluster version 7. Until then only the gateway's check holds, so a copy in a frozen member's socket can still be carried out late.
 That includes a `finish-upgrade`, which is then done if every node has become ready.
 
+## Attacked
+
+A tester of the fix found that an order which was held up *before* it reached its gateway was still carried out late, with `tools/reproducers/order_held_on_its_way_is_carried_out.py`. The gateway named the roster
+that it knew when the order arrived. Now the command reads a status first, and names that roster by `if_roster_version`. A later roster gives a 409, and a command that is still waiting then gives its order again.
+
+`an_order_that_is_held_up_before_its_gateway_undoes_no_later_one` failed without this, at versions 6 and 7, and the script holds. Each order costs one more status. A gateway of `de33e19` tells no roster, and is given
+its orders as before. `a_removal_is_not_done_by_a_status_that_is_older_than_its_order` now lets that one more status pass.
+
 ## What is still open
 
 At version 6 that is no mere theory. In `tools/reproducers/late_order_of_version_6_undoes_a_later_one.py`, which is expected to fail, a member that woke put back a copy rate that a later order had replaced.

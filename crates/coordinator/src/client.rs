@@ -306,11 +306,20 @@ impl Client {
     }
 
     /// Has an operator's order recorded, or gives the reason why it cannot be carried out.
-    pub async fn order(&self, order: Order, deadline: Instant) -> Result<Result<(), String>, Unanswered> {
+    /// If a version of the roster is named, it is carried out on no later one.
+    pub async fn order(
+        &self,
+        order: Order,
+        roster_version: Option<u64>,
+        deadline: Instant,
+    ) -> Result<Result<(), String>, Unanswered> {
         let mut fate = Unanswered::NeverSealed;
         // One whose time has run out may have lain in a socket for hours.
         while Instant::now() < deadline {
             let roster = self.roster();
+            if roster_version.is_some_and(|version| version < roster.version) {
+                return Ok(Err(format!("the roster has changed meanwhile, to version {}", roster.version)));
+            }
             if roster.cluster_version < ClusterVersion::V7 {
                 return self.change(Change::Order(order), deadline).await;
             }

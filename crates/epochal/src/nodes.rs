@@ -100,7 +100,7 @@ struct Taken {
 fn order(gateways: &[Client], method: &str, path: &str) -> Result<(Client, Taken)> {
     let mut failures = Vec::new();
     for gateway in gateways {
-        match gateway.send(method, path, "") {
+        match give(gateway, method, path) {
             Ok(taken) => return Ok((gateway.clone(), taken)),
             Err(error) => failures.push(error),
         }
@@ -108,6 +108,21 @@ fn order(gateways: &[Client], method: &str, path: &str) -> Result<(Client, Taken
     // A gateway's refusal says more than another's being down.
     failures.sort_by_key(|error| error.downcast_ref::<Refused>().is_none());
     Err(failures.into_iter().next().unwrap_or_else(|| anyhow!("there is no gateway to ask")))
+}
+
+/// The order names the roster that it is meant for, so that it undoes no later one if it is held up on its way.
+fn give(gateway: &Client, method: &str, path: &str) -> Result<Taken> {
+    let began = Instant::now();
+    loop {
+        let Status { roster_version, .. } = gateway.send("GET", "/_epochal/status", "")?;
+        let joint = if path.contains('?') { '&' } else { '?' };
+        let condition = roster_version.map(|version| format!("{joint}if_roster_version={version}"));
+        let taken = gateway.send(method, &format!("{path}{}", condition.unwrap_or_default()), "");
+        let is_outdated = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Refused { status: 409, .. }));
+        if !taken.as_ref().is_err_and(is_outdated) || began.elapsed() > PATIENCE {
+            return taken;
+        }
+    }
 }
 
 /// Prints the news of the moves and of whatever else is `awaited`, until nothing is left.

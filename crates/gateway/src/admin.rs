@@ -256,7 +256,15 @@ impl Gateway {
 
     /// Has a change to the cluster begun. [`Gateway::status`] shows how it goes on.
     pub async fn order(&self, order: Order, timeout: Duration) -> Result<(), Error> {
-        match self.0.coordinator.order(order, deadline(timeout)).await {
+        self.order_for(None, order, timeout).await
+    }
+
+    /// The same, but a conflict once the roster is past a [version](Gateway::roster_version), if only by this very order.
+    pub async fn order_for(&self, roster_version: Option<u64>, order: Order, timeout: Duration) -> Result<(), Error> {
+        match self.0.coordinator.order(order, roster_version, deadline(timeout)).await {
+            Ok(Err(reason)) if roster_version.is_some_and(|version| version < self.roster_version()) => {
+                Err(ErrorKind::VersionConflict.because(reason))
+            }
             Ok(outcome) => outcome.map_err(|reason| ErrorKind::IllegalArgument.because(reason)),
             Err(Unanswered::NeverSealed | Unanswered::PutOff(_)) => Err(no_majority()),
             Err(Unanswered::Unknown) => Err(outcome_unknown()),

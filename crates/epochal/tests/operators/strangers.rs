@@ -469,13 +469,44 @@ fn an_order_that_one_cluster_has_not_taken_is_not_given_to_another() {
 }
 
 #[test]
+fn an_order_that_is_held_up_before_its_gateway_undoes_no_later_one() {
+    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+        let server = Server::start_at(version);
+        let client = server.client();
+        let set =
+            |rate, url: &str| epochal().args(["nodes", "set", "--copy-rate", rate, "--url", url]).output().unwrap();
+        let rate = || client.get("/_epochal/status").ok()["policy"]["copy_rate"].take();
+        let is_order = |path: &str| path.starts_with("/_epochal/policy");
+        let (hold, held) = channel();
+        let hold_up = |path: &str| if is_order(path) { Fate::HoldUp(hold.clone()) } else { Fate::Pass };
+        stdout(through(&client, hold_up, |url| set("7", &format!("{url},{}", client.url))));
+        stdout(set("8", &client.url));
+        let late = held.recv().unwrap()();
+        assert_eq!((rate(), late.status), (json!(8), 409));
+
+        // A command that is still there gives its order again.
+        let once = Once::new();
+        let overtake = |path: &str| {
+            if is_order(path) {
+                once.call_once(|| drop(stdout(set("9", &client.url))));
+            }
+            Fate::Pass
+        };
+        stdout(through(&client, overtake, |url| set("10", url)));
+        assert_eq!(rate(), 10);
+    }
+}
+
+#[test]
 fn a_removal_is_not_done_by_a_status_that_is_older_than_its_order() {
     let server = Server::start();
     let statuses = AtomicUsize::new(0);
     let decide = |path: &str| match path {
-        "/_epochal/nodes/b2" => Fate::Answer(r#"{"acknowledged": true, "roster_version": 1000000}"#.into()),
+        _ if path.starts_with("/_epochal/nodes/b2") => {
+            Fate::Answer(r#"{"acknowledged": true, "roster_version": 1000000}"#.into())
+        }
         // Only this ends the command's wait.
-        "/_epochal/status" if statuses.fetch_add(1, Relaxed) > 1 => Fate::Refuse(401),
+        "/_epochal/status" if statuses.fetch_add(1, Relaxed) > 2 => Fate::Refuse(401),
         _ => Fate::Pass,
     };
     let remove = |url: &str| epochal().args(["nodes", "remove", "b2", "--url", url]).output().unwrap();

@@ -21,8 +21,9 @@ pub async fn finish_upgrade(request: Request<'_>) -> Result<Reply> {
     give(request, Order::FinishUpgrade).await
 }
 
-async fn give(request: Request<'_>, order: Order) -> Result<Reply> {
+async fn give(mut request: Request<'_>, order: Order) -> Result<Reply> {
+    let roster_version = request.params.number("if_roster_version")?;
     request.finish_without_body()?;
-    request.gateway.order(order, request.deadline.left()).await?;
+    request.gateway.order_for(roster_version, order, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({"acknowledged": true, "roster_version": request.gateway.roster_version()})))
 }
