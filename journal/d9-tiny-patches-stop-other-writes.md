@@ -49,3 +49,13 @@ Two stories in `upgrades.rs` were changed to send a refused patch again, without
 `a_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting` no longer does, nor without the rehearsal, most likely since its requests share slices that are paced as large.
 So `a_tiny_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting` was added, which fails without either. `a_few_writers_of_one_large_document_all_get_their_turns` passed with its
 slices asking less often, and E32's story is the stricter one.
+
+## What is still open
+
+A tester of the fix found that during an upgrade, costly writes through upgraded gateways can stop *all* writes through a gateway of `de33e19`. They keep the debt standing, and that gateway never splits a batch
+that is put off, so its ordinary writes get a 503 with the costly ones. It took 36 patchers of one document of 60 KB; with nine, nothing failed.
+
+To let such a batch take a turn when it asks again, below cluster version 7, was tried. Ordinary writes still waited for seconds, and one of seven got a 503, so that was undone. To let it pass for ordinary may do better,
+and has not been measured. Until then, keep costly writes away from gateways that are not upgraded, or upgrade those first.
+
+`tools/reproducers/old_gateway_stalls_beside_costly_writes.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only its control.
