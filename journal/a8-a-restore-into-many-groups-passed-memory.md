@@ -43,3 +43,10 @@ the first document took 12 s to restore, where a release build had taken 18 s, a
 
 A document that is too large for a node *once* is not helped. One of 10 million postings, which only larger nodes would have let grow so, takes nodes of 768M past that when it is restored:
 `tools/reproducers/outgrown_restore_passes_memory.py`. Nothing there is held twice that could be shared, and its postings [cannot be made over several epochs](a8-what-was-accepted-was-later-refused.md#later-fields-that-multiply-a-document) without another store.
+
+## Attacked
+
+A tester of this fix found that documents just too cheap to be wide rows still take a node of 768M to 850 to 970 MB, when it catches up on sixteen of them in 32 groups (`nearly_wide_rows_pass_memory.py`).
+Each store has its own columns for them, and is held back only once it has three generations to flush, however large those are.
+
+This is open, and no fix has been tried. A lower threshold for a wide row would probably cure it, but gives ordinary documents up to two more segments in each group, which needs measuring first.

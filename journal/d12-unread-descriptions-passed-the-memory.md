@@ -21,3 +21,12 @@ So a client that does not read holds only its place in the list. `filter_path` i
 **The tests.** The test above now demands every shard beside the unread answers, and failed before. `batches_come_to_the_same_as_a_whole_reply_under_any_filter` is for the joints.
 
 **What it cost.** Such an answer is neither indented nor compressed, as was already allowed where memory is short. Its later shards may be of a later status than its first.
+
+## Attacked
+
+A tester of that fix found that the list ended halfway, as a well-formed 200, if a later status had no shards for want of a majority (`streamed_status_is_cut_short.py`). An empty first batch could also make `[,{`.
+
+The batches are now read from a status that the gateway keeps for them. A newer one takes its place only if it has all of its shards, or at least as many, and a status without shards is not sent in batches.
+`a_status_that_is_sent_in_batches_is_whole_though_a_later_one_has_no_shards` is the test. It costs the memory of one more status, on a gateway that has once been short.
+
+The witness took an answer without a `Content-Length` for a lost one. It now also takes one in chunks, whose reader fails unless it sees the last.

@@ -11,3 +11,10 @@ The pages of a backup do go with the downloads. So do a regrouping's lists, thou
 **The tests.** `a_small_write_does_not_queue_behind_its_nodes_feeds_on_a_slow_link` and `a_small_write_does_not_queue_behind_its_gateways_backup_on_a_slow_link`, in `crates/sim/tests/fairness.rs`, failed without the fix.
 
 **What it cost.** One more connection to each document node, from a node that has groups and also a gateway or a member of the coordinator. No message has changed.
+
+## Attacked
+
+A tester of this fix found two more ways (`small_writes_queue_behind_results.py`). At 2 MB/s for each connection, a small write got a 504 beside a get of a document of 10 MB, and beside an update that asked for its source.
+Those replies share connections with what a small write needs, and are asked for in all zones once they are late.
+
+This is open, and no fix has been tried. A gateway does not know beforehand that such a reply will be large, so the replica would have to tell it to ask again on another connection.

@@ -281,6 +281,20 @@ fn of_two_nodes_that_are_replaced_at_once_on_two_machines_one_keeps_its_disk() {
 }
 
 #[test]
+fn a_removed_gateway_refuses_a_client_that_sniffs() {
+    let cluster = Cluster::start(3);
+    let (_gateway, client) = cluster.start_gateway();
+    let sniff = || client.get("/_nodes/_all/http");
+    wait_until("it tells its address", || sniff().text.contains("publish_address"));
+    stdout(cluster.run(&["nodes", "remove", "extra"]));
+    wait_until("it refuses", || {
+        let reply = sniff();
+        assert!(reply.status != 200 || reply.text.contains("publish_address"), "{}", reply.text);
+        reply.status == 503
+    });
+}
+
+#[test]
 fn nodes_that_are_named_with_commas_are_each_waited_for() {
     let cluster = Cluster::start(6);
     // So the replicas of a2 have nowhere to go.

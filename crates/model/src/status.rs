@@ -46,6 +46,8 @@ pub struct Status {
     pub policy: Policy,
     /// Every shard of every index, as far as a replica answered for it.
     pub shards: Vec<ShardStatus>,
+    /// Whether a replica answered for each of them.
+    pub has_all_shards: bool,
     /// The terms that are not simply on their home shards.
     pub split_terms: Vec<SplitStatus>,
 }

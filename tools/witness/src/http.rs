@@ -120,8 +120,8 @@ impl Connection {
 
         connection.set_timeout(patience)?;
         let response = connection.exchange(request, &headers)?;
-        // Without it, an answer that was cut short could pass for a whole one.
-        response.header("content-length").context("no Content-Length")?;
+        // Without either, an answer that was cut short could pass for a whole one. The last chunk has been seen.
+        response.header("content-length").or(response.header("transfer-encoding")).context("no Content-Length")?;
         Ok(Reply {
             status: response.status,
             epoch_header: response.header("epochal-epoch").and_then(|value| value.trim().parse().ok()),

@@ -271,6 +271,45 @@ fn the_limit_on_ignoring_case_spares_cheap_classes_and_backups() {
 }
 
 #[test]
+fn a_status_that_is_sent_in_batches_is_whole_though_a_later_one_has_no_shards() {
+    let (cluster, client) = cramped_shop();
+    for number in 0..120 {
+        client.put(&format!("/{number}{}?timeout=30s", "x".repeat(240)), json!({})).ok();
+    }
+    const ALL: usize = 121 * 240;
+    let shards_in = |status: &str| status.matches(r#""postings_written""#).count();
+    // An answer to HTTP/1.0 has no chunks, and ends with its connection.
+    let ask = || {
+        let mut stream = TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
+        write!(stream, "GET /_epochal/status?timeout=30s HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let read = |mut stream: TcpStream| {
+        let mut text = String::new();
+        stream.read_to_string(&mut text).unwrap();
+        text
+    };
+    let mut unread = Vec::new();
+    wait_until("a status with every shard is sent in batches", || {
+        unread.push(ask());
+        let text = read(ask());
+        !text.contains("content-length") && shards_in(&text) == ALL
+    });
+    let mut slow = None;
+    wait_until("another is begun", || {
+        unread.push(ask());
+        let (stream, mut head) = (ask(), [0; 512]);
+        let length = stream.peek(&mut head).unwrap();
+        slow = Some(stream);
+        length == head.len() && !String::from_utf8_lossy(&head).contains("content-length")
+    });
+    (1..3).for_each(|node| cluster.kill(node));
+    wait_until("a status has no shards", || client.get("/_epochal/status").ok()["shards"] == json!([]));
+    assert_eq!(shards_in(&read(slow.unwrap())), ALL);
+}
+
+#[test]
 fn descriptions_of_many_indexes_that_nobody_reads_stay_within_the_accounts() {
     let (_cluster, client) = cramped_shop();
     let field = |number| (format!("{number}{}", "f".repeat(200)), json!({"type": "keyword"}));

@@ -61,9 +61,17 @@ impl Gateway {
         self.0.statuses.lasting_answer(&self.0.host, async move { gateway.status().await }).await
     }
 
-    /// The newest [shared status](Gateway::shared_status), if there has been one.
-    pub fn last_status(&self) -> Option<Arc<Status>> {
-        self.0.statuses.last()
+    /// Keeps one status for all who are sent theirs bit by bit. It is this one, unless that would lose them shards.
+    pub fn keep_status(&self, status: Arc<Status>) {
+        let mut kept = self.0.kept_status.lock();
+        if status.has_all_shards || status.shards.len() >= kept.shards.len() {
+            *kept = status;
+        }
+    }
+
+    /// See [`Gateway::keep_status`].
+    pub fn kept_status(&self) -> Arc<Status> {
+        self.0.kept_status.lock().clone()
     }
 
     /// The cluster, as far as it answers.
@@ -71,7 +79,7 @@ impl Gateway {
         let gateway = &*self.0;
         let known = gateway.coordinator.roster();
         let healths = self.healths(&known, known.members().map(|(node, _)| node).collect());
-        let ((overviews, mut healths), (shards, split_terms, groups_of_indexes)) =
+        let ((overviews, mut healths), (shards, has_all_shards, split_terms, groups_of_indexes)) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
         // After a pause or a cut, it is the overviews that bring the roster up to date.
         let roster = gateway.coordinator.roster();
@@ -144,6 +152,7 @@ impl Gateway {
             policy: roster.policy,
             progress,
             shards,
+            has_all_shards,
             split_terms,
         }
     }

@@ -13,8 +13,8 @@ use tokio::time::timeout;
 const WORK_FOR_A_SHARD: usize = 128;
 
 impl Shared {
-    /// Also gives the groups that each index is searched in.
-    pub(super) async fn shards(&self) -> (Vec<ShardStatus>, Vec<SplitStatus>, Vec<(String, Grouping)>) {
+    /// Also tells whether those are all, and gives the groups that each index is searched in.
+    pub(super) async fn shards(&self) -> (Vec<ShardStatus>, bool, Vec<SplitStatus>, Vec<(String, Grouping)>) {
         let Ok(Ok(view)) = timeout(PATIENCE, self.watermarks.fresh()).await else { return Default::default() };
         let mut by_group = BTreeMap::<GroupId, Vec<(&Arc<Index>, u32)>>::new();
         let mut splits = Vec::new();
@@ -45,7 +45,9 @@ impl Shared {
             shards
         });
         let groups = view.catalog.indexes_at(view.epoch).map(|index| (index.name.clone(), index.groups));
-        (shards, splits, groups.collect())
+        let are_all =
+            shards.len() == view.catalog.indexes_at(view.epoch).map(|index| index.shards as usize).sum::<usize>();
+        (shards, are_all, splits, groups.collect())
     }
 
     async fn postings_read(&self) -> BTreeMap<(IndexId, u32), u64> {

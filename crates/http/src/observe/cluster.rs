@@ -75,7 +75,8 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
     }));
     let bytes = status.shards.iter().map(|shard| SHARD_BYTES + shard.index.len()).sum();
     // An operator must get all of it even from a gateway that has no room.
-    if request.account.charge(bytes).is_err() {
+    if bytes > 0 && request.account.charge(bytes).is_err() {
+        request.gateway.keep_status(status);
         return Ok(summary.followed_by(batches_of_shards(request.gateway.clone())));
     }
     // There may be a hundred thousand shards, and a tree of them would take many times as much as their text.
@@ -87,18 +88,16 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
     Ok(in_proportion_to(bytes, || summary.extended(extend)))
 }
 
-/// Each is read from the newest status, which the gateway keeps anyway. So a client that is slow keeps none alive.
+/// Each is read from the one status that the gateway keeps for this. So a client that is slow keeps none alive.
 fn batches_of_shards(gateway: Gateway) -> Batches {
     let mut sent: Option<(String, u32)> = None;
     Batches::new(std::iter::from_fn(move || {
-        let status = gateway.last_status()?;
+        let status = gateway.kept_status();
         let is_sent = |it: &ShardStatus| sent.as_ref().is_some_and(|last| (&it.index, it.shard) <= (&last.0, last.1));
         let rest = &status.shards[status.shards.partition_point(is_sent)..];
         let batch = &rest[..rest.len().min(SHARDS_IN_A_BATCH)];
-        if batch.is_empty() && sent.is_some() {
-            return None;
-        }
-        sent = Some(batch.last().map(|last| (last.index.clone(), last.shard)).unwrap_or_default());
+        // The first is never empty, since only a status with shards is kept.
+        sent = Some(batch.last().map(|last| (last.index.clone(), last.shard))?);
         let mut out = b"{".to_vec();
         write_shards(&mut out, batch);
         out.push(b'}');

@@ -63,6 +63,15 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
     // Behind a proxy, it can reach none but the proxy's.
     let is_direct = reached_by.zip(addresses.get(own_name)).is_some_and(|(used, own)| is_same_address(used, own));
 
+    // Its answer would have no address at all.
+    let is_itself_listed =
+        status.nodes.iter().any(|it| it.member.name == own_name && it.state != NodeState::Unreachable);
+    if parts.last() == Some(&"http") && !is_itself_listed {
+        return Err(epochal_model::ErrorKind::Unavailable
+            .because("this gateway is not among the cluster's nodes")
+            .into());
+    }
+
     let mut nodes = Map::new();
     for node in &status.nodes {
         let name = &node.member.name;
