@@ -16,3 +16,6 @@ where it could reach none of them, so it keeps the address that it used. To refu
 
 A tester of this fix found that a gateway which had not yet heard from the coordinator listed no nodes, after which JavaScript's client had nobody left to ask (`restarted_gateway_empties_a_sniffing_client.py`).
 One that hears no majority of the coordinator now refuses `_nodes/_all/http`, which leaves a client its gateways (`a_gateway_that_hears_no_majority_refuses_a_client_that_sniffs`).
+
+The same tester found that a gateway which had been removed, and not yet stopped, listed the others without any address (`removed_gateway_empties_a_sniffing_client.py`).
+One that is not in its own list now refuses too (`a_removed_gateway_refuses_a_client_that_sniffs`). It costs nothing else.

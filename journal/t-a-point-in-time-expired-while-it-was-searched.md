@@ -10,3 +10,11 @@
 **The tests.** `a_pin_outlasts_a_read_that_takes_longer_than_its_keep_alive` and `a_keep_alive_counts_from_the_end_of_a_read` fail without it.
 
 **What it cost.** Some more entries in the coordinator's log for a slow read. No read waits for them.
+
+## Attacked
+
+A tester of this fix found two uses from whose end the keep-alive did not count (`keep_alive_not_from_the_end.py`).
+
+- A search that times out is dropped before it can renew. A pin in use is now renewed every 400 ms, which the coordinator's grace covers (`a_keep_alive_counts_from_the_end_of_a_read_that_is_given_up`).
+  A slow search or a request by a query thus costs the leader as much as a pin in steady use.
+- An `_msearch` renewed for the keep-alive of the opening only before its searches. It now does so afterwards too, unless it fails. Only the script tests that.

@@ -10,3 +10,8 @@ stops at the first short one got 25 of 60 documents, and no error: `tools/reprod
 **The test.** `only_the_last_page_of_a_scroll_of_several_indexes_is_short` failed first.
 
 **What it cost.** Nothing: the same searches are made, in fewer requests.
+
+## Attacked
+
+A tester of this fix found that `"sort": [{"p": "asc", "_doc": "asc"}]` passed for a sort by `_doc` alone (`scroll_of_several_sorted_by_a_field.py`). Its hits were out of order, and had false sort values.
+It now gets the 400 that the manual promises, as `a_scroll_goes_through_several_indexes_if_their_hits_need_no_order` checks.

@@ -13,6 +13,12 @@ Compressing the id would only have moved the limit, and a gateway's own memory w
 **What it cost.** A proposal, a request and a field of the coordinator's state, in version 7. Such a scroll takes one more epoch to begin, which is paced like a change to a mapping of its size, and one more call for each page.
 A member holds up to 16 MB more. Beyond that, and at version 6, the id holds the search as before, and works in a body.
 
+## Attacked
+
+A tester of this fix found that 48 scrolls with searches of 1.9 MB queued at the coordinator, until some got a 503 and others had expired before their first page was sent (`large_scrolls_queue_and_expire.py`).
+The pin is now kept open meanwhile, and a search that is not attached in half of the time that is left goes in the id. That is what it costs: such a scroll has a long id.
+`scrolls_with_large_searches_do_not_expire_while_they_queue_at_the_coordinator` is the test.
+
 ## What is still open
 
 At version 6, and once the 16 MB are used up, the JavaScript client still gets its 414. That the manual says so is no fix. `scroll_id_of_version_6_outgrows_the_url.py` and

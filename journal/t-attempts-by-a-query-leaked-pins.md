@@ -14,6 +14,14 @@ The gateway closes the pins that no bookmark can name, and goes on with that aft
 
 **What it cost.** A field in a bookmark, in version 7. A keyed request takes one epoch less, and no read between its batches. A pin whose gateway dies or is cut off before the first batch still stays for a minute.
 
+## Attacked
+
+A tester of this fix found what the short pin cost (`stalled_keyed_by_query_is_stuck.py`). A gateway that stalled for over a minute before the first batch woke up without its pin. The request ended with a 404, or with a 504 after one batch,
+and every retry was told the same for ten minutes.
+
+The coordinator now refuses a first batch whose pin has gone, and a request that finds its pin gone before any batch starts over. To keep the pin for ten minutes again would have let abandoned keys use up the 300.
+`a_first_batch_whose_pin_has_expired_is_refused_so_that_its_request_can_start_over` is for the coordinator's part, and the script for the whole. It costs one more rule in version 7.
+
 ## What is still open
 
 A point in time whose opening timed out is opened all the same, though its client gets a 503, which means "not applied". Nobody has its id, so it holds one of the 300 for its `keep_alive`,

@@ -47,6 +47,16 @@ fn a_pin_that_is_kept_open_lasts_without_any_read() {
 }
 
 #[test]
+fn a_keep_alive_counts_from_the_end_of_a_read_that_is_given_up() {
+    assert_held_by(|gateway, pit| async move {
+        let keep_alive = Duration::from_secs(16);
+        let read = read(&gateway, PinUse { keep_alive: Some(keep_alive), ..pit }, LONG);
+        timeout(Duration::from_millis(3900), read).await.unwrap_err();
+        sleep(keep_alive).await;
+    });
+}
+
+#[test]
 fn a_keep_alive_counts_from_the_end_of_a_read() {
     assert_held_by(|gateway, pit| async move {
         let keep_alive = Duration::from_secs(16);

@@ -59,6 +59,11 @@ impl State {
             let reason = "another copy of this request has gone further, or its key has expired";
             return Some(Repeat::Refused(ErrorKind::VersionConflict.because(reason)));
         };
+        // A first batch would bind the request to a pin at which it cannot go on. Without one, it can start over.
+        let pin = receipt.bookmark().and_then(|bookmark| bookmark.pin);
+        if receipt.batches.is_empty() && pin.is_some_and(|pin| !self.pin_deadlines.contains_key(&pin)) {
+            return Some(Repeat::Refused(ErrorKind::PinMissing.because("the request's point in time has expired")));
+        }
         let &(body, first) = receipt.batches.get(&key.key)?;
         Some(if body == key.body { Repeat::Of(first) } else { Repeat::Refused(reused()) })
     }

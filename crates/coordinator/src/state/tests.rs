@@ -294,6 +294,18 @@ fn only_the_pin_of_the_bookmark_that_stands_stays_open() {
 }
 
 #[test]
+fn a_first_batch_whose_pin_has_expired_is_refused_so_that_its_request_can_start_over() {
+    let mut request = ByQuery(cluster());
+    let first = request.keep(Bookmark::default()).unwrap();
+    let pin = request.open_pin();
+    let running = request.keep(Bookmark { step: 1, pin, ..first.clone() }).unwrap();
+    pass(&mut request.0, Duration::from_secs(62));
+    assert_eq!(request.write(&running, 1), None);
+    let anew = Bookmark { step: 2, starts_over: true, ..first };
+    assert_eq!(request.keep(anew.clone()), Ok(anew));
+}
+
+#[test]
 fn a_pin_lasts_as_long_as_its_bookmark_once_a_batch_has_followed() {
     let mut request = ByQuery(cluster());
     let first = request.keep(Bookmark::default()).unwrap();

@@ -84,6 +84,8 @@ fn a_scroll_goes_through_several_indexes_if_their_hits_need_no_order() {
     let distinct = BTreeSet::from_iter(all.iter().map(|hit| format!("{}{}", hit["_index"], hit["_id"])));
     assert_eq!((all.len(), distinct.len()), (13, 13));
     refused(client.get("/shop*/_search?scroll=1m&sort=price"), 400, "illegal_argument_exception", "[_doc]");
+    let in_one_object = json!({"sort": [{"price": "asc", "_doc": "asc"}]});
+    refused(client.post("/shop*/_search?scroll=1m", in_one_object), 400, "illegal_argument_exception", "[_doc]");
     assert!(hits(&client.get("/none*/_search?scroll=1m&sort=_doc").ok()).is_empty());
 }
 
@@ -243,6 +245,22 @@ fn the_id_of_a_scroll_fits_in_a_url_however_large_its_search_is() {
     }
     assert_eq!(cluster.client(2).delete(&path(&page)).ok()["num_freed"], 1);
     refused(cluster.client(2).get(&path(&page)), 404, "search_context_missing_exception", "");
+}
+
+#[test]
+fn scrolls_with_large_searches_do_not_expire_while_they_queue_at_the_coordinator() {
+    let (_server, client) = shop();
+    load(&client, "shop", 3);
+    let search = format!(r#"{{"size":1}}{}"#, " ".repeat(1_900_000));
+    let scroll = || {
+        let first = client.send("POST", "/shop/_search?scroll=5s&timeout=120s", &search);
+        if first.status != 429 {
+            let id = json!({"scroll_id": first.ok()["_scroll_id"]});
+            let second = client.post("/_search/scroll?timeout=120s", id);
+            assert!(matches!(second.status, 200 | 429), "{}", second.text);
+        }
+    };
+    std::thread::scope(|scope| (0..80).for_each(|_| drop(scope.spawn(scroll))));
 }
 
 #[test]

@@ -67,9 +67,7 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
     let is_itself_listed =
         status.nodes.iter().any(|it| it.member.name == own_name && it.state != NodeState::Unreachable);
     if parts.last() == Some(&"http") && !is_itself_listed {
-        return Err(epochal_model::ErrorKind::Unavailable
-            .because("this gateway is not among the cluster's nodes")
-            .into());
+        return Err(ErrorKind::Unavailable.because("this gateway is not among the cluster's nodes").into());
     }
 
     let mut nodes = Map::new();

@@ -268,7 +268,7 @@ impl SearchBody {
     pub fn check_scroll_of_several(&self) -> Result<()> {
         let is_unordered = match &self.sort[..] {
             [] => self.query.as_ref().is_none_or(|query| query.get("match_all").is_some()),
-            [key] => key == "_doc" || key.get("_doc").is_some(),
+            [key] => key == "_doc" || key.as_object().is_some_and(|keys| keys.keys().eq(["_doc"])),
             _ => false,
         };
         if !is_unordered || self.aggregations.is_some() || self.suggest.is_some() {

@@ -119,7 +119,8 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Resu
     request.params.finish()?;
     // A search that gives no keep-alive means the one that the pin was opened with, which may be longer still.
     let as_opened = bodies.iter().filter_map(SearchBody::pit).find(|pit| pit.keep_alive.is_none());
-    if as_opened.is_some() && longest.is_some_and(|pit| pit.keep_alive.is_some()) {
+    let as_opened = as_opened.filter(|_| longest.is_some_and(|pit| pit.keep_alive.is_some()));
+    if as_opened.is_some() {
         request.read(ReadOptions { pin: as_opened, ..options }, |_| async { Ok(()) }).await?;
         options.timeout = request.deadline.left();
     }
@@ -139,7 +140,13 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Resu
         let searches = (0..bodies.len()).map(start);
         Ok::<_, Error>(Ok(stream::iter(searches).buffered(CONCURRENT_SEARCHES).try_collect::<Vec<_>>().await?))
     };
-    Ok(Reply::of_read(request.read(options, run_all).await?, |answers, snapshot| {
+    let read = request.read(options, run_all).await?;
+    if as_opened.is_some() {
+        // It counts from the end too. The answers are good whatever comes of this, so they keep half of the time.
+        let options = ReadOptions { min_epoch: None, pin: as_opened, timeout: request.deadline.left() / 2 };
+        let _ = request.read(options, |_| async { Ok(()) }).await;
+    }
+    Ok(Reply::of_read(read, |answers, snapshot| {
         let mut out = Vec::new();
         let took_ms = request.deadline.took_ms();
         emit!(&mut out, r#"{"took":"#, took_ms, r#","responses":["#);

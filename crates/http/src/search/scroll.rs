@@ -59,16 +59,22 @@ struct Id {
 
 impl Id {
     /// For a scroll that has had its first page.
-    async fn new(request: &Request<'_>, scroll: &Scroll, parameters: String) -> Result<Id> {
+    async fn new(request: &Request<'_>, scroll: &Scroll, keep_alive: Duration, parameters: String) -> Result<Id> {
         let mut search = (parameters, String::from_utf8_lossy(&request.body).into_owned());
         let text = serde_json::to_string(&search).expect("plain values serialize");
         let bytes = text.len();
         request.account.charge(bytes * 4)?;
         let mut attached = None;
-        if bytes > MAX_SEARCH_BYTES_IN_ID
-            && request.gateway.attach(scroll.pin(), text.into(), request.deadline.left()).await?
-        {
-            (search, attached) = (Default::default(), Some(bytes));
+        if bytes > MAX_SEARCH_BYTES_IN_ID {
+            // Large searches queue at the coordinator. A long id is better than to lose a page that is ready.
+            let is_attached = tokio::select! {
+                biased;
+                outcome = request.gateway.attach(scroll.pin(), text.into(), request.deadline.left() / 2) => outcome,
+                never = request.gateway.keep_open(scroll.pin(), keep_alive) => match never {},
+            };
+            if is_attached.unwrap_or(false) {
+                (search, attached) = (Default::default(), Some(bytes));
+            }
         }
         Ok(Id { parameters: search.0, body: search.1, attached, now: scroll.now, cursor: scroll.cursor.clone() })
     }
@@ -315,7 +321,7 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
         let nothing = |reader| async move { own_fault(several::run(&reader, body, Vec::new()).await) };
         return Ok(render(&request, request.read(options, nothing).await?, body, None, typed_keys));
     };
-    let id = Id::new(&request, &scroll, parameters).await;
+    let id = Id::new(&request, &scroll, keep_alive, parameters).await;
     let outcome = id.and_then(|id| reply(&request, scroll.pin(), &id, page, &body, typed_keys));
     if outcome.is_err() {
         scroll.close(&request).await;

@@ -90,11 +90,16 @@ impl Run<'_> {
     async fn all_steps(&mut self) -> Result<Reply> {
         let mut stage = Stage::New;
         let mut step = 0;
+        let mut lost_pin = None;
         loop {
             if let Some(key) = self.key {
                 stage = self.keep(key, step, &stage).await?;
                 step = self.bookmark.step;
             }
+            let unused_pin = match &stage {
+                Stage::Running(progress) if progress.counts.batches == 0 => Some(progress.scroll.pin()),
+                _ => None,
+            };
             let next = match stage {
                 Stage::New => self.begin().await,
                 Stage::Running(progress) => holding(self.request, progress.scroll.pin(), self.advance(progress)).await,
@@ -105,6 +110,16 @@ impl Run<'_> {
                 Err(failure) if failure.is_key_reused() => {
                     let reason = "another copy of this request wrote a batch that is too large for this gateway";
                     return Err(ErrorKind::OutcomeUnknown.because(reason).into());
+                }
+                // This gateway has stalled. If a batch was applied after all, the old bookmark stands, and fails again.
+                Err(failure)
+                    if self.key.is_some()
+                        && failure.is_pin_missing()
+                        && unused_pin.is_some()
+                        && unused_pin != lost_pin =>
+                {
+                    lost_pin = unused_pin;
+                    Stage::New
                 }
                 Err(failure) if self.key.is_some() && failure.is_final() => ended(self.truthful(failure).into()),
                 next => next?,
@@ -119,7 +134,8 @@ impl Run<'_> {
         let encode = |stage: &Stage| serde_json::to_vec(stage).expect("plain values serialize");
         let decode = |kept: &Bookmark| serde_json::from_slice::<Stage>(&kept.state).map_err(|_| Failure::panic());
         let pin = if let Stage::Running(progress) = stage { Some(progress.scroll.pin()) } else { None };
-        let own = Bookmark { began: self.bookmark.began, step, starts_over: false, pin, state: encode(stage) };
+        let starts_over = step > 0 && matches!(stage, Stage::New);
+        let own = Bookmark { began: self.bookmark.began, step, starts_over, pin, state: encode(stage) };
         let kept = request.gateway.bookmark(own.clone(), key, request.deadline.left()).await;
         if kept.as_ref().err().is_none_or(|error| error.kind == ErrorKind::OutcomeUnknown) {
             self.own_pin.take_if(|own| Some(*own) == pin);
