@@ -22,7 +22,5 @@ and every retry was told the same for ten minutes.
 The coordinator now refuses a first batch whose pin has gone, and a request that finds its pin gone before any batch starts over. To keep the pin for ten minutes again would have let abandoned keys use up the 300.
 `a_first_batch_whose_pin_has_expired_is_refused_so_that_its_request_can_start_over` is for the coordinator's part, and the script for the whole. It costs one more rule in version 7.
 
-## What is still open
-
-A point in time whose opening timed out is opened all the same, though its client gets a 503, which means "not applied". Nobody has its id, so it holds one of the 300 for its `keep_alive`,
-unless an operator closes it. `tools/reproducers/refused_pit_stays_open.py` is expected to fail: 19 such 503s left 19 open. A scroll's way, to wait in the background and close it, has not been tried for these.
+The same tester found that a client's own point in time stayed open for its `keep_alive` if its opening got a 503 at its timeout (`refused_pit_stays_open.py`). The gateway now waits for that in the background too, and closes it
+(`openings_of_a_point_in_time_that_time_out_leave_none`). One whose gateway dies or is cut off just then still stays until it expires.

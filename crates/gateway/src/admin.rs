@@ -285,7 +285,7 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.0.open_pin(Holder::PointInTime(index.into(), now), keep_alive, deadline(timeout)).await
+        self.open_or_undo_pin(Holder::PointInTime(index.into(), now), keep_alive, timeout).await
     }
 
     /// The same for a scroll, which keeps `now` for itself. So its token is all random, at any cluster version.
@@ -296,7 +296,11 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        let (this, holder, by) = (self.0.clone(), Holder::Scroll(index.into(), now), deadline(timeout));
+        self.open_or_undo_pin(Holder::Scroll(index.into(), now), keep_alive, timeout).await
+    }
+
+    async fn open_or_undo_pin(&self, holder: Holder, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
+        let (this, by) = (self.0.clone(), deadline(timeout));
         let mut opening = Box::pin(async move { this.open_pin(holder, keep_alive, by + HOUSEKEEPING_TIMEOUT).await });
         if let Ok(opened) = timeout_at(by, &mut opening).await {
             return opened;

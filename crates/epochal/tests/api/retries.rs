@@ -203,6 +203,23 @@ fn a_gateway_with_more_memory_finishes_a_request_by_a_query_that_another_began()
 
 /// The timeout grows, so that attempts end at every stage. A pin whose closing is lost lasts for a minute.
 #[test]
+fn openings_of_a_point_in_time_that_time_out_leave_none() {
+    let (_server, client) = shop();
+    for micros in [100, 200, 500, 1000, 2000, 5000].repeat(5) {
+        let reply =
+            client.post(&format!("/shop/_search/point_in_time?keep_alive=1h&timeout={micros}micros"), json!({}));
+        assert!(matches!(reply.status, 200 | 503), "{}", reply.text);
+        if reply.status == 200 {
+            let id = reply.ok()["pit_id"].take();
+            client.send("DELETE", "/_search/point_in_time?timeout=30s", json!({"pit_id": [id]}).to_string()).ok();
+        }
+    }
+    // Whatever was proposed has been decided by then.
+    client.put("/shop/_doc/1?timeout=30s", json!({})).ok();
+    crate::harness::wait_until("none is open", || client.get("/_search/point_in_time/_all").ok()["pits"] == json!([]));
+}
+
+#[test]
 fn attempts_at_a_request_by_a_query_that_time_out_leave_no_point_in_time() {
     let (_server, client) = shop();
     load(&client, "shop", 20, "old");
