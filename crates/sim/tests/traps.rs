@@ -2,7 +2,7 @@
 //!
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
-use epochal_model::{Action, ErrorKind::Unavailable, Expect, NodeState, Write};
+use epochal_model::{Action, ErrorKind::Unavailable, Expect, ExternalVersion, Extras, NodeState, Write};
 use epochal_sim::Condition::{self, Deaf, Down, Frozen, Mute};
 use epochal_sim::Landmark::{CheckpointCopied, PinCopied, Resubmitted, StagerRestarted};
 use epochal_sim::{Client, Shape, Simulation};
@@ -241,6 +241,28 @@ fn a_deleted_documents_version_lasts_ten_minutes_through_lost_disks_and_a_power_
         cluster.shape.nodes().for_each(|node| cluster.strike(node).power_cut());
         sleep(600 * SECOND - deleted.elapsed()).await;
         assert_eq!(version_after(Action::Index("{}".into())).await, 3);
+    });
+}
+
+/// A restore or a copy sends a create with a version, and may come to an id long after a client has deleted it.
+#[test]
+#[should_panic(expected = "the copy has undone a deletion of 12 minutes before")]
+fn a_copy_brings_back_no_document_that_a_client_has_deleted() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |Simulation { cluster, .. }| {
+        let is_applied = async |action, version| {
+            let extras = Some(Extras { version, ..Extras::default() }.into());
+            let write = Write { action, extras, expect: Expect::Nothing, ..Write::reissue("orders", "1".into()) };
+            let outcomes =
+                cluster.run_on(GATEWAYS[0], |it| async move { it.write(vec![write], None, 5 * SECOND).await });
+            outcomes.unwrap().await.unwrap().unwrap().remove(0).result.is_ok()
+        };
+        for minutes in [9, 12] {
+            assert!(is_applied(Action::Index("{}".into()), None).await && is_applied(Action::Delete, None).await);
+            sleep(minutes * 60 * SECOND).await;
+            let version = Some(ExternalVersion { number: 100, may_repeat: false });
+            let is_back = is_applied(Action::Create("{}".into()), version).await;
+            assert!(!is_back, "the copy has undone a deletion of {minutes} minutes before");
+        }
     });
 }
 

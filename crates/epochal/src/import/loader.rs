@@ -118,6 +118,13 @@ impl Cause {
         self.r#type == "version_conflict_engine_exception"
     }
 
+    /// The epoch and the `_seq_no` of the deletion that it conflicts with, which no lookup shows.
+    fn deletion(&self) -> Option<(u64, u64)> {
+        let (_, numbers) = self.reason.strip_suffix("])")?.rsplit_once("the document was deleted (epoch [")?;
+        let (epoch, seq_no) = numbers.split_once("], seqNo [")?;
+        Some((epoch.parse().ok()?, seq_no.parse().ok()?))
+    }
+
     /// It has the type of any other illegal argument, and the manual has clients go by these words.
     fn may_be_of_bulk(&self) -> bool {
         self.is_of_request || self.reason.contains("send smaller bulks")
@@ -426,9 +433,14 @@ impl<'a> Loader<'a> {
         let wanted = Vec::from_iter(conflicts.iter().map(|(document, _)| wanted(&document.action)));
         let mut replacements = Vec::new();
         for ((document, cause), old) in conflicts.into_iter().zip(self.look_up(gateways, json!({"docs": wanted}))?) {
-            if let Lookup { _epoch: Some(epoch), _seq_no: Some(seq_no), _version: Some(version), .. } = old
-                && epoch <= last_epoch
-            {
+            let old = match old {
+                Lookup { _epoch: Some(epoch), _seq_no: Some(seq_no), _version: Some(version), .. } => {
+                    Some((epoch, seq_no, version))
+                }
+                // A deletion with a higher version would have conflicted for that.
+                _ => cause.as_ref().and_then(Cause::deletion).map(|(epoch, seq_no)| (epoch, seq_no, 0)),
+            };
+            if let Some((_, seq_no, version)) = old.filter(|&(epoch, ..)| epoch <= last_epoch) {
                 replacements.push((document.action.in_place_of(seq_no, version), &document.source[..], cause));
             }
         }

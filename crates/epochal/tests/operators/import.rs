@@ -457,6 +457,41 @@ fn fields_that_are_left_out_of_the_source_are_lost_only_by_who_says_so() {
 }
 
 #[test]
+fn a_copy_brings_back_what_was_deleted_before_it_began_and_nothing_that_was_deleted_since() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    for id in ["before", "since", "twice", "absent"] {
+        source.put(&format!("/shop/_doc/{id}?version=5&version_type=external"), json!({"price": 1})).ok();
+    }
+    for id in ["before", "since", "twice"] {
+        target.put(&format!("/shop/_doc/{id}"), json!({"price": 0})).ok();
+    }
+    target.delete("/shop/_doc/before").ok();
+    target.delete("/shop/_doc/twice").ok();
+    let (before_bulks, before_replacement) = (Once::new(), Once::new());
+    let has_looked = AtomicBool::new(false);
+    let delete = |path: &str| {
+        if path.starts_with("/shop/_bulk") {
+            before_bulks.call_once(|| {
+                target.delete("/shop/_doc/since").ok();
+                target.delete("/shop/_doc/absent").expect(404);
+            });
+            if has_looked.load(Relaxed) {
+                before_replacement.call_once(|| drop(target.delete("/shop/_doc/twice").expect(404)));
+            }
+        }
+        has_looked.fetch_or(path.contains("/_mget"), Relaxed);
+        Fate::Pass
+    };
+    let output = through(&target, delete, |url| copy(&source.url, &Client::new(url), &["shop", "--documents-only"]));
+    for id in ["since", "twice", "absent"] {
+        assert_eq!(target.get(&format!("/shop/_doc/{id}")).status, 404, "{id}");
+    }
+    assert_eq!(target.get("/shop/_doc/before").ok()["_version"], 5);
+    assert!(complaint(output).contains("left out: 3"));
+}
+
+#[test]
 fn documents_alone_replace_nothing_that_a_client_writes_meanwhile() {
     for version in [ClusterVersion::V6, ClusterVersion::V7] {
         let servers = [Server::start(), Server::start_at(version)];

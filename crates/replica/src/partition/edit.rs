@@ -192,13 +192,7 @@ impl<'a> Edit<'a> {
         // A tombstone is an old version too, but not a live one.
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
-        let given = extras.and_then(|extras| extras.version);
-        // Only a restore or a copy creates with a version. Its numbers say nothing of those that a client's deletion got.
-        let is_restored = matches!(item.action, Action::Create(_)) && given.is_some();
-        if is_restored && old.is_some() && live.is_none() && self.head.cluster_version.0 >= ClusterVersion::V7 {
-            return Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, document was deleted")));
-        }
-        let number = next_number(id, old.as_ref(), given)?;
+        let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
         let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
             Some(source) => {
                 meter.charge(prices::SHOWN_BYTE * source.len()).map(|()| Some(Bytes::copy_from_slice(source)))
@@ -208,7 +202,9 @@ impl<'a> Edit<'a> {
 
         // What the document becomes, if anything changes.
         let effect = match item.action {
-            _ if !buffers.uncertainty.is_borne_out(item) => decide(item, live, self.head.cluster_version.0, meter)?,
+            _ if !buffers.uncertainty.is_borne_out(item) => {
+                decide(item, old.as_ref(), self.head.cluster_version.0, meter)?
+            }
             Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
             _ => Effect::Delete,
         };
@@ -479,7 +475,7 @@ fn size_if_outgrown(cost: u64) -> Option<u64> {
 
 fn decide<'a>(
     item: &ItemRef<'a>,
-    live: Option<(&Version, &[u8])>,
+    old: Option<&Version>,
     rules: ClusterVersion,
     meter: &CostMeter,
 ) -> Result<Effect<'a>, Error> {
@@ -488,6 +484,21 @@ fn decide<'a>(
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
     let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
     let is_elsewhere = |old: &Version| old.routing.is_some() && old.routing.as_deref() != routing(item);
+    let live = old.and_then(|old| Some((old, old.source.as_deref()?)));
+    // Only a restore or a copy gives a version to a create, or together with a seqNo. It passes no deletion but one that it names.
+    let has_version = item.extras.as_ref().is_some_and(|extras| extras.version.is_some());
+    if let Some(Version { stamp, source: None, .. }) = old.filter(|_| has_version && rules >= ClusterVersion::V7) {
+        match item.action {
+            Action::Create(_) => {
+                return conflict(format!(
+                    "the document was deleted (epoch [{}], seqNo [{}])",
+                    stamp.epoch.0, stamp.seq
+                ));
+            }
+            Action::Index(source) if item.if_seq == Some(stamp.seq) => return Ok(Effect::Store(source.into())),
+            _ => {}
+        }
+    }
     match (item.action.clone(), item.if_seq, live) {
         (Action::Refuse(error), ..) => Err(error),
         (Action::Reissue, _, live) => Ok(Effect::Store(live.ok_or_else(missing)?.1.to_vec().into())),
