@@ -50,3 +50,5 @@ A tester of this fix found that documents just too cheap to be wide rows still t
 Each store has its own columns for them, and is held back only once it has three generations to flush, however large those are.
 
 This is open, and no fix has been tried. A lower threshold for a wide row would probably cure it, but gives ordinary documents up to two more segments in each group, which needs measuring first.
+
+Wide documents were restored, edited and deleted among small ones through kills, freezes, emptied disks, moves, a regrouping and the end of an upgrade from `de33e19`, and 6,000 searches were compared with a cluster of one group; nothing was lost, wrong or stuck.

@@ -9,3 +9,7 @@
 **The test.** `a_line_that_is_sent_again_in_a_smaller_bulk_does_not_replace_a_later_one` failed without the fix.
 
 **What it cost.** Such a document is written twice, which its `_version` shows.
+
+## Attacked
+
+Of 20,000 ids that came twice, the later line won each time, with a node killed meanwhile. A bulk that must be split was only read, not run.

@@ -17,6 +17,12 @@ if the index had gone in between. It now ends after the first.
 
 **What it cost.** Nothing for a scroll that meets no deletion. No format has changed.
 
+## Attacked
+
+Scrolls of aliases, lists and patterns, beside constant deletions and paused nodes, always had a right and fresh first page with an exact total. A later page was right or a 404.
+
+Copies by a query and scrolls ran through an alias that was switched 262 times, each time with its old index deleted. All 1,248 copies without a match got a 200, none with a match was told that it had none, and no scroll mixed two indexes.
+
 ## What is still open
 
 The two siblings that try until their `timeout` break the promise that requests succeed. `tools/reproducers/moving_aliases_starve_scrolls_and_queries.py` is expected to fail: with no fault, a scroll of a pattern got a 503

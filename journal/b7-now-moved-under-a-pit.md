@@ -90,6 +90,8 @@ and for as long as two replicas of a set are down. To answer sooner would take a
 On the minority side such searches end up to a second before others. While clocks disagree, each may need an epoch of its own gateway's. A search that is so slow that its epoch is collected
 then gets a 503. A tick and its outcome each have a field more, in version 7.
 
+Points in time of both releases were searched and listed through old, upgraded and just started gateways, before and after the upgrade was finished. At every upgraded gateway, `now` and `creation_time` stayed those of the opening.
+
 ## Searches that wait
 
 Comparing the documents with those of `de33e19` showed that this cost is a promise made weaker. They let any search stop for at most 100 ms when a zone fails, and go on beside a huge bulk or an epoch that cannot be applied.

@@ -31,6 +31,8 @@ searches that arrived no later. A tick shares an epoch only if that has a time n
 **What it cost.** A field in the coordinator's state and a flag in the watermark, from version 7 on. While one gateway's clock is over 150 ms ahead of the leader's, and for about 6 s after its last write,
 every search that uses `now` at the others waits for a tick.
 
+Under false clocks, pauses and a rolling upgrade, no search had a `now` from before it was sent, by its gateway's clock.
+
 ## The cause, at last
 
 A write that was dated by one gateway's clock, and sent through another whose clock is behind, could still be 150 ms after the first one's `now`.

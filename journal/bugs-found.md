@@ -587,5 +587,9 @@ had to be, and were tightened. The reader made those changes, and nobody else ha
 | The store's model has wide rows (`3fb9cda8`) | As strict. Without them no further random number is drawn, and the columns are written in the same order, so the old seeds tell the old stories. |
 | `open.txt` names another script for A8, and none for E32 (`3fb9cda8`, `33f7d962`) | Neither script's limits or load changed. Both now count as fixed, so they must hold. |
 | `second_try_keeps_the_snapshot.py` accepts a 504 (`f0c86910`) | Rightly: after a 504 a copy may keep its matches, and after a 429 it still may not. **But after a 504 it judged nothing, not even its control.** Now the old match must be updated, the total must agree with what was, and a new key must find the new match. |
-| `every_stale_answer_says_so_in_a_header` (`fcab3b72`) | It is new, and **passed if every reply was a 503.** Now it asks again until five of its six paths have been answered, with the header. The sixth, a table of a missing index, turned out to get a 503 every time, so no test sees a stale 404 of a table. |
+| `every_stale_answer_says_so_in_a_header` (`fcab3b72`) | It is new, and **passed if every reply was a 503.** Now it asks again until all of its paths but one have been answered, with the header. That one, a table of a missing index, turned out to get a 503 every time, so no test sees a stale 404 of a table. |
+| A first document with a fraction makes a `float`, and is no longer refused (`33e54307`) | The old test held the first fix, which the second replaces. Every type is compared, and the fraction must be found. |
+| Overlapping polls are counted by their share (`1db5f1fe`) | Stricter: a third of at least 100, where any 20 would do. |
+| The test of a removal's status lets one more status pass (`c431ec9a`) | As strict. The command now reads one before its order, and the complaint that is demanded is the same. |
+| The witness takes an answer in chunks | As strict for this server. An answer in chunks that is cut short still fails, since the harness waits for the last one. |
 | Waiting for the launcher's lock moved to a function; one more kind of call must not reach the wrong node; `now` on a real process | The same or more. |

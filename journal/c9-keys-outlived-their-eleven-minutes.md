@@ -14,6 +14,8 @@
 
 Nothing held a retry to those 45 s, or to the 60 before: [one that was held up was applied again](a7-a-retry-that-was-held-up-was-applied-again.md).
 
+Keyed writes, index creations and requests by a query were retried through restarted gateways, after 200 s without a majority and a pause of 100 s of the one gateway that stayed up. All 18 retries at 599 s got their first answer, and all 18 at 661 s were taken as new; relays were not tried.
+
 ## Through an outage
 
 **How it showed.** Log time stops while nothing is sealed. After five minutes without the partitions, a key was still taken after eleven. The documents had been reworded to allow that, and now say again what they did.

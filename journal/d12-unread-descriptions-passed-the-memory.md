@@ -30,3 +30,5 @@ The batches are now read from a status that the gateway keeps for them. A newer 
 `a_status_that_is_sent_in_batches_is_whole_though_a_later_one_has_no_shards` is the test. It costs the memory of one more status, on a gateway that has once been short.
 
 The witness took an answer without a `Content-Length` for a lost one. It now also takes one in chunks, whose reader fails unless it sees the last.
+
+A status in batches was whole and well-formed under ten filters, and `epochal status` read it.

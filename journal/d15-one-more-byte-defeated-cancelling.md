@@ -18,6 +18,8 @@ Counts, `_msearch`, `_mget`, gets, scrolls, listings and waiting health checks w
 A search did not end if the client had sent more after it than the sockets hold. The close then waits in the client's kernel behind those bytes, so the gateway cannot tell it from a client that is still there. That gains
 a client nothing over staying connected, and [the manual](../docs/overload.md#expensive-requests) now says so.
 
+Searches, counts and gets ended within seconds of a close behind large or tiny pipelined requests, and writes behind a refused read had true statuses.
+
 ## A close behind megabytes
 
 **How it showed.** A reader who compared the documents with those of `de33e19` found that sentence: a weaker promise, and no fix.

@@ -27,6 +27,8 @@ of 8 MB: `one_api_key_leaves_room_for_the_receipts_of_others`. Clients without A
 
 `Keys::find` was read again with the second try's lookup merged in, not run: no way was found for a change of API key to apply a write twice.
 
+Some 700 keys were sent with two bodies under two API keys, all through a rolling upgrade and its finish. Each was applied at most once, its copies got the same answer, and only the other body got a 422.
+
 ## Undone
 
 **How it showed.** A reader who compared the documents with those of `de33e19` found two promises that the fix had made weaker.

@@ -37,6 +37,8 @@ More writers than can be served at that rate within their timeout are an overloa
 **Nor did it close this one.** On a very busy machine, four runs of a debug build had 14, 27, 0 and 0 refusals. In the last, the debt mostly stayed below the second at which a turn is refused.
 So what is left seems to be that patches come in one at a time, an epoch each, and 48 epochs must take under 4 s. The next thing to try is to let a turn be shared by slices whose excess is small.
 
+Patches, bulks and deletes of large documents through three gateways, also with a node killed, were each applied once and refused no more often than before. [What was found during an upgrade](d9-tiny-patches-stop-other-writes.md#what-is-still-open) is open.
+
 ## Closed
 
 That guess was only a part of it. A list of when each patch was sent, and how long it took, showed four causes. In a release build 39 of 306 patches had a 429.

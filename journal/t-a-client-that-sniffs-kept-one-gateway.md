@@ -14,8 +14,12 @@ where it could reach none of them, so it keeps the address that it used. To refu
 
 ## Attacked
 
+Addresses were right with IPv6, host names and parted roles, and OpenSearch's JavaScript client outlived a rolling restart.
+
 A tester of this fix found that a gateway which had not yet heard from the coordinator listed no nodes, after which JavaScript's client had nobody left to ask (`restarted_gateway_empties_a_sniffing_client.py`).
 One that hears no majority of the coordinator now refuses `_nodes/_all/http`, which leaves a client its gateways (`a_gateway_that_hears_no_majority_refuses_a_client_that_sniffs`).
 
 The same tester found that a gateway which had been removed, and not yet stopped, listed the others without any address (`removed_gateway_empties_a_sniffing_client.py`).
 One that is not in its own list now refuses too (`a_removed_gateway_refuses_a_client_that_sniffs`). It costs nothing else.
+
+In a later attack: no sniff was refused through an upgrade, after a replacement or with one node frozen. With two frozen it was a 503, and a 200 once they woke.

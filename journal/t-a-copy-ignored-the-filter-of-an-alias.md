@@ -10,3 +10,7 @@ Otherwise a part would get the name and the aliases of the whole.
 **The test.** `an_alias_with_a_filter_is_copied_as_it_shows_its_index` failed without the fix. The script holds.
 
 **What it cost.** To copy all that is behind such an alias, the index must be given by its own name.
+
+## Attacked
+
+Only read, not run. By the code, a pattern that matches nothing but a filtered alias would pass the check, and `--check` does not mention the filter.

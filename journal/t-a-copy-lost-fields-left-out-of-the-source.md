@@ -10,3 +10,7 @@ Its copy had that field in its mapping and in no document. The command exited wi
 **The test.** `fields_that_are_left_out_of_the_source_are_lost_only_by_who_says_so` failed without the fix. The script holds.
 
 **What it cost.** One more flag, also where what is left out is only the target of a `copy_to`.
+
+## Attacked
+
+Only read, not run. No way round the check was seen.

@@ -11,3 +11,7 @@ To wait for the `refresh_interval` would prove nothing: it may be -1, and a busy
 **The test.** `a_source_is_refreshed_before_it_is_copied_or_else_is_not_copied` failed without the fix. The script holds.
 
 **What it cost.** One more right at the source, or one more flag.
+
+## Attacked
+
+Only read, since the copies were made from a stand-in that needs no refresh. No way round the refresh was seen.

@@ -10,3 +10,7 @@ the retry got a 400. And the copy of a request that had got that 400 made the in
 **The test.** `the_copy_of_a_new_index_is_answered_alike_whatever_templates_come_and_go` failed without the fix.
 
 **What it cost.** With a key, that 400 takes an epoch.
+
+## Attacked
+
+Copies of 24 kinds of keyed request, sent after the catalog had been put into each of six states, always kept their status and changed nothing. The copy of a refusal may have another `error.type`, or lack its `index`.

@@ -13,3 +13,7 @@ is committed, so one of them would have to be just between acknowledging that wr
 **The test.** `an_answer_that_outlives_its_round_brings_the_roster_with_the_catalog` plays the three members. Without the fix, the gateway takes the old partitions for the owners.
 
 **What it cost.** Nothing.
+
+## Attacked
+
+Only read, and no fault was seen. Its race was not tried on real processes.

@@ -16,6 +16,8 @@ That includes a `finish-upgrade`, which is then done if every node has become re
 
 ## Attacked
 
+Orders in the sockets of paused gateways had no effect, and 300 orders from 30 clients at once were all taken.
+
 A tester of the fix found that an order which was held up *before* it reached its gateway was still carried out late, with `tools/reproducers/order_held_on_its_way_is_carried_out.py`. The gateway named the roster
 that it knew when the order arrived. Now the command reads a status first, and names that roster by `if_roster_version`. A later roster gives a 409, and a command that is still waiting then gives its order again.
 

@@ -9,3 +9,7 @@
 **The test.** `a_list_of_aliases_is_found_only_if_each_of_them_is`.
 
 **What it cost.** Nothing. The 404's body is an error, where OpenSearch's also lists the aliases that it found.
+
+## Attacked
+
+Some thirty lists with patterns, exclusions, `_all`, empty parts and escapes were asked with `GET` and `HEAD`, of all indexes and of one. Nothing was found.

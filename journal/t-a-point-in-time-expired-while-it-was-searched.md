@@ -13,6 +13,8 @@
 
 ## Attacked
 
+After a slow search that succeeded, the whole keep-alive was left.
+
 A tester of this fix found two uses from whose end the keep-alive did not count (`keep_alive_not_from_the_end.py`).
 
 - A search that times out is dropped before it can renew. A pin in use is now renewed every 400 ms, which the coordinator's grace covers (`a_keep_alive_counts_from_the_end_of_a_read_that_is_given_up`).

@@ -15,5 +15,9 @@ And once a batch has been decided, even one that changed nothing, a failure is a
 
 ## Attacked
 
+Some 1,200 keyed requests by a query with short timeouts, a part of them with overlapping copies or beside paused and killed nodes, were each applied once, and all 447 that had first been refused saw what was written in between.
+
 A tester of this fix found another way. A first batch of one very costly document is tried twice. The first try was decided, so no copy could start over, and yet the second try's 429 went to the client.
 The gateway now tells the request that a try was decided, so it waits the 429 out, and gets a 504 if its time ends. The test is `tools/reproducers/second_try_keeps_the_snapshot.py`, which failed first.
+
+In a later attack: the change for second tries was read and its script run once more: a 504, and no 429.

@@ -10,3 +10,7 @@
 **The tests.** `a_pin_outlasts_a_read_that_takes_longer_than_its_keep_alive` fails without it, and so does the script, which takes three minutes. `a_pin_that_is_kept_open_lasts_without_any_read` is for what a request by a query relies on.
 
 **What it cost.** A timer for each read under a pin.
+
+## Attacked
+
+Keyed requests by a query kept their pins through kills, pauses and a gateway's stall of 40 s. A page that takes over a minute to write was not tried again.

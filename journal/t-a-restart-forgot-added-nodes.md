@@ -10,3 +10,7 @@
 **The test.** `commands_that_waited_for_the_lock_know_of_the_nodes_that_were_added_meanwhile`, for `restart`, `down` and `start`.
 
 **What it cost.** Nothing.
+
+## Attacked
+
+Three operators ran `add`, `remove`, `replace`, `restart`, `start` and `up` at random and at once for two minutes, under writes. The list of nodes, the processes and the roster agreed at the end and no write was lost, though the second of two removals of one node ends in a bare "No such file or directory".

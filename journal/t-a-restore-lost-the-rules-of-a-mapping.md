@@ -12,3 +12,7 @@ An `Idempotency-Key` would have done less: it lasts for ten minutes, and only fr
 **The test.** `a_request_of_a_restore_that_arrives_after_its_retry_undoes_nothing`, at cluster versions 6 and 7, failed without the fix. The script holds.
 
 **What it cost.** One more change to the catalog for each index, and for each of its earlier mappings. A copy of a template's request is still applied again if it is over ten minutes late, or at cluster version 6, as any client's is.
+
+## Attacked
+
+A restore's changes and bulks were dropped, left unanswered, and replayed at random during it and after it, at cluster version 7 and beside nodes of the last release; other restores ran through kills and pauses. Mappings, aliases and counts were always those of the backup.

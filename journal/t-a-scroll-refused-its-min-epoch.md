@@ -10,3 +10,7 @@
 **The test.** `a_scroll_waits_for_its_min_epoch`, which failed first.
 
 **What it cost.** One more round of the watermark, for a scroll that begins with a `min_epoch`.
+
+## Attacked
+
+Scrolls with a `min_epoch` up to five epochs ahead, beside switches, deletions and paused nodes, all answered from that epoch or a later one. On the minority side one got a 503.

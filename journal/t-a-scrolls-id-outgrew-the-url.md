@@ -15,6 +15,8 @@ A member holds up to 16 MB more. Beyond that, and at version 6, the id holds the
 
 ## Attacked
 
+Attached searches outlasted kills, pauses and restarts of every node, and a scroll from before an upgrade went on after it.
+
 A tester of this fix found that 48 scrolls with searches of 1.9 MB queued at the coordinator, until some got a 503 and others had expired before their first page was sent (`large_scrolls_queue_and_expire.py`).
 The pin is now kept open meanwhile, and a search that is not attached in half of the time that is left goes in the id. That is what it costs: such a scroll has a long id.
 `scrolls_with_large_searches_do_not_expire_while_they_queue_at_the_coordinator` is the test.

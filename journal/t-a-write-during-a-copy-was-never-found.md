@@ -20,6 +20,8 @@ A gateway of `de33e19` cannot be taught this. If a client deletes a document tha
 
 ## Attacked
 
+In 166 copies and restores with paused nodes, at cluster versions 6 and 7, every write of a new field was refused or found.
+
 A tester of the fix found that a document written during a restore was never found by a multi-field, with `tools/reproducers/write_during_a_restore_misses_a_multi_field.py`. The index goes through its earlier
 mappings, in which the field was known but lacked its multi-field, so nothing was refused.
 
@@ -29,7 +31,7 @@ Deletions are taken, and so are writes to an index that has only gained new fiel
 
 ## What is still open
 
-Both leftovers break a promise.
+Two things are left, and each breaks a promise.
 
 - After a client's delete, a copy says that its index lacks documents, exits with 1, and gives it no aliases. The index is whole. `tools/reproducers/delete_during_a_copy_fails_it.py` is expected to fail. A restore counts in the same way.
 - A gateway of `de33e19` gives a 201 for an unknown field that no search then finds. So upgrade all gateways before clients write to an index that is being filled.

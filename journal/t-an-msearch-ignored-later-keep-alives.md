@@ -9,3 +9,7 @@
 **The test.** `each_search_of_an_msearch_renews_its_point_in_time` failed first.
 
 **What it cost.** One more renewal, if some searches give a `keep_alive` and others do not.
+
+## Attacked
+
+If the longest keep-alive of a slow `_msearch` was the one that its point in time was opened with, it counted from the start of the request, and the next search got a 404. That [has been fixed](t-a-point-in-time-expired-while-it-was-searched.md#attacked).

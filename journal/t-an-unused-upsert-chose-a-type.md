@@ -14,5 +14,9 @@ The request's own earlier writes count. Both are still mapped, since another cli
 
 ## Attacked
 
+Types were right in 266 bulks, sent in a cluster of two releases, through restarts and a pause, and nothing hung while an index was deleted again and again.
+
 A tester of this fix found that the half which is not stored could still get a sound update a 400, now also in three cases that had been taken (`unused_upsert_refuses_a_sound_update.py`). A refusal now has the gateway ask too.
 That half may have any fault for which its partition would refuse it (`Discovery::read_spare`; `the_half_of_an_update_that_is_not_stored_need_not_fit`). A field that only that half has is still mapped by it, as the manual says.
+
+In a later attack: updates whose unused `upsert` did not fit were all taken, in bulks through an upgrade.

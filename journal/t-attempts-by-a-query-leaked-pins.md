@@ -16,6 +16,8 @@ The gateway closes the pins that no bookmark can name, and goes on with that aft
 
 ## Attacked
 
+180 keyed requests, each sent as three copies with short timeouts under kills and pauses, wrote each document once and left no pin.
+
 A tester of this fix found what the short pin cost (`stalled_keyed_by_query_is_stuck.py`). A gateway that stalled for over a minute before the first batch woke up without its pin. The request ended with a 404, or with a 504 after one batch,
 and every retry was told the same for ten minutes.
 

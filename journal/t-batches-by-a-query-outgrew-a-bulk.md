@@ -11,3 +11,7 @@ but a keyed copy at a gateway with more memory could then no longer find the bat
 **The test.** `no_batch_is_larger_than_a_bulk_may_be`, for `_reindex` and `_update_by_query`.
 
 **What it cost.** Large documents take more batches. Pages grow again by an eighth each, so about one in six is read in vain.
+
+## Attacked
+
+Copies and updates of documents of mixed sizes, with and without a key and `max_docs`, gave the right counts. Keyed copies at another gateway got the same answers, and no point in time was left.

@@ -13,3 +13,7 @@ The tester also saw 9.99 cut off in a column whose first 1,000 rows were whole. 
 **The tests.** `a_cell_keeps_its_spelling_in_a_keyword_however_that_is_mapped` and `a_fraction_is_not_cut_off_because_the_first_rows_had_none` failed without the fix. Two older tests expected the `.0`, and now expect the cell as it was. The script holds.
 
 **What it cost.** Up to four more requests. A column is mapped even if all of its rows turn out bad.
+
+## Attacked
+
+Some twenty files were imported under dynamic templates and mappings of several types, also into a cluster of the last release, and no value was changed. A second run of an import that refused a fraction takes that row and cuts it off, since the long is then in the mapping.

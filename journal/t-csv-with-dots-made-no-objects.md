@@ -10,3 +10,7 @@ found for both the old seller and the new. Columns inside a `geo_point` or a `ne
 **The test.** `columns_with_dots_make_objects` failed without the fix. The script holds.
 
 **What it cost.** A row that fills both `a` and `a.b` is a bad document, even where the mapping would ignore both.
+
+## Attacked
+
+Forty files with random dotted columns gave exactly the expected objects, and only the rows that fill both a field and its parent were refused. Columns inside a geo_point, a nested and a flat_object worked too.

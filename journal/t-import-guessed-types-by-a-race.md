@@ -10,3 +10,7 @@ So the first document that has a field decides its type, wherever in the file th
 **The test.** `the_first_document_that_has_a_field_decides_its_type` failed without the fix. The script holds.
 
 **What it cost.** The command parses each document once more. A file whose documents keep bringing new keys, as into a `flat_object`, is loaded in one lane. A restore is as it was.
+
+## Attacked
+
+Forty fields that began with a fraction at different places in 120,000 lines all became floats, while each node in turn was killed.

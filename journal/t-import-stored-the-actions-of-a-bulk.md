@@ -9,3 +9,7 @@
 **The test.** `an_action_of_a_bulk_is_known_whatever_its_options` failed without the fix. The script holds.
 
 **What it cost.** A document that is nothing but, say, `{"update": {"version": 2}}` must be wrapped in `_source`, or have an `_id`.
+
+## Attacked
+
+A row of CSV whose only filled column is `update.version` is taken for an action, and stops the import with that message. Nothing else was run.

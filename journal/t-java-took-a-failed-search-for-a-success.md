@@ -9,3 +9,7 @@
 **The test.** `a_failed_search_of_several_has_only_its_error_and_its_status`. The real client, 2.19.2, now reports the failure.
 
 **What it cost.** Nothing.
+
+## Attacked
+
+The change was only read, and nothing was found.

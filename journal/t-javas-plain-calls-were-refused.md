@@ -10,3 +10,7 @@
 **The tests.** `crates/epochal/tests/api/java.rs`. The tester's 104 calls were also run through the real client, 2.19.2.
 
 **What it cost.** Nothing.
+
+## Attacked
+
+Some twenty forms of `if_seq_no` in an update's body, of the version -4 and of `doc_as_upsert` in a URL were sent, alone and in bulks, and the bits of flags were read. No condition was ignored.

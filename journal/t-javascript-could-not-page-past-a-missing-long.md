@@ -9,3 +9,7 @@
 **The test.** `a_client_that_reads_numbers_as_doubles_pages_past_those_that_are_missing` failed before. The script holds.
 
 **What it cost.** Nothing. Real values beyond 2^53 are still rounded by such a client, as with OpenSearch.
+
+## Attacked
+
+Every type of number, and dates, were paged in both orders with missing values first and last, with the ends rounded and sent as integers, doubles and strings. Nothing was found at cluster version 7; at version 6 a hit is skipped where a real 0 of an `unsigned_long` meets missing ones, which the guide to upgrading lists.

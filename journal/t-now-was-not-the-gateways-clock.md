@@ -17,3 +17,7 @@ All stories of `now`, and its test on a real process, have lost their slack. `an
 
 **What it cost.** Speed: on an idle cluster too, each search with an unrounded `now` takes as long as one or two writes, and a stream of them has epochs sealed as a stream of writes would.
 Where the leader's clock is up to 150 ms ahead, it waits for that much more. Version 7 loses a field of the coordinator's state and a flag in the watermark.
+
+## Attacked
+
+With clocks up to a day apart, paused nodes and a rolling upgrade, `now` always lay between a search's arrival and its answer by its gateway's clock. Outside points in time and scrolls, no epoch was seen with two.

@@ -12,3 +12,7 @@ So the answer to an order and the status both have a `roster_version`, and `node
 **The tests.** `the_first_status_of_a_gateway_that_was_cut_off_has_the_nodes_that_joined_meanwhile` and `a_removal_is_not_done_by_a_status_that_is_older_than_its_order` failed without the fix. The script holds.
 
 **What it cost.** A status that learns of new nodes waits up to 0.3 s more for them. A gateway of `de33e19` still gives the old status, and no version.
+
+## Attacked
+
+Only read, apart from a few plain removals. No way to an early "done" through upgraded gateways was seen.

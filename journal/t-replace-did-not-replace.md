@@ -15,3 +15,5 @@ relative, or shared with a copy of the cluster's directory.
 ## Attacked
 
 A tester of this fix found that it still failed on a disk's `lost+found`, unless run as root (`replace_fails_on_lost_and_found.py`). That is now passed over. `cluster remove` also left the data in a configured `dir`, and now says so.
+
+In a later attack: a plain `replace` still works. The change for `lost+found` was only read.

@@ -13,5 +13,7 @@ answered `min_epoch` from a stale snapshot, and looked just like fresh answers.
 
 ## Attacked
 
+Of 56 kinds of request on the minority side, every read of documents or of the catalog was marked or refused.
+
 A tester of this fix found that `_open` and `_close` dropped the snapshot at which they looked the index up, and so the header (`tools/reproducers/open_and_close_are_stale_without_a_mark.py`).
 They now answer as other reads do, and the test has both.

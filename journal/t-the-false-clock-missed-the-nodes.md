@@ -9,3 +9,7 @@
 **The test.** `tools/reproducers/false_clock_misses_the_node.py`. The tester's own runs, with clocks that were falsified below the library and jumped by up to 400 days, lost nothing.
 
 **What it cost.** Nothing.
+
+## Attacked
+
+The change was read and its script was run again, and it holds. No other attack was made.

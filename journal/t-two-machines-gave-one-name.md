@@ -11,3 +11,7 @@ nodes that register at once, the second can replace the first.
 **The test.** `no_two_machines_give_the_same_name`, for every plan of up to 27 machines with fewer than three nodes each, and the script.
 
 **What it cost.** Where a zone has several machines, the numbers in names can have gaps. Whoever starts nodes by hand must still choose names that differ.
+
+## Attacked
+
+The numbering was worked through for uneven plans, and six machines added nodes at once before a power cut. No name was given twice.

@@ -13,9 +13,13 @@ killed all of them (`tools/reproducers/up_kills_a_serving_cluster.py`). Such a c
 
 ## Attacked
 
+Foundings that were killed at random moments all finished at the next `up`.
+
 A tester of this fix found an older bug in the same case: Ctrl-C between starting a node and writing its pid left one that no command could stop (`interrupted_up_leaves_a_node_without_a_pid.py`).
 Such a node is now found by its standard input, which is that file (`a_node_whose_pid_was_never_written_is_stopped_all_the_same`).
 
 The same tester found two gaps in the fix. `down` and `start` left the file, so a later `up` without its disks founded an empty cluster (`interrupted_up_founds_a_second_cluster.py`;
 `no_cluster_is_founded_again_once_a_command_has_seen_its_disks`). And a first `up` that gave up after ten minutes went by what it had seen at its start, and killed nodes that served
 (`a_first_up_that_fails_leaves_the_nodes_that_have_joined`; the tester's script takes 11 minutes, and was not run again). If no command at all has run since the interruption, nothing can know of the missing disks.
+
+In a later attack: a first `up` and its nodes were killed eight times, four of them when just one disk had an identity. Each time `down` and `up` gave a cluster that took writes.
