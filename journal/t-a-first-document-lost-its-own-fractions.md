@@ -15,3 +15,6 @@
 
 The first fix refused the document, as OpenSearch does. A tester of it found three ways around: a template that makes whole numbers an `integer`, a quoted `"9.99"` (`template_for_integers_cuts_fractions.py`),
 and a bulk whose next document mapped the `long` after all, so that the first was then taken (`bulk_cuts_a_first_documents_fractions.py`). Choosing the right type has no such order to keep, and refuses nothing that was taken before.
+
+A second tester found that this overruled a template whose type keeps fractions, such as `double` (`float_overrides_a_template.py`). Only a whole type now gives way. As a `float`, a large whole number beside the fraction
+keeps only seven digits, as it would if the fraction had come first.

@@ -12,3 +12,9 @@ and its gateway aims again. To go by the catalog's version would be simpler, but
 **The tests.** The three stories in `crates/sim/tests/catalog.rs` whose names end in `at_its_epoch`.
 
 **What it cost.** A field in a batch, so it holds only from version 7. A batch with such a document is staged again if its index's mapping grows meanwhile, and may get a 503 if that happens at every try.
+
+## Attacked
+
+A tester of this fix found that one bad document starved a bulk of 20,000, while another client added ten fields a second (`one_bad_document_starves_a_bulk.py`). A document that is at fault in what is mapped already
+now gives no grounds, since no growth can lift its refusal (`a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing`). The cost above remains for one whose fault lies in its new fields,
+and the other requests of its batch wait with it.

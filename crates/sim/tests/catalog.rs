@@ -281,3 +281,25 @@ fn a_field_whose_guessed_type_did_not_fit_is_still_unmapped_at_its_epoch() {
         it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await.unwrap();
     });
 }
+
+#[test]
+fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;
+        ask(cluster, GATEWAYS[1], create).await.unwrap();
+        let send = |source: String| {
+            let write = Write { action: Action::Index(source.into()), ..Write::reissue("shop", "1".into()) };
+            async move |it: Gateway| it.write(vec![write], None, 5 * SECOND).await
+        };
+        ask(cluster, GATEWAYS[1], send(r#"{"price": 1}"#.into())).await.unwrap();
+        let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
+        let grow = async {
+            for number in 0..100 {
+                ask(cluster, GATEWAYS[1], send(format!(r#"{{"f{number}": 1}}"#))).await.unwrap();
+                sleep(SECOND / 20).await;
+            }
+        };
+        let (outcomes, ()) = join(ask(cluster, GATEWAYS[0], send(r#"{"price": "ask", "new": 1}"#.into())), grow).await;
+        assert_eq!(outcomes.unwrap()[0].result.as_ref().unwrap_err().kind, ErrorKind::BadDocument);
+    });
+}

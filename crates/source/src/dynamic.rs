@@ -148,13 +148,16 @@ impl<'a> Discovery<'a> {
         leave: Leave,
         take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        self.read_with_leave(source, leave, take_room).or_else(|error| {
-            let schema = self.grown.as_ref().unwrap_or(self.known);
-            let is_unfit = |error: &Error| error.kind == ErrorKind::BadDocument;
-            let is_harmless =
-                is_unfit(&error) && check_fit(schema, schema.extent(), source, leave).is_err_and(|it| is_unfit(&it));
-            if is_harmless { Ok(()) } else { Err(error) }
-        })
+        match self.read_with_leave(source, leave, take_room) {
+            Err(error) if error.kind == ErrorKind::BadDocument && self.can_never_fit(source, leave) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Whether a source is at fault in what is mapped already, which no new field can mend.
+    pub fn can_never_fit(&self, source: &[u8], leave: Leave) -> bool {
+        let schema = self.grown.as_ref().unwrap_or(self.known);
+        check_fit(schema, schema.extent(), source, leave).is_err_and(|error| error.kind == ErrorKind::BadDocument)
     }
 
     /// Whether it takes more than a glance to tell that a source would add nothing.
@@ -278,7 +281,7 @@ struct Growth<'a> {
     templates: &'a Templates,
     has_present_rules: bool,
     yielder: Yielder<'a>,
-    /// The new fields whose first value is a whole number.
+    /// The new fields whose first value is a whole number, and whose type would hold no other.
     whole: BTreeSet<String>,
     /// Those of them that have a fraction further on.
     fractional: BTreeSet<String>,
@@ -330,7 +333,7 @@ impl Growth<'_> {
         }
         let may_be_fractional = detected.name == "long" && self.choose(path, Detected::fraction()).is_some();
         let Some(definition) = self.choose(path, detected).filter(|_| self.may_map(path)) else { return Ok(()) };
-        self.whole.extend(may_be_fractional.then(|| path.to_owned()));
+        self.whole.extend((may_be_fractional && is_integer(&definition)).then(|| path.to_owned()));
         self.add(path, definition)
     }
 
@@ -378,6 +381,10 @@ impl Growth<'_> {
         let by_template = self.templates.definition(path, detected.name, &detected.definition["type"]);
         by_template.or((self.schema.rule_for_unknown(path) == UnknownFields::Add).then_some(detected.definition))
     }
+}
+
+fn is_integer(definition: &Json) -> bool {
+    ["long", "integer", "short", "byte", "unsigned_long"].iter().any(|kind| definition["type"] == *kind)
 }
 
 fn has_fraction(value: Scalar) -> bool {

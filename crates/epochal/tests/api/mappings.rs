@@ -338,18 +338,19 @@ fn a_new_field_is_not_made_a_long_by_a_document_that_has_a_fraction_in_it() {
     let client = server.client();
     let templates = json!([
         {"always": {"match": "count", "mapping": {"type": "long"}}},
+        {"exact": {"match": "exact", "match_mapping_type": "long", "mapping": {"type": "double"}}},
         {"narrow": {"match": "n*", "match_mapping_type": "long", "mapping": {"type": "integer"}}},
     ]);
     client.put("/shop", json!({"mappings": {"dynamic_templates": templates}})).ok();
     let first = json!({
         "sizes": [1, 2.5], "quoted": [1, "2.5"], "narrow": [1, 2.5], "stock": [1, 2.0], "count": [1, 2.5], "n": [1, 2],
-        "variants": [{"price": 10}, {"price": 9.99}],
+        "variants": [{"price": 10}, {"price": 9.99}], "exact": [1, 2.5],
     });
     let lines = [json!({"index": {}}), first, json!({"index": {}}), json!({"variants": [{"price": 5}]})];
     assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
     let properties = properties(&client, "shop");
-    let types = ["sizes", "quoted", "narrow", "stock", "count", "n"].map(|field| &properties[field]["type"]);
-    assert_eq!(types, ["float", "float", "float", "long", "long", "integer"]);
+    let types = ["sizes", "quoted", "narrow", "stock", "count", "n", "exact"].map(|field| &properties[field]["type"]);
+    assert_eq!(types, ["float", "float", "float", "long", "long", "integer", "double"]);
     assert_eq!(ids(&search(&client, json!({"range": {"variants.price": {"gt": 9.5, "lt": 10}}}))).len(), 1);
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct Targets {
     pub is_amplified: bool,
     /// What the coordinator must check of the refusals.
     pub grounds: Option<Grounds>,
+    /// The refusals that hold however a mapping grows, and so need no grounds.
+    lasting: BTreeSet<u32>,
 }
 
 impl Targets {
@@ -56,7 +58,7 @@ impl Targets {
         for (&position, error) in &self.refusals {
             let write = &writes[position as usize];
             match (self.by_name.get(&write.index), error.kind) {
-                _ if matches!(write.action, Action::Refuse(_)) => {}
+                _ if matches!(write.action, Action::Refuse(_)) || self.lasting.contains(&position) => {}
                 (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::BadDocument) => {
                     _ = mappings.insert(target.index)
                 }
@@ -160,6 +162,7 @@ async fn survey(
     let mut found = BTreeMap::new();
     let mut missing = BTreeSet::new();
     let mut refusals = BTreeMap::new();
+    let mut lasting = BTreeSet::new();
     let mut room = catalog.room();
     let mut work_done = 0;
     let is_refused = AtomicBool::new(false);
@@ -195,7 +198,14 @@ async fn survey(
                 let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
                 work_done += work;
                 in_proportion_to(work, || {
-                    admit(write, patching.get(&position).copied(), index, discovery, &mut room, &leave)
+                    admit(write, patching.get(&position).copied(), index, discovery, &mut room, &leave).inspect_err(
+                        |error| {
+                            let is_lasting = error.kind == ErrorKind::BadDocument
+                                && only_source(&write.action)
+                                    .is_some_and(|source| discovery.can_never_fit(source, &leave));
+                            lasting.extend(is_lasting.then_some(position));
+                        },
+                    )
                 })
             }
             (_, Err(error)) => match (error.kind, write.expect) {
@@ -242,7 +252,7 @@ async fn survey(
         by_name.insert(target.name.clone(), (target, aliased));
     }
     let is_amplified = needs.is_empty() && is_amplified(writes, &amplifying, scratch);
-    Ok((Targets { by_name, refusals, is_amplified, grounds: None }, needs))
+    Ok((Targets { by_name, refusals, is_amplified, grounds: None, lasting }, needs))
 }
 
 /// Says yes to proposals until they have filled so many bytes, and so always to the first.
@@ -277,6 +287,15 @@ fn admit(
         }
         Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| read(it)),
         Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),
+    }
+}
+
+/// What a write stores or merges, unless that depends on whether there is a document.
+fn only_source(action: &Action) -> Option<&[u8]> {
+    match action {
+        Action::Index(source) | Action::Create(source) => Some(source),
+        Action::Update(Update { patch, upsert, .. }) if upsert.as_ref().is_none_or(|it| it == patch) => Some(patch),
+        _ => None,
     }
 }
 
