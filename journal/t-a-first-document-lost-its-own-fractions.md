@@ -18,3 +18,5 @@ and a bulk whose next document mapped the `long` after all, so that the first wa
 
 A second tester found that this overruled a template whose type keeps fractions, such as `double` (`float_overrides_a_template.py`). Only a whole type now gives way. As a `float`, a large whole number beside the fraction
 keeps only seven digits, as it would if the fraction had come first.
+
+In a later attack: nested objects, dotted keys, `copy_to` and multi-fields got the right types.

@@ -14,8 +14,8 @@ def body(c):
         return c.status("a2").get("policy", {}).get("copy_rate")
 
     def set_rate(text):
-        done = c.cli("nodes", "set", "--copy-rate", text, "--url", c.nodes()["a2"]["url"])
-        return done.returncode == 0
+        # Not by `nodes set`, which first reads a status, and so would wait until the members wake.
+        return c.ask("PUT", f"/_epochal/policy?copy_rate={text}", via="a2")[0] == 200
 
     assert c.command("add", "--roles", "gateway").returncode == 0
     for member, others in (("a1", ["b1", "c1"]), ("b1", ["a1", "c1"]), ("c1", ["a1", "b1"])):
