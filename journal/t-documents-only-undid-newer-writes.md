@@ -23,7 +23,7 @@ whose version was not higher. A full copy and a restore did the same where their
 From cluster version 7, a create with an external version conflicts with any deletion that is remembered. Only these commands can send one. The document is reported as left out, and the command fails.
 `a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile` failed without this, and the script holds.
 
-It changes a rule of the partitions, so until the upgrade is finished only a deletion with a higher version is sure to be spared. A deletion of an id that was not there keeps its document out too.
+It changes a rule of the partitions, so until the upgrade is finished only a deletion with a higher version is sure to be spared (`copy_at_version_6_brings_back_a_delete.py`, expected to fail). A deletion of an id that was not there keeps its document out too.
 
 At first so did any deletion from up to ten minutes before `--documents-only`, which left an index empty that had just been emptied for it. The conflict now names the deletion's epoch and `_seq_no`, and the copy goes past one
 from before it began by giving that `_seq_no` (`a_copy_brings_back_what_was_deleted_before_it_began_and_nothing_that_was_deleted_since`).

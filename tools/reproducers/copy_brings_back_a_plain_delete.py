@@ -67,4 +67,5 @@ def body(c):
     return status != 404 and f"the deleted document is back as {document}, and the copy exited with {code}"
 
 
-Cluster(24000, "--memory", "1G").attack(body)
+if __name__ == "__main__":
+    Cluster(24000, "--memory", "1G").attack(body)
