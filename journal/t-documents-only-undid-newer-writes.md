@@ -15,7 +15,7 @@ keeps its document out too if its version is higher, which is reported.
 
 ## Attacked
 
-No overwrite or effective update by a client was lost while nodes were killed or added, nor in a cluster with nodes of the last release. An update that had been a noop did not protect its document from the copy.
+No overwrite or effective update by a client was lost while nodes were killed or added, nor in a cluster with nodes of the last release. An update that had been a noop did not protect its document from the copy. That is open, with no fix tried: `copy_overwrites_a_noop_update.py` is expected to fail.
 
 A tester of the fix found that a plain `DELETE` was still undone, with `tools/reproducers/copy_brings_back_a_plain_delete.py`. The copy looked at epochs only after a conflict, and its create passed any deletion
 whose version was not higher. A full copy and a restore did the same where their version was higher.
