@@ -13,4 +13,4 @@ Otherwise a part would get the name and the aliases of the whole.
 
 ## Attacked
 
-Only read, not run. By the code, a pattern that matches nothing but a filtered alias would pass the check, and `--check` does not mention the filter.
+Only read, not run. By the code, a pattern that matches nothing but a filtered alias would pass the check, and `--check` does not mention the filter. [Both are fixed](e35-a-pattern-passed-for-a-whole-index.md).

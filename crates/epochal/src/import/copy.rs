@@ -67,15 +67,12 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     // After the survey has listed its obstacles, but before it offers ways around them that would lose these fields.
     ensure_source_is_whole(&options.copy, &source, &definition["mappings"]["_source"])?;
     let survey = survey?;
+    if survey.is_some() || options.index.is_none() {
+        ensure_shows_all(name, &source, &definition)?;
+    }
     if options.copy.check {
         return Ok(writeln!(stdout(), "The index {source} can be copied.")?);
     }
-    let alias = &definition["aliases"][name];
-    ensure!(
-        alias["filter"].is_null() && alias["search_routing"].is_null() || survey.is_none() && options.index.is_some(),
-        "the alias {name} shows only part of {source}. Copy {source} by its own name, or name an index that you have made \
-         for that part and add --documents-only"
-    );
 
     let mut gateways = options.target.connect()?;
     let style = ProgressStyle::with_template("Copying {wide_bar} {human_pos}/{human_len} documents, {eta} left")?;
@@ -152,6 +149,21 @@ fn survey(options: &CopyOptions, source: &str, definition: &Value) -> Result<Sur
         survey.obstacles.len()
     );
     Ok(survey)
+}
+
+/// A part of an index must not get the name and the aliases of the whole.
+fn ensure_shows_all(name: &str, source: &str, definition: &Value) -> Result<()> {
+    let aliases = &definition["aliases"];
+    // Only the source knows which of them a pattern, a list or a name with a date stands for.
+    let may_be_meant = |alias: &str| alias == name || name != source && aliases.get(name).is_none();
+    for (alias, options) in aliases.as_object().into_iter().flatten().filter(|(alias, _)| may_be_meant(alias)) {
+        ensure!(
+            options["filter"].is_null() && options["search_routing"].is_null(),
+            "the alias {alias} shows only part of {source}. Copy {source} by its own name, or name an index that you \
+             have made for that part and add --documents-only"
+        );
+    }
+    Ok(())
 }
 
 /// OpenSearch can search a field that it leaves out of `_source`, but cannot give it back.

@@ -370,6 +370,29 @@ fn an_alias_with_a_filter_is_copied_as_it_shows_its_index() {
     assert_eq!(stdout(copy(&["anns", "--documents-only"])), "Imported 1 documents into anns.\n");
 }
 
+/// Here too an index has what OpenSearch would show by that pattern.
+#[test]
+fn a_pattern_that_fits_only_an_alias_with_a_filter_does_not_pass_for_its_index() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    for (index, seller) in [("orders", "ann"), ("orders", "bob"), ("ann", "ann")] {
+        source.put(&format!("/{index}/_doc/{seller}"), json!({"seller": seller})).ok();
+    }
+    let aliases = json!({"ann": {"filter": {"term": {"seller": "ann"}}}, "live": {}});
+    let definition = json!({"orders": {"aliases": aliases, "mappings": {}, "settings": {}}}).to_string();
+    let define =
+        |path: &str| if path.contains("flat_settings") { Fate::Answer(definition.clone()) } else { Fate::Pass };
+    let copy =
+        |name, options: &[&str]| through(&source, define, |url| copy(&format!("{url}/{name}"), &target, options));
+    for name in ["an*", "ann,ann", "ann"] {
+        for options in [&["--skip-unsupported"][..], &["--skip-unsupported", "--check"], &["--documents-only"]] {
+            assert!(complaint(copy(name, options)).contains("only part of orders"), "{name} {options:?}");
+        }
+    }
+    assert_eq!(stdout(copy("orders", &["--skip-unsupported"])), "Imported 2 documents into orders.\n");
+    stdout(copy("live", &["--skip-unsupported", "--check"]));
+}
+
 #[test]
 fn an_action_of_a_bulk_is_known_whatever_its_options() {
     let server = Server::start();
