@@ -16,4 +16,4 @@ The tester also saw 9.99 cut off in a column whose first 1,000 rows were whole. 
 
 ## Attacked
 
-Some twenty files were imported under dynamic templates and mappings of several types, also into a cluster of the last release, and no value was changed. A second run of an import that refused a fraction takes that row and cuts it off, since the long is then in the mapping.
+Some twenty files were imported under dynamic templates and mappings of several types, also into a cluster of the last release, and no value was changed. A second run of an import that refused a fraction takes that row and cuts it off, since the long is then in the mapping. [That is fixed](e36-a-second-import-cut-a-fraction-off.md).

@@ -12,4 +12,4 @@
 
 ## Attacked
 
-A row of CSV whose only filled column is `update.version` is taken for an action, and stops the import with that message. Nothing else was run.
+A row of CSV whose only filled column is `update.version` is taken for an action, and stops the import with that message. [That is fixed](e36-a-second-import-cut-a-fraction-off.md). Nothing else was run.

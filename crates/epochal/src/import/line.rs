@@ -92,9 +92,9 @@ pub enum Line<'a> {
 }
 
 /// The error says what is wrong with the line.
-pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, String> {
+pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>, may_be_action: bool) -> Result<Line<'a>, String> {
     let outer = members(line)?;
-    if is_bulk_action(&outer) {
+    if may_be_action && is_bulk_action(&outer) {
         return Ok(Line::BulkAction);
     }
     // No document has a field of this name.
@@ -232,9 +232,9 @@ mod tests {
         ] {
             let action = Action { id: id.map(String::from), ..Action::default() };
             let expected = Line::Document { action, source: source.as_bytes().into() };
-            assert_eq!(parse(line.as_bytes(), Reading::Import(id_field)), Ok(expected));
+            assert_eq!(parse(line.as_bytes(), Reading::Import(id_field), true), Ok(expected));
         }
-        assert_eq!(parse(br#"{"index": {"_id": "1"}}"#, Reading::Import(None)), Ok(Line::BulkAction));
+        assert_eq!(parse(br#"{"index": {"_id": "1"}}"#, Reading::Import(None), true), Ok(Line::BulkAction));
     }
 
     #[test]
@@ -246,7 +246,7 @@ mod tests {
             (r#"{"sku": null}"#, "neither"),
             (r#"{"sku": ""}"#, "0 bytes"),
         ] {
-            assert!(parse(line.as_bytes(), Reading::Import(Some("sku"))).unwrap_err().contains(fault), "{line}");
+            assert!(parse(line.as_bytes(), Reading::Import(Some("sku")), true).unwrap_err().contains(fault), "{line}");
         }
     }
 }

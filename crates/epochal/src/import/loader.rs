@@ -272,7 +272,8 @@ impl<'a> Loader<'a> {
                 break;
             };
             input.count += 1;
-            match fault.map_or_else(|| line::parse(input.text.trim_ascii(), self.reading), Err) {
+            let parse = || line::parse(input.text.trim_ascii(), self.reading, input.records.may_be_a_bulk());
+            match fault.map_or_else(parse, Err) {
                 Ok(Line::Document { action, source }) => {
                     let new_fields = news_in(&source);
                     return Ok(Some(Document { place, action, source: source.into_owned(), new_fields }));

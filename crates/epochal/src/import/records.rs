@@ -10,6 +10,11 @@ pub const MAX_RECORD_BYTES: usize = 17 << 20;
 pub trait Records {
     /// Puts the next record's JSON in `text`, which is empty. An error means that no later record can be read either.
     fn next(&mut self, text: &mut Vec<u8>) -> Result<Option<Record>>;
+
+    /// Whether a record that looks like an action of `_bulk` could be one.
+    fn may_be_a_bulk(&self) -> bool {
+        true
+    }
 }
 
 pub struct Record {

@@ -38,7 +38,7 @@ struct Column {
 enum Kind {
     Text,
     Number,
-    /// Numbers that this import takes for whole ones. Their field would cut a fraction off.
+    /// Numbers for a `long`, which would cut a fraction off. Any import may have guessed that type, this or an earlier one.
     Whole,
     Flag,
 }
@@ -96,7 +96,6 @@ impl<R: BufRead> Table<R> {
         let mappings = map(unmapped.iter().map(specimen).collect())?;
         for column in &mut unmapped {
             column.kind = match (type_of(&mappings, &column.name), column.kind) {
-                (Some("long"), Kind::Whole) => Kind::Whole,
                 (Some(field_type), _) => kind_of(field_type),
                 (None, Kind::Whole) => Kind::Number,
                 (None, guessed) => guessed,
@@ -127,7 +126,7 @@ impl<R: BufRead> Table<R> {
             last = keys;
             match kind {
                 Kind::Whole if has_fraction(cell) => bail!(
-                    "its [{name}] has a fraction, but by the first rows that has become a long; create the index first"
+                    "its [{name}] has a fraction, which its field, a long, would cut off; create the index first, with a float"
                 ),
                 Kind::Number | Kind::Whole if is_number(cell) => text.extend(cell),
                 Kind::Flag if is_flag(cell) => text.extend(cell.to_ascii_lowercase()),
@@ -148,6 +147,10 @@ impl<R: BufRead> Records for Table<R> {
         let Some(Row { line, cells }) = row.transpose()? else { return Ok(None) };
         let written = cells.map_err(Error::msg).and_then(|cells| self.write_row(&cells, text));
         Ok(Some(Record { place: Place::Line(line), fault: written.err().map(|fault| fault.to_string()) }))
+    }
+
+    fn may_be_a_bulk(&self) -> bool {
+        false
     }
 }
 
@@ -187,7 +190,8 @@ fn type_of<'a>(mappings: &'a Value, name: &str) -> Option<&'a str> {
 
 fn kind_of(field_type: &str) -> Kind {
     match field_type {
-        "byte" | "short" | "integer" | "long" | "unsigned_long" | "float" | "double" | "scaled_float" => Kind::Number,
+        "long" => Kind::Whole,
+        "byte" | "short" | "integer" | "unsigned_long" | "float" | "double" | "scaled_float" => Kind::Number,
         "boolean" => Kind::Flag,
         _ => Kind::Text,
     }

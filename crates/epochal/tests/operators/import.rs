@@ -333,6 +333,26 @@ fn a_fraction_is_not_cut_off_because_the_first_rows_had_none() {
 }
 
 #[test]
+fn a_later_import_does_not_cut_off_the_fraction_that_the_first_refused() {
+    let server = Server::start();
+    let client = server.client();
+    let all = format!("price\n{}9.99\n", "10\n".repeat(1000));
+    for csv in [&all, &all, "price\n9.99\n"] {
+        assert!(complaint(import(&client.url, csv, &["--format", "csv"])).contains("its [price] has a fraction"));
+    }
+    assert_eq!(client.get("/shop/_count?q=price:9").ok()["count"], 0);
+}
+
+#[test]
+fn no_row_of_csv_is_an_action_of_a_bulk() {
+    let server = Server::start();
+    let client = server.client();
+    let csv = "title,update.version,index.parent\noak,1,a\n,2,\n,,b\n";
+    assert_eq!(stdout(import(&client.url, csv, &["--format", "csv"])), "Imported 3 documents into shop.\n");
+    assert_eq!(client.get("/shop/_count?q=update.version:2").ok()["count"], 1);
+}
+
+#[test]
 fn a_source_is_refreshed_before_it_is_copied_or_else_is_not_copied() {
     let servers = [Server::start(), Server::start()];
     let source = stocked_source(&servers[0]);
