@@ -336,6 +336,33 @@ fn a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused() {
 }
 
 #[test]
+fn a_salvage_counts_no_lost_write_in_a_version_and_says_from_which_epoch_on() {
+    let dir = TempDir::new().unwrap();
+    let data = dir.path().join("data");
+    let mut first_lost = 0;
+    run_server(&data, |client| {
+        let write = |path: &str, title: &str| client.put(&format!("/shop/_doc/{path}"), json!({"title": title})).ok();
+        for id in ["earlier", "earlier", "spared", "counted", "numbered"] {
+            write(id, "spoon");
+        }
+        first_lost = write("counted", "piano")["_epoch"].as_u64().unwrap();
+        write("numbered?version=50&version_type=external", "piano");
+        assert_eq!(write("counted", "fork")["_version"], 3);
+        write("spared", "fork");
+        write("numbered?version=70&version_type=external", "fork");
+    });
+    lose_pianos(&data);
+
+    let to = TempDir::new().unwrap();
+    let report = stdout(salvage(to.path(), &[&data], &["--accept-loss"]));
+    assert!(report.contains(&format!("acknowledged through epoch {} is left", first_lost - 1)), "{report}");
+    let lines = std::io::read_to_string(MultiGzDecoder::new(fs::File::open(to.path().join("0-0.ndjson.gz")).unwrap()));
+    let documents = Vec::from_iter(lines.unwrap().lines().map(|line| line.parse::<Value>().unwrap()));
+    let versions = Value::from_iter(documents.iter().map(|it| (it["_id"].as_str().unwrap(), it["_version"].clone())));
+    assert_eq!(versions, json!({"earlier": 2, "counted": 2, "spared": 2, "numbered": 70}));
+}
+
+#[test]
 fn a_write_that_a_salvage_finds_costlier_than_it_was_is_not_thrown_away() {
     const COUNT: usize = 40;
     let dir = TempDir::new().unwrap();
