@@ -283,6 +283,20 @@ fn a_field_whose_guessed_type_did_not_fit_is_still_unmapped_at_its_epoch() {
 }
 
 #[test]
+fn a_document_with_too_many_fields_still_has_too_many_at_its_epoch() {
+    let write = |number| {
+        let keys = Vec::from_iter((0..Schema::MAX_FIELDS).map(|key| format!(r#""k{key}": 1"#)));
+        let action = Action::Index(format!(r#"{{"f{number}": {{{}}}}}"#, keys.join(",")).into());
+        Write { action, ..Write::reissue("shop", "1".into()) }
+    };
+    assert_refusals_hold_at_their_epochs(ErrorKind::IllegalArgument, write, |it, number| async move {
+        let fields = vec![Field::disabled(&format!("f{number}"))];
+        let change = MappingChange { fields, ..MappingChange::default() };
+        it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
 fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
     Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
         let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;

@@ -59,7 +59,8 @@ impl Targets {
             let write = &writes[position as usize];
             match (self.by_name.get(&write.index), error.kind) {
                 _ if matches!(write.action, Action::Refuse(_)) || self.lasting.contains(&position) => {}
-                (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::BadDocument) => {
+                // The last is for a limit, which a document may meet once one of its objects is mapped as a single field.
+                (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::BadDocument | ErrorKind::IllegalArgument) => {
                     _ = mappings.insert(target.index)
                 }
                 // The second is for a name beyond those that a request may have, which was not looked up.
