@@ -122,6 +122,8 @@ fn give(gateway: &Client, method: &str, path: &str) -> Result<Taken> {
         if !taken.as_ref().is_err_and(is_outdated) || began.elapsed() > PATIENCE {
             return taken;
         }
+        // A gateway that is behind would name the same roster again.
+        std::thread::sleep(POLL);
     }
 }
 

@@ -498,6 +498,25 @@ fn an_order_that_is_held_up_before_its_gateway_undoes_no_later_one() {
 }
 
 #[test]
+fn an_order_that_is_outdated_pauses_before_it_is_given_again() {
+    const CONFLICTS: usize = 8;
+    let server = Server::start();
+    let orders = Mutex::new(Vec::new());
+    let conflict = |path: &str| {
+        if !path.starts_with("/_epochal/policy") {
+            return Fate::Pass;
+        }
+        let mut orders = orders.lock().unwrap();
+        orders.push(Instant::now());
+        if orders.len() <= CONFLICTS { Fate::Refuse(409) } else { Fate::Pass }
+    };
+    let set = |url: &str| epochal().args(["nodes", "set", "--copy-rate", "7", "--url", url]).output().unwrap();
+    stdout(through(&server.client(), conflict, set));
+    let pauses = Vec::from_iter(orders.into_inner().unwrap().windows(2).map(|pair| pair[1] - pair[0]));
+    assert!(pauses.len() >= CONFLICTS && pauses.iter().all(|pause| pause.as_millis() >= 200), "{pauses:?}");
+}
+
+#[test]
 fn a_removal_is_not_done_by_a_status_that_is_older_than_its_order() {
     let server = Server::start();
     let statuses = AtomicUsize::new(0);
