@@ -251,6 +251,26 @@ fn replace_empties_the_directory_that_a_node_uses_or_says_why_not() {
     stdout(cluster.run(&["cluster", "down"]));
 }
 
+#[test]
+fn a_new_node_is_not_given_the_data_that_an_interrupted_removal_has_left() {
+    let cluster = Cluster::start(3);
+    let add = || stdout(cluster.run(&["cluster", "add", "--roles", "gateway"]));
+    add();
+    let (data, left) = (cluster.nodes().remove(3).dir, tempfile::tempdir().unwrap());
+    harness::copy_files(&data, left.path());
+    stdout(cluster.run(&["cluster", "remove", "a2"]));
+    // As if it had been stopped once cluster.json was written.
+    fs::create_dir(&data).unwrap();
+    harness::copy_files(left.path(), &data);
+
+    let mut command = harness::epochal();
+    command.args(["cluster", "add", "--roles", "gateway", "--dir"]).arg(cluster.dir.path());
+    let mut adding = harness::Stopping(command.stdout(Stdio::null()).spawn().unwrap());
+    wait_until("it has ended", || adding.0.try_wait().unwrap().is_some());
+    assert!(adding.0.wait().unwrap().success());
+    assert!(cluster.nodes()[3].dir != data && data.join("identity").exists());
+}
+
 fn wait_for_the_lock(command: &harness::Stopping) {
     let pid = command.0.id().to_string();
     let is_waiting = |line: &str| line.contains("->") && line.split_whitespace().any(|word| word == pid);

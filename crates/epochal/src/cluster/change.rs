@@ -34,7 +34,16 @@ impl Cluster {
             let size = |zone: &&String| self.nodes.iter().filter(|node| node.zone == **zone).count();
             let zone = settings.iter().flat_map(|node| &node.zone).min_by_key(size).context("no node has a zone")?;
             let is_free = |name: &String| status.node(name).is_none() && self.names().all(|other| other != name);
-            let name = names_to_give(zone, &self.elsewhere).find(is_free).expect("numbers do not run out");
+            // An interrupted `remove` leaves data, on which a new node would take itself for the removed one.
+            let has_no_data = |name: &String| {
+                let has_data = self.dir.has_data(name);
+                if has_data {
+                    eprintln!("{} belongs to no node, and is left as it is", self.dir.data(name).display());
+                }
+                !has_data
+            };
+            let name = names_to_give(zone, &self.elsewhere).filter(is_free).find(has_no_data);
+            let name = name.expect("numbers do not run out");
             let settings = Settings {
                 name: Some(name.clone()),
                 zone: Some(zone.clone()),

@@ -24,6 +24,8 @@ use std::path::{Path, PathBuf};
 const MANIFEST: &str = "cluster.json";
 const ELSEWHERE: &str = "elsewhere.json";
 const FOUNDING: &str = "founding";
+/// It is the file system's own, and only root may enter it.
+const LOST_AND_FOUND: &str = "lost+found";
 
 #[derive(Clone)]
 pub struct Directory(PathBuf);
@@ -129,12 +131,15 @@ impl Directory {
         Ok(Entry { name, zone, roles, pid: None, url, dir })
     }
 
+    pub fn has_data(&self, name: &str) -> bool {
+        fs::read_dir(self.data(name)).into_iter().flatten().flatten().any(|entry| entry.file_name() != LOST_AND_FOUND)
+    }
+
     /// Deletes a stopped node's data. The directory stays, as it may be where a disk is mounted, or a link to one.
     pub fn empty(&self, name: &str, _: &Lock) -> Result<()> {
         let data = self.data(name);
         let remove = |entry: DirEntry| match entry.file_type()?.is_dir() {
-            // It is the file system's own, and only root may enter it.
-            true if entry.file_name() == "lost+found" => Ok(()),
+            true if entry.file_name() == LOST_AND_FOUND => Ok(()),
             true => fs::remove_dir_all(entry.path()),
             false => fs::remove_file(entry.path()),
         };
