@@ -90,7 +90,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
                 .with_context(|| format!("a copy would lack the last writes to {source}; {cure}"))?;
         }
         // By the name that was given, so that an alias's filter counts.
-        Scroll::open(&remote, name, options.copy.page_size, &progress)
+        Scroll::open(&remote, name, &definition["settings"], options.copy.page_size, &progress)
     };
     let Some(survey) = survey else {
         ensure!(exists, "--documents-only needs an index called {index}");

@@ -188,8 +188,17 @@ struct Hit {
 }
 
 impl<'a> Scroll<'a> {
-    pub fn open(remote: &'a Remote, index: &str, page_size: u32, progress: &'a ProgressBar) -> Result<Scroll<'a>> {
-        let path = format!("/{}/_search?scroll={KEEP_ALIVE}", segment(index));
+    pub fn open(
+        remote: &'a Remote,
+        index: &str,
+        settings: &Value,
+        page_size: u32,
+        progress: &'a ProgressBar,
+    ) -> Result<Scroll<'a>> {
+        // A refresh does not wait for replicas that fetch segments. Versions without those know no `_primary`.
+        let replication = settings["index.replication.type"].as_str().unwrap_or_default();
+        let preference = if replication.eq_ignore_ascii_case("segment") { "&preference=_primary" } else { "" };
+        let path = format!("/{}/_search?scroll={KEEP_ALIVE}{preference}", segment(index));
         let search = json!({"size": page_size, "sort": ["_doc"], "version": true, "track_total_hits": true});
         let page: Page = remote.ask("POST", &path, Some(search))?;
         let total = page.hits.total.value;

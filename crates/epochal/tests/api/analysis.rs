@@ -135,3 +135,47 @@ fn a_text_that_multiplies_beyond_the_budget_fails_alone() {
     client.post("/shop/_search", json!({"query": {"match": {"title": title}}})).expect(400);
     assert_still_serves(&client);
 }
+
+/// The hits are those that OpenSearch 3.9 gives.
+#[test]
+fn the_default_for_searches_comes_before_the_analyzer_of_a_field() {
+    let server = Server::start();
+    let client = server.client();
+    let analysis = json!({
+        "filter": {"starts": {"type": "edge_ngram", "min_gram": 1, "max_gram": 10}},
+        "analyzer": {"typed": {"tokenizer": "standard", "filter": "starts"}, "default_search": {"type": "standard"}},
+    });
+    let properties = json!({
+        "title": {"type": "text", "analyzer": "typed"},
+        "both": {"type": "text", "analyzer": "typed", "search_analyzer": "typed"},
+        "seller": {"type": "text"},
+    });
+    client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}})).ok();
+    for title in ["table", "teak"] {
+        client.put(&format!("/shop/_doc/{title}"), json!({"title": title, "both": title, "seller": "ann"})).ok();
+    }
+    assert_eq!(found(&client, json!({"match": {"title": "table"}})), "table");
+    assert_eq!(found(&client, json!({"match": {"both": "table"}})), "table teak");
+    // These two are searched by one analyzer, and so as one field.
+    let across = json!({"query": "tab ann", "fields": ["title", "seller"], "type": "cross_fields", "operator": "and"});
+    assert_eq!(found(&client, json!({"multi_match": across})), "table");
+}
+
+/// The words are those that OpenSearch 3.9 gives.
+#[test]
+fn a_list_in_one_string_is_cut_at_its_commas() {
+    let server = Server::start();
+    let client = server.client();
+    let stop = json!({"type": "stop", "stopwords": "the, and"});
+    let analysis = json!({"filter": {"own": stop}, "analyzer": {"own": {"tokenizer": "whitespace", "filter": "own"}}});
+    client.put("/shop", json!({"settings": {"analysis": analysis}})).ok();
+    for mut request in [json!({"analyzer": "own"}), json!({"tokenizer": "whitespace", "filter": [stop]})] {
+        request["text"] = "the table and chair".into();
+        let answer = client.post("/shop/_analyze", request).ok();
+        let words = Vec::from_iter(answer["tokens"].as_array().unwrap().iter().map(|token| &token["token"]));
+        assert_eq!(words, ["table", "chair"]);
+    }
+    // A backup has what this shows, and a restore cuts nothing.
+    let settings = client.get("/shop/_settings").ok();
+    assert_eq!(settings["shop"]["settings"]["index"]["analysis"]["filter"]["own"]["stopwords"], json!(["the", "and"]));
+}

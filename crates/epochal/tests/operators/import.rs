@@ -373,6 +373,26 @@ fn a_source_is_refreshed_before_it_is_copied_or_else_is_not_copied() {
     stdout(through(&source, forbid_refresh, |url| copy(url, &target, &["shop", "--no-refresh"])));
 }
 
+#[test]
+fn a_source_that_replicates_segments_is_read_from_its_primaries() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    source.put("/shop/_doc/1", json!({})).ok();
+    let settings = json!({"index.replication.type": "SEGMENT"});
+    let definition = json!({"shop": {"aliases": {}, "mappings": {}, "settings": settings}});
+    let hits = json!({"total": {"value": 0}, "hits": []});
+    let of_a_replica = json!({"timed_out": false, "_shards": {"total": 1, "successful": 1}, "hits": hits});
+    let with_a_lagging_replica = |path: &str| match path.split_once('?') {
+        Some(("/shop", _)) => Fate::Answer(definition.to_string()),
+        Some(("/shop/_search", rest)) if !rest.contains("preference=_primary") => {
+            Fate::Answer(of_a_replica.to_string())
+        }
+        _ => Fate::Pass,
+    };
+    stdout(through(&source, with_a_lagging_replica, |url| copy(url, &target, &["shop"])));
+    target.get("/shop/_doc/1").ok();
+}
+
 /// Epochal has no alias with a filter, so here an index of that name has what one would show.
 #[test]
 fn an_alias_with_a_filter_is_copied_as_it_shows_its_index() {

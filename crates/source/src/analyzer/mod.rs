@@ -89,8 +89,13 @@ impl<'a> Analyzer<'a> {
 
     /// The one for what is searched for in a text field.
     pub fn of_searches(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
-        let name = field.search_analyzer().or(field.analyzer.as_deref()).unwrap_or("default_search");
-        Analyzer::named(schema, name).unwrap_or_else(|| Analyzer::of_documents(schema, field))
+        Analyzer::named(schema, Analyzer::name_for_searches(schema, field)).unwrap_or(Analyzer::STANDARD)
+    }
+
+    /// As in OpenSearch, an index's `default_search` comes before a field's own `analyzer`.
+    pub fn name_for_searches<'f>(schema: &Schema, field: &'f Field) -> &'f str {
+        let of_index = Analyzer::named(schema, "default_search").map(|_| "default_search");
+        field.search_analyzer().or(of_index).or(field.analyzer.as_deref()).unwrap_or("default")
     }
 
     /// A keyword field's normalizer, if it has one.

@@ -6,6 +6,7 @@ use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fracti
 use crate::failure::{Excuse, Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Bool, FieldId, Pattern, Query};
+use epochal_source::Analyzer;
 use std::collections::BTreeMap;
 
 /// Trying a field takes time even if it gives no clause.
@@ -135,9 +136,9 @@ impl Compiler<'_> {
         for (name, &boost) in &fields.boosts {
             let (analyzer, searched) = match (wanted.analyzer.as_deref(), self.look_up(name)) {
                 (None, Ok(searched @ Searched::Text(id))) => {
-                    (schema.field(id).search_analyzer().or(schema.field(id).analyzer.as_deref()), searched)
+                    (Analyzer::name_for_searches(schema, schema.field(id)), searched)
                 }
-                (Some(named), Ok(searched)) if !matches!(searched, Searched::Unmapped) => (Some(named), searched),
+                (Some(named), Ok(searched)) if !matches!(searched, Searched::Unmapped) => (named, searched),
                 _ => {
                     alone.boosts.insert(name.clone(), boost);
                     continue;

@@ -26,15 +26,53 @@ const MAX_FILTERS: usize = 16;
 const MAX_PATTERNS: usize = 16;
 /// Ignoring the case of so many takes the parser of patterns about a third of a second.
 const MAX_FOLDED_CHARS: usize = 32 * char::MAX as usize;
+/// The options that are lists of strings.
+const LISTS: &[&str] = &[
+    "articles",
+    "escaped_tags",
+    "keywords",
+    "mappings",
+    "protected_words",
+    "rules",
+    "stem_exclusion",
+    "stopwords",
+    "synonyms",
+    "token_chars",
+    "tokenize_on_chars",
+    "type_table",
+];
 
 /// Reads an index's `analysis` settings. Whatever is not supported is an error that names it.
 pub fn parse_analyzers(settings: &Json) -> Result<Analyzers, Error> {
-    parse(settings, MAX_FOLDED_CHARS)
+    // An array takes far more memory than the string that it was.
+    check_size(settings.to_string().len())?;
+    parse(&with_lists_cut(settings.clone()), MAX_FOLDED_CHARS)
 }
 
-/// The same, for a backup, which may be from before the limit on patterns that ignore case.
+/// The same, for a backup, which may be from before lists were cut, or the limit on patterns that ignore case.
 pub fn parse_restored_analyzers(settings: &Json) -> Result<Analyzers, Error> {
     parse(settings, usize::MAX)
+}
+
+/// OpenSearch cuts a list that is one string at its commas. Making it an array tells it from an older index's, which
+/// was taken for one item and must stay so.
+fn with_lists_cut(mut settings: Json) -> Json {
+    let mut unseen = vec![&mut settings];
+    while let Some(value) = unseen.pop() {
+        match value {
+            Json::Array(items) => unseen.extend(items),
+            Json::Object(members) => {
+                for (key, value) in members {
+                    match value.as_str().filter(|text| LISTS.contains(&key.as_str()) && text.contains(',')) {
+                        Some(list) => *value = list.split(',').map(str::trim).filter(|it| !it.is_empty()).collect(),
+                        None => unseen.push(value),
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    settings
 }
 
 fn parse(settings: &Json, foldable_chars: usize) -> Result<Analyzers, Error> {
@@ -76,11 +114,13 @@ fn parse(settings: &Json, foldable_chars: usize) -> Result<Analyzers, Error> {
 
 /// The analyzer that an `_analyze` request spells out, if it does. It may use the stages that an index has defined.
 pub(super) fn parse_unnamed(analyzers: &Analyzers, request: &Options) -> Result<Option<Pipeline>, Error> {
-    let stages = ["tokenizer", "filter", "char_filter"].map(|key| request.get(key));
-    if stages.iter().all(Option::is_none) {
+    let given = ["tokenizer", "filter", "char_filter"].map(|key| Some((key, request.get(key)?)));
+    if given.iter().all(Option::is_none) {
         return Ok(None);
     }
-    check_size(stages.iter().flatten().map(|stage| stage.to_string().len()).sum())?;
+    check_size(given.iter().flatten().map(|(_, stage)| stage.to_string().len()).sum())?;
+    let stages = given.into_iter().flatten().map(|(key, stage)| (key.into(), with_lists_cut(stage.clone()))).collect();
+    let request = &Options::new(request.name, &stages);
     let settings = analyzers.definition.parse().unwrap_or(Json::Null);
     let mut reader = Reader::new(&settings);
     if request.get("tokenizer").is_some() { reader.custom(request) } else { reader.normalizer(request) }.map(Some)

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 pub struct Options<'a> {
     /// What errors call them.
-    name: &'a str,
+    pub(super) name: &'a str,
     members: &'a Map<String, Json>,
     asked: RefCell<Vec<&'static str>>,
 }
