@@ -33,5 +33,6 @@ To read ahead would have taken memory without bound, and to throw the backlog aw
 
 **What it cost.** A client that is still there gets that 429 too, if it pipelines over some 32 KB behind a read that takes over 6 s. Writes are never refused for it.
 
-**What it leaves out.** A `_mapping`, a `_cat` table or the opening of a point in time that waits for a `min_epoch` still outlives such a close, until its `timeout`. That is not listed as a bug. Cancelling is promised of searches
-alone. While these wait they do no work, and hold only a connection, which their client could as well have kept open.
+**Other reads.** A second reader found that a `_mapping` or a `_cat` table that waited for a `min_epoch` still outlived such a close, and that the manual's "a read" had been narrowed to fit. Now every `GET` and `HEAD`
+is refused in the same way, and the manual says "a read" again. `any_other_read_is_refused_too_once_it_has_jammed_its_connection` failed without that. Requests that change something, such as the opening of a point in time,
+are not refused for it, since a 429 says that they had no effect.

@@ -184,7 +184,8 @@ impl Server {
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
         let work = work(request.method(), request.uri().path());
-        let watch = watch_client(socket, work == Some(Work::Read), was_jammed.swap(false, Relaxed));
+        let is_read = work.map_or(request.method().is_safe(), |work| work == Work::Read);
+        let watch = watch_client(socket, is_read, was_jammed.swap(false, Relaxed));
         let answer = self.answer((request, socket), &account, &deadline, &warnings, visit, &mut pretty);
         let outcome = tokio::select! {
             biased;

@@ -175,13 +175,13 @@ fn a_search_ends_with_its_connection_whatever_was_sent_after_it() {
     }
 }
 
-/// Sends slow searches until no more fit, so that a close has to wait behind them.
-fn jam(client: &Client) -> TcpStream {
+/// Sends slow reads until no more fit, so that a close has to wait behind them.
+fn jam(client: &Client, path: &str) -> TcpStream {
     let mut stream = connect(address(client));
     stream.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
     let padding = "x".repeat(4000);
-    let search = format!("GET /shop/_search?min_epoch=999999999&timeout=1h HTTP/1.1\r\nPadding: {padding}\r\n\r\n");
-    while stream.write_all(search.as_bytes()).is_ok() {}
+    let read = format!("GET {path}?min_epoch=999999999&timeout=1h HTTP/1.1\r\nPadding: {padding}\r\n\r\n");
+    while stream.write_all(read.as_bytes()).is_ok() {}
     stream
 }
 
@@ -192,13 +192,23 @@ fn a_search_ends_with_its_connection_though_the_close_lies_behind_megabytes() {
         let gauge = format!(r#"epochal_requests_in_flight{{endpoint="search"}} {count}"#);
         client.get("/metrics/gateway").text.lines().any(|line| line == gauge)
     };
-    let (closed, mut half_closed) = (jam(&client), jam(&client));
+    let (closed, mut half_closed) = (jam(&client, "/shop/_search"), jam(&client, "/shop/_search"));
     assert!(!are_in_flight(0));
     drop(closed);
     half_closed.shutdown(Shutdown::Write).unwrap();
     // It ends with a reset, since some requests are left unread.
     let _ = half_closed.read_to_end(&mut Vec::new());
     wait_until("both searches have ended", || are_in_flight(0));
+}
+
+#[test]
+fn any_other_read_is_refused_too_once_it_has_jammed_its_connection() {
+    let (_server, client) = shop();
+    for mut stream in ["/shop/_mapping", "/_cat/indices", "/_alias"].map(|path| jam(&client, path)) {
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).unwrap();
+        assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 429");
+    }
 }
 
 #[test]
