@@ -28,6 +28,11 @@ struct Cli {
     /// A few fixed cases, with five times the patience, for a debug build
     #[arg(long, conflicts_with = "minutes")]
     short: bool,
+    // Gains a run on many cores, where the bystander alone passes for work. Off, since it leaves a check out. Give it
+    // only beside a run on four. See journal/e4-the-bystander-passed-for-work-after-a-timeout.md.
+    /// It is no finding if the nodes stay busy after a read has timed out
+    #[arg(long)]
+    allow_busy: bool,
     /// Begin no case after this long
     #[arg(long, default_value_t = 5)]
     minutes: u64,
