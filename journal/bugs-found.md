@@ -593,3 +593,20 @@ had to be, and were tightened. The reader made those changes, and nobody else ha
 | The test of a removal's status lets one more status pass (`c431ec9a`) | As strict. The command now reads one before its order, and the complaint that is demanded is the same. |
 | The witness takes an answer in chunks | As strict for this server. An answer in chunks that is cut short still fails, since the harness waits for the last one. |
 | Waiting for the launcher's lock moved to a function; one more kind of call must not reach the wrong node; `now` on a real process | The same or more. |
+
+### From `08f5cdd` to `bf56941`
+
+These had had no second reading. Somebody who wrote none of them read them, and the simulation's client, faults and history as changed since `de33e19`. **Three checks had become weaker, and were tightened.
+The system passes all three.** The reader made those changes.
+
+| Change | What the reader found |
+| --- | --- |
+| CI gives `amplify --short` four cores (`355fa05c`) | As strict on time and on rest. **Weaker on memory:** a node then has two workers, where 32 cores give it eleven, and so fewer steps at once. To subtract the bystander [was tried, and was never as strict](e4-the-bystander-passed-for-work-after-a-timeout.md#as-it-was-before). So CI now runs it again on all cores, with every finding but that of rest. With eleven workers a node, on four cores, it took up to 394 MB of 1,024. |
+| A power cut may take the newest segment of a disputed replica (`82f4341c`) | **Weaker.** It was meant for an unfinished flush, but also excused a segment that the manifest names. Now copies of the disk from before and after the cut must both open, with the same files. With the newest committed segment taken away, the story fails. |
+| The floods of `full_disks.rs` share a function (`cdd3edc1`) | The old ones send the same bulks, and their mapping only gains a field that they do not use. **But a gateway that died during a bulk no longer failed them.** It does again. |
+| The simulation's client and history | As strict. They only follow new parameters, with the values that mean what they did before. No check in `src/check` differs from that of `de33e19`. |
+| The simulation mixes addresses and seeds up | It only adds, and its time is added to the run. It draws from the dice, so the seeds tell other stories. With `planted/any-peer-believed.patch`, seeds 2, 17, 21 and 22 of the first 23 fail in a debug build, and without it none. |
+| The planted bugs | `old-alias-accepted` and `stage-before-sync` no longer applied, and were made anew. All 27 apply and compile. No other was hunted again. |
+
+The same reader took the fixes of `93312df8`, `c3a804e3`, `78a07fd3`, `48bc27d1`, `54844f91` and `c3f0555a` out, all in one build, since their entries did not say that their tests had failed. **Each of their eleven tests failed,** and
+passed with the fixes back. That of a scroll's sort fails only by the type of its 400, since one of its indexes lacks the field.

@@ -353,7 +353,7 @@ async fn flood(
             let bulk = (0..writes).map(|_| write()).collect();
             cluster.run_on(gateway, |gateway| async move { gateway.write(bulk, None, TIMEOUT).await }).unwrap()
         });
-        join_all(bulks).await;
+        assert!(join_all(bulks).await.iter().all(Result::is_ok), "a gateway has died");
     }
     sleep(Duration::from_secs(30)).await;
     assert_eq!(simulation.coverage().of(Landmark::DiskFailed), 0, "the disks have filled");

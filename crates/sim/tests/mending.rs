@@ -3,9 +3,11 @@
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
 use epochal_model::NodeState;
+use epochal_platform::sim::{DiskCopy, World};
 use epochal_sim::Condition::{DiskRoom, Doomed, Down, SlowNetwork};
 use epochal_sim::Landmark::{self, *};
 use epochal_sim::{Client, Imposed, Shape, Simulation};
+use epochal_store::{Options, Store};
 use futures::future::join;
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -53,6 +55,25 @@ fn count(simulation: &Simulation, landmark: Landmark) -> u64 {
 fn files(simulation: &Simulation, node: usize, dir: &str) -> BTreeSet<String> {
     let mut dirs = simulation.cluster.disk(node).names();
     dirs.remove(&std::path::Path::new("data/partition-0").join(dir)).into_iter().flatten().collect()
+}
+
+/// The files of the partition's store that its manifest names. It panics unless all of them are there, and whole.
+#[expect(clippy::disallowed_methods, reason = "one world cannot run inside another on the same thread")]
+fn committed_files(disk: DiskCopy) -> Vec<String> {
+    let open = async |world: World| {
+        let machine = world.machine("examiner");
+        machine.restore_disk(&disk);
+        let host = machine.boot();
+        let dir = host.dir().subdir("partition-0").unwrap().subdir("store").unwrap();
+        let options = Options { searched: false, memtable_bytes: 1 << 20, memtable_age: SECOND };
+        // It removes all others.
+        Store::open(&host, dir.clone(), options).await.unwrap();
+        dir.list().unwrap()
+    };
+    // In a world of its own, which leaves the story's dice alone.
+    let files = std::thread::scope(|scope| scope.spawn(|| World::run(0, open)).join().unwrap());
+    assert!(files.iter().any(|name| name.ends_with(".rows")));
+    files
 }
 
 /// Keeps C down until the others' logs no longer have what it lacks.
@@ -136,13 +157,14 @@ fn a_copy_and_its_original_do_not_outvote_the_third_replica() {
         let doomed = cluster.impose(&[B], &[Doomed]);
         cluster.strike(B).spoil_memory(FOR_EVER);
         join(keep_writing(client, 5 * SECOND), until("B stands aside", is_disputed)).await;
-        let before = files(simulation, B, "store");
+        let (before, disk) = (files(simulation, B, "store"), cluster.disk(B));
         cluster.strike(B).spoil_memory(0);
         cluster.strike(B).power_cut();
         // Standing aside may have cut a flush short, whose files the power cut then takes, as they were never synced.
         let store = files(simulation, B, "store");
         let newest = before.iter().rev().find_map(|name| name.strip_suffix(".rows")).unwrap();
         assert!(before.symmetric_difference(&store).all(|name| name.starts_with(newest)), "{before:?}, {store:?}");
+        assert_eq!(committed_files(disk), committed_files(cluster.disk(B)));
         keep_writing(client, 30 * SECOND).await;
         assert!(is_disputed(), "a restart has changed its mind");
         assert_eq!((count(simulation, CheckpointCopied), files(simulation, B, "store")), (copies, store));

@@ -201,7 +201,6 @@ fn a_gateway_with_more_memory_finishes_a_request_by_a_query_that_another_began()
     assert_eq!((&done["created"], &done["updated"]), (&json!(240), &json!(0)));
 }
 
-/// The timeout grows, so that attempts end at every stage. A pin whose closing is lost lasts for a minute.
 #[test]
 fn openings_of_a_point_in_time_that_time_out_leave_none() {
     let (_server, client) = shop();
@@ -219,6 +218,7 @@ fn openings_of_a_point_in_time_that_time_out_leave_none() {
     crate::harness::wait_until("none is open", || client.get("/_search/point_in_time/_all").ok()["pits"] == json!([]));
 }
 
+/// The timeout grows, so that attempts end at every stage. A pin whose closing is lost lasts for a minute.
 #[test]
 fn attempts_at_a_request_by_a_query_that_time_out_leave_no_point_in_time() {
     let (_server, client) = shop();
