@@ -46,6 +46,8 @@ So whatever version 6 held within its `--memory` restores into nodes of the same
 would be [D1](d1-mappings-stopped-the-cluster.md) again. The bound of 512 MB stays: D1 shows that three nodes of version 6 stopped for good at 130 MB. A single node of `serve` was not measured.
 
 **The test.** `a_restore_is_held_to_what_the_nodes_have_memory_for` now makes 128 wide indexes. The build before refused the 94th.
+It once failed on a busy machine. Its point in time was of an index that it then deleted, which ends it, so the deleted mappings counted only for the horizon's six seconds.
+With a pause of ten seconds after the deletions it failed too. It now pins an index that stays, and passed with that pause.
 
 **What it cost.** A member that is over 16 MB of commands behind at a snapshot is sent the snapshot, where 256 entries of any size were kept for it.
 
