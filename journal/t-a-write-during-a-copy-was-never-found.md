@@ -27,7 +27,7 @@ mappings, in which the field was known but lacked its multi-field, so nothing wa
 
 If any field of an earlier mapping differs from that in the last, the alias now says so, by the last character of its name. Until the index has its last mapping, gateways then refuse all documents but the restore's.
 `a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused` failed without this, and the script holds. The cost is a 400 for those writes, for as long as the older documents take to load.
-Deletions are taken, and so are writes to an index that has only gained new fields.
+Deletions are taken. Writes to an index that has only gained new fields were too, [until a patch missed one](t-a-patch-during-a-restore-missed-a-later-field.md).
 
 ## What is still open
 

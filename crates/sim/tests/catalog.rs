@@ -3,7 +3,7 @@
 use epochal_gateway::{Gateway, Terms};
 use epochal_model::{
     Action, Alias, AliasChange, ErrorKind, Expect, Field, FieldKind, IndexTemplate, MappingChange, Schema, Sharding,
-    TemplateKind, UnknownFields, Write,
+    TemplateKind, UnknownFields, Update, Write,
 };
 use epochal_sim::Condition::{Frozen, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
@@ -315,5 +315,33 @@ fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
         };
         let (outcomes, ()) = join(ask(cluster, GATEWAYS[0], send(r#"{"price": "ask", "new": 1}"#.into())), grow).await;
         assert_eq!(outcomes.unwrap()[0].result.as_ref().unwrap_err().kind, ErrorKind::BadDocument);
+    });
+}
+
+/// A gateway reads the document that a patch is for, to refuse the fields that the index would ignore for now.
+#[test]
+#[should_panic(expected = "a patch has met a document that its gateway had not read")]
+fn no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought() {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+        let own = Alias { name: Alias::name_in_restore(1, 1), takes_writes: Some(true) };
+        let changes = vec![AliasChange::Add("shop".into(), own.clone())];
+        ask(cluster, GATEWAYS[1], async |it| it.create_index("shop", 1, schema, 5 * SECOND).await).await.unwrap();
+        ask(cluster, GATEWAYS[1], async |it| it.change_aliases(changes, None, 5 * SECOND).await).await.unwrap();
+        let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
+        for number in 0..20 {
+            let send = |index: &str, action| {
+                let write = Write { action, ..Write::reissue(index, number.to_string()) };
+                async move |it: Gateway| it.write(vec![write], None, 10 * SECOND).await.unwrap().remove(0).result
+            };
+            let restore = async {
+                sleep(number * SECOND / 15).await;
+                ask(cluster, GATEWAYS[1], send(&own.name, Action::Create(r#"{"colour": "red"}"#.into()))).await
+            };
+            let patch = Action::Update(Update { patch: "{}".into(), upsert: None, detect_noop: false });
+            let (patched, restored) = join(ask(cluster, GATEWAYS[0], send("shop", patch)), restore).await;
+            restored.unwrap();
+            assert!(patched.is_err(), "a patch has met a document that its gateway had not read, in round {number}");
+        }
     });
 }

@@ -232,8 +232,8 @@ fn create(gateways: &mut Gateways, maker: &mut Maker, name: &str, index: &SavedI
     settings.remove("mapping");
     let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
     let (_, mapping, rules) = mappings(index).next().expect("it has its last mapping");
-    let mut own = maker.create(gateways, name, blank, if rules == Rules::Own { Rules::Suspended } else { rules })?;
-    // At once, since clients can write only the fields that it has.
+    let mut own = maker.create(gateways, name, blank, Rules::Barred)?;
+    // At once, since clients can write nothing until then.
     set_mapping(gateways, maker, &mut own, &mapping, rules)?;
     Ok(own)
 }
@@ -241,19 +241,10 @@ fn create(gateways: &mut Gateways, maker: &mut Maker, name: &str, index: &SavedI
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.
 fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value, Rules)> {
     let (last, rules) = suspend_rules(&index.definition["mappings"]);
-    let earlier = || index.earlier_mappings.iter().map(|(&number, mapping)| (number, suspend_rules(mapping).0));
-    let are_alike = earlier().all(|(_, mapping)| has_its_fields_as_in(&mapping, &last));
-    let until_last = if are_alike { Rules::Suspended } else { Rules::Barred };
+    // Under these, a client's document could miss a multi-field, a `null_value`, or a field of the one that it patches.
+    let earlier = index.earlier_mappings.iter().map(|(&number, it)| (Some(number), suspend_rules(it).0, Rules::Barred));
     let rules = if index.is_unfinished { Rules::Suspended } else { rules };
-    earlier().map(move |(number, mapping)| (Some(number), mapping, until_last)).chain([(None, last, rules)])
-}
-
-/// Whether a document with only the fields of an earlier mapping is indexed by it as by a later one.
-fn has_its_fields_as_in(earlier: &Value, later: &Value) -> bool {
-    earlier["properties"].as_object().into_iter().flatten().all(|(name, field)| {
-        let later = &later["properties"][name];
-        if later["properties"].is_object() { has_its_fields_as_in(field, later) } else { field == later }
-    })
+    earlier.chain([(None, last, rules)])
 }
 
 fn aliases(index: &SavedIndex) -> impl Iterator<Item = (&String, &Value)> {

@@ -1,7 +1,7 @@
 //! A command acts on the cluster and on the index that it was aimed at, whoever comes to have their addresses and names.
 
 use crate::complaint;
-use crate::harness::{Client, Cluster, Server, epochal, stdout, wait_until};
+use crate::harness::{Client, Cluster, Reply, Server, epochal, stdout, wait_until};
 use crate::proxy::{Delivery, Fate, through};
 use epochal_compat::ClusterVersion;
 use serde_json::json;
@@ -98,7 +98,7 @@ fn a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused() {
     let server = Server::start();
     let client = server.client();
     let multi_field = json!({"title": {"type": "text", "fields": {"raw": {"type": "keyword"}}}});
-    for (added, is_barred) in [(multi_field, true), (json!({"colour": {"type": "keyword"}}), false)] {
+    for (added, field) in [(multi_field, "title.raw"), (json!({"colour": {"type": "keyword"}}), "title")] {
         let dir = tempfile::tempdir().unwrap();
         let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
         client.put("/shop", json!({"mappings": {"dynamic": false, "properties": {"title": {"type": "text"}}}})).ok();
@@ -121,9 +121,50 @@ fn a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused() {
             Fate::Pass
         };
         stdout(through(&client, write, |url| run("restore", url)));
-        let field = if is_barred { "title.raw" } else { "title" };
         assert_eq!(client.get(&format!("/shop/_count?q={field}:During")).ok()["count"], taken.into_inner());
-        assert_eq!(taken_before_bulks.into_inner().unwrap(), [!is_barred, true]);
+        assert_eq!(taken_before_bulks.into_inner().unwrap(), [false, true]);
+        client.delete("/shop").ok();
+    }
+}
+
+#[test]
+fn a_patch_or_a_null_during_a_restore_is_found_by_all_of_its_fields_or_refused() {
+    let server = Server::start();
+    let client = server.client();
+    let size = json!({"type": "keyword", "null_value": "none"});
+    // The document's colour is mapped after it was written, or else is to be by its next patch.
+    for later in [json!({"size": size, "colour": {"type": "keyword"}}), json!({"size": size})] {
+        let dir = tempfile::tempdir().unwrap();
+        let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+        client.put("/shop", json!({"mappings": {"dynamic": false, "properties": {"price": {"type": "long"}}}})).ok();
+        client.put("/shop/_doc/old", json!({"price": 1, "colour": "red"})).ok();
+        client.put("/shop/_mapping", json!({"dynamic": true, "properties": later})).ok();
+        stdout(run("backup", &client.url));
+        client.delete("/shop").ok();
+
+        // Each write is searched for at once: no later mapping would mend it.
+        let missed = Mutex::new(Vec::new());
+        let write = |path: &str| {
+            let check = |reply: Reply, query: &str| {
+                assert!(
+                    matches!(reply.status, 200 | 201 | 404) || reply.text.contains("is still being"),
+                    "{}",
+                    reply.text
+                );
+                let id = || reply.text.parse::<serde_json::Value>().unwrap()["_id"].take();
+                let count = || client.get(&format!("/shop/_count?q={query}%20AND%20_id:{}", id().as_str().unwrap()));
+                if reply.status < 300 && count().ok()["count"] != 1 {
+                    missed.lock().unwrap().push(format!("{query} before {path}"));
+                }
+            };
+            if client.get("/shop").status == 200 {
+                check(client.post("/shop/_update/old", json!({"doc": {}, "detect_noop": false})), "colour:red");
+                check(client.put("/shop/_doc/null", json!({"size": null})), "size:none");
+            }
+            Fate::Pass
+        };
+        stdout(through(&client, write, |url| run("restore", url)));
+        assert_eq!(missed.into_inner().unwrap(), [""; 0], "{later}");
         client.delete("/shop").ok();
     }
 }

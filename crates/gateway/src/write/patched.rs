@@ -50,8 +50,8 @@ struct Findings<'a> {
 impl<'a> Patched<'a> {
     pub fn among(writes: &'a [Write], targets: &Targets, view: &View) -> Patched<'a> {
         let mut patched = Patched::default();
-        let suspects = targets.by_name.iter().filter(|(_, (target, _))| view.catalog.may_add_what_it_ignored(target));
-        let suspects = BTreeMap::from_iter(suspects);
+        let is_suspect = |target| view.catalog.may_add_what_it_ignored(target) || view.catalog.lacks_its_rules(target);
+        let suspects = BTreeMap::from_iter(targets.by_name.iter().filter(|(_, (target, _))| is_suspect(target)));
         if suspects.is_empty() || !writes.iter().any(|write| matches!(write.action, Action::Update(_))) {
             return patched;
         }
@@ -91,9 +91,12 @@ impl Shared {
         let version = self.coordinator.roster().cluster_version;
         let indexes = view.catalog.current().filter(|index| targets.contains_key(&index.id));
         let indexes = BTreeMap::from_iter(indexes.map(|index| (index.id, index)));
-        let discovery = |schema| Discovery::at(version, schema).with_precedents(true);
+        let discovery = |id, schema| {
+            let lacks_rules = view.catalog.lacks_its_rules(&targets[&id]);
+            Discovery::at(version, schema).with_precedents(true).without_rules(lacks_rules)
+        };
         let mut findings = Findings {
-            discoveries: indexes.iter().map(|(&id, index)| (id, discovery(&index.schema))).collect(),
+            discoveries: indexes.iter().map(|(&id, index)| (id, discovery(id, &index.schema))).collect(),
             room: view.catalog.room(),
             numbers: if version >= ClusterVersion::V7 { SameNumbers::InText } else { SameNumbers::AsDoubles },
             account,

@@ -1,0 +1,21 @@
+# T: A patch during a restore missed a field that was mapped later
+
+**How it showed.** Found by a tester of the operator's tools, with `tools/reproducers/patch_during_a_restore_misses_a_later_field.py`. Old documents held a `colour`, which was mapped after them. One that a client patched during the restore
+got a 200, and was never found by its colour. Nor was a client's `null` found by the `null_value` of such a field.
+
+**The cause.** Under its earlier mappings, an index that had only gained fields [took clients' documents](t-a-write-during-a-copy-was-never-found.md#attacked) whose keys it knew. A gateway looked at the patch, not at the merged document, and let any `null` pass.
+A sibling: under the last mapping, and in a copy, a patch did not map the fields that its document had held while they were ignored, and was not refused either.
+
+**The fix.** A restore bars clients' documents until the index has its last mapping, whatever the earlier ones lack. That is less code. And while an index's rules are suspended, a gateway reads the document that a patch is for,
+and refuses the patch if the merged document has an unknown field, as it would refuse that document whole.
+
+**The test.** `a_patch_or_a_null_during_a_restore_is_found_by_all_of_its_fields_or_refused` failed without the fix. The script holds. `a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused` expected
+an index that had only gained a field to take writes under its earlier mapping, and now expects the refusal.
+
+**What it cost.** Where a backup has documents from before one of their fields was mapped, clients get a 400 for as long as those take to load. While an index is filled, a patch takes one more read.
+
+## What is still open
+
+A patch may be on its way just as the restore or the copy brings its document, so that its gateway reads nothing and its partition finds it. It is then taken, and maps none of the document's unknown fields until the next patch.
+Searches agree with the mapping meanwhile, which lacks those fields. To refuse every patch of a document that is not there would close this, but would stop all upserts for as long as an index is filled.
+`no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought` is expected to fail.
