@@ -27,7 +27,7 @@ A serde visitor was only reasoned about. It would need no tree either, but it do
 - A text without any word still `exists`.
 - The standard analyzer keeps emoji, and keeps runs of Thai whole. Unicode's annex 29 alone does neither.
 
-**Where we differ, knowingly.** We refuse comments in JSON, half a surrogate pair, a field name that ends in a dot,
+**Where we differ, knowingly.** We refuse comments in JSON, half a surrogate pair ([no longer](t-half-an-emoji-is-refused.md)), a field name that ends in a dot,
 named time zones other than `UTC`, years of five digits written as a date, and nesting beyond 100 levels. We accept
 spaces around a quoted `long`.
 

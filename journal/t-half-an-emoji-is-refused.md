@@ -1,9 +1,17 @@
-# T: A text that was cut inside an emoji gets a 400 (open)
+# T: A text that was cut inside an emoji got a 400
 
-**How it showed.** Found by a tester of the clients. JavaScript's `slice` can cut a character in two, which gives `"nice \ud83d"`. OpenSearch takes that, and we refuse it in a document and in a query
-(`tools/reproducers/half_an_emoji_is_refused.py`, expected to fail). Nothing is lost or wrong, and an import of such a document exits with 1.
+**How it showed.** Found by a tester of the clients. JavaScript's `slice` can cut a character in two, which gives `"nice \ud83d"`. OpenSearch takes that, and we refused it in a document and in a query
+(`tools/reproducers/half_an_emoji_is_refused.py`). Nothing was lost or wrong, and an import of such a document exited with 1.
 
 **The cause.** [It was chosen](reading-sources.md), since such a string is no Unicode, but no manual said so.
 
-**Why it is open.** No fix was built, for lack of time. Partitions decide what is valid, so old and new builds would have to change their rule at one epoch. And every reader of a stored source, such as
-highlighting, filters, backups and `_reindex`, would have to take what a Rust string cannot hold. Replacing the half at the gateway would change what the client sent.
+**The fix.** The source is kept as it was sent. Whoever decodes a value takes the half for U+FFFD, the replacement character, as Lucene does when it makes a term. The body of a search is read in the same way, so a
+keyword is found by the text that was written. A partial update does not take one half for another, though they are indexed alike.
+
+The half is still refused where replacing it would change what is stored: in a field's name, an id, a mapping, or a script's source. A script's `params` may have it.
+
+**The tests.** `half_an_emoji_is_stored_as_it_is_and_indexed_as_the_replacement_character` failed without the fix, and the script holds. `half_an_emoji_is_refused_at_cluster_version_6` holds the old rule.
+`whatever_was_accepted_is_restored` has always sent such strings, and now takes them through a backup.
+
+**What it cost.** A rule for applying an epoch, from cluster version 7. Until then such a document gets its 400, since replicas of `de33e19` refuse it. Each search's body is scanned once more for backslashes.
+A highlighted fragment shows U+FFFD in place of the half.

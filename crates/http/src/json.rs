@@ -3,7 +3,9 @@
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
 use crate::{in_proportion_to, json_tree};
+use epochal_source::without_lone_surrogates;
 use serde_json::{Map, Value as Json};
+use std::borrow::Cow;
 
 /// A parsed value takes many times the memory of its text. Documents are not parsed here, and may be larger.
 const MAX_JSON_BYTES: usize = 8 << 20;
@@ -12,6 +14,16 @@ pub fn parse(text: &[u8], meter: Meter) -> Result<Json> {
     check_size(text)?;
     // Building the tree costs about ten times as much as scanning.
     in_proportion_to(text.len() * 10, || json_tree::build(text, meter))
+}
+
+/// The same for a search, in which half of a surrogate pair stands for what it does in the index.
+pub fn parse_search(text: &[u8], meter: Meter) -> Result<Json> {
+    check_size(text)?;
+    let text = in_proportion_to(text.len(), || without_lone_surrogates(text));
+    if let Cow::Owned(copy) = &text {
+        meter.account.charge(copy.len())?;
+    }
+    parse(&text, meter)
 }
 
 pub fn check_size(text: &[u8]) -> Result<()> {

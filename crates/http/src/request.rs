@@ -80,6 +80,14 @@ impl<'a> Request<'a> {
         Object::new(name, json::parse(&self.body, self.meter())?)
     }
 
+    /// The same for a body that has a query.
+    pub fn search_object(&self, name: &'static str) -> Result<Object> {
+        if self.body.trim_ascii().is_empty() {
+            return Ok(Object::empty(name));
+        }
+        Object::new(name, json::parse_search(&self.body, self.meter())?)
+    }
+
     /// The body, which must not be blank.
     pub fn required_body(&self) -> Result<Bytes> {
         match self.body.trim_ascii() {

@@ -2,10 +2,12 @@
 
 use crate::Analyzer;
 use crate::document::{self, Buffers, Known};
+use crate::json::Cursor;
 use crate::nested::NestedFindings;
 use crate::terms::Terms;
 use crate::value::coerce;
 use crate::words::words_in;
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, Schema, length};
 use std::ops::Range;
@@ -55,7 +57,18 @@ impl Analysis {
 
     /// The same, charging for the work and for the terms that it finds.
     pub fn read_metered(&mut self, schema: &Schema, source: &[u8], meter: &CostMeter) -> Result<(), Error> {
-        self.read_beside(schema, None, source, Known::default(), meter)
+        self.read_by_rules_of(ClusterVersion::NEWEST, schema, source, meter)
+    }
+
+    /// The same, refusing what an earlier cluster version does.
+    pub fn read_by_rules_of(
+        &mut self,
+        version: ClusterVersion,
+        schema: &Schema,
+        source: &[u8],
+        meter: &CostMeter,
+    ) -> Result<(), Error> {
+        self.read_beside(version, schema, None, source, Known::default(), meter)
     }
 
     /// Reads a stored source again, exactly as it was read when the schema had this extent.
@@ -70,7 +83,14 @@ impl Analysis {
         next: Option<(&[u8], &Analysis)>,
     ) -> Result<(), Error> {
         let known = next.map(|(source, analysis)| Known { source, spans: &analysis.buffers.spans });
-        self.read_beside(schema, Some(extent), source, known.unwrap_or_default(), &CostMeter::unlimited())
+        self.read_beside(
+            ClusterVersion::NEWEST,
+            schema,
+            Some(extent),
+            source,
+            known.unwrap_or_default(),
+            &CostMeter::unlimited(),
+        )
     }
 
     /// Whether a field was left out, because the next source has the same values.
@@ -81,6 +101,7 @@ impl Analysis {
 
     fn read_beside(
         &mut self,
+        version: ClusterVersion,
         schema: &Schema,
         accepted: Option<Extent>,
         source: &[u8],
@@ -97,10 +118,20 @@ impl Analysis {
         findings.clear();
         findings.lengths.resize(schema.fields.len(), None);
         let mut charged = 0;
-        let outcome = document::walk(schema, accepted, source, known, &mut self.buffers, meter, |id, field, text| {
-            findings.add(schema, id, field, text, meter)?;
-            let before = std::mem::replace(&mut charged, findings.cost());
-            meter.charge(VALUE_COST + VALUE_BYTE_COST * text.len() + charged - before)
+        let outcome = Cursor::at_object(source).and_then(|start| {
+            document::walk(
+                schema,
+                accepted,
+                start.by_rules_of(version),
+                known,
+                &mut self.buffers,
+                meter,
+                |id, field, text| {
+                    findings.add(schema, id, field, text, meter)?;
+                    let before = std::mem::replace(&mut charged, findings.cost());
+                    meter.charge(VALUE_COST + VALUE_BYTE_COST * text.len() + charged - before)
+                },
+            )
         });
         let outcome = outcome.and_then(|()| {
             self.findings.finish(schema);

@@ -80,7 +80,7 @@ impl<F: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Visitor for F {
 pub fn walk(
     schema: &Schema,
     accepted: Option<Extent>,
-    source: &[u8],
+    source: Cursor,
     known: Known<'_>,
     buffers: &mut Buffers,
     meter: &CostMeter,
@@ -93,13 +93,12 @@ pub fn walk(
 pub fn walk_with(
     schema: &Schema,
     accepted: Option<Extent>,
-    source: &[u8],
+    mut cursor: Cursor,
     known: Known<'_>,
     buffers: &mut Buffers,
     meter: &CostMeter,
     visitor: &mut impl Visitor,
 ) -> Result<(), Error> {
-    let mut cursor = Cursor::at_object(source)?;
     buffers.path.clear();
     buffers.spans.clear();
     buffers.spans.resize(schema.fields.len(), 0..0);
@@ -123,6 +122,7 @@ fn walk_once(
     source: &[u8],
     visit: impl FnMut(FieldId, &Field, &str) -> Result<(), Error>,
 ) -> Result<(), Error> {
+    let source = Cursor::at_object(source)?;
     walk(schema, accepted, source, Known::default(), &mut Buffers::default(), &CostMeter::unlimited(), visit)
 }
 
@@ -148,7 +148,9 @@ pub fn texts(
 pub fn lies_within(schema: &Schema, extent: Extent, source: &[u8]) -> bool {
     let mut bounds = Bounds { schema, extent, is_within: true };
     let meter = CostMeter::new(MAX_DOCUMENT_COST / 16);
-    let walked = walk_with(schema, None, source, Known::default(), &mut Buffers::default(), &meter, &mut bounds);
+    let walked = Cursor::at_object(source).and_then(|source| {
+        walk_with(schema, None, source, Known::default(), &mut Buffers::default(), &meter, &mut bounds)
+    });
     walked.is_ok() && bounds.is_within
 }
 

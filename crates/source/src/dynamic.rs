@@ -27,8 +27,7 @@ pub type Leave<'a> = &'a dyn Fn(usize) -> Result<(), Error>;
 /// Collects what some documents add to a schema.
 pub struct Discovery<'a> {
     known: &'a Schema,
-    /// Whether every node takes a dotted key into a disabled object.
-    has_present_rules: bool,
+    version: ClusterVersion,
     /// See [`Discovery::with_precedents`].
     has_precedents: bool,
     /// See [`Discovery::without_rules`].
@@ -52,7 +51,7 @@ impl<'a> Discovery<'a> {
     pub fn at(version: ClusterVersion, known: &'a Schema) -> Discovery<'a> {
         Discovery {
             known,
-            has_present_rules: version >= ClusterVersion::V7,
+            version,
             has_precedents: false,
             lacks_rules: false,
             is_barred: false,
@@ -66,7 +65,7 @@ impl<'a> Discovery<'a> {
     /// cost, since only its partition knows whether it is an edit, against which they are not held.
     pub fn with_precedents(self, has_precedents: bool) -> Discovery<'a> {
         // Before version 7 they are held against it, and the document could never be edited again.
-        Discovery { has_precedents: has_precedents && self.has_present_rules, ..self }
+        Discovery { has_precedents: has_precedents && self.version >= ClusterVersion::V7, ..self }
     }
 
     /// Tells whether a restore has put other rules in place of the index's own. Then a source with an unknown field is
@@ -104,7 +103,7 @@ impl<'a> Discovery<'a> {
         if yielder.is_refused {
             return all_known.map(drop);
         }
-        if matches!(all_known, Ok(true)) || start.clone().check().is_err() {
+        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(self.version).check().is_err() {
             return Ok(());
         }
         if self.lacks_rules {
@@ -113,7 +112,7 @@ impl<'a> Discovery<'a> {
             ));
         }
 
-        let has_present_rules = self.has_present_rules;
+        let has_present_rules = self.version >= ClusterVersion::V7;
         let schema = self.grown.get_or_insert_with(|| {
             self.weight = self.known.weight();
             let mut schema = self.known.clone();

@@ -1,6 +1,7 @@
 //! Partial updates: merges the `doc` of an `_update` into the stored source.
 
 use crate::json::{Cursor, Quoted, Scalar, Shape, write_key};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Error, cost::CostMeter};
 use smallvec::SmallVec;
 use std::borrow::Cow;
@@ -10,38 +11,29 @@ use std::borrow::Cow;
 const MEMBER_COST: usize = 200;
 const ELEMENT_COST: usize = 20;
 
-/// When a patch's number leaves the source's as it is.
-#[derive(Clone, Copy, PartialEq)]
-pub enum SameNumbers {
-    /// A source is kept, and its keywords and longs are indexed, by the text of its numbers.
-    InText,
-    /// The rule before cluster version 7, which also took `1.1` for `1.10`.
-    AsDoubles,
-}
-
 /// Merges a patch, which nobody has checked yet, into a valid source. Gives `None` if that would change nothing.
 ///
 /// An object is merged into an object, key by key. Any other value, null and arrays included, replaces what was there.
 /// Keys keep their order, with new ones last, and values that do not change keep their exact text.
 pub fn merge(source: &[u8], patch: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-    merge_metered(source, patch, SameNumbers::InText, &CostMeter::unlimited())
+    merge_metered(source, patch, ClusterVersion::NEWEST, &CostMeter::unlimited())
 }
 
-/// The same, charging for all but one pass over the source.
+/// The same by the rules of a cluster version, charging for all but one pass over the source.
 pub fn merge_metered(
     source: &[u8],
     patch: &[u8],
-    numbers: SameNumbers,
+    version: ClusterVersion,
     meter: &CostMeter,
 ) -> Result<Option<Vec<u8>>, Error> {
     meter.charge(4 * patch.len())?;
     let mut out = Vec::with_capacity(source.len() + patch.len());
-    let mut patch = Cursor::at_object(patch)?;
+    let mut patch = Cursor::at_object(patch)?.by_rules_of(version);
     let mut checker = patch.clone();
     checker.check()?;
     checker.finish()?;
 
-    let changed = merge_objects(&mut Cursor::at_object(source)?, &mut patch, &mut out, numbers, meter)?;
+    let changed = merge_objects(&mut Cursor::at_object(source)?, &mut patch, &mut out, version, meter)?;
     Ok(changed.then_some(out))
 }
 
@@ -50,7 +42,7 @@ fn merge_objects(
     source: &mut Cursor,
     patch: &mut Cursor,
     out: &mut Vec<u8>,
-    numbers: SameNumbers,
+    version: ClusterVersion,
     meter: &CostMeter,
 ) -> Result<bool, Error> {
     let mut edits = Members::read(patch, meter)?;
@@ -61,10 +53,10 @@ fn merge_objects(
         match edits.take(&key.decode()) {
             None => out.extend_from_slice(source.skip()?.as_bytes()),
             Some((mut edit, _)) if edit.shape() == Shape::Object && source.shape() == Shape::Object => {
-                changed |= merge_objects(source, &mut edit, out, numbers, meter)?;
+                changed |= merge_objects(source, &mut edit, out, version, meter)?;
             }
             Some((edit, new)) => {
-                let same = equal(source.clone(), edit, numbers, meter)?;
+                let same = equal(source.clone(), edit, version, meter)?;
                 let old = source.skip()?;
                 out.extend_from_slice(if same { old } else { new }.as_bytes());
                 changed |= !same;
@@ -82,20 +74,21 @@ fn merge_objects(
 }
 
 /// Whether two valid values mean the same, whatever their spacing, escapes and order of keys.
-fn equal(mut a: Cursor, mut b: Cursor, numbers: SameNumbers, meter: &CostMeter) -> Result<bool, Error> {
+fn equal(mut a: Cursor, mut b: Cursor, version: ClusterVersion, meter: &CostMeter) -> Result<bool, Error> {
     match (a.shape(), b.shape()) {
         (Shape::Scalar, Shape::Scalar) => Ok(match (a.scalar()?, b.scalar()?) {
             (Scalar::Null, Scalar::Null) => true,
             (Scalar::Boolean(a), Scalar::Boolean(b)) => a == b,
             (Scalar::Number(a), Scalar::Number(b)) => {
-                a == b || (numbers == SameNumbers::AsDoubles && are_one_double(a, b))
+                // A source is kept, and its keywords and longs are indexed, by the text of its numbers.
+                a == b || (version < ClusterVersion::V7 && are_one_double(a, b))
             }
-            (Scalar::String(a), Scalar::String(b)) => a.decode() == b.decode(),
+            (Scalar::String(a), Scalar::String(b)) => a.means_the_same_as(b),
             _ => false,
         }),
         (Shape::Array, Shape::Array) => loop {
             match (a.next_element(), b.next_element()) {
-                (true, true) if equal(a.clone(), b.clone(), numbers, meter)? => {
+                (true, true) if equal(a.clone(), b.clone(), version, meter)? => {
                     meter.charge(ELEMENT_COST + a.skip()?.len() + b.skip()?.len())?;
                 }
                 (more, more_too) => return Ok(!more && !more_too),
@@ -106,7 +99,7 @@ fn equal(mut a: Cursor, mut b: Cursor, numbers: SameNumbers, meter: &CostMeter) 
             let b = Members::read(&mut b, meter)?.0;
             let same_length = a.len() == b.len();
             a.into_iter().zip(b).try_fold(same_length, |same, (a, b)| {
-                Ok(same && a.name == b.name && equal(a.value, b.value, numbers, meter)?)
+                Ok(same && a.name == b.name && equal(a.value, b.value, version, meter)?)
             })
         }
         _ => Ok(false),

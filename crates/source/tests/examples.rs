@@ -72,7 +72,8 @@ fn a_bad_document_is_told_the_cause() {
         (b"[{}]", "must be a JSON object"),
         (b"{} {}", "after the document's end"),
         (b"{\"text\": \"\xff\"}", "invalid UTF-8 at byte 10"),
-        (br#"{"text": "\ud800"}"#, "invalid escape"),
+        (br#"{"\ud800": "text"}"#, "invalid escape"),
+        (br#"{"text": "\ud800\ud8"}"#, "invalid escape"),
         (br#"{"long": 1, "\u006cong": 2}"#, "duplicate field [long]"),
         (br#"{"_id": "1"}"#, "[_id] is a metadata field"),
         (br#"{"": 1}"#, "is empty"),
@@ -225,8 +226,8 @@ fn a_patch_pays_for_each_level_at_which_its_values_are_passed_over() {
     let cost = |depth| {
         let nested = format!(r#"{}"{}"{}"#, r#"{"a":"#.repeat(depth), "x".repeat(10_000), "}".repeat(depth));
         let meter = epochal_model::cost::CostMeter::unlimited();
-        let numbers = epochal_source::SameNumbers::InText;
-        assert_eq!(epochal_source::merge_metered(nested.as_bytes(), nested.as_bytes(), numbers, &meter), Ok(None));
+        let version = epochal_compat::ClusterVersion::NEWEST;
+        assert_eq!(epochal_source::merge_metered(nested.as_bytes(), nested.as_bytes(), version, &meter), Ok(None));
         meter.spent()
     };
     assert!(cost(90) - cost(1) >= 89 * 10_000);

@@ -253,3 +253,47 @@ fn a_number_beyond_64_bits_still_does_for_no_limit() {
     let search = r#"{"aggs":{"all":{"date_range":{"field":"added","ranges":[{"from":-9223372036854776000}]}}}}"#;
     assert_eq!(client.send("POST", "/shop/_search", search).ok()["aggregations"]["all"]["buckets"][0]["doc_count"], 1);
 }
+
+#[test]
+fn half_an_emoji_is_stored_as_it_is_and_indexed_as_the_replacement_character() {
+    let (_server, client) = shop();
+    let fields = json!({"properties": {"name": {"type": "text", "fields": {"whole": {"type": "keyword"}}}}});
+    client.put("/cut", json!({"mappings": fields})).ok();
+    let source = |index: &str| client.get(&format!("/{index}/_source/1")).text;
+    let count =
+        |query: &str| client.send("POST", "/cut/_count", format!(r#"{{"query":{query}}}"#)).ok()["count"].take();
+
+    let sent = r#"{"name":"nice \ud83d","new":["\ude00\ud83d\ude00"]}"#;
+    client.send("PUT", "/cut/_doc/1", sent).expect(201);
+    assert_eq!(source("cut"), sent);
+    assert_eq!(count(r#"{"match":{"name":"nice \ud83d"}}"#), 1);
+    assert_eq!(count(r#"{"term":{"name.whole":"nice \ud83d"}}"#), 1);
+    assert_eq!(count(r#"{"term":{"new.keyword":"\ufffd😀"}}"#), 1);
+    assert_eq!(count(r#"{"term":{"name.whole":"nice \\ud83d"}}"#), 0);
+
+    // Another half is indexed alike, but is a change.
+    let update = |name: &str| client.send("POST", "/cut/_update/1", format!(r#"{{"doc":{{"name":"{name}"}}}}"#)).ok();
+    let results =
+        [r"nice \ud83d", r"nice \ud83e", r"nice \ufffd", "nice \u{fffd}"].map(|it| update(it)["result"].take());
+    assert_eq!(results, ["noop", "updated", "updated", "noop"]);
+
+    let script = r#"{"script":{"source":"ctx._source.name = params.name","params":{"name":"\ud83d"}}}"#;
+    client.send("POST", "/cut/_update_by_query", script).ok();
+    client.post("/_reindex", json!({"source": {"index": "cut"}, "dest": {"index": "copy"}})).ok();
+    assert_eq!(source("copy"), sent.replace("nice ", ""));
+    client.send("POST", "/cut/_update_by_query", r#"{"script":{"source":"ctx._source.name = '\ud83d'"}}"#).expect(400);
+    client.send("PUT", "/cut/_doc/2", r#"{"\ud83d":1}"#).expect(400);
+}
+
+/// A replica of that version would refuse it, and all must do alike.
+#[test]
+fn half_an_emoji_is_refused_at_cluster_version_6() {
+    let mut server = Server::start_at(epochal_compat::ClusterVersion::V6);
+    let client = server.client();
+    client.put("/cut/_doc/1", json!({"name": "whole"})).expect(201);
+    client.send("PUT", "/cut/_doc/1", r#"{"name":"\ud83d","new":1}"#).expect(400);
+    client.send("POST", "/cut/_update/1", r#"{"doc":{"name":"\ud83d"}}"#).expect(400);
+    assert!(!client.get("/cut/_mapping").text.contains("new"));
+    server.upgrade();
+    server.client().send("PUT", "/cut/_doc/1", r#"{"name":"\ud83d","new":1}"#).ok();
+}

@@ -14,7 +14,7 @@ use epochal_model::{Account, Action, Document, Epoch, Error, IndexId, ReplicaSet
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Wanted};
-use epochal_source::{Discovery, SameNumbers, merge_metered};
+use epochal_source::{Discovery, merge_metered};
 use futures::future::join_all;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,7 +42,7 @@ struct Patch<'a> {
 struct Findings<'a> {
     discoveries: BTreeMap<IndexId, Discovery<'a>>,
     room: MappingRoom<'a>,
-    numbers: SameNumbers,
+    version: ClusterVersion,
     account: &'a Account,
     deadline: Deadline,
 }
@@ -98,7 +98,7 @@ impl Shared {
         let mut findings = Findings {
             discoveries: indexes.iter().map(|(&id, index)| (id, discovery(id, &index.schema))).collect(),
             room: view.catalog.room(),
-            numbers: if version >= ClusterVersion::V7 { SameNumbers::InText } else { SameNumbers::AsDoubles },
+            version,
             account,
             deadline,
         };
@@ -237,7 +237,7 @@ impl Findings<'_> {
             outcome.inspect_err(|error| refusal.set(Some(error.clone())))
         };
         leave(0)?;
-        let merged = merge_metered(source, &update.patch, self.numbers, &CostMeter::new(MAX_DOCUMENT_COST));
+        let merged = merge_metered(source, &update.patch, self.version, &CostMeter::new(MAX_DOCUMENT_COST));
         let merged = match &merged {
             Ok(Some(merged)) => &merged[..],
             Ok(None) if !update.detect_noop => source,

@@ -13,7 +13,7 @@ use epochal_model::Schema;
 const MAX_ANALYSIS_BYTES: usize = 32 << 20;
 
 pub async fn analyze(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
-    let body = json::parse(&request.required_body()?, request.meter())?;
+    let body = json::parse_search(&request.required_body()?, request.meter())?;
     request.meter().spend(MAX_ANALYSIS_BYTES)?;
     let answer = |schema: Option<&Schema>, meter: Meter| {
         meter.in_turn(MAX_ANALYSIS_BYTES, || epochal_source::inspect_analysis(schema, &body))?.map_err(Failure::from)

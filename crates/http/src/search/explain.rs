@@ -49,7 +49,7 @@ struct Outline {
 /// `GET /{index}/_explain/{id}`
 pub async fn document(mut request: Request<'_>, index: &str, id: &str) -> Result<Reply> {
     let before = request.account.charged();
-    let mut given = request.object("explain")?;
+    let mut given = request.search_object("explain")?;
     url_query::move_into(&mut given, &mut request.params);
     let query = given.take("query").ok_or_else(|| Failure::invalid("query is missing"))?;
     given.set("query", query);

@@ -61,7 +61,7 @@ pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
         return Box::pin(scroll::begin(request, index, &keep_alive)).await;
     }
     let before = request.account.charged();
-    let mut body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
+    let mut body = SearchBody::parse(request.search_object("search")?, index, &mut request.params)?;
     body.bytes = request.account.charged() - before;
     let typed_keys = take_common_params(&mut request, std::slice::from_mut(&mut body))?;
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
@@ -75,7 +75,7 @@ pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
 
 pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     let before = request.account.charged();
-    let mut given = request.object("count")?;
+    let mut given = request.search_object("count")?;
     url_query::move_into(&mut given, &mut request.params);
     let mut body = SearchBody::parse_count(given, index)?;
     body.bytes = request.account.charged() - before;
@@ -199,7 +199,7 @@ fn parse_searches(
 ) -> Result<Vec<SearchBody>> {
     let object = |name, line: &[u8]| match line {
         [] => Ok(Object::empty(name)),
-        line => Object::new(name, json::parse(line, meter)?),
+        line => Object::new(name, json::parse_search(line, meter)?),
     };
     let mut bodies = Vec::new();
     let mut lines = json::lines("msearch", text)?;

@@ -378,7 +378,7 @@ pub async fn clear(mut request: Request<'_>, in_path: Option<&str>) -> Result<Re
 /// Also returns `typed_keys`.
 fn parse_search(request: &mut Request<'_>, index: Option<&str>) -> Result<(SearchBody, bool)> {
     let before = request.account.charged();
-    let mut body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
+    let mut body = SearchBody::parse(request.search_object("search")?, index, &mut request.params)?;
     body.bytes = request.account.charged() - before;
     let typed_keys = take_common_params(request, std::slice::from_mut(&mut body))?;
     request.params.finish()?;

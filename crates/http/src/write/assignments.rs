@@ -3,7 +3,7 @@
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use bytes::Bytes;
-use epochal_source::merge;
+use epochal_source::{merge, without_lone_surrogates};
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, value::RawValue};
 use std::collections::BTreeMap;
@@ -27,6 +27,10 @@ impl Assignments {
         let mut script = Object::or_shorthand("script", "source", script)?;
         let source = script.take("inline").map_or_else(|| script.require("source"), Ok)?;
         let source = json::string("source", source)?;
+        // The script has been read as a search is, but what it sets is stored.
+        if source.contains(char::REPLACEMENT_CHARACTER) && *without_lone_surrogates(body) != *body {
+            return Err(Failure::illegal("give a text that has half of a surrogate pair in the script's [params]"));
+        }
         let parameters =
             script.read("params", json::members)?.map_or(Ok(Parameters::new()), |_| parameters_in(body))?;
         script.choice("lang", &[("painless", ())])?;

@@ -21,7 +21,7 @@ use epochal_model::{
     Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema, Seq,
     Update, Written,
 };
-use epochal_source::{Analysis, SameNumbers, merge_metered};
+use epochal_source::{Analysis, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
 use std::borrow::Cow;
@@ -240,8 +240,13 @@ impl<'a> Edit<'a> {
                     Some(provenance) => Some(Precedent::Provenance(provenance)),
                     None => live.map(|(old, source)| Precedent::Version(old, source)),
                 };
-                let mut pricing =
-                    Pricing { schema, group_rows: &mut self.group_rows, surcharge: &mut self.surcharge, for_outgrown };
+                let mut pricing = Pricing {
+                    rules: self.head.cluster_version.0,
+                    schema,
+                    group_rows: &mut self.group_rows,
+                    surcharge: &mut self.surcharge,
+                    for_outgrown,
+                };
                 let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
                 let costs = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
                 (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), costs)
@@ -287,6 +292,7 @@ impl<'a> Edit<'a> {
 
 /// The parts of an [`Edit`] that a new source's price depends on, or adds to.
 struct Pricing<'a> {
+    rules: ClusterVersion,
     schema: &'a Schema,
     group_rows: &'a mut GroupRows,
     surcharge: &'a mut u64,
@@ -437,7 +443,7 @@ impl Pricing<'_> {
 
     fn read(&self, schema: &Schema, source: &[u8], analysis: &mut Analysis, meter: &CostMeter) -> Result<Quote, Error> {
         meter.charge(prices::SOURCE_BYTE * source.len())?;
-        analysis.read_metered(schema, source, meter)?;
+        analysis.read_by_rules_of(self.rules, schema, source, meter)?;
         Ok(self.group_rows.quote(analysis))
     }
 }
@@ -520,8 +526,7 @@ fn decide<'a>(
         | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
         (Action::Update(update), _, Some((old, source))) => {
             check_size(update.patch)?;
-            let numbers = if rules >= ClusterVersion::V7 { SameNumbers::InText } else { SameNumbers::AsDoubles };
-            Ok(match merge_metered(source, update.patch, numbers, meter)? {
+            Ok(match merge_metered(source, update.patch, rules, meter)? {
                 Some(merged) => Effect::Store(merged.into()),
                 None if !update.detect_noop => Effect::Store(source.to_vec().into()),
                 None => Effect::Leave(old.stamp.written(Change::Noop)),

@@ -3,13 +3,14 @@
 
 mod string;
 
-pub use string::{Quoted, write_key};
+pub use string::{Quoted, without_lone_surrogates, write_key};
 
 use crate::excerpt;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Error, ErrorKind};
 use smallvec::SmallVec;
 use std::{borrow::Cow, ops::Range};
-use string::{plain_prefix, unescape};
+use string::{plain_prefix, unescape, unescape_lossy};
 
 /// How deep objects and arrays may nest. All recursion over a source goes through a [`Cursor`], so this bounds it.
 const MAX_DEPTH: usize = 100;
@@ -20,6 +21,8 @@ pub struct Cursor<'a> {
     text: &'a str,
     at: usize,
     depth: usize,
+    /// Whether a value may have half of a surrogate pair. A key never may, since two would then name one field.
+    takes_lone_surrogates: bool,
 }
 
 /// The three sorts of value.
@@ -44,12 +47,17 @@ impl<'a> Cursor<'a> {
     pub fn at_object(bytes: &'a [u8]) -> Result<Cursor<'a>, Error> {
         let text =
             simdutf8::compat::from_utf8(bytes).map_err(|error| malformed("invalid UTF-8", error.valid_up_to()))?;
-        let mut cursor = Cursor { text, at: 0, depth: 0 };
+        let mut cursor = Cursor { text, at: 0, depth: 0, takes_lone_surrogates: true };
         cursor.skip_space();
         match cursor.shape() {
             Shape::Object => Ok(cursor),
             _ => Err(ErrorKind::BadDocument.because("failed to parse: a document must be a JSON object")),
         }
+    }
+
+    /// Takes only what this cluster version does.
+    pub fn by_rules_of(self, version: ClusterVersion) -> Cursor<'a> {
+        Cursor { takes_lone_surrogates: version >= ClusterVersion::V7, ..self }
     }
 
     /// Checks that the text has ended.
@@ -84,7 +92,7 @@ impl<'a> Cursor<'a> {
             if cursor.peek() != Some(b'"') {
                 return Err(cursor.expected("a field name in double quotes"));
             }
-            let key = cursor.string()?;
+            let key = cursor.string(false)?;
             cursor.skip_space();
             if !cursor.eat(b':') {
                 return Err(cursor.expected("':'"));
@@ -129,7 +137,7 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     pub fn scalar(&mut self) -> Result<Scalar<'a>, Error> {
         let scalar = match self.peek() {
-            Some(b'"') => Scalar::String(self.string()?),
+            Some(b'"') => Scalar::String(self.string(self.takes_lone_surrogates)?),
             Some(b'-' | b'0'..=b'9') => Scalar::Number(self.number()?),
             _ if self.eat_word("true") => Scalar::Boolean(true),
             _ if self.eat_word("false") => Scalar::Boolean(false),
@@ -156,7 +164,7 @@ impl<'a> Cursor<'a> {
         loop {
             match self.peek() {
                 Some(b'"') => {
-                    self.string()?;
+                    self.string(self.takes_lone_surrogates)?;
                     continue;
                 }
                 Some(b'{' | b'[') => open += 1,
@@ -207,13 +215,13 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn string(&mut self) -> Result<Quoted<'a>, Error> {
+    fn string(&mut self, takes_lone_surrogates: bool) -> Result<Quoted<'a>, Error> {
         self.at += 1;
         let start = self.at;
         self.at += plain_prefix(self.rest());
         let has_escapes = self.peek() != Some(b'"');
         if has_escapes {
-            self.pass_escapes()?;
+            self.pass_escapes(takes_lone_surrogates)?;
         }
         self.at += 1;
         Ok(Quoted { raw: &self.text[start..self.at - 1], has_escapes })
@@ -221,7 +229,8 @@ impl<'a> Cursor<'a> {
 
     /// Moves on to the closing quote of a string that is not plain.
     #[cold]
-    fn pass_escapes(&mut self) -> Result<(), Error> {
+    fn pass_escapes(&mut self, takes_lone_surrogates: bool) -> Result<(), Error> {
+        let unescape = if takes_lone_surrogates { unescape_lossy } else { unescape };
         loop {
             match self.peek() {
                 Some(b'"') => return Ok(()),

@@ -29,7 +29,7 @@ impl<'a> Quoted<'a> {
         scratch.clear();
         let mut rest = self.raw;
         while let Some(at) = rest.find('\\')
-            && let Some((character, length)) = unescape(&rest.as_bytes()[at..])
+            && let Some((character, length)) = unescape_lossy(&rest.as_bytes()[at..])
         {
             scratch.push_str(&rest[..at]);
             scratch.push(character);
@@ -37,6 +37,12 @@ impl<'a> Quoted<'a> {
         }
         scratch.push_str(rest);
         scratch
+    }
+
+    /// Whether two literals stand for one string. Decoding makes all halves of surrogate pairs alike, which they are not.
+    pub fn means_the_same_as(self, other: Quoted) -> bool {
+        let is_whole = |it: Quoted| !it.has_escapes || lone_surrogates(it.raw.as_bytes()).next().is_none();
+        self.raw == other.raw || (self.decode() == other.decode() && is_whole(self) && is_whole(other))
     }
 }
 
@@ -80,13 +86,43 @@ pub(super) fn unescape(bytes: &[u8]) -> Option<(char, usize)> {
         b'r' => '\r',
         b't' => '\t',
         _ => {
-            let unit = |at: usize| {
-                let digits = bytes.get(at..at + 6)?.strip_prefix(b"\\u")?;
-                digits.iter().try_fold(0, |unit: u16, &digit| Some(unit * 16 + char::from(digit).to_digit(16)? as u16))
-            };
-            let character = char::decode_utf16([0, 6].into_iter().map_while(unit)).next()?.ok()?;
+            let units = [0, 6].into_iter().map_while(|at| code_unit(bytes.get(at..)?));
+            let character = char::decode_utf16(units).next()?.ok()?;
             return Some((character, 6 * character.len_utf16()));
         }
     };
     Some((character, 2))
+}
+
+/// The same, but half of a surrogate pair stands for the replacement character, as it does in Lucene's terms.
+pub(super) fn unescape_lossy(bytes: &[u8]) -> Option<(char, usize)> {
+    unescape(bytes).or_else(|| code_unit(bytes).map(|_| (char::REPLACEMENT_CHARACTER, 6)))
+}
+
+fn code_unit(bytes: &[u8]) -> Option<u16> {
+    let digits = bytes.get(..6)?.strip_prefix(b"\\u")?;
+    digits.iter().try_fold(0, |unit: u16, &digit| Some(unit * 16 + char::from(digit).to_digit(16)? as u16))
+}
+
+/// Where some JSON has escapes that are half of a surrogate pair.
+fn lone_surrogates(json: &[u8]) -> impl Iterator<Item = usize> {
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let at = next + json.get(next..)?.iter().position(|&byte| byte == b'\\')?;
+            next = at + unescape_lossy(&json[at..])?.1;
+            if unescape(&json[at..]).is_none() {
+                return Some(at);
+            }
+        }
+    })
+}
+
+/// JSON with the replacement character for each half of a surrogate pair, which is how documents are indexed.
+pub fn without_lone_surrogates(json: &[u8]) -> Cow<'_, [u8]> {
+    let mut mended = Cow::Borrowed(json);
+    for at in lone_surrogates(json) {
+        mended.to_mut()[at..at + 6].copy_from_slice(br"\ufffd");
+    }
+    mended
 }

@@ -7,6 +7,7 @@ pub use record::{NestedObject, NestedText, Objects, Values};
 use crate::Analyzer;
 use crate::analysis::{DATE_FORMAT_BYTE_COST, LONG_TERM_BYTE_COST, TERM_COST, VALUE_BYTE_COST, VALUE_COST, is_ignored};
 use crate::document::{self, Buffers, Known, Visitor, bad};
+use crate::json::Cursor;
 use crate::terms::Terms;
 use crate::value::coerce;
 use epochal_model::cost::CostMeter;
@@ -67,7 +68,15 @@ impl NestedFindings {
         // The limit may have been lowered since a stored source was accepted.
         let max_objects = if accepted.is_some() { usize::MAX } else { schema.max_nested_objects() };
         let mut recorder = Recorder { schema, meter, max_objects, findings: self, open: vec![Open::default()] };
-        document::walk_with(schema, accepted, source, Known::default(), &mut buffers, meter, &mut recorder)?;
+        document::walk_with(
+            schema,
+            accepted,
+            Cursor::at_object(source)?,
+            Known::default(),
+            &mut buffers,
+            meter,
+            &mut recorder,
+        )?;
         self.record = recorder.open.swap_remove(0).children;
         self.buffers = buffers;
         Ok(())

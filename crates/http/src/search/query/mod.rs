@@ -266,7 +266,7 @@ impl<'a> Compiler<'a> {
         self.meter.spend(COPIES_OF_A_KEYWORD * encoded.len())?;
         let text =
             BASE64_STANDARD.decode(encoded).map_err(|_| Failure::malformed("[wrapper] needs a [query] in Base64"))?;
-        self.query(json::parse(&text, self.meter)?)
+        self.query(json::parse_search(&text, self.meter)?)
     }
 
     fn constant_score(&mut self, options: &mut Object) -> Result<Query> {

@@ -98,7 +98,7 @@ pub async fn reindex(mut request: Request<'_>) -> Result<Reply> {
 
 fn begin(request: &Request<'_>, name: &'static str) -> Result<Object> {
     request.deadline.set(DEFAULT_TIMEOUT);
-    request.object(name)
+    request.search_object(name)
 }
 
 impl Job {
