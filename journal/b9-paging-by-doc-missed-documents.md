@@ -31,7 +31,7 @@ of the `search` crate now reissue, and half of their searches have the new key.
 
 **What it cost.** A new kind of sort key, from cluster version 7, and one more number in each hit, which then takes an allocation. A reissued version that ties with the last hit of the page can
 no longer be skipped by its seq, so its row is read. At worst, a `match_all` of an index that was regrouped and not written since reads one number of every row. That was not measured.
-A document that version 6 reissued has no such number, and moves once more, back to its first place, if it is reissued again. That is [still open](b10-reissue-changed-random-scores.md#what-is-still-open).
+A document that version 6 reissued has no such number, and [keeps the place that it got then](b10-reissue-changed-random-scores.md#after-a-reissue-at-version-6).
 
 ## Attacked again
 

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""A reissue at cluster version 6 changes a document's seeded random score and its place among ties. So does its first one at version 7.
+"""A reissue at cluster version 6 changes a document's seeded random score and its place among ties. Its next, at version 7, no longer does.
 
 Promised (53, 115): a reissue is not a write that clients can see.
-Cause: both go by the `_seq_no` in a reissued version's rows. Version 6 stores none there, so they go by the new seq until
-version 7 reissues the document and stores it.
+Cause: both go by the `_seq_no` in a reissued version's rows. Version 6 stores none there, so they go by the new seq.
 CONTROL=1 founds the cluster at version 7.
 """
 from rig import *

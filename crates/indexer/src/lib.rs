@@ -133,7 +133,7 @@ impl Indexer {
         self.add_row(seq, id, analysis, Some(old), Width::Usual);
     }
 
-    /// Tells the rows of the version that was last added which `_seq_no` clients know it by.
+    /// Tells the rows of the version that was last added their [`ColumnId::SEQ_NO`].
     pub fn keep_seq_no(&mut self, seq_no: Seq) {
         self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::SEQ_NO, seq_no as i64));
     }

@@ -161,7 +161,8 @@ impl ColumnId {
     pub const MARKS: ColumnId = ColumnId(u16::MAX);
     /// No row has a value in this one.
     pub const EMPTY: ColumnId = ColumnId(u16::MAX - 1);
-    /// In a group, the `_seq_no` of a version that was reissued. Any other's is its seq.
+    /// In a group, the seq that a reissued version goes on being known by: its `_seq_no`, or what a reissue at cluster
+    /// version 6 has made of that. Any other version is known by its own.
     pub const SEQ_NO: ColumnId = ColumnId(u16::MAX - 2);
 }
 

@@ -22,10 +22,12 @@ const WRITTEN_SEQ: ColumnId = ColumnId(5);
 /// What it [cost](epochal_model::cost) to make the version, which tells what an edit will cost before the blob is read.
 /// Only that of an outgrown version is over the limit of a document.
 const COST: ColumnId = ColumnId(6);
+/// See [`Version::kept_seq`].
+const KEPT_SEQ: ColumnId = ColumnId(7);
 
 /// All of those.
 pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
-    (0..=COST.0).map(ColumnId)
+    (0..=KEPT_SEQ.0).map(ColumnId)
 }
 
 /// The ten minutes promised, and some slack.
@@ -41,6 +43,9 @@ const FULL_FETCH_WORK: usize = 2 << 20;
 /// The latest state of an id.
 pub(super) struct Version<'a> {
     pub seq: Seq,
+    /// If cluster version 7 has reissued it: the seq by which groups go on breaking its ties and scoring it at random.
+    /// That is the stamp's, unless version 6 had reissued it before, and so made them go by a later one.
+    pub kept_seq: Option<Seq>,
     pub stamp: Stamp,
     pub cost: u64,
     pub routing: Option<Cow<'a, [u8]>>,
@@ -78,6 +83,9 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
     if version.stamp.seq != version.seq {
         rows.number(WRITTEN_SEQ, version.stamp.seq as i64);
     }
+    if let Some(kept_seq) = version.kept_seq {
+        rows.number(KEPT_SEQ, kept_seq as i64);
+    }
     rows.number(ID_LENGTH, id.len() as i64);
     rows.blob(id.as_bytes());
     match &version.source {
@@ -112,6 +120,7 @@ pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8
     };
     Some(Version {
         seq: row.seq(),
+        kept_seq: row.number(KEPT_SEQ).map(|seq| seq as Seq),
         stamp: Stamp::of(row),
         cost: cost(row),
         routing: routing.map(Cow::Borrowed),

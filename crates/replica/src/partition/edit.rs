@@ -257,6 +257,9 @@ impl<'a> Edit<'a> {
         let is_wide = cost_of_rows as u64 > MAX_DOCUMENT_COST && self.head.cluster_version.0 >= ClusterVersion::V7;
         let width = if is_wide { Width::Wide } else { Width::Usual };
 
+        let keeps_seq = stamp.seq != seq && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let kept_seq = live.filter(|_| keeps_seq).map(|(old, _)| old.kept_seq.unwrap_or(old.seq));
+
         // It has been paid for, so from here on things change: first the postings, and then the row.
         let change = match (live, &source) {
             (None, Some(_)) => {
@@ -266,8 +269,8 @@ impl<'a> Edit<'a> {
             (Some((old, old_source)), Some(source)) => {
                 buffers.old.read_again(schema, extent(old), old_source, Some((source, &buffers.new)))?;
                 self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new), width);
-                if stamp.seq != seq && self.head.cluster_version.0 >= ClusterVersion::V7 {
-                    self.postings.keep_seq_no(stamp.seq);
+                if let Some(kept_seq) = kept_seq {
+                    self.postings.keep_seq_no(kept_seq);
                 }
                 Change::Updated
             }
@@ -282,7 +285,7 @@ impl<'a> Edit<'a> {
         if let Some(old) = old {
             self.documents.kill(old.seq);
         }
-        let version = Version { seq, stamp, cost, routing, source };
+        let version = Version { seq, kept_seq, stamp, cost, routing, source };
         store(&mut self.documents, id, &version, self.head.time);
         self.written.insert(id, version);
         self.next_seq += 1;
