@@ -11,8 +11,7 @@ Every order and every registration makes a later one. A gateway that is told so 
 
 **The test.** `an_order_that_was_held_up_undoes_no_later_one` failed without the check of the roster, and has a late order for the gateway to refuse too. The scripts hold.
 
-**What it cost.** A new kind of entry in the coordinator's log and a new answer, from cluster version 7. Until then only the gateway's check holds, so a copy in a frozen member's socket can still be carried out late.
-That includes a `finish-upgrade`, which is then done if every node has become ready.
+**What it cost.** A new kind of entry in the coordinator's log and a new answer, from cluster version 7. Until then, see [below](#at-version-6).
 
 ## Attacked
 
@@ -24,7 +23,22 @@ that it knew when the order arrived. Now the command reads a status first, and n
 `an_order_that_is_held_up_before_its_gateway_undoes_no_later_one` failed without this, at versions 6 and 7, and the script holds. Each order costs one more status. A gateway of `de33e19` tells no roster, and is given
 its orders as before. `a_removal_is_not_done_by_a_status_that_is_older_than_its_order` now lets that one more status pass.
 
+## At version 6
+
+**How it showed.** In `tools/reproducers/late_order_of_version_6_undoes_a_later_one.py`, a member that woke put back a copy rate that a later order had replaced.
+
+**The cause.** An order of version 6 cannot name its roster. The member that woke was a follower, and passed on to the leader what it found in its socket.
+
+**The fix.** Only the leader takes such an order, and only straight from a gateway. So a follower of `de33e19` cannot pass one on to an upgraded leader either.
+A leader that was frozen while a later order was taken has lost its term, and its proposal is dropped.
+
+**The test.** `an_order_that_was_held_up_undoes_no_later_one_before_the_upgrade_is_finished` failed without the fix, and the script holds.
+
+**What it cost.** Until the upgrade is finished, an order needs a gateway that can reach the leader itself. No format has changed.
+
 ## What is still open
 
-At version 6 that is no mere theory. In `tools/reproducers/late_order_of_version_6_undoes_a_later_one.py`, which is expected to fail, a member that woke put back a copy rate that a later order had replaced.
-At version 7 the same script holds. Until then, kill a frozen member rather than wake it, if orders were given meanwhile.
+Both of these end with the upgrade, and the same script shows the first if `PREVIOUS` names a build of `de33e19`.
+
+- While the leader and the frozen member both run `de33e19`, none of this code is asked.
+- An order that the network holds up between its gateway and the leader, while a later one goes through another gateway, is still carried out. In the messages of version 6 it is the same bytes as one that was just given.

@@ -3,7 +3,7 @@
 
 Promised (142): the commands say "done" only when it is.
 Cause: an order of version 6 does not name its roster, so the coordinator cannot tell that it is late.
-CONTROL=1 founds the cluster at version 7.
+CONTROL=1 founds the cluster at version 7. This build holds; it is still so if PREVIOUS names a build of `de33e19` for the members.
 """
 import threading
 from rig import *
@@ -18,6 +18,8 @@ def body(c):
         return c.ask("PUT", f"/_epochal/policy?copy_rate={text}", via="a2")[0] == 200
 
     assert c.command("add", "--roles", "gateway").returncode == 0
+    if previous := os.environ.get("PREVIOUS"):
+        subprocess.run([previous, "cluster", "restart", "a1", "b1", "c1", "--dir", c.dir], check=True, timeout=120)
     for member, others in (("a1", ["b1", "c1"]), ("b1", ["a1", "c1"]), ("c1", ["a1", "b1"])):
         assert until(lambda: c.is_green("a2"), 20)
         # While none answers, the gateway sends a copy to each.

@@ -1,11 +1,12 @@
 //! A cluster of the previous build is upgraded: stories, and random runs in which faults interrupt it.
 
 use epochal_compat::{ClusterVersion, Supported};
-use epochal_gateway::Gateway;
-use epochal_model::{Action, ErrorKind, IdempotencyKey, NodeState, Schema, UnknownFields, Update, Write};
+use epochal_gateway::{Gateway, ReadOptions, Reader};
+use epochal_model::{Action, ErrorKind, IdempotencyKey, NodeState, Order, Schema, UnknownFields, Update, Write};
+use epochal_model::{Query, Search, SortBy, SortKey, SourceFilter};
 use epochal_sim::{Cluster, Condition, PREVIOUS_BUILD, Shape, Simulation};
 use futures::future::{join, join_all};
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 use tokio::time::sleep;
 
 const THREADS: u64 = 4;
@@ -74,6 +75,64 @@ fn a_node_that_went_back_while_the_upgrade_was_finished_takes_no_part_until_it_i
             assert!(client.read(2).await.is_err() && cluster.state_of(2) != NodeState::Serving);
         }
         upgrade(simulation, [2]).await;
+    });
+}
+
+/// A copy of the first order lies in the frozen member's socket, while the others take another copy and a second order.
+#[test]
+fn an_order_that_was_held_up_undoes_no_later_one_before_the_upgrade_is_finished() {
+    for seed in 0..4 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]).of_previous_build(), async |Simulation { cluster, .. }| {
+            let set = async |copy_rate| {
+                let order = Order::Set { rebuild_after: None, copy_rate: NonZeroU32::new(copy_rate) };
+                let given = cluster.run_on(0, async move |it: Gateway| it.order(order, PATIENCE).await);
+                given.unwrap().await.unwrap().unwrap();
+            };
+            for [member, others @ ..] in [[1, 4, 7], [4, 7, 1], [7, 1, 4]] {
+                let frozen = cluster.impose(&[member], &[Condition::Frozen]);
+                // While none answers, the gateway sends a copy to each.
+                join(cluster.hold(&others, &[Condition::Frozen], Duration::from_millis(500)), set(7)).await;
+                sleep(Duration::from_secs(1)).await;
+                set(8).await;
+                cluster.lift(frozen);
+                sleep(Duration::from_secs(5)).await;
+                assert_eq!(cluster.status(0).await.unwrap().policy.copy_rate.get(), 8);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_hit_that_version_6_has_reissued_keeps_its_place_among_ties_at_version_7() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]).of_previous_build(), async |simulation| {
+        let cluster = &simulation.cluster;
+        let write = async |id: &str, action| {
+            let writes = vec![Write { action, ..Write::reissue("tied", id.into()) }];
+            let outcomes = cluster.run_on(0, async |it: Gateway| it.write(writes, None, PATIENCE).await);
+            outcomes.unwrap().await.unwrap().unwrap()[0].result.clone().unwrap();
+        };
+        let list = async |gateway: Gateway| {
+            let (query, sort) = (Query::All, vec![SortKey::new(SortBy::SeqNo, true)]);
+            let search = &Search { query, sort, after: None, from: 0, size: 9, count_up_to: 0, aggregations: vec![] };
+            let read = |reader: Reader| async move {
+                let index = reader.index("tied")?;
+                reader.fetch(&index, &reader.search(&index, search).await?.hits, &SourceFilter::Nothing).await
+            };
+            let read = gateway.read(ReadOptions { min_epoch: None, pin: None, timeout: PATIENCE }, read).await;
+            String::from_iter(read.unwrap().value.into_iter().map(|document| document.id))
+        };
+        let create = async |it: Gateway| it.create_index("tied", 1, Schema::default(), PATIENCE).await;
+        cluster.run_on(0, create).unwrap().await.unwrap().unwrap();
+        for id in ["a", "b", "c"] {
+            write(id, Action::Index("{}".into())).await;
+        }
+        write("a", Action::Reissue).await;
+        upgrade(simulation, 0..3).await;
+        cluster.finish_upgrade(0).await.unwrap().unwrap();
+        for id in ["b", "a", "c", "b", "a"] {
+            write(id, Action::Reissue).await;
+            assert_eq!(cluster.run_on(0, list).unwrap().await.unwrap(), "acb");
+        }
     });
 }
 

@@ -175,6 +175,11 @@ impl Coordinator {
             self.ledger.raise_watermark(watermark);
         }
         let answer = match (self.leader(), operation) {
+            // It does not name its roster, so it might have lain in a frozen follower's socket, and undo a later order.
+            // One that waits for a frozen leader is dropped with the end of that leader's term.
+            (leader, Operation::Change(Change::Order(_))) if leader != Some(self.me) || forwarded.is_some() => {
+                Answer::NotTaken
+            }
             (Some(leader), operation) if leader == self.me => self.grant(operation).await,
             (Some(leader), operation) if forwarded.is_none() => {
                 // A leader that has restarted takes this for proof that its log lacks nothing which the replicas have.
