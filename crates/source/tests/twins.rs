@@ -1,11 +1,13 @@
 //! Each function that reads JSON in place, against a slow and obvious twin that works on a tree.
 
+use epochal_compat::ClusterVersion;
+use epochal_model::cost::CostMeter;
 use epochal_model::{ColumnId, FieldKind, Schema, SourceFilter, Term, length};
-use epochal_source::{Analysis, Covered, Projection, merge, parse_keyword, parse_mapping, words};
+use epochal_source::{Analysis, Covered, Projection, merge, merge_metered, parse_keyword, parse_mapping, words};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value, json, value::RawValue};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Few keys and few scalars, so that two objects often overlap.
@@ -207,11 +209,16 @@ proptest! {
             text.splice(at..at + removed, inserted);
         }
         let valid = serde_json::from_slice::<Map<String, Value>>(&text).is_ok();
-        match merge(b"{}", &text) {
-            Ok(_) => prop_assert!(valid),
-            Err(error) => prop_assert!(!valid || error.reason.contains("duplicate"), "{error}"),
+        // This takes half of a surrogate pair, which a tree cannot hold.
+        let is_json = str::from_utf8(&text).is_ok_and(|it| it.trim_start().starts_with('{') && serde_json::from_str::<&RawValue>(it).is_ok());
+        let meter = CostMeter::unlimited();
+        for (version, may_pass) in [(ClusterVersion::V6, valid), (ClusterVersion::V7, is_json)] {
+            match merge_metered(b"{}", &text, version, &meter) {
+                Ok(_) => prop_assert!(may_pass),
+                Err(error) => prop_assert!(!valid || error.reason.contains("duplicate"), "{error}"),
+            }
+            prop_assert!(Analysis::default().read_by_rules_of(version, &schema(), &text, &meter).is_err() || may_pass);
         }
-        prop_assert!(Analysis::default().read(&schema(), &text).is_err() || valid);
 
         // What should only ever be given a valid source must still survive another.
         let _ = merge(&text, br#"{"a": {"b": [1]}, "o": [{}]}"#);
