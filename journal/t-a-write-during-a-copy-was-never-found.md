@@ -16,7 +16,7 @@ A restore now counts the documents that were acknowledged or that a client had w
 `a_restore_or_a_copy_lets_clients_write_what_needs_no_rule_of_the_index` failed without the fix. The script holds.
 
 **What it cost.** Such writes get a 400 until the index is full, and for good if the command is killed and its index kept. Each index takes one more change to the catalog, and each request that writes looks through the aliases.
-A gateway of `de33e19` cannot be taught this. If a client deletes a document that has arrived, the count still fails the command, since that cannot be told from a loss.
+A gateway of `de33e19` cannot be taught this. If a client deletes a document that has arrived, the count [failed the command](t-a-delete-failed-a-copy.md).
 
 ## Attacked
 
@@ -31,8 +31,5 @@ Deletions are taken. Writes to an index that has only gained new fields were too
 
 ## What is still open
 
-Two things are left, and each breaks a promise.
-
-- After a client's delete, a copy says that its index lacks documents, exits with 1, and gives it no aliases. The index is whole. `tools/reproducers/delete_during_a_copy_fails_it.py` is expected to fail. A restore counts in the same way.
-- A gateway of `de33e19` gives a 201 for an unknown field that no search then finds. So upgrade all gateways before clients write to an index that is being filled.
-  `old_gateway_ignores_a_field_during_a_copy.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only the control.
+A gateway of `de33e19` gives a 201 for an unknown field that no search then finds. So upgrade all gateways before clients write to an index that is being filled.
+`old_gateway_ignores_a_field_during_a_copy.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only the control.

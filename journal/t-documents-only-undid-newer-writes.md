@@ -15,7 +15,7 @@ keeps its document out too if its version is higher, which is reported.
 
 ## Attacked
 
-No overwrite or effective update by a client was lost while nodes were killed or added, nor in a cluster with nodes of the last release. An update that had been a noop did not protect its document from the copy. That is open, with no fix tried: `copy_overwrites_a_noop_update.py` is expected to fail.
+No overwrite or effective update by a client was lost while nodes were killed or added, nor in a cluster with nodes of the last release. An update that had been a noop did not protect its document from the copy. That was [mended later](t-a-long-copy-undid-deletes.md).
 
 A tester of the fix found that a plain `DELETE` was still undone, with `tools/reproducers/copy_brings_back_a_plain_delete.py`. The copy looked at epochs only after a conflict, and its create passed any deletion
 whose version was not higher. A full copy and a restore did the same where their version was higher.
@@ -23,10 +23,9 @@ whose version was not higher. A full copy and a restore did the same where their
 From cluster version 7, a create with an external version conflicts with any deletion that is remembered. Only these commands can send one. The document is reported as left out, and the command fails.
 `a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile` failed without this, and the script holds.
 
-It changes a rule of the partitions, so until the upgrade is finished only a deletion with a higher version is sure to be spared (`copy_at_version_6_brings_back_a_delete.py`, expected to fail). A deletion of an id that was not there keeps its document out too.
+It changes a rule of the partitions, so version 6 needed [another cure](t-a-long-copy-undid-deletes.md#at-version-6). A deletion of an id that was not there keeps its document out too.
 
 At first so did any deletion from up to ten minutes before `--documents-only`, which left an index empty that had just been emptied for it. The conflict now names the deletion's epoch and `_seq_no`, and the copy goes past one
 from before it began by giving that `_seq_no` (`a_copy_brings_back_what_was_deleted_before_it_began_and_nothing_that_was_deleted_since`).
 
-**Still open.** A deletion is remembered for ten minutes, so a copy that comes to its id later than that brings the document back. To keep deletions for longer, the partitions would have to know of the copy,
-which has not been tried. `a_copy_brings_back_no_document_that_a_client_has_deleted` is expected to fail.
+A deletion was remembered for ten minutes, so a copy that came to its id later than that [still brought the document back](t-a-long-copy-undid-deletes.md).

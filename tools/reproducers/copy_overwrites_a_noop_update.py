@@ -22,4 +22,5 @@ def body(c):
     return price("shop", True) != 1 and "the price that the client set has been replaced"
 
 
-Cluster(24040, "--memory", "1G").attack(body)
+if __name__ == "__main__":
+    Cluster(24040, "--memory", "1G").attack(body)

@@ -251,11 +251,24 @@ impl Gateways {
     /// Tries until a gateway gives a final answer, or for some minutes. The request must be safe to repeat, which a
     /// write is only with a `key`.
     pub fn insist(&mut self, method: &str, path: &str, key: Option<&str>, body: &[u8]) -> Result<Vec<u8>> {
+        self.insist_while(|| Ok(()), method, path, key, body)
+    }
+
+    /// Likewise, but asks for `leave` before each attempt.
+    pub fn insist_while(
+        &mut self,
+        leave: impl Fn() -> Result<()>,
+        method: &str,
+        path: &str,
+        key: Option<&str>,
+        body: &[u8],
+    ) -> Result<Vec<u8>> {
         let joint = if path.contains('?') { '&' } else { '?' };
         let path = format!("{path}{joint}timeout={}s", LONG_TIMEOUT.as_secs());
         let began = Instant::now();
         let mut pause = FIRST_PAUSE;
         loop {
+            leave()?;
             let error = match self.present().call(method, &path, key, body, LONG_TIMEOUT + Duration::from_secs(1)) {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,

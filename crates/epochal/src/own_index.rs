@@ -1,21 +1,88 @@
-//! The indexes that a restore or a copy makes. Their names may pass to others at any moment.
+//! The indexes that a restore or a copy fills. Their names may pass to others at any moment.
 //!
 //! So each is made with an alias that nobody else would use, and is written to and changed only by that. An alias goes
 //! with its index, and the coordinator looks it up in the very epoch of a change. So a new alias also fences off
 //! the requests that were sent by the old one, however long they are held up on their way.
 //!
-//! The alias also tells gateways whether the index's [`Rules`] are its own.
+//! The alias also tells gateways whether the index's [`Rules`] are its own, and partitions to keep its deletions.
 
 use crate::client::{Gateways, Refused, new_key, segment};
 use anyhow::{Context, Result, ensure};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Alias, AliasChange};
+use serde::Deserialize;
 use serde_json::{Map, Value, json};
+use std::collections::BTreeMap;
+use std::io::{Write, stderr};
+use std::time::{Duration, SystemTime};
+
+/// How much sooner than a deletion may be forgotten the last bulk must leave.
+const MARGIN: Duration = Duration::from_secs(60 * 60);
+/// Version 6 keeps a deletion for a minute more.
+const TIME_AT_VERSION_6: Duration = Duration::from_secs(10 * 60);
+
+#[derive(clap::Args)]
+pub struct FillOptions {
+    // Gains a restore or a copy of any length before the upgrade to cluster version 7 is finished, in one write for each
+    // document. Off, since it would undo clients' deletes. Give it when the index has no such clients. See
+    // journal/t-a-long-copy-undid-deletes.md.
+    /// Promise that no client deletes documents meanwhile. Only a cluster whose upgrade is unfinished needs this
+    #[arg(long)]
+    no_deletes_meanwhile: bool,
+}
+
+/// How a command keeps from bringing back what clients delete.
+#[derive(Clone, Copy)]
+pub struct Sparing {
+    /// Version 6 lets a document pass a deletion of a lower version. So it is created with the lowest, and given its own afterwards.
+    pub numbers_later: bool,
+    /// Unlike an `Instant`, this counts the time for which the machine sleeps.
+    until: Option<SystemTime>,
+}
+
+impl Sparing {
+    fn begin(gateways: &mut Gateways, options: &FillOptions) -> Result<Sparing> {
+        #[derive(Deserialize)]
+        struct Status {
+            cluster_version: ClusterVersion,
+        }
+        if options.no_deletes_meanwhile {
+            return Ok(Sparing { numbers_later: false, until: None });
+        }
+        let Status { cluster_version } = gateways.ask("GET", "/_epochal/status", "")?;
+        let is_old = cluster_version < ClusterVersion::V7;
+        if is_old {
+            writeln!(
+                stderr(),
+                "Note: until the cluster's upgrade is finished, this stops after ten minutes, and leaves out any document that \
+                 was deleted there lately. If no client deletes meanwhile, add --no-deletes-meanwhile"
+            )?;
+        }
+        let time = if is_old { TIME_AT_VERSION_6 } else { Alias::DELETIONS_KEPT - MARGIN };
+        Ok(Sparing { numbers_later: is_old, until: Some(SystemTime::now() + time) })
+    }
+
+    /// Fails once the cluster may have forgotten a deletion from the time of the command.
+    pub fn ensure_in_time(&self) -> Result<()> {
+        ensure!(
+            self.until.is_none_or(|until| SystemTime::now() < until),
+            "the cluster is about to forget what clients have deleted meanwhile, so no more is written. {}",
+            if self.numbers_later {
+                "Finish its upgrade, or add --no-deletes-meanwhile"
+            } else {
+                "Add --no-deletes-meanwhile"
+            }
+        );
+        Ok(())
+    }
+}
 
 pub struct OwnIndex {
     pub name: String,
     pub alias: String,
     /// It was so when it was backed up, and keeps its alias to say so.
     pub stays_unfinished: bool,
+    pub sparing: Sparing,
     uuid: Value,
 }
 
@@ -41,12 +108,17 @@ pub struct Maker {
     /// In their aliases. A new one is drawn whenever `made` has run through its numbers.
     randoms: Vec<u64>,
     made: u16,
+    sparing: Sparing,
 }
 
 impl Maker {
     /// If the job fails, it removes its aliases, but for those of indexes whose rules are still suspended.
-    pub fn run<T>(gateways: &mut Gateways, job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>) -> Result<T> {
-        let mut maker = Maker { randoms: Vec::new(), made: 0 };
+    pub fn run<T>(
+        gateways: &mut Gateways,
+        options: &FillOptions,
+        job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>,
+    ) -> Result<T> {
+        let mut maker = Maker { randoms: Vec::new(), made: 0, sparing: Sparing::begin(gateways, options)? };
         job(gateways, &mut maker).inspect_err(|_| {
             for &random in &maker.randoms {
                 let path = format!("/*/_alias/{}*", Alias::prefix_of_restore(random));
@@ -56,11 +128,15 @@ impl Maker {
     }
 
     fn new_alias(&mut self, rules: Rules) -> Result<String> {
+        self.new_alias_marked(rules, rules == Rules::Barred)
+    }
+
+    fn new_alias_marked(&mut self, rules: Rules, is_marked: bool) -> Result<String> {
         if self.made == 0 {
             self.randoms.push(getrandom::u64().map_err(std::io::Error::from)?);
         }
-        self.made = (self.made + 1) % Alias::BARRING;
-        let number = if rules == Rules::Barred { self.made | Alias::BARRING } else { self.made };
+        self.made = (self.made + 1) % Alias::MARK;
+        let number = if is_marked { self.made | Alias::MARK } else { self.made };
         let random = *self.randoms.last().expect("one was drawn for the first");
         // Those that are to outlast a failure begin otherwise.
         Ok(Alias::name_in_restore(if rules == Rules::Own { random } else { !random }, number))
@@ -75,7 +151,7 @@ impl Maker {
         rules: Rules,
     ) -> Result<OwnIndex> {
         let alias = self.new_alias(rules)?;
-        let mut own = OwnIndex { name: name.into(), alias, stays_unfinished: false, uuid: Value::Null };
+        let mut own = self.index(name, alias);
         definition["aliases"] = json!({&own.alias: rules.options_of_alias()});
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
@@ -92,6 +168,30 @@ impl Maker {
         }
         own.uuid = own.ask(gateways, "GET", "_settings", "")?[name]["settings"]["index"]["uuid"].take();
         Ok(own)
+    }
+
+    /// Lends an alias to the index that takes the writes to a name, for a job that [replaces](Alias::replaces_documents) its
+    /// documents.
+    pub fn borrow<T>(
+        &mut self,
+        gateways: &mut Gateways,
+        name: &str,
+        job: impl FnOnce(&Gateways, &OwnIndex) -> Result<T>,
+    ) -> Result<T> {
+        let index = destination(gateways, name)?;
+        let alias = self.new_alias_marked(Rules::Own, true)?;
+        let add = json!({"actions": [{"add": {"index": index, "alias": alias}}]});
+        gateways.ask::<Value>("POST", "/_aliases", &add.to_string())?;
+        let own = self.index(name, alias);
+        let done = job(gateways, &own)?;
+        match gateways.ask::<Value>("DELETE", &format!("/*/_alias/{}", own.alias), "") {
+            Err(error) if !is_not_found(&error) => Err(error.context("every document was copied")),
+            _ => Ok(done),
+        }
+    }
+
+    fn index(&self, name: &str, alias: String) -> OwnIndex {
+        OwnIndex { name: name.into(), alias, stays_unfinished: false, sparing: self.sparing, uuid: Value::Null }
     }
 
     /// Gives an index a new alias, so that no attempt at an earlier request can be applied any more. A key would not do
@@ -117,6 +217,19 @@ impl OwnIndex {
             Err(error) if is_not_found(&error) => Err(error.context(deleted(&self.name))),
             answer => answer,
         }
+    }
+
+    /// A shortfall is no failure: an acknowledged write is never lost, but clients may delete what has arrived.
+    pub fn report_deleted(&self, gateways: &mut Gateways, loaded: u64) -> Result<()> {
+        let count = self.ask(gateways, "GET", "_count", "")?["count"].as_u64().context("the index was not counted")?;
+        if count < loaded {
+            writeln!(
+                stderr(),
+                "Note: {} has {count} of {loaded} documents, since clients have deleted some",
+                self.name
+            )?;
+        }
+        Ok(())
     }
 
     /// Fails the request that it is in, unless the index still has its alias.
@@ -219,10 +332,26 @@ pub fn ensure_has_its_rules(gateways: &mut Gateways, index: &str) -> Result<()> 
     Ok(())
 }
 
+/// The index that takes the writes to a name, or else that name.
+pub fn destination(gateways: &mut Gateways, name: &str) -> Result<String> {
+    let path = format!("/{}/_alias?ignore_unavailable=true", segment(name));
+    let indexes: BTreeMap<String, Value> = gateways.ask("GET", &path, "")?;
+    let is_alone = indexes.len() == 1;
+    let takes_writes = |index: &Value| index["aliases"][name]["is_write_index"].as_bool().unwrap_or(is_alone);
+    Ok(indexes.into_iter().find(|(_, index)| takes_writes(index)).map_or_else(|| name.into(), |(index, _)| index))
+}
+
 fn is_not_found(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Refused { status: 404, .. }))
 }
 
 pub fn deleted(index: &str) -> String {
     format!("the index {index} was deleted meanwhile, or lost its alias, so whatever has its name now is left alone")
+}
+
+#[test]
+fn nothing_is_sent_once_deletions_may_have_been_forgotten() {
+    let until = |time| Sparing { numbers_later: true, until: Some(time) };
+    assert!(until(SystemTime::now() + MARGIN).ensure_in_time().is_ok());
+    assert!(until(SystemTime::now() - MARGIN).ensure_in_time().is_err());
 }

@@ -3,7 +3,7 @@
 use crate::IndexId;
 use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
-use std::{fmt, ops::Add, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Add, time::Duration};
 
 /// One step of the cluster's single history. The collection at epoch E is the result of all writes up to E.
 /// The first, which is usually 0, is the empty collection.
@@ -66,4 +66,7 @@ pub struct EpochHead {
     pub unpinned: Vec<Epoch>,
     /// Deleted indexes that nobody can read any more.
     pub dropped: Vec<IndexId>,
+    /// Those that it writes to and that a restore or a copy is filling, which must be able to tell what clients have done
+    /// meanwhile. If that replaces documents, they are from before the epoch that is given.
+    pub being_filled: Since<7, BTreeMap<IndexId, Option<Epoch>>>,
 }

@@ -2,6 +2,7 @@
 
 use crate::{Error, ErrorKind};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 const MAX_NAME_BYTES: usize = 255;
 
@@ -21,8 +22,11 @@ impl Alias {
     /// nothing that clients' names are made of.
     const DIGITS: [char; 4] = ['~', '=', '@', '$'];
 
-    /// Set in the number of a name that [bars documents](Alias::bars_documents).
-    pub const BARRING: u16 = 1 << 15;
+    /// Set in the number of a name that [bars documents](Alias::bars_documents) or [replaces them](Alias::replaces_documents).
+    pub const MARK: u16 = 1 << 15;
+
+    /// From cluster version 7, a restore passes no deletion for so long, if that was made while the index had its alias.
+    pub const DELETIONS_KEPT: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
     /// How the names of one restore begin.
     pub fn prefix_of_restore(random: u64) -> String {
@@ -52,7 +56,16 @@ impl Alias {
 
     /// Whether it also says that its index's fields are still to change, so that it takes only the restore's documents.
     pub fn bars_documents(&self) -> bool {
-        self.suspends_rules() && self.name.ends_with(&Alias::DIGITS[2..])
+        self.suspends_rules() && self.is_marked()
+    }
+
+    /// Whether it is that of a copy into an index that was there before, whose documents it replaces.
+    pub fn replaces_documents(&self) -> bool {
+        self.takes_writes.is_none() && self.is_marked() && Alias::is_of_a_restore(&self.name)
+    }
+
+    fn is_marked(&self) -> bool {
+        self.name.ends_with(&Alias::DIGITS[2..])
     }
 
     /// Only a pattern that asks for a restore's alias finds it.

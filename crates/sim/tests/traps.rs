@@ -2,10 +2,12 @@
 //!
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
-use epochal_model::{Action, ErrorKind::Unavailable, Expect, ExternalVersion, Extras, NodeState, Write};
+use epochal_model::{
+    Action, Alias, AliasChange, ErrorKind::Unavailable, Expect, ExternalVersion, Extras, NodeState, Schema, Write,
+};
 use epochal_sim::Condition::{self, Deaf, Down, Frozen, Mute};
 use epochal_sim::Landmark::{CheckpointCopied, PinCopied, Resubmitted, StagerRestarted};
-use epochal_sim::{Client, Shape, Simulation};
+use epochal_sim::{Client, Cluster, Shape, Simulation};
 use futures::future::join;
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -244,25 +246,46 @@ fn a_deleted_documents_version_lasts_ten_minutes_through_lost_disks_and_a_power_
     });
 }
 
-/// A restore or a copy sends a create with a version, and may come to an id long after a client has deleted it.
+/// Whether a write is applied. A restore or a copy sends a create with a version.
+async fn is_applied(cluster: &Cluster, index: &str, id: &str, action: Action, version: Option<u64>) -> bool {
+    let version = version.map(|number| ExternalVersion { number, may_repeat: false });
+    let extras = Some(Extras { version, ..Extras::default() }.into());
+    let write = Write { action, extras, ..Write::reissue(index, id.into()) };
+    let outcomes = cluster.run_on(GATEWAYS[0], |it| async move { it.write(vec![write], None, 5 * SECOND).await });
+    outcomes.unwrap().await.unwrap().unwrap().remove(0).result.is_ok()
+}
+
+/// Makes the index `orders`, with the alias of a restore.
+async fn begin_filling(cluster: &Cluster) -> String {
+    let name = Alias::name_in_restore(7, 1);
+    let add = AliasChange::Add("orders".into(), Alias { name: name.clone(), takes_writes: None });
+    let begun = cluster.run_on(GATEWAYS[0], |it| async move {
+        it.create_index("orders", 4, Schema::default(), 5 * SECOND).await?;
+        it.change_aliases(vec![add], None, 5 * SECOND).await
+    });
+    begun.unwrap().await.unwrap().unwrap();
+    name
+}
+
 #[test]
-#[should_panic(expected = "the copy has undone a deletion of 12 minutes before")]
 fn a_copy_brings_back_no_document_that_a_client_has_deleted() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |Simulation { cluster, .. }| {
-        let is_applied = async |action, version| {
-            let extras = Some(Extras { version, ..Extras::default() }.into());
-            let write = Write { action, extras, expect: Expect::Nothing, ..Write::reissue("orders", "1".into()) };
-            let outcomes =
-                cluster.run_on(GATEWAYS[0], |it| async move { it.write(vec![write], None, 5 * SECOND).await });
-            outcomes.unwrap().await.unwrap().unwrap().remove(0).result.is_ok()
-        };
-        for minutes in [9, 12] {
-            assert!(is_applied(Action::Index("{}".into()), None).await && is_applied(Action::Delete, None).await);
-            sleep(minutes * 60 * SECOND).await;
-            let version = Some(ExternalVersion { number: 100, may_repeat: false });
-            let is_back = is_applied(Action::Create("{}".into()), version).await;
-            assert!(!is_back, "the copy has undone a deletion of {minutes} minutes before");
+        let alias = begin_filling(cluster).await;
+        let (put, create) = (|| Action::Index("{}".into()), || Action::Create("{}".into()));
+        for id in ["1", "2"] {
+            assert!(is_applied(cluster, "orders", id, put(), Some(50)).await);
+            assert!(is_applied(cluster, "orders", id, Action::Delete, None).await);
         }
+        let deleted = Instant::now();
+        for (minutes, replica) in [9, 12, 15].into_iter().zip(REPLICAS) {
+            sleep(minutes * 60 * SECOND - deleted.elapsed()).await;
+            let is_back = is_applied(cluster, &alias, "1", create(), Some(100)).await;
+            assert!(!is_back, "the copy has undone a deletion of {minutes} minutes before");
+            cluster.tamper(replica).wipe();
+            assert!(cluster.comes_to_serve(replica).await);
+        }
+        // For clients, its version is forgotten as usual.
+        assert!(is_applied(cluster, "orders", "2", put(), Some(1)).await);
     });
 }
 

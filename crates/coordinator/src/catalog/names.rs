@@ -162,6 +162,21 @@ impl Catalog {
         self.aliases_at(LATEST).any(|(alias, id)| id == index && alias.bars_documents())
     }
 
+    /// See [`EpochHead::being_filled`](epochal_model::EpochHead::being_filled).
+    pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Option<Epoch>> {
+        let mut indexes = BTreeMap::new();
+        for link in self.links.iter().filter(|link| link.removed.is_none()) {
+            if link.alias.name.starts_with(Alias::OF_A_RESTORE)
+                && is_wanted(link.index)
+                && Alias::is_of_a_restore(&link.alias.name)
+            {
+                let latest: &mut Option<Epoch> = indexes.entry(link.index).or_default();
+                *latest = link.alias.replaces_documents().then_some(link.added).max(*latest);
+            }
+        }
+        indexes
+    }
+
     pub(crate) fn holds(&self, target: &Target) -> bool {
         let entry = self.entry_for_writes(&target.name);
         entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))

@@ -3,6 +3,7 @@
 //! [`State::seal`] is the heart of it. It makes the next epoch, and hands each proposal to [`writes`], [`indexes`] or
 //! [`pins`].
 
+mod copies;
 mod indexes;
 mod keys;
 mod pins;
@@ -82,6 +83,8 @@ pub(crate) struct State {
     times_of_day: Since<7, BTreeMap<Epoch, WallTime>>,
     /// Only gateways read them. They are too large for the catalog, which every gateway gets at each change.
     attachments: Since<7, BTreeMap<Pin, Arc<str>>>,
+    /// By alias. See [`copies`].
+    copy_deadlines: Since<7, BTreeMap<String, LogTime>>,
 }
 
 /// The epoch being sealed.
@@ -219,6 +222,7 @@ impl State {
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
         self.close_expired_pins(expiry.0);
+        self.expire_copies();
         if self.roster.may_release(self.horizon) {
             Arc::make_mut(&mut self.roster).release(self.horizon);
         }
@@ -235,6 +239,8 @@ impl State {
         self.drop_unreadable_aliases(&pinned);
         self.drop_unreadable_places(&pinned);
         self.drop_unreadable_rules(&pinned);
+        let is_told = |index| self.roster.cluster_version >= ClusterVersion::V7 && draft.indexes.contains_key(&index);
+        let being_filled = Since(self.catalog.being_filled(is_told));
         let head = EpochHead {
             epoch: self.sealed,
             cluster_version: Since(self.roster.cluster_version),
@@ -243,6 +249,7 @@ impl State {
             pinned: pinned.contains(&self.sealed),
             unpinned: pinned_before.difference(&pinned).copied().collect(),
             dropped: self.drop_unreadable_indexes(&pinned),
+            being_filled,
         };
         self.retire_unreadable_groups();
         self.retire_unreadable_partitions(&pinned);

@@ -1,3 +1,4 @@
+use super::copies::COPY_LEASE;
 use super::pins::{MAX_EPOCHS_PINNED_BEFORE_V7, MAX_PINS};
 use super::*;
 use crate::Target;
@@ -92,6 +93,29 @@ fn trap_3_reports_of_an_earlier_incarnation_do_not_count() {
     assert_eq!(quorum.watermark_above(Epoch(0), &state.roster, &state.incarnations), Some(Epoch(7)));
     state.register(registration(0, 1));
     assert_eq!(quorum.watermark_above(Epoch(0), &state.roster, &state.incarnations), Some(Epoch(2)));
+}
+
+#[test]
+fn the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes() {
+    let mut state = cluster();
+    let name = Alias::name_in_restore(7, 1 | Alias::MARK);
+    let add = AliasChange::Add("things".into(), Alias { name: name.clone(), takes_writes: None });
+    let began = decide(&mut state, 1, Intent::ChangeAliases(vec![add])).epoch;
+    let write = |state: &mut State, number, name: &str| {
+        let targets = vec![Target { name: name.into(), index: INDEX, rules: 0 }];
+        let outcome = decide(state, number, Intent::Write(Batch { targets, ..batch() })).outcome;
+        let being_filled = state.history.back().unwrap().head.being_filled.0.get(&INDEX).copied();
+        (matches!(outcome, Ok(Outcome::Written(_))), being_filled)
+    };
+    for number in 2..5 {
+        pass(&mut state, COPY_LEASE * 2 / 3);
+        assert_eq!(write(&mut state, number, &name), (true, Some(Some(began))));
+    }
+    pass(&mut state, COPY_LEASE * 2 / 3);
+    assert_eq!(write(&mut state, 5, "things"), (true, Some(Some(began))));
+    pass(&mut state, COPY_LEASE * 2 / 3);
+    assert_eq!([write(&mut state, 6, "things"), write(&mut state, 7, &name)], [(true, None), (false, None)]);
+    assert!(state.copy_deadlines.0.is_empty());
 }
 
 #[test]

@@ -41,6 +41,7 @@ impl State {
             tracing::debug!(?id, "a batch is turned away, as its gateway had not heard of the upgrade");
             return Ok(Outcome::Outdated);
         }
+        self.renew_copies(&batch.targets);
         let written = batch.targets.iter().filter_map(|target| self.catalog.entry(target.index));
         draft.indexes.extend(written.map(|entry| (entry.index.id, entry.index.clone())));
 

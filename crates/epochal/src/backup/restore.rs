@@ -3,7 +3,7 @@
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
 use crate::client::{Gateways, Target, new_key, segment};
 use crate::import::{Lines, Loader, progress_bar, text_of};
-use crate::own_index::{Maker, OwnIndex, Rules, hand_over};
+use crate::own_index::{FillOptions, Maker, OwnIndex, Rules, hand_over};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_http::SETTINGS_LEFT_BEHIND;
@@ -25,9 +25,11 @@ pub struct Options {
     check: bool,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    fill: FillOptions,
 }
 
-pub fn run(Options { from, check, target }: &Options) -> Result<()> {
+pub fn run(Options { from, check, target, fill }: &Options) -> Result<()> {
     let (archive, mut manifest) = Archive::open(from)?;
     let bytes = manifest.files().map(|name| archive.len(name)).sum::<Result<u64>>()?;
     let progress = progress_bar("Checking", Some(bytes))?;
@@ -51,7 +53,7 @@ pub fn run(Options { from, check, target }: &Options) -> Result<()> {
     add_templates(&mut gateways, &manifest.templates)?;
     let progress = progress_bar("Restoring", Some(bytes))?;
     let restored =
-        Maker::run(&mut gateways, |gateways, maker| restore(gateways, maker, &archive, &manifest, &progress));
+        Maker::run(&mut gateways, fill, |gateways, maker| restore(gateways, maker, &archive, &manifest, &progress));
     progress.finish_and_clear();
     restored.context("the restore is unfinished; delete its indexes before trying again")?;
     Ok(writeln!(stdout(), "Restored {}.", manifest.summary())?)
@@ -162,11 +164,9 @@ fn restore(
             let body = json!({"mapping": limits}).to_string();
             own.ask(gateways, "PUT", "_settings", &body)?;
         }
-        // Clients may have added some, which must neither fail the restore nor hide a shortfall.
-        let count = own.ask(gateways, "GET", "_count", "")?["count"].as_u64().context("the index was not counted")?;
-        let present = arrived.min(count);
-        if present != *documents {
-            shortfalls.push(format!("{name} has {present} documents, where the backup has {documents}"));
+        own.report_deleted(gateways, arrived)?;
+        if arrived != *documents {
+            shortfalls.push(format!("{name} has {arrived} documents, where the backup has {documents}"));
         }
     }
     ensure!(shortfalls.is_empty(), shortfalls.join("; "));

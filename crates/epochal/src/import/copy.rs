@@ -6,7 +6,7 @@ use super::remote::{Access, Remote, Scroll};
 use super::survey::Survey;
 use crate::backup::restore::{put_rules_back, suspend_rules};
 use crate::client::{Gateways, segment};
-use crate::own_index::{Maker, OwnIndex, ensure_has_its_rules, hand_over};
+use crate::own_index::{FillOptions, Maker, OwnIndex, ensure_has_its_rules, hand_over};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -56,6 +56,8 @@ pub struct CopyOptions {
     page_size: u32,
     #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    fill: FillOptions,
 }
 
 pub fn import(options: &Options, url: &str) -> Result<()> {
@@ -96,12 +98,20 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         ensure!(exists, "--documents-only needs an index called {index}");
         let present: Value = gateways.ask("GET", &format!("/{}/_search?size=0", segment(index)), "")?;
         let began = present["epoch"].as_u64().context("the cluster did not tell its epoch")?;
-        gateways.begin_restoring();
-        let loader = Loader::replacing_up_to(began, &gateways, index, &progress);
-        let finished = options.load(&loader, &mut open()?);
-        loader.report()?;
-        finished.context("the copy is unfinished")?;
-        return loader.ensure_none_refused().and_then(|()| loader.ensure_all_are_there());
+        let replace = |gateways: &Gateways, own: &OwnIndex| {
+            let mut filling = gateways.clone();
+            filling.begin_restoring();
+            let loader = Loader::replacing_up_to(began, &filling, own, &progress);
+            let finished = options.load(&loader, &mut open()?);
+            loader.report()?;
+            finished.context("the copy is unfinished")?;
+            own.report_deleted(&mut filling.clone(), loader.loaded())?;
+            Ok(loader.ensure_none_refused())
+        };
+        // The alias comes after that epoch, so the partitions look after every document that the copy may replace.
+        return Maker::run(&mut gateways, &options.copy.fill, |gateways, maker| {
+            maker.borrow(gateways, index, replace)
+        })?;
     };
     ensure!(!exists, "the cluster already has {index}; delete it, name another index, or add --documents-only");
     let mut scroll = open()?;
@@ -111,7 +121,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         "the mapping of {name} has just changed; nothing was copied, so try again"
     );
 
-    Maker::run(&mut gateways, |gateways, maker| {
+    Maker::run(&mut gateways, &options.copy.fill, |gateways, maker| {
         let mut own = create(gateways, maker, index, &survey)?;
         let mut filling = gateways.clone();
         filling.begin_restoring();
@@ -119,7 +129,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         let finished = options.load(&loader, &mut scroll);
         loader.report()?;
         finished.with_context(|| format!("the copy is unfinished; delete {index} before trying again"))?;
-        let complete = loader.ensure_none_refused().and_then(|()| loader.ensure_all_are_there());
+        let complete = loader.ensure_none_refused().and_then(|()| own.report_deleted(gateways, loader.loaded()));
         put_rules_back(gateways, maker, &mut own, &survey.mappings.clone().into())?;
         complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))?;
         // Last, so that clients who go by an alias never see part of the index.

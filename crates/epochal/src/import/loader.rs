@@ -10,15 +10,15 @@ use super::fields::{Field, KnownFields};
 use super::line::{self, Action, Line, Reading};
 use super::records::{Place, Record, Records};
 use crate::client::{Gateways, Refused, new_key, segment};
-use crate::own_index::{OwnIndex, deleted};
-use anyhow::{Result, bail, ensure};
+use crate::own_index::{OwnIndex, deleted, destination};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{Write, stderr, stdout};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Mutex, MutexGuard};
@@ -29,8 +29,8 @@ const BULK_BYTES: usize = 512 << 10;
 pub struct Loader<'a> {
     gateways: &'a Gateways,
     index: &'a str,
-    /// Of an index that this command has made.
-    alias: Option<&'a str>,
+    /// Set for a restore or a copy, which first only creates each document.
+    own: Option<&'a OwnIndex>,
     reading: Reading<'a>,
     is_of_backup: bool,
     /// The last epoch whose documents it may replace, if it is to spare later ones.
@@ -66,16 +66,21 @@ struct Document {
     source: Vec<u8>,
     /// See [`KnownFields::news_in`].
     new_fields: Option<Vec<Field>>,
+    step: Step,
+}
+
+/// See [`Sparing::numbers_later`](crate::own_index::Sparing::numbers_later).
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    First,
+    /// It has just been created with the lowest version, and has this `_seq_no`.
+    Unnumbered(u64),
+    Numbering,
 }
 
 #[derive(Deserialize)]
 struct Answer {
     items: Vec<Item>,
-}
-
-#[derive(Deserialize)]
-struct Count {
-    count: u64,
 }
 
 #[derive(Deserialize)]
@@ -102,6 +107,7 @@ struct Item {
 #[derive(Deserialize)]
 struct Outcome {
     error: Option<Cause>,
+    _seq_no: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -137,7 +143,7 @@ impl<'a> Loader<'a> {
         Loader {
             gateways,
             index,
-            alias: None,
+            own: None,
             reading,
             is_of_backup: false,
             last_epoch: None,
@@ -152,13 +158,14 @@ impl<'a> Loader<'a> {
 
     /// For the documents with one `_mapping`. They go to no other index, and replace nothing that a client has written.
     pub fn filling(gateways: &'a Gateways, own: &'a OwnIndex, mapping: Option<u64>, progress: &'a ProgressBar) -> Self {
-        Loader { alias: Some(&own.alias), ..Loader::new(gateways, &own.name, Reading::Restore(mapping), progress) }
+        Loader { own: Some(own), ..Loader::new(gateways, &own.name, Reading::Restore(mapping), progress) }
     }
 
     /// For an index that clients may be writing to, through gateways that have begun restoring. What they have written
     /// after an epoch stays.
-    pub fn replacing_up_to(epoch: u64, gateways: &'a Gateways, index: &'a str, progress: &'a ProgressBar) -> Self {
-        Loader { last_epoch: Some(epoch), ..Loader::new(gateways, index, Reading::Import(None), progress) }
+    pub fn replacing_up_to(epoch: u64, gateways: &'a Gateways, own: &'a OwnIndex, progress: &'a ProgressBar) -> Self {
+        let loader = Loader::new(gateways, &own.name, Reading::Import(None), progress);
+        Loader { own: Some(own), last_epoch: Some(epoch), ..loader }
     }
 
     /// For documents that a cluster has accepted, and which this one must take although they are beyond its limits.
@@ -185,13 +192,6 @@ impl<'a> Loader<'a> {
     pub fn ensure_none_refused(&self) -> Result<()> {
         let refused = self.refused.load(Relaxed);
         ensure!(refused == 0, "bad documents were left out: {refused}");
-        Ok(())
-    }
-
-    /// For a source in which no two documents are the same one. Others may be writing to the index too.
-    pub fn ensure_all_are_there(&self) -> Result<()> {
-        let Count { count } = self.gateways.clone().ask("GET", &format!("/{}/_count", segment(self.index)), "")?;
-        ensure!(count >= self.loaded(), "{} documents were copied, but {} has {count}", self.loaded(), self.index);
         Ok(())
     }
 
@@ -276,7 +276,13 @@ impl<'a> Loader<'a> {
             match fault.map_or_else(parse, Err) {
                 Ok(Line::Document { action, source }) => {
                     let new_fields = news_in(&source);
-                    return Ok(Some(Document { place, action, source: source.into_owned(), new_fields }));
+                    return Ok(Some(Document {
+                        place,
+                        action,
+                        source: source.into_owned(),
+                        new_fields,
+                        step: Step::First,
+                    }));
                 }
                 Ok(Line::BulkAction) => bail!("{place} is an action of `_bulk`; post such a file to /_bulk"),
                 Ok(Line::Skipped) => {}
@@ -294,18 +300,31 @@ impl<'a> Loader<'a> {
         if !(self.is_of_backup && matches!(self.reading, Reading::Restore(_))) {
             self.refuse_twins(gateways, &mut documents)?;
         }
+        let mut unnumbered = self.deliver_all(gateways, documents)?;
+        for document in &mut unnumbered {
+            if let Step::Unnumbered(seq_no) = replace(&mut document.step, Step::Numbering) {
+                document.action = document.action.in_place_of(seq_no, 1);
+            }
+        }
+        self.deliver_all(gateways, unnumbered)?;
+        self.progress.set_message(format!(", {} documents in {}", HumanCount(self.loaded()), self.index));
+        Ok(())
+    }
+
+    /// Gives back those that are [`Step::Unnumbered`].
+    fn deliver_all(&self, gateways: &mut Gateways, mut documents: Vec<Document>) -> Result<Vec<Document>> {
+        let mut unnumbered = Vec::new();
         let mut at_once = documents.len();
         while !documents.is_empty() {
             let later = documents.split_off(at_once.min(documents.len()));
             let sent = documents.len();
-            documents = self.deliver(gateways, documents)?;
+            documents = self.deliver(gateways, documents, &mut unnumbered)?;
             if documents.len() == sent {
                 at_once = sent.div_ceil(2);
             }
             documents.extend(later);
         }
-        self.progress.set_message(format!(", {} documents in {}", HumanCount(self.loaded()), self.index));
-        Ok(())
+        Ok(unnumbered)
     }
 
     /// OpenSearch can hold two documents with one id, if their routings differ. The cluster refuses the second, unless
@@ -332,17 +351,14 @@ impl<'a> Loader<'a> {
         Ok(())
     }
 
-    /// An alias of several indexes takes writes, but has no documents to get.
-    fn destination(&self, gateways: &mut Gateways) -> Result<String> {
-        let path = format!("/{}/_alias?ignore_unavailable=true", segment(self.index));
-        let indexes: BTreeMap<String, Value> = gateways.ask("GET", &path, "")?;
-        let found = indexes.into_iter().find(|(_, index)| index["aliases"][self.index]["is_write_index"] == true);
-        Ok(found.map_or_else(|| self.index.into(), |(name, _)| name))
-    }
-
     /// Gives back those that are to be sent again, in their order. None is given back twice for going alone.
-    fn deliver(&self, gateways: &mut Gateways, documents: Vec<Document>) -> Result<Vec<Document>> {
-        let causes = self.send(gateways, &self.path_of_bulks(), &documents)?;
+    fn deliver(
+        &self,
+        gateways: &mut Gateways,
+        mut documents: Vec<Document>,
+        unnumbered: &mut Vec<Document>,
+    ) -> Result<Vec<Document>> {
+        let causes = self.send(gateways, &self.path_of_bulks(), &mut documents)?;
         let is_alone = documents.len() == 1;
         let mut again = Vec::new();
         // A later line with the id of one that goes again must still win, so it goes again too.
@@ -359,7 +375,7 @@ impl<'a> Loader<'a> {
             }
             let cause = match cause {
                 Some(cause) if cause.r#type == "invalid_index_name_exception" => bail!(cause.reason),
-                Some(cause) if cause.r#type == "index_not_found_exception" && self.alias.is_some() => {
+                Some(cause) if cause.r#type == "index_not_found_exception" && self.own.is_some() => {
                     bail!(deleted(self.index))
                 }
                 Some(cause) if cause.may_be_of_bulk() && !is_alone => {
@@ -369,11 +385,14 @@ impl<'a> Loader<'a> {
                 }
                 Some(cause) if cause.may_be_of_bulk() || self.is_of_backup => {
                     // A gateway of an earlier release has no path for restoring, which says nothing of the document.
-                    self.try_alone(gateways, &document)?.map(|last| if last.is_of_request { cause } else { last })
+                    self.try_alone(gateways, &mut document)?.map(|last| if last.is_of_request { cause } else { last })
                 }
                 cause => cause,
             };
-            self.settle(&document, cause);
+            match document.step {
+                Step::Unnumbered(_) => unnumbered.push(document),
+                _ => self.settle(&document, cause),
+            }
         }
         Ok(again)
     }
@@ -391,15 +410,15 @@ impl<'a> Loader<'a> {
         }
     }
 
-    fn try_alone(&self, gateways: &mut Gateways, document: &Document) -> Result<Option<Cause>> {
+    fn try_alone(&self, gateways: &mut Gateways, document: &mut Document) -> Result<Option<Cause>> {
         let path =
             if self.is_of_backup { format!("/_epochal/restore/{}", segment(self.index)) } else { self.path_of_bulks() };
         let _turn = self.last_try.lock().expect("a lane does not panic");
-        Ok(self.send(gateways, &path, std::slice::from_ref(document))?.remove(0))
+        Ok(self.send(gateways, &path, std::slice::from_mut(document))?.remove(0))
     }
 
     fn only_creates(&self) -> bool {
-        self.alias.is_some() || self.last_epoch.is_some()
+        self.own.is_some()
     }
 
     fn path_of_bulks(&self) -> String {
@@ -408,9 +427,27 @@ impl<'a> Loader<'a> {
     }
 
     /// Tells of each document why it failed, if it did.
-    fn send(&self, gateways: &mut Gateways, path: &str, documents: &[Document]) -> Result<Vec<Option<Cause>>> {
-        let items = Vec::from_iter(documents.iter().map(|it| (&it.action, &it.source[..])));
-        let mut causes = self.post(gateways, path, &items)?;
+    fn send(&self, gateways: &mut Gateways, path: &str, documents: &mut [Document]) -> Result<Vec<Option<Cause>>> {
+        let is_lowered =
+            |it: &Document| it.step == Step::First && self.own.is_some_and(|own| own.sparing.numbers_later);
+        let action = |it: &Document| if is_lowered(it) { it.action.with_lowest_version() } else { it.action.clone() };
+        let items = Vec::from_iter(documents.iter().map(|it| (action(it), &it.source[..])));
+        let outcomes = self.post(gateways, path, &items)?;
+        let mut causes = Vec::new();
+        for (document, Outcome { mut error, _seq_no }) in documents.iter_mut().zip(outcomes) {
+            match &mut error {
+                _ if !is_lowered(document) => {}
+                None if document.action.has_higher_version() => {
+                    document.step = Step::Unnumbered(_seq_no.context("a document was given no _seq_no")?);
+                }
+                // It would name a version that is not the document's.
+                Some(cause) if cause.is_conflict() && cause.reason.contains("the one provided") => {
+                    cause.reason = "version conflict, the document already exists, or was deleted lately".into();
+                }
+                _ => {}
+            }
+            causes.push(error);
+        }
         let is_conflict = |cause: &Option<Cause>| cause.as_ref().is_some_and(Cause::is_conflict);
         let conflicts = Vec::from_iter(documents.iter().zip(&mut causes).filter(|(_, cause)| is_conflict(cause)));
         if let Some(last_epoch) = self.last_epoch.filter(|_| !conflicts.is_empty()) {
@@ -448,41 +485,44 @@ impl<'a> Loader<'a> {
         if replacements.is_empty() {
             return Ok(());
         }
-        let items = Vec::from_iter(replacements.iter().map(|(action, source, _)| (action, *source)));
+        let items = Vec::from_iter(replacements.iter().map(|(action, source, _)| (action.clone(), *source)));
         let outcomes = self.post(gateways, path, &items)?;
-        replacements.into_iter().zip(outcomes).for_each(|((.., cause), outcome)| *cause = outcome);
+        replacements.into_iter().zip(outcomes).for_each(|((.., cause), outcome)| *cause = outcome.error);
         Ok(())
     }
 
     fn look_up(&self, gateways: &mut Gateways, wanted: Value) -> Result<Vec<Lookup>> {
-        let path = format!("/{}/_mget?_source=false", segment(&self.destination(gateways)?));
+        // An alias of several indexes takes writes, but has no documents to get.
+        let index = self.own.map_or_else(|| destination(gateways, self.index), |own| Ok(own.alias.clone()))?;
+        let path = format!("/{}/_mget?_source=false", segment(&index));
         gateways.ask("POST", &path, &wanted.to_string()).map(|Lookups { docs }| docs)
     }
 
-    fn post(&self, gateways: &mut Gateways, path: &str, documents: &[(&Action, &[u8])]) -> Result<Vec<Option<Cause>>> {
+    fn post(&self, gateways: &mut Gateways, path: &str, documents: &[(Action, &[u8])]) -> Result<Vec<Outcome>> {
         let mut body = Vec::new();
-        for &(action, source) in documents {
+        for (action, source) in documents {
             let mut action = serde_json::to_value(action)?;
-            if let Some(alias) = self.alias {
-                action["_index"] = alias.into();
+            if let Some(own) = self.own {
+                action["_index"] = own.alias.as_str().into();
                 action["require_alias"] = true.into();
             }
             writeln!(body, r#"{{"index":{action}}}"#)?;
-            body.extend(source);
+            body.extend(*source);
             body.push(b'\n');
         }
-        let answer = match gateways.insist("POST", path, Some(&new_key()?), &body) {
+        let leave = || self.own.map_or(Ok(()), |own| own.sparing.ensure_in_time());
+        let answer = match gateways.insist_while(leave, "POST", path, Some(&new_key()?), &body) {
             Ok(answer) => answer,
             Err(error) => {
                 let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
-                let cause = |_| Some(Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true });
-                return Ok(documents.iter().map(cause).collect());
+                let cause = || Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true };
+                return Ok(documents.iter().map(|_| Outcome { error: Some(cause()), _seq_no: None }).collect());
             }
         };
         let Answer { items } = serde_json::from_slice(&answer)?;
         let sent = documents.len();
         ensure!(items.len() == sent, "{sent} documents were sent, and {} answered", items.len());
-        Ok(items.into_iter().map(|item| item.index.error).collect())
+        Ok(items.into_iter().map(|item| item.index).collect())
     }
 
     fn refuse(&self, place: &Place, fault: &str) {

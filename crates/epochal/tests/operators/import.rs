@@ -6,8 +6,8 @@ use flate2::{Compression, write::GzEncoder};
 use serde_json::{Value, json};
 use std::io::{Seek, Write};
 use std::process::{Output, Stdio};
-use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Once, OnceLock};
 
 fn shop(server: &Server) -> Client {
     let properties = json!({"sku": {"type": "keyword"}, "title": {"type": "text"}, "price": {"type": "integer"}});
@@ -246,19 +246,91 @@ fn documents_alone_are_copied_with_their_versions_and_replace_what_has_a_higher_
 }
 
 #[test]
-fn a_copy_fails_if_the_index_then_has_fewer_documents() {
+fn a_copy_or_a_restore_is_complete_although_a_client_deletes_what_it_has_brought() {
     let servers = [Server::start(), Server::start()];
     let source = stocked_source(&servers[0]);
     let target = servers[1].client();
-    let lose_one = |path: &str| {
+    let dir = tempfile::tempdir().unwrap();
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    let delete_one = |path: &str| {
         if path.contains("/_count") {
             target.delete("/shop/_doc/1").ok();
         }
         Fate::Pass
     };
-    let output = through(&target, lose_one, |url| copy(&source.url, &Client::new(url), &["shop"]));
-    assert!(complaint(output).contains("251 documents were copied, but shop has 250"));
-    assert_eq!(target.get("/live/_count").status, 404);
+    let documents_only = ["import", "shop", "--from", &source.url, "--documents-only"];
+    for command in [&["restore", dir.path().to_str().unwrap()][..], &documents_only[..4], &documents_only] {
+        if command == documents_only {
+            target.put("/shop", json!({"aliases": {"live": {}}})).ok();
+        }
+        let output = through(&target, delete_one, |url| epochal().args(command).args(["--url", url]).output().unwrap());
+        let notes = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && notes.contains("shop has 250 of 251 documents"), "{notes}");
+        assert_eq!(target.get("/live/_count").ok()["count"], 250);
+        assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
+        target.delete("/shop").ok();
+    }
+}
+
+#[test]
+fn documents_alone_spare_one_that_a_client_updates_to_what_it_is() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    source.put("/shop/_doc/1", json!({"price": 2})).ok();
+    target.put("/shop/_doc/1", json!({"price": 1})).ok();
+    target.put("/shop/_doc/2", json!({"price": 1})).ok();
+    let update = |id| target.post(&format!("/shop/_update/{id}"), json!({"doc": {"price": 1}})).ok()["result"].take();
+    let results = OnceLock::new();
+    let write = |path: &str| {
+        if path.starts_with("/shop/_bulk") {
+            results.get_or_init(|| [update(1), update(1)]);
+        }
+        Fate::Pass
+    };
+    let output = through(&target, write, |url| copy(&source.url, &Client::new(url), &["shop", "--documents-only"]));
+    assert_eq!(target.get("/shop/_source/1").ok(), json!({"price": 1}));
+    assert!(complaint(output).contains("left out: 1"));
+    assert_eq!(results.into_inner().unwrap(), ["updated", "noop"]);
+    assert_eq!(update(2), "noop");
+}
+
+#[test]
+fn documents_alone_go_to_no_index_that_takes_the_name_meanwhile() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    source.put("/shop/_doc/1", json!({"price": 2})).ok();
+    target.put("/meant", json!({"aliases": {"live": {}}})).ok();
+    target.put("/other/_doc/1", json!({"price": 1})).ok();
+    let copy_while = |change: &(dyn Fn() + Sync)| {
+        let once = Once::new();
+        let decide = |path: &str| {
+            if path.starts_with("/live/_bulk") {
+                once.call_once(change);
+            }
+            Fate::Pass
+        };
+        let from = format!("{}/shop", source.url);
+        through(&target, decide, |url| copy(&from, &Client::new(url), &["live", "--documents-only"]))
+    };
+    let switch = json!([{"remove": {"index": "meant", "alias": "live"}}, {"add": {"index": "other", "alias": "live"}}]);
+    stdout(copy_while(&|| drop(target.post("/_aliases", json!({"actions": switch})).ok())));
+    assert_eq!(["meant", "other"].map(|it| target.get(&format!("/{it}/_source/1")).ok()["price"].take()), [2, 1]);
+
+    assert!(complaint(copy_while(&|| drop(target.delete("/other").ok()))).contains("was deleted meanwhile"));
+    assert_eq!(target.get("/live").status, 404);
+}
+
+#[test]
+fn before_an_upgrade_is_finished_a_copy_passes_an_earlier_deletion_only_if_told_that_there_is_no_later() {
+    let servers = [Server::start(), Server::start_at(ClusterVersion::V6)];
+    let [source, target] = servers.each_ref().map(Server::client);
+    source.put("/shop/_doc/1?version=5&version_type=external", json!({"price": 1})).ok();
+    target.put("/shop/_doc/1", json!({"price": 0})).ok();
+    target.delete("/shop/_doc/1").ok();
+    let complaint = complaint(copy(&source.url, &target, &["shop", "--documents-only"]));
+    assert!(complaint.contains("was deleted lately") && complaint.contains("--no-deletes-meanwhile"), "{complaint}");
+    stdout(copy(&source.url, &target, &["shop", "--documents-only", "--no-deletes-meanwhile"]));
+    assert_eq!(target.get("/shop/_doc/1").ok()["_version"], 5);
 }
 
 #[test]

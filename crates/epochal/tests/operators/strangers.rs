@@ -62,7 +62,11 @@ fn a_restore_replaces_nothing_that_a_client_writes_meanwhile() {
 
 #[test]
 fn a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile() {
-    let servers = [Server::start(), Server::start()];
+    [ClusterVersion::V6, ClusterVersion::V7].into_iter().for_each(delete_during_each_command);
+}
+
+fn delete_during_each_command(version: ClusterVersion) {
+    let servers = [Server::start(), Server::start_at(version)];
     let [source, target] = servers.each_ref().map(Server::client);
     let dir = tempfile::tempdir().unwrap();
     for (id, version) in [("same", 1), ("higher", 5), ("untouched", 5)] {
@@ -88,7 +92,11 @@ fn a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile() {
         let output = through(&target, delete, |url| epochal().args(command).args(["--url", url]).output().unwrap());
         let statuses = ["same", "higher", "untouched"].map(|id| target.get(&format!("/shop/_doc/{id}")).status);
         assert_eq!(statuses, [404, 404, 200], "{command:?}");
-        assert!(complaint(output).contains("was deleted"));
+        assert_eq!(target.get("/shop/_doc/untouched").ok()["_version"], 5);
+        let notes = String::from_utf8_lossy(&output.stderr);
+        assert!(notes.lines().any(|line| line.contains("conflict") && line.contains("was deleted")), "{notes}");
+        // A restore counts what a client has written first, whether that is a document or a deletion.
+        assert_eq!(output.status.success(), command[0] == "restore", "{notes}");
         target.delete("/shop").ok();
     }
 }

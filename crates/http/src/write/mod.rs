@@ -137,7 +137,8 @@ pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
     request.params.finish()?;
     let (key, parsed) = in_proportion_to(request.body.len(), || {
         let key = request.idempotency_key(&[b"restore", index.as_bytes(), &request.body]);
-        (key, bulk::parse(&request.body, Some(index), &Shared::default(), request.meter()))
+        let shared = Shared { is_restoring: request.is_restoring(), ..Shared::default() };
+        (key, bulk::parse(&request.body, Some(index), &shared, request.meter()))
     });
     let Ok([mut write @ Write { action: Action::Index(_), .. }]) = <[Write; 1]>::try_from(parsed?.0) else {
         return Err(Failure::illegal("documents are restored one at a time, each by an [index] action"));

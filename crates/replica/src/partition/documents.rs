@@ -1,11 +1,12 @@
 //! How a partition's store holds documents, and how they are read back.
 //!
 //! A document is a row whose one term is its id. Its blob is the id, any routing, and then the source. A deleted
-//! document leaves a *tombstone*, a row with no source, which remembers its version number for a while.
+//! document leaves a *tombstone*, a row with no source, which remembers its version number for a while. One that a
+//! restore or a copy may come to is kept for much longer, but then means nothing to anybody else.
 
 use crate::messages::{OldDocuments, Page, Wanted};
 use bytes::Bytes;
-use epochal_model::{Change, ColumnId, Document, Epoch, LogTime, Seq, SourceFilter, Written};
+use epochal_model::{Alias, Change, ColumnId, Document, Epoch, LogTime, Seq, SourceFilter, Written};
 use epochal_platform::in_proportion_to;
 use epochal_source::Projection;
 use epochal_store::{ChangeWriter, Row, Snapshot};
@@ -75,7 +76,7 @@ impl Stamp {
 }
 
 /// Adds the row for a version.
-pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: LogTime) {
+pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: LogTime, is_being_filled: bool) {
     rows.row(version.seq);
     rows.term(id.as_bytes(), 1);
     rows.number(VERSION, version.stamp.number as i64);
@@ -100,7 +101,7 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
         None => {
             let until = now + TOMBSTONE_TTL;
             rows.number(DELETED_UNTIL, until.0 as i64);
-            rows.expires(until);
+            rows.expires(if is_being_filled { now + Alias::DELETIONS_KEPT } else { until });
         }
     }
 }
@@ -126,6 +127,11 @@ pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8
         routing: routing.map(Cow::Borrowed),
         source,
     })
+}
+
+/// The deletion in a row that is no longer [`stored`], if it has been kept for a restore or a copy.
+pub(super) fn kept_deletion(row: &Row, now: LogTime) -> Option<Stamp> {
+    row.expiry().filter(|&expiry| expiry > now).map(|_| Stamp::of(row))
 }
 
 pub(super) fn id_length(row: &Row) -> usize {

@@ -6,7 +6,7 @@
 
 use super::budget::{Budget, Payer};
 use super::costly::REHEARSAL_SEQ;
-use super::documents::{self, Stamp, Version, store, stored};
+use super::documents::{self, Stamp, Version, kept_deletion, store, stored};
 use super::prices::{self, GroupRows, Quote};
 use super::uncertain::Uncertainty;
 use crate::messages::ItemRef;
@@ -18,8 +18,8 @@ use epochal_model::cost::{
     CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_SOURCE_BYTES, is_too_costly, too_costly,
 };
 use epochal_model::{
-    Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema, Seq,
-    Update, Written,
+    Action, Change, Epoch, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema,
+    Seq, Update, Written,
 };
 use epochal_source::{Analysis, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
@@ -189,6 +189,11 @@ impl<'a> Edit<'a> {
             None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
         };
         buffers.uncertainty.admit(self.head.epoch, item, old.as_ref())?;
+        let filling = self.head.being_filled.0.get(&self.index.id);
+        let deletion = match &old {
+            Some(old) => old.source.is_none().then_some(old.stamp),
+            None => row.and_then(|row| kept_deletion(&row, self.head.time)),
+        };
         // A tombstone is an old version too, but not a live one.
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
@@ -203,7 +208,7 @@ impl<'a> Edit<'a> {
         // What the document becomes, if anything changes.
         let effect = match item.action {
             _ if !buffers.uncertainty.is_borne_out(item) => {
-                decide(item, old.as_ref(), self.head.cluster_version.0, meter)?
+                decide(item, old.as_ref(), deletion, filling.copied().flatten(), self.head.cluster_version.0, meter)?
             }
             Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
             _ => Effect::Delete,
@@ -282,11 +287,11 @@ impl<'a> Edit<'a> {
             (None, None) => Change::NotFound,
         };
 
-        if let Some(old) = old {
-            self.documents.kill(old.seq);
+        if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq)) {
+            self.documents.kill(seq);
         }
         let version = Version { seq, kept_seq, stamp, cost, routing, source };
-        store(&mut self.documents, id, &version, self.head.time);
+        store(&mut self.documents, id, &version, self.head.time, filling.is_some());
         self.written.insert(id, version);
         self.next_seq += 1;
         Ok((stamp.written(change), shown))
@@ -482,9 +487,12 @@ fn size_if_outgrown(cost: u64) -> Option<u64> {
     cost.checked_sub(MAX_DOCUMENT_COST).filter(|&size| size > 0)
 }
 
+/// A copy may be about to replace the documents from before `copy_began`.
 fn decide<'a>(
     item: &ItemRef<'a>,
     old: Option<&Version>,
+    deletion: Option<Stamp>,
+    copy_began: Option<Epoch>,
     rules: ClusterVersion,
     meter: &CostMeter,
 ) -> Result<Effect<'a>, Error> {
@@ -496,7 +504,7 @@ fn decide<'a>(
     let live = old.and_then(|old| Some((old, old.source.as_deref()?)));
     // Only a restore or a copy gives a version to a create, or together with a seqNo. It passes no deletion but one that it names.
     let has_version = item.extras.as_ref().is_some_and(|extras| extras.version.is_some());
-    if let Some(Version { stamp, source: None, .. }) = old.filter(|_| has_version && rules >= ClusterVersion::V7) {
+    if let Some(stamp) = deletion.filter(|_| has_version && rules >= ClusterVersion::V7) {
         match item.action {
             Action::Create(_) => {
                 return conflict(format!(
@@ -529,9 +537,11 @@ fn decide<'a>(
         | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
         (Action::Update(update), _, Some((old, source))) => {
             check_size(update.patch)?;
+            // Only a new version tells the copy that a client wants the document as it is.
+            let detects_noop = update.detect_noop && copy_began.is_none_or(|began| old.stamp.epoch >= began);
             Ok(match merge_metered(source, update.patch, rules, meter)? {
                 Some(merged) => Effect::Store(merged.into()),
-                None if !update.detect_noop => Effect::Store(source.to_vec().into()),
+                None if !detects_noop => Effect::Store(source.to_vec().into()),
                 None => Effect::Leave(old.stamp.written(Change::Noop)),
             })
         }

@@ -1,0 +1,34 @@
+# T: A long copy undid deletes, and any copy a `noop`
+
+**How it showed.** Found by testers of [an earlier fix](t-documents-only-undid-newer-writes.md#attacked). `import --from` and `restore` brought back a document that a client had deleted more than ten minutes before
+they came to it, and at cluster version 6 at any time (`copy_at_version_6_brings_back_a_delete.py`). `--documents-only` overwrote a document whose update meanwhile had been a `noop` (`copy_overwrites_a_noop_update.py`).
+
+**The cause.** The partitions did not know of the command. So they forgot a deletion after eleven minutes, and kept no trace of a `noop`.
+
+**The fix.** From version 7, an epoch's head lists those of its indexes that have [a command's alias](e24-a-restore-acted-by-name.md). `--documents-only` now gives its index one too.
+
+- A deletion in such an index is kept for seven days, and the command sends nothing after that. Once its eleven minutes are over, it means nothing to any other writer.
+- While a copy replaces documents, an update of one from before the copy makes a new version even if it changes nothing. Its result is `updated`, and the next is a `noop` again.
+- The index of `--documents-only` is in use, so it must not pay for a command that was killed. That alias has a lease, which each of the command's writes renews. After half an hour without one the coordinator removes it.
+  The command writes by the alias, so it can write nothing after that.
+
+A point in time from the beginning was rejected: it shows nothing of a document that is made and deleted afterwards, and keeps a second copy of all that is replaced.
+To keep a deletion exactly until the command ends would need a store whose rows' expiry can change.
+
+## At version 6
+
+Old partitions let a create pass any deletion with a lower version. So the command creates each document with version 1, which passes none that a plain `DELETE` has left, and then gives it its own version by its `_seq_no`.
+They also forget a deletion after eleven minutes, so the command sends nothing after ten, and fails. It says so when it begins. `--no-deletes-meanwhile` is the operator's promise that neither is needed.
+
+**The tests.** `a_copy_brings_back_no_document_that_a_client_has_deleted` was expected to fail. It now gives its index the alias, as the commands do, and also wipes each replica.
+`a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile` now runs at version 6 too. It and `documents_alone_spare_one_that_a_client_updates_to_what_it_is` failed without the fix.
+`the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes` is for the lease. Both scripts hold.
+
+**What it cost.** A field in an epoch's head and one in the coordinator's state. A row for each deleted id, for a week. `--documents-only` needs an `admin` key, as the other copies do, since it adds an alias.
+
+At version 6, a document whose version is above 1 is written twice, and has version 1 in between, or for good if the command is killed just then. A command of over ten minutes needs the upgrade finished, or the flag.
+So does `--documents-only` into an index that has just been emptied, since an old partition does not say when a deletion was made.
+
+## What is still open
+
+At version 6 a `noop` is still overwritten. An old partition keeps no trace of it, and a gateway of `de33e19` passes it on as it is, so nothing can tell the command. `copy_at_version_6_overwrites_a_noop_update.py` is expected to fail.
