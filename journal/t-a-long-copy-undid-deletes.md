@@ -20,15 +20,19 @@ To keep a deletion exactly until the command ends would need a store whose rows'
 Old partitions let a create pass any deletion with a lower version. So the command creates each document with version 1, which passes none that a plain `DELETE` has left, and then gives it its own version by its `_seq_no`.
 They also forget a deletion after eleven minutes, so the command sends nothing after ten, and fails. It says so when it begins. `--no-deletes-meanwhile` is the operator's promise that neither is needed.
 
+Old partitions keep no trace of a `noop`, so a gateway turns `detect_noop` off for an index that has the alias of `--documents-only`. The command waits five seconds before it reads its source, by when every gateway knows of that alias.
+
 **The tests.** `a_copy_brings_back_no_document_that_a_client_has_deleted` was expected to fail. It now gives its index the alias, as the commands do, and also wipes each replica.
 `a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile` now runs at version 6 too. It and `documents_alone_spare_one_that_a_client_updates_to_what_it_is` failed without the fix.
-`the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes` is for the lease. Both scripts hold.
+`the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes` is for the lease. The scripts hold, as does `copy_at_version_6_overwrites_a_noop_update.py`.
 
 **What it cost.** A field in an epoch's head and one in the coordinator's state. A row for each deleted id, for a week. `--documents-only` needs an `admin` key, as the other copies do, since it adds an alias.
 
 At version 6, a document whose version is above 1 is written twice, and has version 1 in between, or for good if the command is killed just then. A command of over ten minutes needs the upgrade finished, or the flag.
 So does `--documents-only` into an index that has just been emptied, since an old partition does not say when a deletion was made.
+No update is a `noop` while that command runs, and its alias has no lease yet.
 
 ## What is still open
 
-At version 6 a `noop` is still overwritten. An old partition keeps no trace of it, and a gateway of `de33e19` passes it on as it is, so nothing can tell the command. `copy_at_version_6_overwrites_a_noop_update.py` is expected to fail.
+A `noop` through a gateway of `de33e19` is still overwritten. Neither that gateway nor a partition at version 6 keeps any trace of it, so nothing can tell the command.
+`old_gateway_lets_a_copy_overwrite_a_noop.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only the control.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Until the upgrade to cluster version 7 is finished, `import --from --documents-only` still overwrites a client's `noop`.
+"""Until the upgrade to cluster version 7 is finished, `import --from --documents-only` overwrites a client's `noop`.
 
-The promise and the control are those of `copy_overwrites_a_noop_update.py`. Its fix is a rule of the partitions, which old ones lack.
+The promise and the control are those of `copy_overwrites_a_noop_update.py`.
 """
 from copy_overwrites_a_noop_update import *
 

@@ -20,6 +20,8 @@ use std::time::{Duration, SystemTime};
 const MARGIN: Duration = Duration::from_secs(60 * 60);
 /// Version 6 keeps a deletion for a minute more.
 const TIME_AT_VERSION_6: Duration = Duration::from_secs(10 * 60);
+/// A gateway may send writes on their way by a catalog that is so old.
+const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct FillOptions {
@@ -41,15 +43,10 @@ pub struct Sparing {
 }
 
 impl Sparing {
-    fn begin(gateways: &mut Gateways, options: &FillOptions) -> Result<Sparing> {
-        #[derive(Deserialize)]
-        struct Status {
-            cluster_version: ClusterVersion,
-        }
+    fn begin(cluster_version: ClusterVersion, options: &FillOptions) -> Result<Sparing> {
         if options.no_deletes_meanwhile {
             return Ok(Sparing { numbers_later: false, until: None });
         }
-        let Status { cluster_version } = gateways.ask("GET", "/_epochal/status", "")?;
         let is_old = cluster_version < ClusterVersion::V7;
         if is_old {
             writeln!(
@@ -109,6 +106,7 @@ pub struct Maker {
     randoms: Vec<u64>,
     made: u16,
     sparing: Sparing,
+    cluster_version: ClusterVersion,
 }
 
 impl Maker {
@@ -118,7 +116,13 @@ impl Maker {
         options: &FillOptions,
         job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>,
     ) -> Result<T> {
-        let mut maker = Maker { randoms: Vec::new(), made: 0, sparing: Sparing::begin(gateways, options)? };
+        #[derive(Deserialize)]
+        struct Status {
+            cluster_version: ClusterVersion,
+        }
+        let Status { cluster_version } = gateways.ask("GET", "/_epochal/status", "")?;
+        let sparing = Sparing::begin(cluster_version, options)?;
+        let mut maker = Maker { randoms: Vec::new(), made: 0, sparing, cluster_version };
         job(gateways, &mut maker).inspect_err(|_| {
             for &random in &maker.randoms {
                 let path = format!("/*/_alias/{}*", Alias::prefix_of_restore(random));
@@ -182,6 +186,10 @@ impl Maker {
         let alias = self.new_alias_marked(Rules::Own, true)?;
         let add = json!({"actions": [{"add": {"index": index, "alias": alias}}]});
         gateways.ask::<Value>("POST", "/_aliases", &add.to_string())?;
+        if self.cluster_version < ClusterVersion::V7 {
+            // It is then for the gateways to act on the alias, so each must have heard of it.
+            std::thread::sleep(MAX_STALENESS);
+        }
         let own = self.index(name, alias);
         let done = job(gateways, &own)?;
         match gateways.ask::<Value>("DELETE", &format!("/*/_alias/{}", own.alias), "") {

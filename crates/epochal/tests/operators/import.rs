@@ -274,7 +274,12 @@ fn a_copy_or_a_restore_is_complete_although_a_client_deletes_what_it_has_brought
 
 #[test]
 fn documents_alone_spare_one_that_a_client_updates_to_what_it_is() {
-    let servers = [Server::start(), Server::start()];
+    update_twice_during_a_copy(ClusterVersion::V6, ["updated", "updated"]);
+    update_twice_during_a_copy(ClusterVersion::V7, ["updated", "noop"]);
+}
+
+fn update_twice_during_a_copy(version: ClusterVersion, expected: [&str; 2]) {
+    let servers = [Server::start(), Server::start_at(version)];
     let [source, target] = servers.each_ref().map(Server::client);
     source.put("/shop/_doc/1", json!({"price": 2})).ok();
     target.put("/shop/_doc/1", json!({"price": 1})).ok();
@@ -290,7 +295,8 @@ fn documents_alone_spare_one_that_a_client_updates_to_what_it_is() {
     let output = through(&target, write, |url| copy(&source.url, &Client::new(url), &["shop", "--documents-only"]));
     assert_eq!(target.get("/shop/_source/1").ok(), json!({"price": 1}));
     assert!(complaint(output).contains("left out: 1"));
-    assert_eq!(results.into_inner().unwrap(), ["updated", "noop"]);
+    assert_eq!(results.into_inner().unwrap(), expected);
+    assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
     assert_eq!(update(2), "noop");
 }
 

@@ -493,6 +493,10 @@ impl Request {
         let action = match action {
             // However its id should come to be taken, a write that named none replaces nothing.
             Action::Index(source) if write.id.is_none() => Action::Create(source),
+            Action::Update(mut update) if self.targets.without_noops.contains(&index) => {
+                update.detect_noop = false;
+                Action::Update(update)
+            }
             action => action,
         };
         let id = write.id.clone().unwrap_or_else(|| ids::make_up(self.id_seed, position));
