@@ -297,6 +297,21 @@ fn a_document_with_too_many_fields_still_has_too_many_at_its_epoch() {
 }
 
 #[test]
+fn a_document_with_too_many_nested_objects_still_has_too_many_at_its_epoch() {
+    let write = |number: u32| {
+        let variants = vec!["{}"; number as usize + 1].join(",");
+        let action = Action::Index(format!(r#"{{"f{number}": 1, "variants": [{variants}]}}"#).into());
+        Write { action, ..Write::reissue("shop", "1".into()) }
+    };
+    assert_refusals_hold_at_their_epochs(ErrorKind::BadDocument, write, |it, number| async move {
+        let nested = Vec::from_iter((number == 0).then(|| "variants".to_string()));
+        let settings = [(Schema::NESTED_OBJECTS_LIMIT.into(), Some((number + 1).to_string()))].into();
+        let change = MappingChange { objects: nested.clone(), nested, settings, ..MappingChange::default() };
+        it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
 fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
     Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
         let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;

@@ -177,6 +177,18 @@ fn a_routed_document_answers_only_to_its_routing_and_is_never_replaced_by_anothe
 }
 
 #[test]
+fn a_partial_update_gives_no_routing_to_a_document_that_has_none() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({"price": 1})).ok();
+    let upsert = json!({"doc": {"price": 2}, "doc_as_upsert": true});
+    for id in [1, 2] {
+        client.post(&format!("/shop/_update/{id}?routing=ada"), upsert.clone()).ok();
+    }
+    assert_eq!(client.get("/shop/_doc/1").ok()["_source"], json!({"price": 2}));
+    assert_eq!(client.get("/shop/_doc/2?routing=ada").ok()["_routing"], "ada");
+}
+
+#[test]
 fn a_number_that_names_a_document_keeps_its_digits() {
     let (_server, client) = shop();
     let names = ["9400111899223197428490", "9400111899223197428491", "1.1", "1.10", "1e2", "100.0", "-0"];

@@ -204,7 +204,9 @@ async fn survey(
                 in_proportion_to(work, || {
                     admit(write, patching.get(&position).copied(), index, discovery, &mut room, &leave).inspect_err(
                         |error| {
+                            // No field can mend too many nested objects, but a setting can.
                             let is_lasting = error.kind == ErrorKind::BadDocument
+                                && !error.reason.contains(Schema::NESTED_OBJECTS_LIMIT)
                                 && only_source(&write.action)
                                     .is_some_and(|source| discovery.can_never_fit(source, &leave));
                             lasting.extend(is_lasting.then_some(position));

@@ -254,7 +254,12 @@ impl<'a> Edit<'a> {
                 };
                 let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
                 let costs = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
-                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), costs)
+                // Any routing reaches a document that has none. A patch must not hide it from those who give none.
+                let stays_unrouted = matches!(item.action, Action::Update(_))
+                    && live.is_some_and(|(old, _)| old.routing.is_none())
+                    && self.head.cluster_version.0 >= ClusterVersion::V7;
+                let routing = routing(item).filter(|_| !stays_unrouted).map(Cow::Borrowed);
+                (Stamp { number, seq, epoch: self.head.epoch }, routing, costs)
             }
         };
 
