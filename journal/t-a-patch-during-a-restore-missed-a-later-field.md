@@ -14,8 +14,14 @@ an index that had only gained a field to take writes under its earlier mapping, 
 
 **What it cost.** Where a backup has documents from before one of their fields was mapped, clients get a 400 for as long as those take to load. While an index is filled, a patch takes one more read.
 
+## A patch on its way
+
+A patch could be on its way just as the restore or the copy brought its document, so that its gateway read nothing and its partition found it. It was then taken, and mapped none of the document's unknown fields until the next patch.
+
+From cluster version 7, [an epoch's head](t-a-long-copy-undid-deletes.md) says whose rules are suspended, and the partition refuses such a patch as the gateway would have.
+`no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought` was expected to fail, and now passes. It costs each patch of such an index one more glance at its keys.
+
 ## What is still open
 
-A patch may be on its way just as the restore or the copy brings its document, so that its gateway reads nothing and its partition finds it. It is then taken, and maps none of the document's unknown fields until the next patch.
-Searches agree with the mapping meanwhile, which lacks those fields. To refuse every patch of a document that is not there would close this, but would stop all upserts for as long as an index is filled.
-`no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought` is expected to fail.
+Partitions at version 6 have no such rule. Searches agree with the mapping meanwhile, which lacks those fields. For a gateway to refuse every patch of a document that is not there would close this, but would stop all upserts for as long as an index is filled.
+`no_patch_is_merged_with_such_fields_before_the_upgrade_is_finished` is expected to fail.

@@ -66,7 +66,15 @@ pub struct EpochHead {
     pub unpinned: Vec<Epoch>,
     /// Deleted indexes that nobody can read any more.
     pub dropped: Vec<IndexId>,
-    /// Those that it writes to and that a restore or a copy is filling, which must be able to tell what clients have done
-    /// meanwhile. If that replaces documents, they are from before the epoch that is given.
-    pub being_filled: Since<7, BTreeMap<IndexId, Option<Epoch>>>,
+    /// The indexes that it writes to and that a restore or a copy is filling. Their deletions are kept for that.
+    pub being_filled: Since<7, BTreeMap<IndexId, Filling>>,
+}
+
+/// What the [aliases](crate::Alias::is_of_a_restore) of restores and copies say of an index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filling {
+    /// A copy may be about to replace the documents from before this epoch.
+    pub replaces_before: Option<Epoch>,
+    /// See [`Alias::suspends_rules`](crate::Alias::suspends_rules).
+    pub suspends_rules: bool,
 }

@@ -44,7 +44,7 @@ pub use analyzer::{
 };
 pub use automaton::Automaton;
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
-pub use epoch::{Epoch, EpochHead, LogTime, Seq, WallTime};
+pub use epoch::{Epoch, EpochHead, Filling, LogTime, Seq, WallTime};
 pub use error::{Error, ErrorKind};
 pub use functions::{
     BoostMode, Curve, Decay, DistanceMode, Function, FunctionScore, Modifier, Origin, ScoreMode, ValueFactor,

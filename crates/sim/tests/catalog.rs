@@ -333,11 +333,20 @@ fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
     });
 }
 
-/// A gateway reads the document that a patch is for, to refuse the fields that the index would ignore for now.
+#[test]
+fn no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought() {
+    patch_as_a_restore_brings_the_document(shape());
+}
+
 #[test]
 #[should_panic(expected = "a patch has met a document that its gateway had not read")]
-fn no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought() {
-    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+fn no_patch_is_merged_with_such_fields_before_the_upgrade_is_finished() {
+    patch_as_a_restore_brings_the_document(shape().of_previous_build());
+}
+
+/// A gateway reads the document that a patch is for, to refuse the fields that the index would ignore for now.
+fn patch_as_a_restore_brings_the_document(shape: Shape) {
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
         let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
         let own = Alias { name: Alias::name_in_restore(1, 1), takes_writes: Some(true) };
         let changes = vec![AliasChange::Add("shop".into(), own.clone())];

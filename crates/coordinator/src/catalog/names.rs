@@ -3,7 +3,7 @@
 use super::{Catalog, Entry};
 use crate::proposal::Intent;
 use epochal_compat::ClusterVersion;
-use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, Pattern, check_alias_name};
+use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Filling, Index, IndexId, Pattern, check_alias_name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -168,15 +168,16 @@ impl Catalog {
     }
 
     /// See [`EpochHead::being_filled`](epochal_model::EpochHead::being_filled).
-    pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Option<Epoch>> {
+    pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Filling> {
         let mut indexes = BTreeMap::new();
         for link in self.links.iter().filter(|link| link.removed.is_none()) {
             if link.alias.name.starts_with(Alias::OF_A_RESTORE)
                 && is_wanted(link.index)
                 && Alias::is_of_a_restore(&link.alias.name)
             {
-                let latest: &mut Option<Epoch> = indexes.entry(link.index).or_default();
-                *latest = link.alias.replaces_documents().then_some(link.added).max(*latest);
+                let Filling { replaces_before, suspends_rules } = indexes.entry(link.index).or_default();
+                *replaces_before = link.alias.replaces_documents().then_some(link.added).max(*replaces_before);
+                *suspends_rules |= link.alias.suspends_rules();
             }
         }
         indexes

@@ -104,7 +104,7 @@ fn the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes() {
     let write = |state: &mut State, number, name: &str| {
         let targets = vec![Target { name: name.into(), index: INDEX, rules: 0 }];
         let outcome = decide(state, number, Intent::Write(Batch { targets, ..batch() })).outcome;
-        let being_filled = state.history.back().unwrap().head.being_filled.0.get(&INDEX).copied();
+        let being_filled = state.history.back().unwrap().head.being_filled.0.get(&INDEX).map(|it| it.replaces_before);
         (matches!(outcome, Ok(Outcome::Written(_))), being_filled)
     };
     for number in 2..5 {

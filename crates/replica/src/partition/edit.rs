@@ -21,7 +21,7 @@ use epochal_model::{
     Action, Change, Epoch, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema,
     Seq, Update, Written,
 };
-use epochal_source::{Analysis, merge_metered};
+use epochal_source::{Analysis, Discovery, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
 use std::borrow::Cow;
@@ -207,9 +207,14 @@ impl<'a> Edit<'a> {
 
         // What the document becomes, if anything changes.
         let effect = match item.action {
-            _ if !buffers.uncertainty.is_borne_out(item) => {
-                decide(item, old.as_ref(), deletion, filling.copied().flatten(), self.head.cluster_version.0, meter)?
-            }
+            _ if !buffers.uncertainty.is_borne_out(item) => decide(
+                item,
+                old.as_ref(),
+                deletion,
+                filling.and_then(|filling| filling.replaces_before),
+                self.head.cluster_version.0,
+                meter,
+            )?,
             Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
             _ => Effect::Delete,
         };
@@ -220,6 +225,13 @@ impl<'a> Edit<'a> {
                 return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))?));
             }
         };
+        // Its gateway refuses unknown fields, but a restore may have brought the document only after that had looked.
+        let is_patched = live.is_some() && matches!(item.action, Action::Update(_));
+        if let Some(merged) = source.as_deref().filter(|_| is_patched && filling.is_some_and(|it| it.suspends_rules)) {
+            let leave = |_| meter.charge(prices::KEYS_AT_A_GLANCE * (schema.fields.len() + schema.objects.len()));
+            let mut discovery = Discovery::at(self.head.cluster_version.0, schema).without_rules(true);
+            discovery.read_with_leave(merged, &leave, |_, _| Ok(()))?;
+        }
         let shown = show(source.as_deref())?;
 
         // Postings are removed by making them again, so fields that were mapped since must stay out of it.

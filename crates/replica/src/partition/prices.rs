@@ -10,6 +10,8 @@ pub(super) const ITEM: usize = 500;
 pub(super) const SOURCE_BYTE: usize = 8;
 /// The same for one that is sent back to the client.
 pub(super) const SHOWN_BYTE: usize = 8;
+/// Comparing one name of a mapping with the keys that a `Discovery` reads between two requests for leave.
+pub(super) const KEYS_AT_A_GLANCE: usize = 1024;
 const COVERED_VALUE: usize = 24;
 const COVERED_BYTE: usize = 4;
 /// A keyword that is new to a group's column in this epoch enters two hash tables: the feed's and the memtable's.
