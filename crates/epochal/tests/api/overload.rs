@@ -201,3 +201,15 @@ fn tables_of_shards_keep_to_the_memory_budget_and_the_status_is_still_given() {
         client.get("/_epochal/status").ok()["shards"].as_array().unwrap().len() > 200 * 240
     });
 }
+
+#[test]
+fn a_document_with_very_many_keywords_is_not_spelt_out_for_each_term_that_finds_it() {
+    let cluster = Cluster::start_with(&["--nodes", "3", "--groups", "4"]);
+    let client = cluster.client(0);
+    create_shop(&client);
+    let tags = Vec::from_iter((0..100_000).map(|n| format!("t{n}")));
+    client.put("/shop/_doc/1?timeout=60s", json!({"tags": tags, "price": 7})).ok();
+    let search =
+        json!({"query": {"terms": {"tags": tags[..1000]}}, "size": 0, "aggs": {"all": {"sum": {"field": "price"}}}});
+    assert_eq!(client.post("/shop/_search?timeout=15s", search).ok()["aggregations"]["all"]["value"], 7.0);
+}

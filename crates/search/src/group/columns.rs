@@ -24,7 +24,7 @@ pub fn test(part: Part, column: ColumnId, predicate: &Predicate, rows: &[RowId])
             any_number(numbers, rows, |number| band.contains(&number) && area.contains(number))
         }
         // Look up the wanted keywords or the rows' own, whichever are fewer.
-        (Predicate::Keywords(wanted), _, Some(keywords)) if wanted.len() <= rows.len() => {
+        (Predicate::Keywords(wanted), _, Some(keywords)) if have_so_many(keywords, rows, wanted.len()) => {
             let ordinals = wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes()));
             let mut ordinals: Vec<i64> = ordinals.map(i64::from).collect();
             ordinals.sort_unstable();
@@ -43,6 +43,15 @@ pub fn test(part: Part, column: ColumnId, predicate: &Predicate, rows: &[RowId])
         }
         _ => vec![false; rows.len()],
     }
+}
+
+/// Whether some rows have at least so many keywords between them, or are so many. One row may have a great many.
+fn have_so_many(keywords: Keywords, rows: &[RowId], least: usize) -> bool {
+    let mut count = 0;
+    if rows.len() < least && keywords.ordinals().is_multi_valued() {
+        keywords.ordinals().each(rows, |_, _| count += 1);
+    }
+    rows.len().max(count) >= least
 }
 
 fn any_number(numbers: Numbers, rows: &[RowId], passes: impl Fn(i64) -> bool) -> Vec<bool> {

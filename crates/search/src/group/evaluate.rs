@@ -16,7 +16,15 @@ use std::ops::RangeInclusive;
 
 /// Whether each candidate meets all of some clauses.
 pub fn all<'c>(clauses: impl IntoIterator<Item = &'c Condition>, candidates: &Candidates) -> Values<Truth> {
-    clauses.into_iter().fold(Values::Same(Truth::Yes), |all, clause| all.zip(&truth(clause, candidates), Ord::min))
+    let mut all = Values::Same(Truth::Yes);
+    for clause in clauses {
+        all = all.zip(&truth(clause, candidates), Ord::min);
+        // A pass may have a clause for each earlier pass, and each may read a long row.
+        if (0..candidates.len()).all(|place| all.get(place) == Truth::No) {
+            break;
+        }
+    }
+    all
 }
 
 fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
