@@ -383,7 +383,8 @@ impl<'a> Loader<'a> {
                     again.push(document);
                     continue;
                 }
-                Some(cause) if cause.may_be_of_bulk() || self.is_of_backup => {
+                // What a client has written first would conflict again, and these tries go one at a time.
+                Some(cause) if cause.may_be_of_bulk() || self.is_of_backup && !cause.is_conflict() => {
                     // A gateway of an earlier release has no path for restoring, which says nothing of the document.
                     self.try_alone(gateways, &mut document)?.map(|last| if last.is_of_request { cause } else { last })
                 }

@@ -136,6 +136,33 @@ fn a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused() {
 }
 
 #[test]
+fn a_restore_does_not_try_again_what_a_client_has_written_first() {
+    let server = Server::start();
+    let client = server.client();
+    let dir = tempfile::tempdir().unwrap();
+    let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+    let write = |price: u32| {
+        client
+            .post_lines("/shop/_bulk", (0..20).flat_map(|id| [json!({"index": {"_id": id}}), json!({"price": price})]))
+            .ok();
+    };
+    write(1);
+    stdout(run("backup", &client.url));
+    client.delete("/shop").ok();
+
+    let (once, tries_alone) = (Once::new(), AtomicUsize::new(0));
+    let write_first = |path: &str| {
+        if path.starts_with("/shop/_bulk") {
+            once.call_once(|| write(2));
+        }
+        tries_alone.fetch_add(path.starts_with("/_epochal/restore/").into(), Relaxed);
+        Fate::Pass
+    };
+    stdout(through(&client, write_first, |url| run("restore", url)));
+    assert_eq!((client.get("/shop/_count?q=price:2").ok()["count"].take(), tries_alone.into_inner()), (json!(20), 0));
+}
+
+#[test]
 fn a_patch_or_a_null_during_a_restore_is_found_by_all_of_its_fields_or_refused() {
     let server = Server::start();
     let client = server.client();
