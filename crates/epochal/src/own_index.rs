@@ -11,8 +11,9 @@ use anyhow::{Context, Result, ensure};
 use epochal_compat::ClusterVersion;
 use epochal_model::{Alias, AliasChange};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Map, Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Write, stderr};
 use std::time::{Duration, SystemTime};
 
@@ -262,11 +263,15 @@ struct Portion<'a> {
 
 /// Gives indexes their aliases in place of their own, in as few epochs as can be. Only names can be given for that, but
 /// a request fails as a whole if it cannot remove what it must.
-pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Value>)]) -> Result<()> {
+pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Value>)]) -> Result<TakenNames> {
+    let names = BTreeSet::from_iter(indexes.iter().flat_map(|(_, aliases)| aliases.keys()));
+    let present: BTreeMap<String, IgnoredAny> = gateways.ask("GET", "/_alias", "")?;
+    let taken = BTreeSet::from_iter(present.into_keys().filter(|index| names.contains(index)));
     let mut portions = Vec::new();
     for &(index, aliases) in indexes {
         // A gateway of the last release shows those of other restores.
-        let mut left = aliases.iter().filter(|(alias, _)| !Alias::is_of_a_restore(alias)).peekable();
+        let left = aliases.iter().filter(|(alias, _)| !Alias::is_of_a_restore(alias));
+        let mut left = left.filter(|(alias, _)| !taken.contains(*alias)).peekable();
         loop {
             let mut portion = Portion { index, aliases: Vec::new(), actions: Vec::new() };
             portion.actions.push(index.removal_of_alias());
@@ -297,7 +302,23 @@ pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Va
         add_aliases(gateways, now)?;
         left = later;
     }
-    Ok(())
+    Ok(TakenNames(taken))
+}
+
+/// The aliases that were left out, since indexes have their names. A write by such a name makes one.
+#[must_use]
+pub struct TakenNames(BTreeSet<String>);
+
+impl TakenNames {
+    pub fn ensure_none(self) -> Result<()> {
+        ensure!(
+            self.0.is_empty(),
+            "all is there but for the aliases {}, as indexes have those names, perhaps from a client's write. \
+             Move their documents with _reindex, delete them, and add the aliases",
+            Vec::from_iter(self.0).join(", ")
+        );
+        Ok(())
+    }
 }
 
 fn add_aliases(gateways: &mut Gateways, portions: &[Portion]) -> Result<()> {

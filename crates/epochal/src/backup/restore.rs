@@ -3,7 +3,7 @@
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
 use crate::client::{Gateways, Target, new_key, segment};
 use crate::import::{Lines, Loader, progress_bar, text_of};
-use crate::own_index::{FillOptions, Maker, OwnIndex, Rules, hand_over};
+use crate::own_index::{FillOptions, Maker, OwnIndex, Rules, TakenNames, hand_over};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_http::SETTINGS_LEFT_BEHIND;
@@ -55,7 +55,7 @@ pub fn run(Options { from, check, target, fill }: &Options) -> Result<()> {
     let restored =
         Maker::run(&mut gateways, fill, |gateways, maker| restore(gateways, maker, &archive, &manifest, &progress));
     progress.finish_and_clear();
-    restored.context("the restore is unfinished; delete its indexes before trying again")?;
+    restored.context("the restore is unfinished; delete its indexes before trying again")?.ensure_none()?;
     Ok(writeln!(stdout(), "Restored {}.", manifest.summary())?)
 }
 
@@ -136,7 +136,7 @@ fn restore(
     archive: &Archive,
     manifest: &Manifest,
     progress: &ProgressBar,
-) -> Result<()> {
+) -> Result<TakenNames> {
     let made = manifest.indexes.iter().map(|(name, index)| create(gateways, maker, name, index));
     let mut made = made.collect::<Result<Vec<_>>>()?;
     // One index that falls short is no reason to leave the others empty.

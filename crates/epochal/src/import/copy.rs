@@ -135,7 +135,8 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         // Last, so that clients who go by an alias never see part of the index.
         let mut aliases = survey.aliases.clone();
         aliases.remove(index);
-        hand_over(gateways, &[(&own, &aliases)]).with_context(|| format!("{index} is complete, but lacks its aliases"))
+        let handed_over = hand_over(gateways, &[(&own, &aliases)]);
+        handed_over.with_context(|| format!("{index} is complete, but lacks its aliases"))?.ensure_none()
     })
 }
 

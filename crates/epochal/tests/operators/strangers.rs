@@ -163,6 +163,33 @@ fn a_restore_does_not_try_again_what_a_client_has_written_first() {
 }
 
 #[test]
+fn an_index_that_takes_the_name_of_an_alias_costs_a_restore_or_a_copy_only_that_alias() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    source.put("/shop", json!({"aliases": {"live": {}, "other": {}}})).ok();
+    source.put("/shop/_doc/1", json!({"price": 1})).ok();
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    let from = format!("{}/shop", source.url);
+    for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
+        let write = |path: &str| {
+            if path.starts_with("/shop/_bulk") {
+                target.put("/live/_doc/2", json!({"price": 2})).ok();
+            }
+            Fate::Pass
+        };
+        let said =
+            complaint(through(&target, write, |url| epochal().args(command).args(["--url", url]).output().unwrap()));
+        assert!(said.contains("but for the aliases live") && !said.contains("unfinished"), "{said}");
+        assert_eq!(target.get("/_alias").ok(), json!({"shop": {"aliases": {"other": {}}}, "live": {"aliases": {}}}));
+        assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
+        assert_eq!(target.get("/_count").ok()["count"], 2);
+        target.delete("/shop").ok();
+        target.delete("/live").ok();
+    }
+}
+
+#[test]
 fn a_patch_or_a_null_during_a_restore_is_found_by_all_of_its_fields_or_refused() {
     let server = Server::start();
     let client = server.client();
