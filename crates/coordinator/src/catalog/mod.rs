@@ -127,6 +127,11 @@ impl Catalog {
         self.entries.binary_search_by_key(&id, |entry| entry.index.id).ok().map(|place| &self.entries[place])
     }
 
+    /// Whether an index was made after an epoch.
+    pub fn is_newer(&self, id: IndexId, epoch: Epoch) -> bool {
+        self.entry(id).is_some_and(|entry| entry.created > epoch)
+    }
+
     /// A pin, if it is open.
     pub fn pin(&self, pin: Pin) -> Option<&PinInfo> {
         self.pins.iter().find(|info| info.pin == pin)

@@ -54,6 +54,26 @@ fn a_copy_into_its_own_source_is_refused_however_that_is_named() {
 }
 
 #[test]
+fn the_retry_of_a_copy_is_not_refused_for_the_destination_that_it_has_made() {
+    let (_server, client) = shop();
+    let copy = |name: &str, timeout: &str| {
+        let request = json!({"source": {"index": format!("{name}-*")}, "dest": {"index": format!("{name}-all")}});
+        client.with_header("Idempotency-Key", name).post(&format!("/_reindex?timeout={timeout}"), request)
+    };
+    // Some of these end after the index is made, and before the first batch.
+    for millis in (2..60).step_by(2) {
+        let name = format!("logs{millis}");
+        load(&client, &format!("{name}-x"), 3, "old");
+        copy(&name, &format!("{millis}ms"));
+        assert_eq!(copy(&name, "30s").ok()["created"], 3);
+        assert_eq!(count_in(&client, &format!("{name}-all"), "old"), 3);
+    }
+    load(&client, "older-x", 3, "old");
+    client.put("/older-all", json!({})).ok();
+    refused(copy("older", "30s"), 400, "action_request_validation_exception", "reading from [older-all]");
+}
+
+#[test]
 fn a_copy_keeps_its_destination_when_that_alias_is_switched_to_the_source() {
     let (_server, client) = shop();
     load(&client, "shop", 150, "old");

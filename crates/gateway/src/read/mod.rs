@@ -524,6 +524,11 @@ impl Reader {
         self.catalog.current().all(|index| index.id != id)
     }
 
+    /// Whether an index was made after an epoch.
+    pub fn is_newer(&self, id: IndexId, epoch: Epoch) -> bool {
+        self.catalog.is_newer(id, epoch)
+    }
+
     /// The index that the point in time was opened on, if this is one.
     pub fn pinned_index(&self) -> Option<Arc<Index>> {
         let index = self

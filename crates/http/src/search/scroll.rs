@@ -16,7 +16,7 @@ use crate::request::Request;
 use crate::{in_proportion_to, pins};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use epochal_gateway::{Pin, PinUse, Read, ReadOptions, Reader};
-use epochal_model::{Account, Epoch, Error, ErrorKind, Index, Total, Value, WallTime};
+use epochal_model::{Account, Epoch, Error, ErrorKind, Index, Query, Search, SortBy, SortKey, Total, Value, WallTime};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -220,6 +220,25 @@ impl Scroll {
     pub async fn indexes(&self, request: &Request<'_>, body: &SearchBody) -> Result<Vec<Arc<Index>>> {
         let options = ReadOptions { min_epoch: None, pin: Some(self.pit), timeout: request.deadline.left() };
         request.read(options, |reader| async move { own_fault(body.indexes(&reader)) }).await?.value
+    }
+
+    /// Whether an index was made after an epoch, and has no document at the scroll's.
+    pub async fn is_new_and_empty(&self, request: &Request<'_>, index: &Index, epoch: Epoch) -> Result<bool> {
+        let options = ReadOptions { min_epoch: None, pin: Some(self.pit), timeout: request.deadline.left() };
+        let sort = vec![SortKey::new(SortBy::Seq, true)];
+        let any = &Search {
+            query: Query::All,
+            sort,
+            after: None,
+            from: 0,
+            size: 1,
+            count_up_to: 0,
+            aggregations: Vec::new(),
+        };
+        let look = |reader: Reader| async move {
+            Ok(reader.is_newer(index.id, epoch) && reader.search(index, any).await?.hits.is_empty())
+        };
+        Ok(request.read(options, look).await?.value)
     }
 
     /// Goes back to the first page.

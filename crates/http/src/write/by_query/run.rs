@@ -222,7 +222,10 @@ impl Run<'_> {
             found => found,
         };
         let (name, id) = found.map_err(|error| Failure::from(error).about(&destination.index))?;
-        if scroll.indexes(request, search).await?.iter().any(|source| source.id == id) {
+        // An earlier copy of this request may have made it, under a name that fits the source's pattern.
+        if let Some(source) = scroll.indexes(request, search).await?.iter().find(|source| source.id == id)
+            && !(key.is_some() && scroll.is_new_and_empty(request, source, self.bookmark.began).await?)
+        {
             return Err(Failure::invalid(&format!("reindex cannot write into an index its reading from [{name}]")));
         }
         Ok(Some((name, id)))
