@@ -69,11 +69,6 @@ pub fn parse_keyword(value: &Json) -> Result<Cow<'_, str>, Error> {
 /// The encoded numbers that a `term` query matches. There are none for a fraction on a field of whole numbers, and
 /// many for a date that leaves out part of the time of day.
 pub fn parse_term<'a>(notation: impl Into<Notation<'a>>, value: &Json) -> Result<Option<RangeInclusive<i64>>, Error> {
-    let notation = notation.into();
-    if let Some(factor) = notation.scaling_factor {
-        let number = scaled(factor, &parse_keyword(value)?)?;
-        return Ok(Some(number..=number));
-    }
     parse_range(notation, Bound::Included(value), Bound::Included(value))
 }
 
@@ -84,7 +79,11 @@ pub fn parse_range<'a>(
     upper: Bound<&Json>,
 ) -> Result<Option<RangeInclusive<i64>>, Error> {
     let notation = notation.into();
-    let bracket = |value, round| bracket(notation, &parse_keyword(value)?, round);
+    let bracket = |value, round| match notation.scaling_factor {
+        // A bound is rounded as the values are, so that each document is found by its own number.
+        Some(factor) => scaled(factor, &parse_keyword(value)?).map(|number| (number, number)),
+        None => bracket(notation, &parse_keyword(value)?, round),
+    };
     let first = match lower {
         Bound::Included(value) => Some(bracket(value, Round::Down)?.1),
         Bound::Excluded(value) => bracket(value, Round::Up)?.0.checked_add(1),

@@ -252,6 +252,17 @@ fn a_copy_that_meets_an_unfit_document_is_a_400_only_if_it_has_copied_nothing() 
 }
 
 #[test]
+fn two_different_limits_on_the_documents_are_refused() {
+    let (_server, client) = shop();
+    load(&client, "shop", 5, "old");
+    let delete = |limit| {
+        client.post("/shop/_delete_by_query?max_docs=4", json!({"query": {"match_all": {}}, "max_docs": limit}))
+    };
+    refused(delete(2), 400, "illegal_argument_exception", "[max_docs]");
+    assert_eq!(delete(4).ok()["deleted"], 4);
+}
+
+#[test]
 fn conflicts_do_not_count_towards_max_docs() {
     let (_server, client) = shop();
     load(&client, "from", 5, "old");

@@ -71,7 +71,11 @@ fn a_scaled_float_is_rounded_for_all_but_its_source() {
     }
     assert_eq!(found(&client, json!({"term": {"price": 19.991}})), "1 2");
     assert_eq!(found(&client, json!({"range": {"price": {"lte": 19.99}}})), "1 2");
-    assert_eq!(found(&client, json!({"range": {"price": {"gte": 19.991}}})), "3");
+    for (bound, hits) in [("gte", "1 2 3"), ("gt", "3"), ("lte", "1 2"), ("lt", "")] {
+        for near in [19.986, 19.99, 19.994] {
+            assert_eq!(found(&client, json!({"range": {"price": {bound: near}}})), hits, "{bound} {near}");
+        }
+    }
     let search = json!({"sort": [{"price": "desc"}], "aggs": {"least": {"min": {"field": "price"}}}});
     let answer = client.post("/shop/_search", search).ok();
     assert_eq!([&hits(&answer)[0]["sort"][0], &hits(&answer)[0]["_source"]["price"]], [20.0, 19.996]);

@@ -112,13 +112,17 @@ impl Job {
         batch: Option<u64>,
     ) -> Result<Job> {
         let params = &mut request.params;
-        for name in ["conflicts", "max_docs"] {
-            if let Some(value) = params.take(name) {
-                body.set(name, value.into());
-            }
+        if let Some(value) = params.take("conflicts") {
+            body.set("conflicts", value.into());
         }
         let proceeds_on_conflicts = body.choice("conflicts", &[("abort", false), ("proceed", true)])?.unwrap_or(false);
-        let max_docs = body.read("max_docs", json::count)?.unwrap_or(u64::MAX);
+        let in_url = params.take("max_docs").map(|value| json::count("max_docs", value.into())).transpose()?;
+        let max_docs = match (body.read("max_docs", json::count)?, in_url) {
+            (Some(one), Some(other)) if one != other => {
+                return Err(Failure::illegal(format!("[max_docs] set to two different values [{one}] and [{other}]")));
+            }
+            (in_body, in_url) => in_body.or(in_url).unwrap_or(u64::MAX),
+        };
         body.finish()?;
 
         let selection = Selection::from_params(params)?;
