@@ -11,6 +11,7 @@ mod survivors;
 use crate::client::{Gateways, Target, segment};
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, FORMAT, Manifest, Mappings, SavedIndex, SavedTemplate};
+use epochal_model::Alias;
 use flate2::{Compression, write::GzEncoder};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, de::IgnoredAny};
@@ -86,6 +87,11 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
     let Contents { partitions, mut indexes, templates } = gateways.ask("GET", pin, "")?;
     let mut shares = Vec::new();
     for (number, (name, index)) in indexes.iter_mut().enumerate() {
+        // A gateway of the last release does not say so, but shows the alias that does.
+        let mut aliases = index.definition["aliases"].as_object().into_iter().flatten();
+        index.is_unfinished |= aliases.any(|(name, options)| {
+            Alias { name: name.clone(), takes_writes: options["is_write_index"].as_bool() }.suspends_rules()
+        });
         for partition in 0..partitions {
             let file = format!("{number}-{partition}.ndjson.gz");
             index.files.push(file.clone());

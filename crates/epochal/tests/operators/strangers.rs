@@ -136,6 +136,30 @@ fn a_write_during_a_restore_is_found_by_a_later_multi_field_or_refused() {
 }
 
 #[test]
+fn a_backup_knows_an_unfinished_index_though_its_gateway_is_of_the_last_release() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop/_doc/1", json!({"price": 1})).ok();
+    let is_first = AtomicBool::new(true);
+    // Such a gateway shows the alias like any other, and says no more.
+    let describe_as_before = |path: &str| {
+        if !path.starts_with("/_epochal/backup/") || !is_first.swap(false, Relaxed) {
+            return Fate::Pass;
+        }
+        let mut contents = client.get(path).ok();
+        let alias = epochal_model::Alias::name_in_restore(7, 1);
+        contents["indexes"]["shop"]["definition"]["aliases"][alias] = json!({"is_write_index": true});
+        Fate::Answer(contents.to_string())
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+    stdout(through(&client, describe_as_before, |url| run("backup", url)));
+    client.delete("/shop").ok();
+    assert!(String::from_utf8_lossy(&run("restore", &client.url).stderr).contains("not finished shop"));
+    client.put("/shop/_doc/new", json!({"colour": "red"})).expect(400);
+}
+
+#[test]
 fn a_restore_does_not_try_again_what_a_client_has_written_first() {
     let server = Server::start();
     let client = server.client();
