@@ -10,3 +10,11 @@ And a row whose only filled cell was `update.version` stopped the import, as an 
 **The tests.** `a_later_import_does_not_cut_off_the_fraction_that_the_first_refused` and `no_row_of_csv_is_an_action_of_a_bulk` failed without the fix.
 
 **What it cost.** Whoever wants fractions cut off by a `long` must send JSON, which is taken as OpenSearch takes it. So is CSV for an `integer`, a type that only a mapping or a template can choose.
+
+## Attacked
+
+A tester of the fix found three ways past it, with `tools/reproducers/csv_still_cuts_fractions.py`: a space before the number, the column of `--id-field`, and one that looked like text until a dynamic template made it a `long`.
+Each was sent as a string, which the cluster reads as a number all the same.
+
+Now a cell is trimmed, and any column can be known for a `long`. Where the index has dynamic templates, an unmapped column of strings is mapped by its first cell when its first fraction comes, which costs one more change and lookup.
+`a_fraction_that_is_sent_as_a_string_is_not_cut_off_either` failed without this, and the script holds.

@@ -27,7 +27,7 @@ pub enum Format {
 
 pub fn import(options: &Options, index: &str, file: &Path) -> Result<()> {
     let (input, length) = open(file)?;
-    let mut gateways = options.target.connect()?;
+    let gateways = options.target.connect()?;
     let progress = progress_bar("Importing", length)?;
     let id_field = options.id_field.as_deref();
     let mut input = text_of(progress.wrap_read(input))?;
@@ -38,7 +38,8 @@ pub fn import(options: &Options, index: &str, file: &Path) -> Result<()> {
         Format::Json => Box::new(Items::new(input).with_context(unreadable)?),
         Format::Csv => {
             let mut table = Table::new(input, options.delimiter, id_field).with_context(unreadable)?;
-            table.take_types(|documents| map(&mut gateways, index, documents))?;
+            let (mut gateways, index) = (gateways.clone(), index.to_owned());
+            table.take_types(Box::new(move |documents| map(&mut gateways, &index, documents)))?;
             Box::new(table)
         }
     };

@@ -11,6 +11,7 @@ use serde_json::{Number, Value, json};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::BufRead;
 use std::iter::repeat_n;
+use std::mem::take;
 
 const SAMPLE_ROWS: usize = 1000;
 /// Deeper than any mapping, and not too deep for a parser.
@@ -23,7 +24,11 @@ pub struct Table<R> {
     columns: Vec<Column>,
     /// The rows from which the types were guessed, until they are given out.
     sample: VecDeque<Row>,
+    map: Box<Map>,
 }
+
+/// Has the index map the fields of some documents, without storing them, and gives its mappings.
+type Map = dyn FnMut(Vec<Value>) -> Result<Value>;
 
 struct Column {
     name: String,
@@ -32,13 +37,23 @@ struct Column {
     kind: Kind,
     /// Whether its kind still goes by its first rows.
     is_guessed: bool,
+    /// Its field would cut a fraction off. Any import may have guessed that type, this or an earlier one.
+    is_long: bool,
+    /// Set for strings that a dynamic template may yet give a `long`. It is the first of them, or empty until there is one.
+    undecided: Option<String>,
+}
+
+impl Column {
+    /// A document with only this column.
+    fn specimen(&self, value: Value) -> Value {
+        keys(&self.name).into_iter().rfold(value, |value, key| json!({key: value}))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Text,
     Number,
-    /// Numbers for a `long`, which would cut a fraction off. Any import may have guessed that type, this or an earlier one.
     Whole,
     Flag,
 }
@@ -60,24 +75,30 @@ impl<R: BufRead> Table<R> {
             // An id must stay as it is spelled.
             let is_guessed = name != "_id" && Some(name) != id_field;
             let kind = if is_guessed { guess_kind(&cells) } else { Kind::Text };
-            Column { name: name.into(), place, kind, is_guessed }
+            Column { name: name.into(), place, kind, is_guessed, is_long: false, undecided: None }
         };
         let mut columns = Vec::from_iter(names.iter().map(String::as_str).enumerate().map(column));
         gather_objects(&mut columns);
-        Ok(Table { rows, columns, sample })
+        Ok(Table { rows, columns, sample, map: Box::new(|_| Ok(Value::Null)) })
     }
 
-    /// Gives the columns the types of their fields. `map` has the index map the fields of some documents, without storing
-    /// them, and gives its mappings.
-    pub fn take_types(&mut self, mut map: impl FnMut(Vec<Value>) -> Result<Value>) -> Result<()> {
+    /// Gives the columns the types of their fields.
+    pub fn take_types(&mut self, map: Box<Map>) -> Result<()> {
+        self.map = map;
         if self.sample.is_empty() {
             return Ok(());
         }
-        let mappings = map(vec![json!({})])?;
-        for column in self.columns.iter_mut().filter(|column| column.is_guessed) {
-            if let Some(field_type) = type_of(&mappings, &column.name) {
-                column.kind = kind_of(field_type);
-                column.is_guessed = false;
+        let mappings = (self.map)(vec![json!({})])?;
+        let has_templates = mappings["dynamic_templates"].as_array().is_some_and(|it| !it.is_empty());
+        for column in self.columns.iter_mut().filter(|column| column.name != "_id") {
+            match type_of(&mappings, &column.name) {
+                Some(field_type) => {
+                    column.is_long = field_type == "long";
+                    if take(&mut column.is_guessed) {
+                        column.kind = kind_of(field_type);
+                    }
+                }
+                None => column.undecided = (has_templates && column.kind == Kind::Text).then(String::new),
             }
         }
         // A field of any type takes a string for what it spells, so only the others are in doubt.
@@ -86,20 +107,37 @@ impl<R: BufRead> Table<R> {
             return Ok(());
         }
         let specimen = |column: &&mut Column| {
-            let value = match column.kind {
+            column.specimen(match column.kind {
                 Kind::Whole => json!(1),
                 Kind::Flag => json!(true),
                 _ => json!(0.5),
-            };
-            keys(&column.name).into_iter().rfold(value, |value, key| json!({key: value}))
+            })
         };
-        let mappings = map(unmapped.iter().map(specimen).collect())?;
+        let mappings = (self.map)(unmapped.iter().map(specimen).collect())?;
         for column in &mut unmapped {
             column.kind = match (type_of(&mappings, &column.name), column.kind) {
                 (Some(field_type), _) => kind_of(field_type),
                 (None, Kind::Whole) => Kind::Number,
                 (None, guessed) => guessed,
             };
+            column.is_long = column.kind == Kind::Whole;
+        }
+        Ok(())
+    }
+
+    /// Learns the type of an [undecided](Column::undecided) column at its first fraction. To ask sooner would map
+    /// columns that stay empty.
+    fn decide_types(&mut self, row: &[Vec<u8>]) -> Result<()> {
+        for column in &mut self.columns {
+            let (Some(first), cell) = (&mut column.undecided, &row[column.place]) else { continue };
+            if first.is_empty() {
+                *first = String::from_utf8_lossy(cell).into();
+            }
+            if has_fraction(cell) {
+                let first = column.undecided.take();
+                let mappings = (self.map)(vec![column.specimen(first.into())])?;
+                column.is_long = type_of(&mappings, &column.name) == Some("long");
+            }
         }
         Ok(())
     }
@@ -110,7 +148,9 @@ impl<R: BufRead> Table<R> {
         text.push(b'{');
         // Of the last cell that was written. All but the last of them have their objects open.
         let mut last = Vec::new();
-        for Column { name, place, kind, .. } in self.columns.iter().filter(|column| !row[column.place].is_empty()) {
+        for Column { name, place, kind, is_long, .. } in
+            self.columns.iter().filter(|column| !row[column.place].is_empty())
+        {
             let cell = &row[*place][..];
             let keys = keys(name);
             let shared = last.iter().zip(&keys).take_while(|(last, key)| last == key).count();
@@ -125,7 +165,7 @@ impl<R: BufRead> Table<R> {
             }
             last = keys;
             match kind {
-                Kind::Whole if has_fraction(cell) => bail!(
+                _ if *is_long && has_fraction(cell) => bail!(
                     "its [{name}] has a fraction, which its field, a long, would cut off; create the index first, with a float"
                 ),
                 Kind::Number | Kind::Whole if is_number(cell) => text.extend(cell),
@@ -145,6 +185,9 @@ impl<R: BufRead> Records for Table<R> {
     fn next(&mut self, text: &mut Vec<u8>) -> Result<Option<Record>> {
         let row = self.sample.pop_front().map(Ok).or_else(|| self.rows.next());
         let Some(Row { line, cells }) = row.transpose()? else { return Ok(None) };
+        if let Some(cells) = cells.as_ref().ok().filter(|cells| cells.len() == self.columns.len()) {
+            self.decide_types(cells)?;
+        }
         let written = cells.map_err(Error::msg).and_then(|cells| self.write_row(&cells, text));
         Ok(Some(Record { place: Place::Line(line), fault: written.err().map(|fault| fault.to_string()) }))
     }
@@ -219,7 +262,7 @@ fn is_whole(number: &[u8]) -> bool {
 }
 
 fn has_fraction(cell: &[u8]) -> bool {
-    let number = str::from_utf8(cell).ok().and_then(|text| text.parse::<f64>().ok());
+    let number = str::from_utf8(cell).ok().and_then(|text| text.trim().parse::<f64>().ok());
     number.is_some_and(|number| number.fract().abs() > 0.0)
 }
 
@@ -232,7 +275,7 @@ fn a_column_has_the_type_of_its_field_or_else_of_its_cells() {
     let csv = "sku;price;zip;new;size;name\n7;12;01067;TRUE;42;\"a;\n\"\"b\"\"\"\n1.5;9.5;10115;;44;\n8;1\n";
     let mappings = json!({"properties": {"size": {"type": "keyword"}}});
     let mut table = Table::new(csv.as_bytes(), None, Some("sku")).unwrap();
-    table.take_types(|_| Ok(mappings.clone())).unwrap();
+    table.take_types(Box::new(move |_| Ok(mappings.clone()))).unwrap();
     let mut next = || {
         let mut text = Vec::new();
         let Record { place, fault } = table.next(&mut text).unwrap()?;

@@ -422,6 +422,28 @@ fn a_later_import_does_not_cut_off_the_fraction_that_the_first_refused() {
 }
 
 #[test]
+fn a_fraction_that_is_sent_as_a_string_is_not_cut_off_either() {
+    let server = Server::start();
+    let client = server.client();
+    let mapped = json!({"properties": {"price": {"type": "long"}}});
+    let by_template = json!({"dynamic_templates": [{"prices": {"match": "price", "mapping": {"type": "long"}}}]});
+    let late = format!("name,price,unused\n{}lamp,7,\n1.5,9.99,\n1.5,8,\n", "lamp,,\n".repeat(1000));
+    for (mappings, csv, options, loaded) in [
+        (&mapped, "name, price\nlamp, 9.99\nlamp, 8\n", &[][..], 1),
+        (&mapped, "name,price\nlamp,9.99\nlamp,8\n", &["--id-field", "price"], 1),
+        (&by_template, "name,price\nlamp,9.99\nlamp,8\n", &["--id-field", "price"], 1),
+        (&by_template, &late, &[], 1002),
+    ] {
+        client.put("/shop", json!({"mappings": mappings})).ok();
+        let complaint = complaint(import(&client.url, csv, &[&["--format", "csv"], options].concat()));
+        assert!(complaint.contains("its [price] has a fraction"), "{complaint}");
+        assert_eq!(client.get("/shop/_count").ok()["count"], loaded);
+        assert!(!client.get("/shop/_mapping").text.contains("unused"));
+        client.delete("/shop").ok();
+    }
+}
+
+#[test]
 fn no_row_of_csv_is_an_action_of_a_bulk() {
     let server = Server::start();
     let client = server.client();
