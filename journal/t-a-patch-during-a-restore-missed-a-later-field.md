@@ -21,6 +21,12 @@ A patch could be on its way just as the restore or the copy brought its document
 From cluster version 7, [an epoch's head](t-a-long-copy-undid-deletes.md) says whose rules are suspended, and the partition refuses such a patch as the gateway would have.
 `no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought` was expected to fail, and now passes. It costs each patch of such an index one more glance at its keys.
 
+## Attacked
+
+A tester of the first fix found that a patch passed if an earlier item of its bulk had named its document and failed, with `tools/reproducers/patch_behind_a_conflict_misses_a_field.py`. The gateway left that case to the partition.
+From version 7 the partition now refuses it. At version 6 the gateway does, even where the earlier item would have replaced the document.
+`no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_conflict` failed without this, and the script holds.
+
 ## What is still open
 
 Partitions at version 6 have no such rule. Searches agree with the mapping meanwhile, which lacks those fields. For a gateway to refuse every patch of a document that is not there would close this, but would stop all upserts for as long as an index is filled.

@@ -334,6 +334,28 @@ fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
 }
 
 #[test]
+fn no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_conflict() {
+    for shape in [shape(), shape().of_previous_build()] {
+        Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+            let outcomes = ask(cluster, GATEWAYS[0], async |it| {
+                let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+                let own = Alias { name: Alias::name_in_restore(1, 1), takes_writes: Some(true) };
+                let write = |index: &str, action| Write { action, ..Write::reissue(index, "1".into()) };
+                let restored = write(&own.name, Action::Create(r#"{"colour": "red"}"#.into()));
+                it.create_index("shop", 1, schema, 5 * SECOND).await?;
+                it.change_aliases(vec![AliasChange::Add("shop".into(), own)], None, 5 * SECOND).await?;
+                it.write(vec![restored], None, 5 * SECOND).await?;
+                let conflict = Write { if_seq: Some(99), ..write("shop", Action::Index("{}".into())) };
+                let patch = Action::Update(Update { patch: "{}".into(), upsert: None, detect_noop: false });
+                it.write(vec![conflict, write("shop", patch)], None, 5 * SECOND).await
+            });
+            let errors = outcomes.await.unwrap().into_iter().map(|it| it.result.err().map(|error| error.kind));
+            assert_eq!(Vec::from_iter(errors), [ErrorKind::VersionConflict, ErrorKind::UnmappedField].map(Some));
+        });
+    }
+}
+
+#[test]
 fn no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought() {
     patch_as_a_restore_brings_the_document(shape());
 }

@@ -118,6 +118,8 @@ impl Shared {
                 let patches = documents.remove(&key).unwrap_or_default();
                 let Some(document) = document else { continue };
                 let work = document.bytes() * (1 + indexes[&index].schema.fields.len() / FIELDS_FOR_A_SCAN);
+                // At version 6, a partition knows only the rules that a restore has put in place, which ignore any field.
+                let can_defer = version >= ClusterVersion::V7 || !view.catalog.lacks_its_rules(&targets[&index]);
                 let mut may_be_edited = false;
                 for patch in patches.iter().filter(|patch| patch.applies_to(&document)) {
                     if !in_proportion_to(work, || findings.may_grow_by(index, &document)) {
@@ -128,7 +130,7 @@ impl Shared {
                     match in_proportion_to(work, || findings.read(index, &document, patch.update))? {
                         // Its partition may yet refuse it, and then the next patch meets this version too.
                         Some(Ok(())) => may_be_edited = true,
-                        Some(Err(_)) if may_be_edited || patch.may_meet_another => {}
+                        Some(Err(_)) if can_defer && (may_be_edited || patch.may_meet_another) => {}
                         Some(Err(error)) => _ = refusals.insert(patch.position, error),
                         None => {}
                     }
