@@ -31,6 +31,10 @@ const ASSUMED_COST_OF_AN_ORIGINAL: u64 = MAX_DOCUMENT_COST / 16 * 15;
 /// An outgrown document that is beyond its grant already may still gain one part in so many, so that it stays editable.
 const LEEWAY: u64 = 16;
 
+/// A version whose rows cost more has a wide row, which a node holds once for all of its groups. One that catches up has
+/// several versions waiting for a flush in every group, and the smallest must bear that.
+const MAX_COST_OF_USUAL_ROWS: u64 = MAX_DOCUMENT_COST / 4;
+
 /// How many documents are looked up together, so that their cache misses overlap.
 const LOOKUPS: usize = 64;
 /// A blob buffer that a larger document has stretched is given up.
@@ -275,8 +279,7 @@ impl<'a> Edit<'a> {
             }
         };
 
-        // Only a document that has been excused what more groups or fields add to its price can have such rows.
-        let is_wide = cost_of_rows as u64 > MAX_DOCUMENT_COST && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let is_wide = cost_of_rows as u64 > MAX_COST_OF_USUAL_ROWS && self.head.cluster_version.0 >= ClusterVersion::V7;
         let width = if is_wide { Width::Wide } else { Width::Usual };
 
         let keeps_seq = stamp.seq != seq && self.head.cluster_version.0 >= ClusterVersion::V7;
