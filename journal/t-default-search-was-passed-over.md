@@ -9,4 +9,20 @@
 
 **The test.** `the_default_for_searches_comes_before_the_analyzer_of_a_field` failed without the fix. The script holds.
 
-**What it cost.** Nothing that is stored changes. A gateway of `de33e19` keeps the old order until it is upgraded.
+**What it cost.** See below.
+
+## Attacked
+
+Found by a tester of this fix, with `tools/reproducers/upgrade_changes_the_search_analyzer.py`: the new order held for every index. So during an upgrade two gateways gave 30 hits and 0 at one epoch, a scroll ended
+after 10 of its 30 hits, and an index that had worked stopped finding its words.
+
+The order at a search is the old one again. A text that is mapped with an `analyzer` is now given `default_search` as its `search_analyzer`, which gateways of `de33e19` honour too. Older fields, and restored ones,
+are searched as they were. An older index's analysis settings can also be sent again unchanged, which the cutting of lists had made a 400.
+
+`an_older_field_keeps_its_analyzer_for_searches_and_a_new_one_names_the_default` tests this, and the script, which failed, holds. The cost is that `GET _mapping` shows that `search_analyzer`, and that a field which
+`de33e19` mapped keeps the old order until it is reindexed.
+
+## The default for phrases
+
+The same tester found that `default_search_quoted` was accepted and never used, so `"the who"` also found "doctor who" (`default_search_quoted_is_ignored.py`). It was never offered, and now gets a 400 that names it,
+as `search_quote_analyzer` does. A restore still takes it. `a_default_for_phrases_is_refused_except_in_a_restore` tests that, and the script holds.

@@ -5,7 +5,7 @@
 
 use crate::document::{bad, check_path};
 use crate::json::{Cursor, Scalar, Shape};
-use crate::mapping::{add_properties, show};
+use crate::mapping::{add_properties, prefer_default_search, show};
 use crate::templates::Templates;
 use crate::{Analysis, date, excerpt};
 use epochal_compat::ClusterVersion;
@@ -365,6 +365,7 @@ impl Growth<'_> {
     fn add(&mut self, path: &str, definition: Json) -> Result<(), Error> {
         let before = self.schema.fields.len();
         add_properties(self.schema, "", &json!({path: definition}))?;
+        self.schema.fields[before..].iter_mut().for_each(|field| prefer_default_search(&self.schema.analyzers, field));
         self.schema.fields[before..].iter_mut().filter(|_| self.has_present_rules).for_each(Field::give_present_rules);
         Ok(())
     }

@@ -73,6 +73,16 @@ pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingC
     })
 }
 
+/// As in OpenSearch, an index's `default_search` comes before a new field's own `analyzer`. The field is made to say so,
+/// since older fields must go on being searched as they were, and an older gateway must search a new one alike.
+pub fn prefer_default_search(analyzers: &Analyzers, field: &mut Field) {
+    let is_defined = analyzers.by_name.get("default_search").is_some_and(|named| named.analyzer.is_some());
+    if is_defined && field.kind == FieldKind::Text && field.analyzer.is_some() && field.search_analyzer().is_none() {
+        field.options.push(FieldOption::SearchAnalyzer("default_search".into()));
+        field.options.sort_unstable();
+    }
+}
+
 /// All of a schema but its fields and objects.
 pub(crate) fn emptied(schema: &Schema) -> Schema {
     let mut emptied = schema.clone();

@@ -179,3 +179,42 @@ fn a_list_in_one_string_is_cut_at_its_commas() {
     let settings = client.get("/shop/_settings").ok();
     assert_eq!(settings["shop"]["settings"]["index"]["analysis"]["filter"]["own"]["stopwords"], json!(["the", "and"]));
 }
+
+/// A restore makes an index as the previous release did.
+#[test]
+fn an_older_field_keeps_its_analyzer_for_searches_and_a_new_one_names_the_default() {
+    let server = Server::start();
+    let client = server.client();
+    let (english, same) =
+        (json!({"type": "text", "analyzer": "english"}), json!({"type": "synonym", "synonyms": "a, b"}));
+    let settings =
+        json!({"analysis": {"analyzer": {"default_search": {"type": "standard"}}, "filter": {"same": same}}});
+    let mappings = json!({"dynamic_templates": [{"all": {"mapping": english}}], "properties": {"old": english}});
+    let restorer = client.with_header("Epochal-Restoring", "true");
+    restorer.put("/shop", json!({"settings": settings, "mappings": mappings})).ok();
+    restorer.put("/shop/_mapping", json!({"properties": {"later": english}})).ok();
+    for sender in [&client, &client, &restorer] {
+        sender.put("/shop/_mapping", json!({"properties": {"old": english, "new": english}})).ok();
+    }
+    client.put("/shop/_settings", settings).ok();
+    client.put("/shop/_doc/1", json!({"old": "shoes", "later": "shoes", "new": "shoes", "dynamic": "shoes"})).ok();
+
+    let mapping = client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"].take();
+    for (field, is_old) in [("old", true), ("later", true), ("new", false), ("dynamic", false)] {
+        assert_eq!(found(&client, json!({"match": {field: "shoes"}})), if is_old { "1" } else { "" }, "{field}");
+        assert_eq!(mapping[field]["search_analyzer"], json!((!is_old).then_some("default_search")), "{field}");
+    }
+}
+
+#[test]
+fn a_default_for_phrases_is_refused_except_in_a_restore() {
+    let server = Server::start();
+    let definition = json!({"settings": {"analysis.analyzer.default_search_quoted.type": "standard"}});
+    refused(
+        server.client().put("/shop", definition.clone()),
+        400,
+        "illegal_argument_exception",
+        "default_search_quoted",
+    );
+    server.client().with_header("Epochal-Restoring", "true").put("/shop", definition).ok();
+}

@@ -75,6 +75,9 @@ impl Draft {
         idle_options::remove(&mut mappings, warnings);
         let schema = epochal_source::parse_mapping_with(analyzers, &mappings);
         let mut schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
+        if !is_restored {
+            schema.fields.iter_mut().for_each(|field| epochal_source::prefer_default_search(&schema.analyzers, field));
+        }
         schema.settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
         if !filters.is_empty() && !sharding.splits_hot_terms {
             return Err(Failure::illegal("[common_filters] moves terms, and so needs [split_hot_terms]"));

@@ -103,9 +103,17 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     let indexes = if is_for_one { Remapped::WrittenAs(name) } else { Remapped::Named(name) };
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
+    let is_restoring = request.is_restoring();
     let change = |schema: &Schema| {
-        epochal_source::parse_mapping_change(schema, mappings)
-            .map_err(|error| ErrorKind::BadDocument.because(error.reason))
+        let mut change = epochal_source::parse_mapping_change(schema, mappings)
+            .map_err(|error| ErrorKind::BadDocument.because(error.reason))?;
+        for field in change.fields.iter_mut().filter(|field| field.analyzer.is_some()) {
+            // A definition that is sent again means what it did.
+            if schema.find(&field.name).map_or(!is_restoring, |(_, known)| known.search_analyzer().is_some()) {
+                epochal_source::prefer_default_search(&schema.analyzers, field);
+            }
+        }
+        Ok(change)
     };
     let changed = request.gateway.remap_all(indexes, change, request.terms()?, request.deadline.left()).await;
     changed.map_err(|error| Failure::from(error).about(name))?;

@@ -162,12 +162,14 @@ pub fn analyzers(analysis: Flat, is_restored: bool) -> Result<Analyzers> {
 fn analyzers_with(present: &Analyzers, added: &Flat, preserves_existing: bool) -> Result<Analyzers> {
     let definition = present.definition.parse().unwrap_or_else(|_| json!({}));
     let mut analysis = flatten("settings", json!({"analysis": definition}))?;
+    let mut has_changed = false;
     for (name, value) in added {
         if !(preserves_existing && analysis.contains_key(name)) {
-            analysis.insert(name.clone(), value.clone());
+            has_changed |= analysis.insert(name.clone(), value.clone()).as_ref() != Some(value);
         }
     }
-    analyzers(analysis, false)
+    // An older index's definition would not be read in the same way today.
+    if has_changed { analyzers(analysis, false) } else { Ok(present.clone()) }
 }
 
 /// The most that `from` and `size` may add up to.

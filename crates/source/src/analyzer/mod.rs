@@ -92,10 +92,10 @@ impl<'a> Analyzer<'a> {
         Analyzer::named(schema, Analyzer::name_for_searches(schema, field)).unwrap_or(Analyzer::STANDARD)
     }
 
-    /// As in OpenSearch, an index's `default_search` comes before a field's own `analyzer`.
+    /// The name of that. See [`prefer_default_search`](crate::prefer_default_search) for why this is not OpenSearch's order.
     pub fn name_for_searches<'f>(schema: &Schema, field: &'f Field) -> &'f str {
         let of_index = Analyzer::named(schema, "default_search").map(|_| "default_search");
-        field.search_analyzer().or(of_index).or(field.analyzer.as_deref()).unwrap_or("default")
+        field.search_analyzer().or(field.analyzer.as_deref()).or(of_index).unwrap_or("default")
     }
 
     /// A keyword field's normalizer, if it has one.

@@ -46,10 +46,13 @@ const LISTS: &[&str] = &[
 pub fn parse_analyzers(settings: &Json) -> Result<Analyzers, Error> {
     // An array takes far more memory than the string that it was.
     check_size(settings.to_string().len())?;
+    if !settings["analyzer"]["default_search_quoted"].is_null() {
+        return Err(invalid("[default_search_quoted] is not supported: give a phrase its own [analyzer]".into()));
+    }
     parse(&with_lists_cut(settings.clone()), MAX_FOLDED_CHARS)
 }
 
-/// The same, for a backup, which may be from before lists were cut, or the limit on patterns that ignore case.
+/// The same, for a backup, which may be from before lists were cut, or before any of those refusals.
 pub fn parse_restored_analyzers(settings: &Json) -> Result<Analyzers, Error> {
     parse(settings, usize::MAX)
 }
