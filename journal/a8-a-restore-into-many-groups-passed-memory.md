@@ -17,7 +17,7 @@ To refuse the document would break the promise that whatever was accepted can be
 
 **The fix.**
 
-- A version whose rows cost more than any new document may has a *wide row*. Its covered values are written once, and every group's feed lists those same bytes after its own changes (`store/changes/`).
+- A version whose rows cost more than any new document may ([now a quarter of that](#attacked)) has a *wide row*. Its covered values are written once, and every group's feed lists those same bytes after its own changes (`store/changes/`).
 - A node's stores decode it once between them (`store/commons.rs`). Each gives the row a memtable to itself, which has those shared columns.
 - Only one of a node's groups has a large record in hand at a time (`replica/keeper/large.rs`), whether it comes from a partition, a peer's log or its own. A record is large if one for each group would take a sixteenth of `--memory`.
   A relay leaves those to its groups.
@@ -46,9 +46,18 @@ A document that is too large for a node *once* is not helped. One of 10 million 
 
 ## Attacked
 
-A tester of this fix found that documents just too cheap to be wide rows still take a node of 768M to 850 to 970 MB, when it catches up on sixteen of them in 32 groups (`nearly_wide_rows_pass_memory.py`).
+A tester of this fix found that documents just too cheap to be wide rows still took a node of 768M to 850 to 970 MB, when it catches up on sixteen of them in 32 groups (`nearly_wide_rows_pass_memory.py`).
 Each store has its own columns for them, and is held back only once it has three generations to flush, however large those are.
 
-This is open, and no fix has been tried. A lower threshold for a wide row would probably cure it, but gives ordinary documents up to two more segments in each group, which needs measuring first.
+To hold a store back one large generation sooner was tried, and was not enough. A row is now wide from a quarter of that cost on. Each line is one run of a debug build, on a busy machine:
+
+| | Documents | The nodes that stayed up | The one that caught up | The writes took |
+| --- | --- | --: | --: | --: |
+| Before | 16 of 360,000 numbers | 601 MB | 881 MB | 51 s |
+| Held back sooner | The same | 584 MB | 805 MB | 57 s |
+| The lower threshold | The same | 258 MB | 321 MB | 45 s |
+| The lower threshold | 48 of 80,000, which are just below it | 363 MB | 549 MB | 119 s |
+
+`the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups` fails with the old threshold, and the script holds. The cost is up to two more segments in each group for each such document, from cluster version 7.
 
 Wide documents were restored, edited and deleted among small ones through kills, freezes, emptied disks, moves, a regrouping and the end of an upgrade from `de33e19`, and 6,000 searches were compared with a cluster of one group; nothing was lost, wrong or stuck.

@@ -3,7 +3,7 @@
 
 Promised: docs/overload.md: `--memory` "is the anonymous memory that a node keeps to".
 
-Cause: a row is shared only if it costs more than any new document may (replica/src/partition/edit.rs, `is_wide`). One
+Cause: a row was shared only if it cost more than any new document may (replica/src/partition/edit.rs, `is_wide`). One
 just below that is still held once for each group. A store is made to wait only with three generations to flush
 (store/src/store.rs, `is_crowded`), however large they are, and a node that catches up gets there in all groups at once.
 

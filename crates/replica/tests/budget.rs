@@ -187,6 +187,19 @@ async fn more_groups_leave_a_document_editable_and_restorable_but_give_it_no_mor
 }
 
 #[tokio::test]
+async fn the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups() {
+    let mut partition = Partition::new(json!({"codes": {"type": "keyword"}, "sizes": {"type": "long"}})).await;
+    partition.head.cluster_version = Since(ClusterVersion::V7);
+    partition.index.groups = Grouping::founding(8);
+    partition.grant = alone(768);
+    let mut document = codes(600);
+    document["sizes"] = (0..700_000).map(|number| number % 10).collect();
+    let applied = partition.apply(&[vec![put("a", &document)]]);
+    assert_eq!((applied.outcomes, applied.wide_rows), (vec![vec![Ok(1)]], 1));
+    assert_eq!(partition.apply(&[vec![put("b", &codes(600))]]).wide_rows, 0);
+}
+
+#[tokio::test]
 async fn a_wider_mapping_leaves_a_document_editable() {
     let mut fields = json!({"parts": {"properties": {"n": {"type": "long"}}}});
     let mut partition = Partition::new(fields.clone()).await;

@@ -26,6 +26,8 @@ pub struct Applied {
     pub outcomes: Vec<Vec<Result<u64, ErrorKind>>>,
     /// All that was made: rows, feeds, and sources to be shown.
     pub bytes: usize,
+    /// How many pieces of memory are in the feeds of several groups.
+    pub wide_rows: usize,
     /// A hash of the rows and the feeds.
     pub digest: u64,
 }
@@ -78,6 +80,9 @@ impl Partition {
             .chain([&edited.documents])
             .map(|made| made.len())
             .sum();
+        let mut places = Vec::from_iter(edited.feeds.iter().map(|(_, changes)| changes.as_ptr()));
+        places.sort_unstable();
+        let wide_rows = places.chunk_by(|a, b| a == b).filter(|same| same.len() > 1).count();
         let mut digest = Xxh3::new();
         digest.update(&edited.documents);
         for (group, changes) in &edited.feeds {
@@ -88,7 +93,7 @@ impl Partition {
         self.head = head;
         let mut outcomes = edited.outcomes.into_iter().map(|it| it.map(|it| it.0.version).map_err(|error| error.kind));
         let outcomes = requests.iter().map(|request| outcomes.by_ref().take(request.len()).collect()).collect();
-        Some(Applied { outcomes, bytes, digest: digest.digest() })
+        Some(Applied { outcomes, bytes, wide_rows, digest: digest.digest() })
     }
 }
 
