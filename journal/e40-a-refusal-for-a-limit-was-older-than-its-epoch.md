@@ -5,10 +5,16 @@ though the object had been mapped as disabled meanwhile, and the same document w
 
 **The cause.** Such a refusal gave no `Grounds`, as if a mapping that grows could only have less room.
 
-**The fix.** It gives them, so the coordinator turns its batch away if the mapping has changed since, and the gateway looks again.
+**The fix.** It gives them, so the coordinator turns its batch away if the index has since got other rules or settings, a disabled object, or one with a rule of its own, and the gateway looks again.
 
 **The test.** `a_document_with_too_many_fields_still_has_too_many_at_its_epoch` failed without the fix.
 
-**What it cost.** As for a document whose fault lies in its new fields: its batch is staged again if the mapping grows meanwhile, and may get a 503 if that happens at every try. A full mapping cannot grow. It holds from version 7 on.
+**What it cost.** Its batch is staged again if such a change overtakes it, and `Grounds` has one more field. It holds from version 7 on.
 
 **What is not checked again.** The cluster's room for mappings and for indexes, which deleting another index frees. Like a 429, that refusal tells what there was room for at a moment of the request, and nothing about the write's own index.
+Nor is a document judged again that would just fit because a string of its own has meanwhile been mapped without the usual multi-field, or an object as a place.
+
+## Attacked
+
+At first any new field turned the batch away. A tester of the fix found that one such document then starved its bulk while others added fields, with `tools/reproducers/too_many_fields_starve_a_bulk.py`.
+`a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing` failed until only the changes above counted. The script holds.

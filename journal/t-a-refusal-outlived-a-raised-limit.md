@@ -5,8 +5,8 @@ A document with a new field was refused for too many nested objects, at a later 
 
 **The cause.** A gateway asks no check of a refusal that no new field can mend. This one is mended by a setting.
 
-**The fix.** It is checked at the write's epoch, like those for unknown fields.
+**The fix.** It is checked at the write's epoch, like [those for too many fields](e40-a-refusal-for-a-limit-was-older-than-its-epoch.md).
 
 **The test.** `a_document_with_too_many_nested_objects_still_has_too_many_at_its_epoch` failed without the fix. The script holds.
 
-**What it cost.** While a mapping grows in every epoch, such a write is aimed again, and can time out where it got a 400.
+**What it cost.** Such a write is aimed again if a change of settings overtakes it.

@@ -313,8 +313,22 @@ fn a_document_with_too_many_nested_objects_still_has_too_many_at_its_epoch() {
 
 #[test]
 fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
+    assert_is_refused_while_its_mapping_grows(r#"{"price": "ask", "new": 1}"#, ErrorKind::BadDocument);
+}
+
+#[test]
+fn a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing() {
+    let keys = Vec::from_iter((0..Schema::MAX_FIELDS).map(|key| format!(r#""k{key}": 1"#))).join(",");
+    assert_is_refused_while_its_mapping_grows(&format!("{{{keys}}}"), ErrorKind::IllegalArgument);
+    assert_is_refused_while_its_mapping_grows(r#"{"new": 1, "variants": [{}, {}]}"#, ErrorKind::BadDocument);
+}
+
+fn assert_is_refused_while_its_mapping_grows(source: &str, refusal: ErrorKind) {
     Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
-        let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;
+        let (objects, nested) = (vec!["variants".into()], vec!["variants".into()]);
+        let settings = [(Schema::NESTED_OBJECTS_LIMIT.into(), "1".into())].into();
+        let schema = Schema { objects, nested, settings, ..Schema::default() };
+        let create = async |it: Gateway| it.create_index("shop", 1, schema, 5 * SECOND).await;
         ask(cluster, GATEWAYS[1], create).await.unwrap();
         let send = |source: String| {
             let write = Write { action: Action::Index(source.into()), ..Write::reissue("shop", "1".into()) };
@@ -328,8 +342,8 @@ fn a_document_that_can_never_fit_is_refused_though_its_mapping_keeps_growing() {
                 sleep(SECOND / 20).await;
             }
         };
-        let (outcomes, ()) = join(ask(cluster, GATEWAYS[0], send(r#"{"price": "ask", "new": 1}"#.into())), grow).await;
-        assert_eq!(outcomes.unwrap()[0].result.as_ref().unwrap_err().kind, ErrorKind::BadDocument);
+        let (outcomes, ()) = join(ask(cluster, GATEWAYS[0], send(source.into())), grow).await;
+        assert_eq!(outcomes.unwrap()[0].result.as_ref().unwrap_err().kind, refusal);
     });
 }
 

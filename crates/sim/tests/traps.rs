@@ -328,6 +328,17 @@ fn trap_8_followers_forward_what_cannot_reach_the_leader() {
 }
 
 #[test]
+#[should_panic(expected = "its status is red")]
+fn a_gateway_that_reaches_the_leader_only_through_followers_says_that_the_cluster_is_available() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [leader, ..] = members(simulation).await;
+        let _cut = cluster.impose(&[GATEWAYS[0]], &[Mute(vec![leader])]);
+        client.write(GATEWAYS[0]).await.unwrap();
+        assert!(cluster.status(GATEWAYS[0]).await.unwrap().available, "its status is red");
+    });
+}
+
+#[test]
 fn trap_8_a_leader_that_hears_only_its_followers_goes_on_sealing() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let [leader, ..] = members(simulation).await;

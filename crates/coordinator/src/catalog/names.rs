@@ -84,6 +84,8 @@ pub struct Grounds {
     names: BTreeSet<u64>,
     /// The indexes that lacked some field of a document, and could not be given it.
     mappings: BTreeSet<IndexId>,
+    /// Those in which a document passed a limit. The fields that other documents bring give it no more room.
+    limits: BTreeSet<IndexId>,
 }
 
 impl Grounds {
@@ -92,9 +94,10 @@ impl Grounds {
         sealed: Epoch,
         names: impl Iterator<Item = &'a str>,
         mappings: BTreeSet<IndexId>,
+        limits: BTreeSet<IndexId>,
     ) -> Option<Grounds> {
         let names = BTreeSet::from_iter(names.map(|name| xxh3_64(name.as_bytes())));
-        (!names.is_empty() || !mappings.is_empty()).then_some(Grounds { sealed, names, mappings })
+        (names.len() + mappings.len() + limits.len() > 0).then_some(Grounds { sealed, names, mappings, limits })
     }
 
     /// Those of two requests in one batch.
@@ -102,6 +105,7 @@ impl Grounds {
         self.sealed = self.sealed.min(other.sealed);
         self.names.extend(other.names);
         self.mappings.extend(other.mappings);
+        self.limits.extend(other.limits);
         self
     }
 }
@@ -188,13 +192,14 @@ impl Catalog {
         entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))
     }
 
-    pub(crate) fn bears_out(&self, Grounds { sealed, names, mappings }: &Grounds) -> bool {
+    pub(crate) fn bears_out(&self, Grounds { sealed, names, mappings, limits }: &Grounds) -> bool {
         let created = self.entries.iter().filter(|entry| entry.created > *sealed).map(|entry| &entry.index.name);
         // An alias of several indexes may come to take writes by losing one.
         let relinked = self.links.iter().filter(|link| link.removed.unwrap_or(link.added) > *sealed);
         let mut changed = created.chain(relinked.map(|link| &link.alias.name));
         !changed.any(|name| names.contains(&xxh3_64(name.as_bytes())))
             && !mappings.iter().any(|&index| self.has_changed_since(index, *sealed))
+            && !limits.iter().any(|&index| self.may_have_made_room_since(index, *sealed))
     }
 
     fn entry_for_writes(&self, name: &str) -> Result<&Entry, Error> {

@@ -52,6 +52,17 @@ impl Catalog {
         })
     }
 
+    /// Whether it has got other rules or settings, or an object whose keys need no fields of their own.
+    pub(crate) fn may_have_made_room_since(&self, id: IndexId, epoch: Epoch) -> bool {
+        self.entry(id).is_some_and(|entry| {
+            let schema = &entry.index.schema;
+            let before = schema.extent_at(epoch).unwrap_or(schema.extent());
+            entry.former_rules.0.last().is_some_and(|rules| rules.until > epoch)
+                || schema.fields.iter().skip(before.fields).any(|field| field.is_disabled())
+                || schema.objects.iter().skip(before.objects).any(|path| schema.unknown_fields_in.contains_key(path))
+        })
+    }
+
     /// Gives an index the rules that it had at an epoch, in place of its latest.
     pub fn rewind_rules(&self, index: &mut Arc<Index>, epoch: Epoch) {
         let Some(entry) = self.entry(index.id) else { return };

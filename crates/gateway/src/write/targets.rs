@@ -57,13 +57,13 @@ impl Targets {
     /// Notes what its refusals rest on, in a catalog that covers the epochs up to `sealed`.
     fn with_grounds(mut self, writes: &[Write], sealed: Epoch) -> Targets {
         let mut names = BTreeSet::new();
-        let mut mappings = BTreeSet::new();
+        let (mut mappings, mut limits) = (BTreeSet::new(), BTreeSet::new());
         for (&position, error) in &self.refusals {
             let write = &writes[position as usize];
             match (self.by_name.get(&write.index), error.kind) {
                 _ if matches!(write.action, Action::Refuse(_)) || self.lasting.contains(&position) => {}
-                // The last is for a limit, which a document may meet once one of its objects is mapped as a single field.
-                (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::BadDocument | ErrorKind::IllegalArgument) => {
+                (Some((target, _)), _) if is_for_a_limit(error) => _ = limits.insert(target.index),
+                (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::BadDocument) => {
                     _ = mappings.insert(target.index)
                 }
                 // The second is for a name beyond those that a request may have, which was not looked up.
@@ -71,9 +71,15 @@ impl Targets {
                 (None, _) => _ = names.insert(write.index.as_str()),
             }
         }
-        self.grounds = Grounds::new(sealed, names.into_iter(), mappings);
+        self.grounds = Grounds::new(sealed, names.into_iter(), mappings, limits);
         self
     }
+}
+
+/// Whether a document that reached its index was refused for too many fields or nested objects, or the like.
+fn is_for_a_limit(error: &Error) -> bool {
+    error.kind == ErrorKind::IllegalArgument
+        || (error.kind == ErrorKind::BadDocument && error.reason.contains(Schema::NESTED_OBJECTS_LIMIT))
 }
 
 impl Shared {
@@ -204,9 +210,8 @@ async fn survey(
                 in_proportion_to(work, || {
                     admit(write, patching.get(&position).copied(), index, discovery, &mut room, &leave).inspect_err(
                         |error| {
-                            // No field can mend too many nested objects, but a setting can.
                             let is_lasting = error.kind == ErrorKind::BadDocument
-                                && !error.reason.contains(Schema::NESTED_OBJECTS_LIMIT)
+                                && !is_for_a_limit(error)
                                 && only_source(&write.action)
                                     .is_some_and(|source| discovery.can_never_fit(source, &leave));
                             lasting.extend(is_lasting.then_some(position));

@@ -94,7 +94,10 @@ fn is_same_address(one: &str, other: &str) -> bool {
 
 fn describe_member(Member { name, zone, address, roles, .. }: &Member) -> Json {
     let host = address.rsplit_once(':').map_or(address.as_str(), |(host, _)| host);
-    let roles = [(roles.coordinator, "cluster_manager"), (roles.documents || roles.terms, "data")];
+    let has_data = roles.documents || roles.terms;
+    // Clients that sniff pass over a node whose only role is that of a manager.
+    let seems_dedicated = roles.gateway && roles.coordinator && !has_data;
+    let roles = [(roles.coordinator, "cluster_manager"), (has_data, "data"), (seems_dedicated, "ingest")];
     json!({
         "name": name,
         "transport_address": address,
@@ -108,4 +111,13 @@ fn describe_member(Member { name, zone, address, roles, .. }: &Member) -> Json {
         "plugins": [],
         "modules": [],
     })
+}
+
+#[test]
+fn a_gateway_does_not_pass_for_a_dedicated_cluster_manager() {
+    let shown = |gateway| {
+        let roles = epochal_model::Roles { gateway, coordinator: true, ..Default::default() };
+        describe_member(&Member { name: "a1".into(), zone: "a".into(), roles, address: "a1:1".into() })["roles"].take()
+    };
+    assert_eq!([shown(true), shown(false)], [json!(["cluster_manager", "ingest"]), json!(["cluster_manager"])]);
 }
