@@ -15,3 +15,11 @@ The half is still refused where replacing it would change what is stored: in a f
 
 **What it cost.** A rule for applying an epoch, from cluster version 7. Until then such a document gets its 400, since replicas of `de33e19` refuse it. Each search's body is scanned once more for backslashes.
 A highlighted fragment shows U+FFFD in place of the half.
+
+## Attacked
+
+A tester of the fix found that such a document got a 201 and was never found by its new fields, if it was on its way as the upgrade was finished (`half_an_emoji_at_the_finish_is_never_found.py`).
+Its gateway went by version 6, mapped nothing, and left the refusal to the partition, which went by version 7.
+
+Now a gateway that would have had to map a field refuses the document itself, and likewise a patch. `a_source_that_only_a_newer_version_takes_is_refused_and_not_passed_on_without_its_fields` failed without this, and the script holds.
+At version 6, a document with a new field is checked once more.

@@ -103,8 +103,12 @@ impl<'a> Discovery<'a> {
         if yielder.is_refused {
             return all_known.map(drop);
         }
-        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(self.version).check().is_err() {
+        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(ClusterVersion::NEWEST).check().is_err() {
             return Ok(());
+        }
+        // This cannot be left to its partition, which may go by a newer version by then, and would ignore its new fields.
+        if self.version < ClusterVersion::NEWEST {
+            start.clone().by_rules_of(self.version).check()?;
         }
         if self.lacks_rules {
             return Err(ErrorKind::UnmappedField.because(
@@ -440,4 +444,13 @@ fn detect(value: Scalar) -> Option<Detected> {
 /// A date field would take `"2024"` or `"17"`, but a number in quotes is no reason to make one.
 fn is_date(text: &str) -> bool {
     text.parse::<f64>().is_err() && date::parse(text, date::Round::Down).is_some()
+}
+
+#[test]
+fn a_source_that_only_a_newer_version_takes_is_refused_and_not_passed_on_without_its_fields() {
+    let schema = Schema::default();
+    let source = br#"{"title": "nice \ud83d"}"#;
+    assert_eq!(Discovery::at(ClusterVersion::V6, &schema).read(source).unwrap_err().kind, ErrorKind::BadDocument);
+    let mut discovery = Discovery::at(ClusterVersion::V7, &schema);
+    assert!(discovery.read(source).is_ok() && discovery.finish().is_some());
 }

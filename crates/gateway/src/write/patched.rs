@@ -239,12 +239,17 @@ impl Findings<'_> {
             outcome.inspect_err(|error| refusal.set(Some(error.clone())))
         };
         leave(0)?;
-        let merged = merge_metered(source, &update.patch, self.version, &CostMeter::new(MAX_DOCUMENT_COST));
+        let merge = |version| merge_metered(source, &update.patch, version, &CostMeter::new(MAX_DOCUMENT_COST));
+        let merged = merge(self.version);
         let merged = match &merged {
             Ok(Some(merged)) => &merged[..],
             Ok(None) if !update.detect_noop => source,
             // Its partition may be granted more. The patch's own fields have been seen to.
             Err(error) if is_too_costly(error) => source,
+            // Its partition may go by a newer version by then, and take it.
+            Err(error) if self.version < ClusterVersion::NEWEST && merge(ClusterVersion::NEWEST).is_ok() => {
+                return Ok(Some(Err(error.clone())));
+            }
             // Its partition says why.
             Ok(None) | Err(_) => return Ok(None),
         };
