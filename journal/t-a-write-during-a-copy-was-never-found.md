@@ -33,3 +33,10 @@ Deletions are taken. Writes to an index that has only gained new fields were too
 
 A gateway of `de33e19` gives a 201 for an unknown field that no search then finds. So upgrade all gateways before clients write to an index that is being filled.
 `old_gateway_ignores_a_field_during_a_copy.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only the control.
+
+Only the command could prevent that. Such a gateway cannot be changed, and at version 6 a partition must decide as one of `de33e19` does, by the mapping alone, whoever writes. Two ways were tried by hand, on a cluster with one old gateway:
+
+- **Filling the index under `"dynamic": "strict"`.** The old gateway then refuses the client's field. But the partitions also refuse the command's own document if it has a field that its source ignored, so that is lost.
+- **Writing the documents again once the rules are back.** The client's field is then found. But the `_version` and `_seq_no` that the client was told have changed, and fields that the source ignored get mapped too, unless the command remembers every document that it brought.
+
+What is left is to refuse every copy and restore for as long as one old gateway is in the cluster. That was not done, since an upgrade may take as long as its operator likes.
