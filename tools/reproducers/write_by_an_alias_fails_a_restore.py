@@ -20,7 +20,7 @@ def body(c):
     def outcome(name):
         c.must("DELETE", "/shop"), c.must("DELETE", "/sellers")
         restore = subprocess.Popen([c.binary, "restore", f"{c.dir}/backup", "--dir", c.dir])
-        assert until(lambda: "price" in str(c.ask("GET", "/shop/_mapping")[1]), 60, 0.01)
+        assert until(lambda: (answer := c.ask("GET", "/shop/_count"))[0] == 200 and answer[1]["count"], 60, 0.01)
         status = c.ask("PUT", f"/{name}/_doc/1?timeout=60s", {"price": 2})[0]
         return status, restore.wait(120), c.must("GET", "/live/_count")["count"], c.ask("GET", "/people/_count")[0]
 
