@@ -18,3 +18,5 @@ Each was sent as a string, which the cluster reads as a number all the same.
 
 Now a cell is trimmed, and any column can be known for a `long`. Where the index has dynamic templates, an unmapped column of strings is mapped by its first cell when its first fraction comes, which costs one more change and lookup.
 `a_fraction_that_is_sent_as_a_string_is_not_cut_off_either` failed without this, and the script holds.
+
+Another found that a first cell such as `n/a` mapped nothing, so that the column was taken for no `long` (`csv_cuts_fractions_after_a_bad_cell.py`). The cell with the fraction is now sent after it. The same test has that case.

@@ -32,6 +32,14 @@ At version 6, a document whose version is above 1 is written twice, and has vers
 So does `--documents-only` into an index that has just been emptied, since an old partition does not say when a deletion was made.
 No update is a `noop` while that command runs, and its alias has no lease yet.
 
+## Attacked
+
+A tester of the fix found that at version 6, a client's patch between a document's two writes left it at version 2 for good, with `patch_at_version_6_takes_a_restored_version_back.py`. A copy also reported it as left out.
+
+The command now reads such a document and writes it again as it is, by its `_seq_no` and with the source's version, unless it has been deleted or has reached that version. Either way it counts as loaded.
+After fifty tries it is reported. `before_an_upgrade_is_finished_a_document_gets_its_version_although_a_client_writes_it_as_it_arrives` failed without this, and the script holds.
+The client's writes in between do not add to that version, and a deletion just then keeps its low one, as if they had come before the document.
+
 ## What is still open
 
 A `noop` through a gateway of `de33e19` is still overwritten. Neither that gateway nor a partition at version 6 keeps any trace of it, so nothing can tell the command.

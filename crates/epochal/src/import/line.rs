@@ -78,9 +78,8 @@ impl Action {
         Action { version, version_type: version.and(Some("external")), ..self.clone() }
     }
 
-    /// Whether [`Action::with_lowest_version`] leaves its version to be given.
-    pub fn has_higher_version(&self) -> bool {
-        self.version > Some(1)
+    pub fn has_version_above(&self, version: u64) -> bool {
+        self.version > Some(version)
     }
 
     /// Has it replace a document whatever that one's version is. False if it would already.

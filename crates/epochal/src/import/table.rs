@@ -135,7 +135,9 @@ impl<R: BufRead> Table<R> {
             }
             if has_fraction(cell) {
                 let first = column.undecided.take();
-                let mappings = (self.map)(vec![column.specimen(first.into())])?;
+                // The first cell maps nothing if it does not fit the template's type.
+                let cells = [first, Some(String::from_utf8_lossy(cell).into())];
+                let mappings = (self.map)(cells.map(|cell| column.specimen(cell.into())).into())?;
                 column.is_long = type_of(&mappings, &column.name) == Some("long");
             }
         }

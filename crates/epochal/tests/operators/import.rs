@@ -301,6 +301,39 @@ fn update_twice_during_a_copy(version: ClusterVersion, expected: [&str; 2]) {
 }
 
 #[test]
+fn before_an_upgrade_is_finished_a_document_gets_its_version_although_a_client_writes_it_as_it_arrives() {
+    let servers = [Server::start(), Server::start_at(ClusterVersion::V6)];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    source.put("/shop/_doc/1?version=50&version_type=external&routing=r", json!({"price": 1, "size": 7})).ok();
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "shop", "--from", &source.url]] {
+        for deletes in [false, true] {
+            let bulks = AtomicUsize::new(0);
+            let write = |path: &str| {
+                match path.starts_with("/shop/_bulk").then(|| bulks.fetch_add(1, Relaxed)) {
+                    Some(2) if deletes => drop(target.delete("/shop/_doc/1?routing=r").ok()),
+                    Some(bulk @ (1 | 2)) => {
+                        target.post("/shop/_update/1?routing=r", json!({"doc": {"price": 1 + bulk}})).ok();
+                    }
+                    _ => {}
+                }
+                Fate::Pass
+            };
+            stdout(through(&target, write, |url| epochal().args(command).args(["--url", url]).output().unwrap()));
+            let document = target.get("/shop/_doc/1?routing=r").expect(if deletes { 404 } else { 200 });
+            if !deletes {
+                assert_eq!(
+                    (&document["_version"], &document["_source"]),
+                    (&json!(50), &json!({"price": 3, "size": 7}))
+                );
+            }
+            target.delete("/shop").ok();
+        }
+    }
+}
+
+#[test]
 fn documents_alone_go_to_no_index_that_takes_the_name_meanwhile() {
     let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
@@ -433,6 +466,7 @@ fn a_fraction_that_is_sent_as_a_string_is_not_cut_off_either() {
         (&mapped, "name,price\nlamp,9.99\nlamp,8\n", &["--id-field", "price"], 1),
         (&by_template, "name,price\nlamp,9.99\nlamp,8\n", &["--id-field", "price"], 1),
         (&by_template, &late, &[], 1002),
+        (&by_template, "name,price\nlamp,n/a\nlamp,9.99\nlamp,8\n", &[], 1),
     ] {
         client.put("/shop", json!({"mappings": mappings})).ok();
         let complaint = complaint(import(&client.url, csv, &[&["--format", "csv"], options].concat()));
