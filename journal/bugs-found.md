@@ -610,3 +610,6 @@ The system passes all three.** The reader made those changes.
 
 The same reader took the fixes of `93312df8`, `c3a804e3`, `78a07fd3`, `48bc27d1`, `54844f91` and `c3f0555a` out, all in one build, since their entries did not say that their tests had failed. **Each of their eleven tests failed,** and
 passed with the fixes back. That of a scroll's sort fails only by the type of its 400, since one of its indexes lacks the field.
+
+A tester of the fixes read the test of damaged text, which had been changed for [half an emoji](t-half-an-emoji-is-refused.md). It was **weaker** at version 7: it passed a half in a key, and did not require one in a value to be taken.
+It now requires both, and passed 300,000 cases.

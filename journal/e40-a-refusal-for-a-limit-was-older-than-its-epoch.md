@@ -5,7 +5,7 @@ though the object had been mapped as disabled meanwhile, and the same document w
 
 **The cause.** Such a refusal gave no `Grounds`, as if a mapping that grows could only have less room.
 
-**The fix.** It gives them, so the coordinator turns its batch away if the index has since got other rules or settings, a disabled object, or one with a rule of its own, and the gateway looks again.
+**The fix.** It gives them, so the coordinator turns its batch away if the index has since got other rules or settings, a disabled or flat object, or one with a rule of its own, and the gateway looks again.
 
 **The test.** `a_document_with_too_many_fields_still_has_too_many_at_its_epoch` failed without the fix.
 
@@ -18,3 +18,4 @@ Nor is a document judged again that would just fit because a string of its own h
 
 At first any new field turned the batch away. A tester of the fix found that one such document then starved its bulk while others added fields, with `tools/reproducers/too_many_fields_starve_a_bulk.py`.
 `a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing` failed until only the changes above counted. The script holds.
+A second tester found that flat objects had been left out of those (`limit_refusal_outlives_a_flat_object.py`). The first test now has them too, and failed until they counted.

@@ -22,6 +22,12 @@ are searched as they were. An older index's analysis settings can also be sent a
 `an_older_field_keeps_its_analyzer_for_searches_and_a_new_one_names_the_default` tests this, and the script, which failed, holds. The cost is that `GET _mapping` shows that `search_analyzer`, and that a field which
 `de33e19` mapped keeps the old order until it is reindexed.
 
+A second tester found that a restore then read every template as an old one, so the indexes that writes made from it lost their synonyms and their cut lists (`restored_template_searches_otherwise.py`).
+A restored template is now read as a new one unless that is refused. `a_restored_template_gives_the_analyzers_that_it_gave_before` failed without this, and the script holds.
+
+A template that `de33e19` stored keeps the old order for the indexes that writes create, until it is put again or restored. While old gateways serve, they group a new field otherwise in `cross_fields`,
+and refuse the mapping that made it if that is sent again.
+
 ## The default for phrases
 
 The same tester found that `default_search_quoted` was accepted and never used, so `"the who"` also found "doctor who" (`default_search_quoted_is_ignored.py`). It was never offered, and now gets a 400 that names it,

@@ -3,7 +3,7 @@
 use epochal_gateway::{Gateway, Terms};
 use epochal_model::{
     Action, Alias, AliasChange, ErrorKind, Expect, Field, FieldKind, IndexTemplate, MappingChange, Schema, Sharding,
-    TemplateKind, UnknownFields, Update, Write,
+    TemplateKind, UnknownFields, Update, WallTime, Write,
 };
 use epochal_sim::Condition::{Frozen, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
@@ -289,10 +289,15 @@ fn a_document_with_too_many_fields_still_has_too_many_at_its_epoch() {
         let action = Action::Index(format!(r#"{{"f{number}": {{{}}}}}"#, keys.join(",")).into());
         Write { action, ..Write::reissue("shop", "1".into()) }
     };
-    assert_refusals_hold_at_their_epochs(ErrorKind::IllegalArgument, write, |it, number| async move {
-        let fields = vec![Field::disabled(&format!("f{number}"))];
-        let change = MappingChange { fields, ..MappingChange::default() };
-        it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await.unwrap();
+    async fn map(gateway: Gateway, field: Field) {
+        let change = MappingChange { fields: vec![field], ..MappingChange::default() };
+        gateway.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await.unwrap();
+    }
+    assert_refusals_hold_at_their_epochs(ErrorKind::IllegalArgument, write, |it, number| {
+        map(it, Field::disabled(&format!("f{number}")))
+    });
+    assert_refusals_hold_at_their_epochs(ErrorKind::IllegalArgument, write, |it, number| {
+        map(it, Field { flat: true, doc_values: false, ..Field::new(&format!("f{number}"), FieldKind::Keyword) })
     });
 }
 
@@ -403,5 +408,22 @@ fn patch_as_a_restore_brings_the_document(shape: Shape) {
             restored.unwrap();
             assert!(patched.is_err(), "a patch has met a document that its gateway had not read, in round {number}");
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a refused point in time is open")]
+fn a_point_in_time_that_is_refused_during_a_long_outage_does_not_stay_open() {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;
+        ask(cluster, GATEWAYS[0], create).await.unwrap();
+        let outage = cluster.impose(&REPLICAS[1..], &[Frozen]);
+        let open = async |it: Gateway| it.open_pin("shop", WallTime(0), 3600 * SECOND, SECOND).await;
+        assert_eq!(ask(cluster, GATEWAYS[0], open).await.unwrap_err().kind, ErrorKind::Unavailable);
+        sleep(15 * SECOND).await;
+        cluster.lift(outage);
+        sleep(30 * SECOND).await;
+        let pins = ask(cluster, GATEWAYS[0], async |it| it.pins(5 * SECOND).await).await.unwrap();
+        assert!(pins.is_empty(), "a refused point in time is open");
     });
 }

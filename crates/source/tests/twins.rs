@@ -10,6 +10,20 @@ use proptest::sample::{Index, select};
 use serde_json::{Map, Value, json, value::RawValue};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A value may have half of a surrogate pair, which a tree cannot hold. A key may not.
+fn is_valid_at_version_7(value: &RawValue) -> bool {
+    let text = value.get();
+    match text.as_bytes()[0] {
+        b'{' => serde_json::from_str::<BTreeMap<String, &RawValue>>(text)
+            .is_ok_and(|members| members.into_values().all(is_valid_at_version_7)),
+        b'[' => {
+            serde_json::from_str::<Vec<&RawValue>>(text).is_ok_and(|items| items.into_iter().all(is_valid_at_version_7))
+        }
+        b'"' => true,
+        _ => serde_json::from_str::<Value>(text).is_ok(),
+    }
+}
+
 /// Few keys and few scalars, so that two objects often overlap.
 fn object() -> impl Strategy<Value = Value> {
     let scalars = json!([null, true, 0, 7, -12, 7.0, 2.5, "7", "", "Oak oak", "é\"\\\n]}😀", "more than eight bytes"]);
@@ -209,13 +223,12 @@ proptest! {
             text.splice(at..at + removed, inserted);
         }
         let valid = serde_json::from_slice::<Map<String, Value>>(&text).is_ok();
-        // This takes half of a surrogate pair, which a tree cannot hold.
-        let is_json = str::from_utf8(&text).is_ok_and(|it| it.trim_start().starts_with('{') && serde_json::from_str::<&RawValue>(it).is_ok());
+        let is_json = serde_json::from_slice::<&RawValue>(&text).is_ok_and(|it| it.get().starts_with('{') && is_valid_at_version_7(it));
         let meter = CostMeter::unlimited();
         for (version, may_pass) in [(ClusterVersion::V6, valid), (ClusterVersion::V7, is_json)] {
             match merge_metered(b"{}", &text, version, &meter) {
                 Ok(_) => prop_assert!(may_pass),
-                Err(error) => prop_assert!(!valid || error.reason.contains("duplicate"), "{error}"),
+                Err(error) => prop_assert!(!may_pass || error.reason.contains("duplicate"), "{error}"),
             }
             prop_assert!(Analysis::default().read_by_rules_of(version, &schema(), &text, &meter).is_err() || may_pass);
         }

@@ -58,7 +58,7 @@ impl Catalog {
             let schema = &entry.index.schema;
             let before = schema.extent_at(epoch).unwrap_or(schema.extent());
             entry.former_rules.0.last().is_some_and(|rules| rules.until > epoch)
-                || schema.fields.iter().skip(before.fields).any(|field| field.is_disabled())
+                || schema.fields.iter().skip(before.fields).any(|field| field.is_disabled() || field.flat)
                 || schema.objects.iter().skip(before.objects).any(|path| schema.unknown_fields_in.contains_key(path))
         })
     }

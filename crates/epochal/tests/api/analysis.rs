@@ -218,3 +218,18 @@ fn a_default_for_phrases_is_refused_except_in_a_restore() {
     );
     server.client().with_header("Epochal-Restoring", "true").put("/shop", definition).ok();
 }
+
+#[test]
+fn a_restored_template_gives_the_analyzers_that_it_gave_before() {
+    let server = Server::start();
+    let client = server.client();
+    let settings = json!({"analysis.analyzer.default_search.type": "standard"});
+    let mappings = json!({"properties": {"title": {"type": "text", "analyzer": "english"}}});
+    let template = json!({"index_patterns": "shop*", "template": {"settings": settings, "mappings": mappings}});
+    client.put("/_index_template/shops", template.clone()).ok();
+    client.put("/shop-before/_doc/1", json!({})).ok();
+    client.with_header("Epochal-Restoring", "true").put("/_index_template/shops", template).ok();
+    client.put("/shop-after/_doc/1", json!({})).ok();
+    let mappings = client.get("/shop*/_mapping").ok();
+    assert_eq!(mappings["shop-after"], mappings["shop-before"]);
+}

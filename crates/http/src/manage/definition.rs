@@ -14,7 +14,7 @@ const MAX_SHARDS: u64 = 1024;
 const FEW_SHARDS: u64 = 16;
 
 /// A definition whose parts have not been read yet.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Draft {
     pub settings: Flat,
     pub mappings: Option<Json>,

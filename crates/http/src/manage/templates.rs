@@ -7,6 +7,7 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::warnings::Warnings;
 use epochal_model::{ErrorKind, IndexTemplate, Pattern, TemplateKind, check_alias_name, check_index_name};
 use serde_json::{Map, Value as Json, json};
 use std::sync::Arc;
@@ -44,7 +45,9 @@ pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Re
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
-    draft.is_restored = request.is_restoring();
+    // A template is shown as it was sent, so only a refusal can tell that it is from an older build.
+    draft.is_restored =
+        request.is_restoring() && draft.clone().finish(request.gateway.copies(), &Warnings::default()).is_err();
     let Definition { sharding, schema, aliases, common_filters } =
         draft.finish(request.gateway.copies(), request.warnings)?;
     aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
