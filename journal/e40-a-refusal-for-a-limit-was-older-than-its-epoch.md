@@ -19,3 +19,8 @@ Nor is a document judged again that would just fit because a string of its own h
 At first any new field turned the batch away. A tester of the fix found that one such document then starved its bulk while others added fields, with `tools/reproducers/too_many_fields_starve_a_bulk.py`.
 `a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing` failed until only the changes above counted. The script holds.
 A second tester found that flat objects had been left out of those (`limit_refusal_outlives_a_flat_object.py`). The first test now has them too, and failed until they counted.
+
+## What is still open
+
+Two testers found that the bulk still starves while others keep bringing flat or disabled objects, as a dynamic template can (`flat_objects_starve_a_bulk.py`). The limit on fields ends that.
+The grounds would have to name the document's paths, which was not tried. `a_document_over_a_limit_is_refused_though_others_keep_bringing_flat_objects` is expected to fail.

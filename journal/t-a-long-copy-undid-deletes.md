@@ -36,11 +36,15 @@ No update is a `noop` while that command runs, and its alias has no lease yet.
 
 A tester of the fix found that at version 6, a client's patch between a document's two writes left it at version 2 for good, with `patch_at_version_6_takes_a_restored_version_back.py`. A copy also reported it as left out.
 
-The command now reads such a document and writes it again as it is, by its `_seq_no` and with the source's version, unless it has been deleted or has reached that version. Either way it counts as loaded.
-After fifty tries it is reported. `before_an_upgrade_is_finished_a_document_gets_its_version_although_a_client_writes_it_as_it_arrives` failed without this, and the script holds.
-The client's writes in between do not add to that version, and a deletion just then keeps its low one, as if they had come before the document.
+The command was made to read such a document and write it again with the source's version. **That was undone,** as a second tester found it worse (`stale_write_gets_a_restored_version.py`). What a feed had just written with a lower
+external version got the backup's, and the feed's later writes were then refused, in silence. A lookup cannot tell that from a patch.
+`before_an_upgrade_is_finished_a_restore_gives_no_older_write_of_a_feed_its_own_version` failed with it, and that script holds without it.
 
 ## What is still open
+
+At version 6, a document that a client patches between its two writes keeps a low `_version`, so a stale external write can replace it. The command reports it, and a copy exits with 1.
+The two writes stay, since an acknowledged delete that is undone in silence is worse. `--no-deletes-meanwhile` avoids them.
+`before_an_upgrade_is_finished_a_document_gets_its_version_although_a_client_patches_it_as_it_arrives` is expected to fail.
 
 A `noop` through a gateway of `de33e19` is still overwritten. Neither that gateway nor a partition at version 6 keeps any trace of it, so nothing can tell the command.
 `old_gateway_lets_a_copy_overwrite_a_noop.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only the control.

@@ -328,7 +328,19 @@ fn a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing() {
     assert_is_refused_while_its_mapping_grows(r#"{"new": 1, "variants": [{}, {}]}"#, ErrorKind::BadDocument);
 }
 
+#[test]
+#[should_panic(expected = "it was never judged")]
+fn a_document_over_a_limit_is_refused_though_others_keep_bringing_flat_objects() {
+    let keys = Vec::from_iter((0..Schema::MAX_FIELDS).map(|key| format!(r#""k{key}": 1"#))).join(",");
+    let flat = |name: &str| Field { flat: true, doc_values: false, ..Field::new(name, FieldKind::Keyword) };
+    assert_is_refused_while_it_gains(flat, &format!("{{{keys}}}"), ErrorKind::IllegalArgument);
+}
+
 fn assert_is_refused_while_its_mapping_grows(source: &str, refusal: ErrorKind) {
+    assert_is_refused_while_it_gains(|name| Field::new(name, FieldKind::Long), source, refusal);
+}
+
+fn assert_is_refused_while_it_gains(field: fn(&str) -> Field, source: &str, refusal: ErrorKind) {
     Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
         let (objects, nested) = (vec!["variants".into()], vec!["variants".into()]);
         let settings = [(Schema::NESTED_OBJECTS_LIMIT.into(), "1".into())].into();
@@ -343,12 +355,17 @@ fn assert_is_refused_while_its_mapping_grows(source: &str, refusal: ErrorKind) {
         let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
         let grow = async {
             for number in 0..100 {
+                let change = MappingChange { fields: vec![field(&format!("f{number}"))], ..MappingChange::default() };
+                let remap = async move |it: Gateway| {
+                    it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await
+                };
+                ask(cluster, GATEWAYS[1], remap).await.unwrap();
                 ask(cluster, GATEWAYS[1], send(format!(r#"{{"f{number}": 1}}"#))).await.unwrap();
                 sleep(SECOND / 20).await;
             }
         };
         let (outcomes, ()) = join(ask(cluster, GATEWAYS[0], send(source.into())), grow).await;
-        assert_eq!(outcomes.unwrap()[0].result.as_ref().unwrap_err().kind, refusal);
+        assert_eq!(outcomes.expect("it was never judged")[0].result.as_ref().unwrap_err().kind, refusal);
     });
 }
 

@@ -78,8 +78,9 @@ impl Action {
         Action { version, version_type: version.and(Some("external")), ..self.clone() }
     }
 
-    pub fn has_version_above(&self, version: u64) -> bool {
-        self.version > Some(version)
+    /// Whether [`Action::with_lowest_version`] leaves its version to be given.
+    pub fn has_higher_version(&self) -> bool {
+        self.version > Some(1)
     }
 
     /// Has it replace a document whatever that one's version is. False if it would already.

@@ -14,7 +14,7 @@ use crate::own_index::{OwnIndex, deleted, destination};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, json};
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{Write, stderr, stdout};
@@ -25,8 +25,6 @@ use std::sync::{Mutex, MutexGuard};
 
 const LANES: usize = 8;
 const BULK_BYTES: usize = 512 << 10;
-/// How often a document is to be given its version, while clients keep writing it first.
-const NUMBERINGS: usize = 50;
 
 pub struct Loader<'a> {
     gateways: &'a Gateways,
@@ -99,8 +97,6 @@ struct Lookup {
     _epoch: Option<u64>,
     _seq_no: Option<u64>,
     _version: Option<u64>,
-    _routing: Option<String>,
-    _source: Option<Box<RawValue>>,
 }
 
 #[derive(Deserialize)]
@@ -310,45 +306,12 @@ impl<'a> Loader<'a> {
                 document.action = document.action.in_place_of(seq_no, 1);
             }
         }
-        for _ in 0..NUMBERINGS {
-            let overtaken = self.deliver_all(gateways, unnumbered)?;
-            unnumbered = self.follow_clients(gateways, overtaken)?;
-        }
-        for document in unnumbered {
-            self.refuse(
-                &document.place,
-                "it has arrived, but clients write it too often for it to be given its version",
-            );
-        }
+        self.deliver_all(gateways, unnumbered)?;
         self.progress.set_message(format!(", {} documents in {}", HumanCount(self.loaded()), self.index));
         Ok(())
     }
 
-    /// For documents that clients have written since they arrived. Gives those that still lack their versions, as they are now.
-    fn follow_clients(&self, gateways: &mut Gateways, overtaken: Vec<Document>) -> Result<Vec<Document>> {
-        let mut unnumbered = Vec::new();
-        if overtaken.is_empty() {
-            return Ok(unnumbered);
-        }
-        let wanted = Vec::from_iter(overtaken.iter().map(|document| Self::wanted(&document.action)));
-        for (mut document, present) in overtaken.into_iter().zip(self.get(gateways, json!({"docs": wanted}), true)?) {
-            let routing = document.action.routing.as_ref().filter(|routing| !routing.is_empty());
-            match present {
-                Lookup { _seq_no: Some(seq_no), _version: Some(version), _routing, _source: Some(source), .. }
-                    if document.action.has_version_above(version) && _routing.as_ref() == routing =>
-                {
-                    document.action = document.action.in_place_of(seq_no, version);
-                    // JSON has line breaks only between its tokens, where a space does as well.
-                    document.source = source.get().replace(['\n', '\r'], " ").into();
-                    unnumbered.push(document);
-                }
-                _ => self.settle(&document, None),
-            }
-        }
-        Ok(unnumbered)
-    }
-
-    /// Gives back those that have arrived, but lack their versions.
+    /// Gives back those that are [`Step::Unnumbered`].
     fn deliver_all(&self, gateways: &mut Gateways, mut documents: Vec<Document>) -> Result<Vec<Document>> {
         let mut unnumbered = Vec::new();
         let mut at_once = documents.len();
@@ -429,7 +392,6 @@ impl<'a> Loader<'a> {
             };
             match document.step {
                 Step::Unnumbered(_) => unnumbered.push(document),
-                Step::Numbering if cause.as_ref().is_some_and(Cause::is_conflict) => unnumbered.push(document),
                 _ => self.settle(&document, cause),
             }
         }
@@ -476,7 +438,7 @@ impl<'a> Loader<'a> {
         for (document, Outcome { mut error, _seq_no }) in documents.iter_mut().zip(outcomes) {
             match &mut error {
                 _ if !is_lowered(document) => {}
-                None if document.action.has_version_above(1) => {
+                None if document.action.has_higher_version() => {
                     document.step = Step::Unnumbered(_seq_no.context("a document was given no _seq_no")?);
                 }
                 // It would name a version that is not the document's.
@@ -503,7 +465,11 @@ impl<'a> Loader<'a> {
         conflicts: Vec<(&Document, &mut Option<Cause>)>,
         last_epoch: u64,
     ) -> Result<()> {
-        let wanted = Vec::from_iter(conflicts.iter().map(|(document, _)| Self::wanted(&document.action)));
+        let wanted = |Action { id, routing, .. }: &Action| match routing {
+            Some(routing) => json!({"_id": id, "routing": routing}),
+            None => json!({"_id": id}),
+        };
+        let wanted = Vec::from_iter(conflicts.iter().map(|(document, _)| wanted(&document.action)));
         let mut replacements = Vec::new();
         for ((document, cause), old) in conflicts.into_iter().zip(self.look_up(gateways, json!({"docs": wanted}))?) {
             let old = match old {
@@ -526,21 +492,10 @@ impl<'a> Loader<'a> {
         Ok(())
     }
 
-    fn wanted(Action { id, routing, .. }: &Action) -> Value {
-        match routing {
-            Some(routing) => json!({"_id": id, "routing": routing}),
-            None => json!({"_id": id}),
-        }
-    }
-
     fn look_up(&self, gateways: &mut Gateways, wanted: Value) -> Result<Vec<Lookup>> {
-        self.get(gateways, wanted, false)
-    }
-
-    fn get(&self, gateways: &mut Gateways, wanted: Value, has_source: bool) -> Result<Vec<Lookup>> {
         // An alias of several indexes takes writes, but has no documents to get.
         let index = self.own.map_or_else(|| destination(gateways, self.index), |own| Ok(own.alias.clone()))?;
-        let path = format!("/{}/_mget?_source={has_source}", segment(&index));
+        let path = format!("/{}/_mget?_source=false", segment(&index));
         gateways.ask("POST", &path, &wanted.to_string()).map(|Lookups { docs }| docs)
     }
 
