@@ -10,3 +10,9 @@ as its postings are removed by deriving them again. A restore cuts nothing, so e
 **The test.** `a_list_in_one_string_is_cut_at_its_commas` failed without the fix. The script holds.
 
 **What it cost.** `GET _settings` shows an array where OpenSearch shows the string. An index that `de33e19` made keeps its one item until it is made again.
+
+## Attacked
+
+Testers found that a template of `de33e19` with `"synonyms": "sofa, couch"` lost that rule in a restore, since cutting leaves two that do nothing (`restored_old_template_loses_its_synonyms.py`).
+That form was never offered. It now gets a 400 that asks for an array, and so a restore reads it as it was. `a_rule_of_synonyms_outside_an_array_is_refused_but_restored_as_it_was` failed without this, and the script holds.
+The cost is that `PUT /index` under such a template gets that 400 too, until the template is put again. Writes still create their indexes from it.

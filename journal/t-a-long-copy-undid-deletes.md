@@ -37,7 +37,7 @@ No update is a `noop` while that command runs, and its alias has no lease yet.
 A tester of the fix found that at version 6, a client's patch between a document's two writes left it at version 2 for good, with `patch_at_version_6_takes_a_restored_version_back.py`. A copy also reported it as left out.
 
 The command was made to read such a document and write it again with the source's version. **That was undone,** as a second tester found it worse (`stale_write_gets_a_restored_version.py`). What a feed had just written with a lower
-external version got the backup's, and the feed's later writes were then refused, in silence. A lookup cannot tell that from a patch.
+external version got the backup's, and the feed's later writes were then refused, in silence. A lookup cannot tell that from a patch. And a document that was patched all the time failed the restore.
 `before_an_upgrade_is_finished_a_restore_gives_no_older_write_of_a_feed_its_own_version` failed with it, and that script holds without it.
 
 ## What is still open

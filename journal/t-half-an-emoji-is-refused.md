@@ -23,3 +23,4 @@ Its gateway went by version 6, mapped nothing, and left the refusal to the parti
 
 Now a gateway that would have had to map a field refuses the document itself, and likewise a patch. `a_source_that_only_a_newer_version_takes_is_refused_and_not_passed_on_without_its_fields` failed without this, and the script holds.
 At version 6, a document with a new field is checked once more.
+A second tester found a further cost: at version 6 an update gets the 400 too if the half and a new field are in an `upsert` that it turns out not to need, which `de33e19` took. It might have been stored, so that stays.

@@ -233,3 +233,19 @@ fn a_restored_template_gives_the_analyzers_that_it_gave_before() {
     let mappings = client.get("/shop*/_mapping").ok();
     assert_eq!(mappings["shop-after"], mappings["shop-before"]);
 }
+
+/// OpenSearch cuts it into rules that do nothing. The previous release took it for the one rule that was meant.
+#[test]
+fn a_rule_of_synonyms_outside_an_array_is_refused_but_restored_as_it_was() {
+    let server = Server::start();
+    let client = server.client();
+    let analysis = json!({
+        "filter": {"same": {"type": "synonym", "synonyms": "sofa, couch"}},
+        "analyzer": {"default_search": {"tokenizer": "standard", "filter": "same"}},
+    });
+    let template = json!({"index_patterns": "shop", "template": {"settings": {"analysis": analysis}}});
+    client.with_header("Epochal-Restoring", "true").put("/_index_template/shop", template.clone()).ok();
+    client.put("/shop/_doc/1", json!({"title": "couch"})).ok();
+    assert_eq!(found(&client, json!({"match": {"title": "sofa"}})), "1");
+    refused(client.put("/_index_template/shop", template), 400, "illegal_argument_exception", "array");
+}

@@ -49,7 +49,7 @@ pub fn parse_analyzers(settings: &Json) -> Result<Analyzers, Error> {
     if !settings["analyzer"]["default_search_quoted"].is_null() {
         return Err(invalid("[default_search_quoted] is not supported: give a phrase its own [analyzer]".into()));
     }
-    parse(&with_lists_cut(settings.clone()), MAX_FOLDED_CHARS)
+    parse(&with_lists_cut(settings.clone())?, MAX_FOLDED_CHARS)
 }
 
 /// The same, for a backup, which may be from before lists were cut, or before any of those refusals.
@@ -59,7 +59,7 @@ pub fn parse_restored_analyzers(settings: &Json) -> Result<Analyzers, Error> {
 
 /// OpenSearch cuts a list that is one string at its commas. Making it an array tells it from an older index's, which
 /// was taken for one item and must stay so.
-fn with_lists_cut(mut settings: Json) -> Json {
+fn with_lists_cut(mut settings: Json) -> Result<Json, Error> {
     let mut unseen = vec![&mut settings];
     while let Some(value) = unseen.pop() {
         match value {
@@ -67,6 +67,10 @@ fn with_lists_cut(mut settings: Json) -> Json {
             Json::Object(members) => {
                 for (key, value) in members {
                     match value.as_str().filter(|text| LISTS.contains(&key.as_str()) && text.contains(',')) {
+                        // Cutting would leave rules that do nothing, where an older template has one that works.
+                        Some(_) if key == "synonyms" => {
+                            return Err(invalid("[synonyms] must be an array of rules".into()));
+                        }
                         Some(list) => *value = list.split(',').map(str::trim).filter(|it| !it.is_empty()).collect(),
                         None => unseen.push(value),
                     }
@@ -75,7 +79,7 @@ fn with_lists_cut(mut settings: Json) -> Json {
             _ => {}
         }
     }
-    settings
+    Ok(settings)
 }
 
 fn parse(settings: &Json, foldable_chars: usize) -> Result<Analyzers, Error> {
@@ -122,7 +126,11 @@ pub(super) fn parse_unnamed(analyzers: &Analyzers, request: &Options) -> Result<
         return Ok(None);
     }
     check_size(given.iter().flatten().map(|(_, stage)| stage.to_string().len()).sum())?;
-    let stages = given.into_iter().flatten().map(|(key, stage)| (key.into(), with_lists_cut(stage.clone()))).collect();
+    let stages = given
+        .into_iter()
+        .flatten()
+        .map(|(key, stage)| Ok((key.into(), with_lists_cut(stage.clone())?)))
+        .collect::<Result<_, Error>>()?;
     let request = &Options::new(request.name, &stages);
     let settings = analyzers.definition.parse().unwrap_or(Json::Null);
     let mut reader = Reader::new(&settings);
