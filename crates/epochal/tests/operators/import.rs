@@ -273,6 +273,32 @@ fn a_copy_or_a_restore_is_complete_although_a_client_deletes_what_it_has_brought
 }
 
 #[test]
+fn a_copy_or_a_restore_that_lacks_a_document_fails_and_gives_no_aliases() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    source.put("/shop", json!({"aliases": {"live": {}}})).ok();
+    source.put("/shop/_doc/1", json!({"price": 1})).ok();
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    let error = json!({"type": "mapper_parsing_exception", "reason": "it does not fit"});
+    let refusal = json!({"errors": true, "items": [{"create": {"_id": "1", "status": 400, "error": error}}]});
+    let refuse = |path: &str| {
+        let has_documents = path.starts_with("/shop/_bulk") || path.starts_with("/_epochal/restore/");
+        if has_documents { Fate::Answer(refusal.to_string()) } else { Fate::Pass }
+    };
+    for (command, expected) in [
+        (&["restore", dir.path().to_str().unwrap()][..], "shop has 0 documents, where the backup has 1"),
+        (&["import", "shop", "--from", &source.url], "shop lacks some documents"),
+    ] {
+        let output = through(&target, refuse, |url| epochal().args(command).args(["--url", url]).output().unwrap());
+        let complaint = complaint(output);
+        assert!(complaint.contains(expected), "{complaint}");
+        assert_eq!(target.get("/live/_count").status, 404);
+        target.delete("/shop").ok();
+    }
+}
+
+#[test]
 fn documents_alone_spare_one_that_a_client_updates_to_what_it_is() {
     update_twice_during_a_copy(ClusterVersion::V6, ["updated", "updated"]);
     update_twice_during_a_copy(ClusterVersion::V7, ["updated", "noop"]);
