@@ -613,3 +613,37 @@ passed with the fixes back. That of a scroll's sort fails only by the type of it
 
 A tester of the fixes read the test of damaged text, which had been changed for [half an emoji](t-half-an-emoji-is-refused.md). It was **weaker** at version 7: it passed a half in a key, and did not require one in a value to be taken.
 It now requires both, and passed 300,000 cases.
+
+### From `8964f84` to `9b52fba`
+
+Somebody who wrote none of these changes read them. **One check had been lost, and was put back. The system passes it.** The reader wrote that test, and nobody else has read it.
+
+| Change | What the reader found |
+| --- | --- |
+| `a_copy_fails_if_the_index_then_has_fewer_documents` was replaced | The old test was wrong to call [a client's delete](t-a-delete-failed-a-copy.md) a loss. **But the new one was weaker:** nothing required any more that an incomplete copy fails and gives no aliases. `a_copy_or_a_restore_that_lacks_a_document_fails_and_gives_no_aliases` does, of a restore too, and fails with either check taken out. A write that is acknowledged and then lost now gets only a note, which is that fix's cost. |
+| `a_copy_brings_back_no_document_that_a_client_has_deleted` lost its `should_panic`, and writes by a command's alias | As strict for the commands, which always have that alias. It keeps 9 and 12 minutes, and adds 15 and lost disks. |
+| A restore succeeds in `a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile` | As strict. The documents must still be gone and the deletion reported. It adds version 6, and each command's exit code. |
+| A write during a restore must be refused under any earlier mapping | As strict on what is found. It now requires a refusal where it required a success, which is [that fix's cost](t-a-patch-during-a-restore-missed-a-later-field.md). |
+| The test of what deleted mappings weigh pins another index (`1edffaf9`) | As strict. The old pin ended with its index, so the test raced with the horizon. The same 429 is required. |
+| A range of a `scaled_float` | The one old answer was not OpenSearch's. There are now twelve, of all four kinds of bound. |
+| Half a surrogate pair in a value left the list of bad documents | As strict. A half in a key and a broken escape took its place, and another test requires the refusal at version 6. |
+| The document that can never fit has a mapping with a nested field; `jam` takes a path; the parser of lines takes a flag | The same or more. |
+| `amplify --allow-busy`, the planted bugs, `full_disks.rs`, `mending.rs` and the test of damaged text | They are the tightenings above, and only add. CI's run on four cores keeps every finding. |
+| Five scripts left `open.txt` | Their checks are unchanged, and none is in the known issues any more. What is left of the `noop` has a script of its own there. |
+| The script of a late order can give the members an old build | Without one it does what it did. |
+
+Every known issue has a script in `open.txt` or a `should_panic` test, and each of those has its known issue. Four of the scripts need a build of `de33e19`, so they show nothing in CI.
+
+The reader also took out the fixes whose tests their authors had not seen fail, one at a time. **Each test failed, and passed with its fix.**
+
+| Taken out | What failed |
+| --- | --- |
+| Taking half an emoji | Both `half_an_emoji_*` tests, with a 400 |
+| Refusing it at version 6 | `half_an_emoji_is_refused_at_cluster_version_6`, with a 200 |
+| The gateway's own refusal of it | `a_source_that_only_a_newer_version_takes_is_refused_and_not_passed_on_without_its_fields` |
+| The lower threshold for wide rows | `the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups` |
+| The old order of analyzers for older fields | `an_older_field_keeps_its_analyzer_for_searches_and_a_new_one_names_the_default` |
+| The refusal of `default_search_quoted` | `a_default_for_phrases_is_refused_except_in_a_restore` |
+| Keeping deletions while an index is filled | `a_copy_brings_back_no_document_that_a_client_has_deleted`, at 12 minutes |
+
+The new tests of the API and the commands that looked open to a race or a slow machine were run ten times or more, six processes at once on four busy cores, and that of a retried `_reindex` 141 times. None failed.

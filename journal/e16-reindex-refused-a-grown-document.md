@@ -17,7 +17,9 @@ in which reading it costs over twice the limit.
 A routed document that was too costly for a new one was copied among small ones: with an `Idempotency-Key` twice, over itself, with `op_type: create`, external versions and `max_docs`,
 through an alias, and into an index that a template made. Each copy had every document once, and its counts were right.
 
-## Still open: a restore passes `--memory`
+## A restore passed `--memory`
+
+This [has since been fixed](a8-a-restore-into-many-groups-passed-memory.md). What follows is from before that.
 
 `tools/reproducers/restore_passes_memory.py`. Every group that has one of a document's terms gets all of its covered values, in one epoch. For the costliest document that one group
 takes, restored into 32 on three nodes, that is more than a small node may hold. No fix was tried. Refusing it would lose a document of a backup, and a smaller batch does not help, since it goes alone.

@@ -9,6 +9,6 @@ The copy or the restore then said that its index lacked documents, exited with 1
 A count that is lower is now only reported.
 
 **The test.** `a_copy_or_a_restore_is_complete_although_a_client_deletes_what_it_has_brought` failed without the fix. It replaces `a_copy_fails_if_the_index_then_has_fewer_documents`, which made its loss by a client's delete,
-and so required this bug. The script holds.
+and so required this bug. The script holds. `a_copy_or_a_restore_that_lacks_a_document_fails_and_gives_no_aliases` requires the rest of what that test did.
 
 **What it cost.** If the cluster itself lost an acknowledged write, these commands would print a note where they used to fail.

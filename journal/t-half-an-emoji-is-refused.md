@@ -11,6 +11,7 @@ keyword is found by the text that was written. A partial update does not take on
 The half is still refused where replacing it would change what is stored: in a field's name, an id, a mapping, or a script's source. A script's `params` may have it.
 
 **The tests.** `half_an_emoji_is_stored_as_it_is_and_indexed_as_the_replacement_character` failed without the fix, and the script holds. `half_an_emoji_is_refused_at_cluster_version_6` holds the old rule.
+It was [a second reader](bugs-found.md#from-8964f84-to-9b52fba) who saw these tests fail, after the fix had been made.
 `whatever_was_accepted_is_restored` has always sent such strings, and now takes them through a backup.
 
 **What it cost.** A rule for applying an epoch, from cluster version 7. Until then such a document gets its 400, since replicas of `de33e19` refuse it. Each search's body is scanned once more for backslashes.
@@ -22,5 +23,5 @@ A tester of the fix found that such a document got a 201 and was never found by 
 Its gateway went by version 6, mapped nothing, and left the refusal to the partition, which went by version 7.
 
 Now a gateway that would have had to map a field refuses the document itself, and likewise a patch. `a_source_that_only_a_newer_version_takes_is_refused_and_not_passed_on_without_its_fields` failed without this, and the script holds.
-At version 6, a document with a new field is checked once more.
+No test covers the refusal of a patch. At version 6, a document with a new field is checked once more.
 A second tester found a further cost: at version 6 an update gets the 400 too if the half and a new field are in an `upsert` that it turns out not to need, which `de33e19` took. It might have been stored, so that stays.

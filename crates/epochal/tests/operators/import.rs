@@ -281,7 +281,7 @@ fn a_copy_or_a_restore_that_lacks_a_document_fails_and_gives_no_aliases() {
     source.put("/shop/_doc/1", json!({"price": 1})).ok();
     stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
     let error = json!({"type": "mapper_parsing_exception", "reason": "it does not fit"});
-    let refusal = json!({"errors": true, "items": [{"create": {"_id": "1", "status": 400, "error": error}}]});
+    let refusal = json!({"errors": true, "items": [{"index": {"_id": "1", "status": 400, "error": error}}]});
     let refuse = |path: &str| {
         let has_documents = path.starts_with("/shop/_bulk") || path.starts_with("/_epochal/restore/");
         if has_documents { Fate::Answer(refusal.to_string()) } else { Fate::Pass }
