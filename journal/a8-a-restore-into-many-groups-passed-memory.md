@@ -58,6 +58,6 @@ To hold a store back one large generation sooner was tried, and was not enough. 
 | The lower threshold | The same | 258 MB | 321 MB | 45 s |
 | The lower threshold | 48 of 80,000, which are just below it | 363 MB | 549 MB | 119 s |
 
-`the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups` fails with the old threshold, as [a second reader](bugs-found.md#from-8964f84-to-9b52fba) saw, and the script holds. The cost is up to two more segments in each group for each such document, from cluster version 7.
+`the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups` fails with the old threshold, as [a second reader](bugs-found.md#from-8964f84-to-5cb3f23) saw, and the script holds. The cost is up to two more segments in each group for each such document, from cluster version 7.
 
 Wide documents were restored, edited and deleted among small ones through kills, freezes, emptied disks, moves, a regrouping and the end of an upgrade from `de33e19`, and 6,000 searches were compared with a cluster of one group; nothing was lost, wrong or stuck.

@@ -614,9 +614,9 @@ passed with the fixes back. That of a scroll's sort fails only by the type of it
 A tester of the fixes read the test of damaged text, which had been changed for [half an emoji](t-half-an-emoji-is-refused.md). It was **weaker** at version 7: it passed a half in a key, and did not require one in a value to be taken.
 It now requires both, and passed 300,000 cases.
 
-### From `8964f84` to `9b52fba`
+### From `8964f84` to `5cb3f23`
 
-Somebody who wrote none of these changes read them. **One check had been lost, and was put back. The system passes it.** The reader wrote that test, and nobody else has read it.
+Somebody who wrote none of these changes read them. **Two checks had become weaker, and were tightened. The system passes both.** The reader made those changes, and nobody else has read them.
 
 | Change | What the reader found |
 | --- | --- |
@@ -627,6 +627,8 @@ Somebody who wrote none of these changes read them. **One check had been lost, a
 | The test of what deleted mappings weigh pins another index (`1edffaf9`) | As strict. The old pin ended with its index, so the test raced with the horizon. The same 429 is required. |
 | A range of a `scaled_float` | The one old answer was not OpenSearch's. There are now twelve, of all four kinds of bound. |
 | Half a surrogate pair in a value left the list of bad documents | As strict. A half in a key and a broken escape took its place, and another test requires the refusal at version 6. |
+| The stories of a mapping that keeps growing declare each field before they write it | **Another workload:** the mapping grew more slowly, and no longer by writes. Only the new story of flat objects does that now. |
+| The test that a restored document gets its version at version 6 became a `should_panic` | Its fix [was undone](t-a-long-copy-undid-deletes.md#what-is-still-open), and the bug is a known issue. The test's cases of a copy, a routing and a delete went with that code. |
 | The document that can never fit has a mapping with a nested field; `jam` takes a path; the parser of lines takes a flag | The same or more. |
 | `amplify --allow-busy`, the planted bugs, `full_disks.rs`, `mending.rs` and the test of damaged text | They are the tightenings above, and only add. CI's run on four cores keeps every finding. |
 | Five scripts left `open.txt` | Their checks are unchanged, and none is in the known issues any more. What is left of the `noop` has a script of its own there. |

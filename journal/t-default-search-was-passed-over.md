@@ -32,4 +32,4 @@ and refuse the mapping that made it if that is sent again.
 
 The same tester found that `default_search_quoted` was accepted and never used, so `"the who"` also found "doctor who" (`default_search_quoted_is_ignored.py`). It was never offered, and now gets a 400 that names it,
 as `search_quote_analyzer` does. A restore still takes it. `a_default_for_phrases_is_refused_except_in_a_restore` tests that, and the script holds.
-[A second reader](bugs-found.md#from-8964f84-to-9b52fba) saw both of these tests fail without their fixes.
+[A second reader](bugs-found.md#from-8964f84-to-5cb3f23) saw both of these tests fail without their fixes.

@@ -11,7 +11,7 @@ keyword is found by the text that was written. A partial update does not take on
 The half is still refused where replacing it would change what is stored: in a field's name, an id, a mapping, or a script's source. A script's `params` may have it.
 
 **The tests.** `half_an_emoji_is_stored_as_it_is_and_indexed_as_the_replacement_character` failed without the fix, and the script holds. `half_an_emoji_is_refused_at_cluster_version_6` holds the old rule.
-It was [a second reader](bugs-found.md#from-8964f84-to-9b52fba) who saw these tests fail, after the fix had been made.
+It was [a second reader](bugs-found.md#from-8964f84-to-5cb3f23) who saw these tests fail, after the fix had been made.
 `whatever_was_accepted_is_restored` has always sent such strings, and now takes them through a backup.
 
 **What it cost.** A rule for applying an epoch, from cluster version 7. Until then such a document gets its 400, since replicas of `de33e19` refuse it. Each search's body is scanned once more for backslashes.

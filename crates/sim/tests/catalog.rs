@@ -333,14 +333,15 @@ fn a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing() {
 fn a_document_over_a_limit_is_refused_though_others_keep_bringing_flat_objects() {
     let keys = Vec::from_iter((0..Schema::MAX_FIELDS).map(|key| format!(r#""k{key}": 1"#))).join(",");
     let flat = |name: &str| Field { flat: true, doc_values: false, ..Field::new(name, FieldKind::Keyword) };
-    assert_is_refused_while_it_gains(flat, &format!("{{{keys}}}"), ErrorKind::IllegalArgument);
+    assert_is_refused_while_it_gains(Some(flat), &format!("{{{keys}}}"), ErrorKind::IllegalArgument);
 }
 
 fn assert_is_refused_while_its_mapping_grows(source: &str, refusal: ErrorKind) {
-    assert_is_refused_while_it_gains(|name| Field::new(name, FieldKind::Long), source, refusal);
+    assert_is_refused_while_it_gains(None, source, refusal);
 }
 
-fn assert_is_refused_while_it_gains(field: fn(&str) -> Field, source: &str, refusal: ErrorKind) {
+/// Without a `field` to declare, the writes bring their own.
+fn assert_is_refused_while_it_gains(field: Option<fn(&str) -> Field>, source: &str, refusal: ErrorKind) {
     Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
         let (objects, nested) = (vec!["variants".into()], vec!["variants".into()]);
         let settings = [(Schema::NESTED_OBJECTS_LIMIT.into(), "1".into())].into();
@@ -355,11 +356,14 @@ fn assert_is_refused_while_it_gains(field: fn(&str) -> Field, source: &str, refu
         let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
         let grow = async {
             for number in 0..100 {
-                let change = MappingChange { fields: vec![field(&format!("f{number}"))], ..MappingChange::default() };
-                let remap = async move |it: Gateway| {
-                    it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await
-                };
-                ask(cluster, GATEWAYS[1], remap).await.unwrap();
+                if let Some(field) = field {
+                    let change =
+                        MappingChange { fields: vec![field(&format!("f{number}"))], ..MappingChange::default() };
+                    let remap = async move |it: Gateway| {
+                        it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await
+                    };
+                    ask(cluster, GATEWAYS[1], remap).await.unwrap();
+                }
                 ask(cluster, GATEWAYS[1], send(format!(r#"{{"f{number}": 1}}"#))).await.unwrap();
                 sleep(SECOND / 20).await;
             }
