@@ -16,3 +16,12 @@ would only make it too costly, it [gets them all the same](e25-a-patch-was-appli
 **What it cost.** In such an index, which every restored or copied one is, a patch takes a fresh watermark and a read of its whole document. With a debug build on three processes of a busy machine, the median patch took
 15.5 ms against 14.5 in another index, and a bulk of 1,000 took 80 against 54. A second run had 13.3 against 14.2, and 46 against 43. Other indexes pay nothing. No format changed, and it holds at each upgraded gateway.
 Keeping the epoch of the change would spare the source of a newer document, but not the read.
+
+## Behind a failed write
+
+A tester of later fixes found that a patch whose document cannot be mapped got a 200, and mapped nothing, if an earlier item of its bulk named that document and got a 409 (`patch_behind_a_conflict_passes_the_limit.py`,
+and `half_an_emoji_behind_a_conflict_misses_a_field.py`). The gateway had let it pass, since it might meet a new document. Now only an item whose conditions hold for the document counts.
+`a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_conflict` failed without this, and the scripts hold.
+
+**That cures only conflicts.** It is still open where the partition refuses the earlier item for another reason, such as a bad value, or where another client's write makes it conflict just then. To refuse the patch always would
+fail sound bulks that replace such a document and then patch it. The partition would have to be told which version to refuse it for, which was not built. `a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_bad_document` is expected to fail.

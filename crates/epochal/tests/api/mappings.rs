@@ -333,6 +333,35 @@ fn a_patch_fails_alone_if_its_document_cannot_be_mapped() {
 }
 
 #[test]
+fn a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_conflict() {
+    let older = json!({"_id": "1", "version": 1, "version_type": "external"});
+    let newer = json!({"_id": "1", "version": 2, "version_type": "external"});
+    let other_seq_no = json!({"_id": "1", "if_seq_no": 1000, "if_primary_term": 1});
+    assert_eq!(patch_of_a_mixed_list_behind(older, json!({})), [409, 400]);
+    assert_eq!(patch_of_a_mixed_list_behind(other_seq_no, json!({})), [409, 400]);
+    assert_eq!(patch_of_a_mixed_list_behind(newer, json!({})), [200, 200]);
+}
+
+#[test]
+#[should_panic(expected = "it was taken without its fields")]
+fn a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_bad_document() {
+    let statuses = patch_of_a_mixed_list_behind(json!({"_id": "1"}), json!({"price": "ask"}));
+    assert_eq!(statuses, [400, 400], "it was taken without its fields");
+}
+
+/// The statuses of a bulk that indexes a document, and then patches it.
+fn patch_of_a_mixed_list_behind(options: Value, source: Value) -> [Value; 2] {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/loose", json!({"mappings": {"dynamic": false, "properties": {"price": {"type": "long"}}}})).ok();
+    client.put("/loose/_doc/1", json!({"size": [1, "large"]})).ok();
+    client.put("/loose/_mapping", json!({"dynamic": true})).ok();
+    let lines = [json!({"index": options}), source, json!({"update": {"_id": "1"}}), json!({"doc": {"price": 2}})];
+    let items = client.post_lines("/loose/_bulk", lines).ok()["items"].take();
+    [items[0]["index"]["status"].clone(), items[1]["update"]["status"].clone()]
+}
+
+#[test]
 fn a_new_field_is_not_made_a_long_by_a_document_that_has_a_fraction_in_it() {
     let server = Server::start();
     let client = server.client();

@@ -10,7 +10,9 @@ use crate::write::targets::{FIELDS_FOR_A_SCAN, Targets, out_of_time};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Intent, MappingRoom, Target};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
-use epochal_model::{Account, Action, Document, Epoch, Error, IndexId, ReplicaSet, Slot, SourceFilter, Update, Write};
+use epochal_model::{
+    Account, Action, Document, Epoch, Error, ExternalVersion, IndexId, ReplicaSet, Slot, SourceFilter, Update, Write,
+};
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Wanted};
@@ -28,14 +30,14 @@ const FETCHES_AT_ONCE: usize = 4;
 pub(super) struct Patched<'a> {
     targets: BTreeMap<IndexId, Target>,
     documents: BTreeMap<(IndexId, &'a str), Vec<Patch<'a>>>,
+    /// The writes that would replace or delete a document, with their positions.
+    replacements: BTreeMap<(IndexId, &'a str), Vec<(u32, &'a Write)>>,
 }
 
 struct Patch<'a> {
     position: u32,
     write: &'a Write,
     update: &'a Update,
-    /// An earlier write of the request may have replaced or deleted the document.
-    may_meet_another: bool,
 }
 
 /// What the merged documents add to their mappings.
@@ -55,17 +57,17 @@ impl<'a> Patched<'a> {
         if suspects.is_empty() || !writes.iter().any(|write| matches!(write.action, Action::Update(_))) {
             return patched;
         }
-        let mut replaced = BTreeSet::new();
         for (write, position) in writes.iter().zip(0..).filter(|(_, it)| !targets.refusals.contains_key(it)) {
             let (Some((target, _)), Some(id)) = (suspects.get(&write.index), &write.id) else { continue };
             let document = (target.index, id.as_str());
             match &write.action {
                 Action::Update(update) => {
-                    let patch = Patch { position, write, update, may_meet_another: replaced.contains(&document) };
-                    patched.documents.entry(document).or_default().push(patch);
+                    patched.documents.entry(document).or_default().push(Patch { position, write, update });
                     patched.targets.entry(target.index).or_insert_with(|| target.clone());
                 }
-                Action::Index(_) | Action::Delete => _ = replaced.insert(document),
+                Action::Index(_) | Action::Delete => {
+                    patched.replacements.entry(document).or_default().push((position, write))
+                }
                 Action::Create(_) | Action::Refuse(_) | Action::Reissue => {}
             }
         }
@@ -82,7 +84,7 @@ impl Shared {
     /// The view must be fresh, and the one that `patched` was made by. The caller sets the time limit.
     pub(super) async fn survey_patched(
         &self,
-        Patched { targets, mut documents }: Patched<'_>,
+        Patched { targets, mut documents, replacements }: Patched<'_>,
         view: &View,
         refusals: &mut BTreeMap<u32, Error>,
         account: &Account,
@@ -120,8 +122,11 @@ impl Shared {
                 let work = document.bytes() * (1 + indexes[&index].schema.fields.len() / FIELDS_FOR_A_SCAN);
                 // At version 6, a partition knows only the rules that a restore has put in place, which ignore any field.
                 let can_defer = version >= ClusterVersion::V7 || !view.catalog.lacks_its_rules(&targets[&index]);
+                let replacement =
+                    replacements.get(&key).into_iter().flatten().find(|(_, it)| applies_to(it, &document));
                 let mut may_be_edited = false;
-                for patch in patches.iter().filter(|patch| patch.applies_to(&document)) {
+                for patch in patches.iter().filter(|patch| applies_to(patch.write, &document)) {
+                    let may_meet_another = replacement.is_some_and(|&(position, _)| position < patch.position);
                     if !in_proportion_to(work, || findings.may_grow_by(index, &document)) {
                         break;
                     }
@@ -130,7 +135,7 @@ impl Shared {
                     match in_proportion_to(work, || findings.read(index, &document, patch.update))? {
                         // Its partition may yet refuse it, and then the next patch meets this version too.
                         Some(Ok(())) => may_be_edited = true,
-                        Some(Err(_)) if can_defer && (may_be_edited || patch.may_meet_another) => {}
+                        Some(Err(_)) if can_defer && (may_be_edited || may_meet_another) => {}
                         Some(Err(error)) => _ = refusals.insert(patch.position, error),
                         None => {}
                     }
@@ -213,12 +218,15 @@ impl Shared {
     }
 }
 
-impl Patch<'_> {
-    fn applies_to(&self, document: &Document) -> bool {
-        let routing = self.write.extras.as_ref().and_then(|extras| extras.routing.as_ref());
-        self.write.if_seq.is_none_or(|seq| seq == document.seq)
-            && document.routing.as_ref().is_none_or(|own| Some(own) == routing)
-    }
+/// Whether a write's conditions let it change this version of its document.
+fn applies_to(write: &Write, document: &Document) -> bool {
+    let extras = write.extras.as_deref();
+    let routing = extras.and_then(|extras| extras.routing.as_ref());
+    let is_newer =
+        |it: ExternalVersion| it.number > document.version || (it.may_repeat && it.number == document.version);
+    write.if_seq.is_none_or(|seq| seq == document.seq)
+        && document.routing.as_ref().is_none_or(|own| Some(own) == routing)
+        && extras.and_then(|extras| extras.version).is_none_or(is_newer)
 }
 
 impl Findings<'_> {
