@@ -41,3 +41,6 @@ Each fix after `8964f84d` was given to a tester who had written none of it. This
 | [t-a-patch-during-a-restore-missed-a-later-field](t-a-patch-during-a-restore-missed-a-later-field.md) | Eighteen kinds of update, alone and behind failed writes, were sent into a paused restore at versions 6 and 7, and none that would miss a field was taken. Outside a restore, a patch behind a conflict was still taken although its document could not be mapped; with that fixed, sound bulks that replace a document and patch it still pass. |
 | [t-default-search-was-passed-over](t-default-search-was-passed-over.md) | Templates of de33e19, of both kinds, were taken through an upgrade, a backup and a restore. One whose synonyms were a single string lost them in silence until that was fixed; the others gave the same hits, except that a list of stop words in one string is now cut. |
 | [e40-a-refusal-for-a-limit-was-older-than-its-epoch](e40-a-refusal-for-a-limit-was-older-than-its-epoch.md) | The script for flat objects holds. But while a dynamic template kept mapping other flat objects, a large bulk with one document of too many fields was starved again. |
+| [b5-a-patch-left-an-ignored-field-unmapped](b5-a-patch-left-an-ignored-field-unmapped.md) | 768 sequences of writes before a patch were sent in a bulk and step by step, at versions 6 and 7 and beside nodes of de33e19, and conditional ones were also retried with a node frozen or killed. No conflict let a patch pass and no sound bulk was refused, but a patch is still taken without its fields behind an earlier patch that fails for a bad value. |
+| [t-a-list-in-one-string-was-one-word](t-a-list-in-one-string-was-one-word.md) | Indexes and both kinds of template of de33e19, with four forms of synonyms, kept their hits through an upgrade and restores of old and new backups. `import --from` now refuses an old index whose synonyms are one string with a comma, where it lost them in silence; it still cuts such an index's stop words, which changes the copy's hits. |
+| [t-a-long-copy-undid-deletes](t-a-long-copy-undid-deletes.md) | With the renumbering undone, restores at version 6 beside patches and deletes, with a node killed, lost no patch, undid no delete and gave every untouched document its version. About a tenth of the patched documents kept a low version, which is the known issue. |

@@ -18,5 +18,5 @@ they have `must_exist`, which each of their indexes must then satisfy.
 `"alias": "_all"` removed nothing, and `["*", "-kept"]` removed `kept` too. `_all` now stands for every alias or index, and an exclusion in a removal gets a 400. Listings had ignored
 exclusions, and now obey them. The tests are `no_alias_or_template_is_deleted_against_an_exclusion` and `neither_all_nor_an_exclusion_is_taken_for_an_alias_that_does_not_exist`.
 
-What still differs is which odd requests are refused. OpenSearch has a 404 for a pattern that fits an index which the same request deletes, and for a second removal with `must_exist`.
+What still differs is which odd requests are refused. OpenSearch has a 404 for a pattern that fits an index which the same request deletes. A second removal with `must_exist` [now gets one here too](t-four-corners.md).
 Epochal has one for deleting an index twice, and for removing an alias from it.

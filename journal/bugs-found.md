@@ -649,3 +649,6 @@ The reader also took out the fixes whose tests their authors had not seen fail, 
 | Keeping deletions while an index is filled | `a_copy_brings_back_no_document_that_a_client_has_deleted`, at 12 minutes |
 
 The new tests of the API and the commands that looked open to a race or a slow machine were run ten times or more, six processes at once on four busy cores, and that of a retried `_reindex` 141 times. None failed.
+
+Another tester read that change, and those that the second reader had made (`c0f7f7d3`, `5664ac91`). They are as strict or stricter, but for two things. The new test of an incomplete copy lacks one document of one, where the old one lacked one of 251;
+on the real programs that case fails too, as it should. And nothing takes the place of its case of a document that was acknowledged and then lost, [which is now only reported](t-a-delete-failed-a-copy.md).

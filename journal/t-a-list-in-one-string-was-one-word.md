@@ -16,3 +16,4 @@ as its postings are removed by deriving them again. A restore cuts nothing, so e
 Testers found that a template of `de33e19` with `"synonyms": "sofa, couch"` lost that rule in a restore, since cutting leaves two that do nothing (`restored_old_template_loses_its_synonyms.py`).
 That form was never offered. It now gets a 400 that asks for an array, and so a restore reads it as it was. `a_rule_of_synonyms_outside_an_array_is_refused_but_restored_as_it_was` failed without this, and the script holds.
 The cost is that `PUT /index` under such a template gets that 400 too, until the template is put again. Writes still create their indexes from it.
+`import --from` an index of `de33e19` lists such synonyms as what it cannot take, and cuts its other lists as OpenSearch would.

@@ -309,14 +309,14 @@ impl Catalog {
                 AliasChange::Remove(indexes, aliases) | AliasChange::RemoveExisting(indexes, aliases) => {
                     let ids = self.ids_fitting(indexes)?;
                     let pattern = Pattern::new(aliases);
+                    let must_exist = matches!(change, AliasChange::RemoveExisting(..));
                     let found = self.unlink(epoch, &ids, hashes.candidates(aliases), |place, link| {
                         let counts = match goes_by_the_start {
                             true => is_old[place] && !link.alias.is_hidden_from(aliases),
                             false => link.removed.is_none(),
                         };
-                        counts && pattern.fits(&link.alias.name)
+                        counts && !(must_exist && link.removed.is_some()) && pattern.fits(&link.alias.name)
                     });
-                    let must_exist = matches!(change, AliasChange::RemoveExisting(..));
                     if must_exist && found.contains(&false) || !goes_by_the_start && !found.contains(&true) {
                         return Err(missing(aliases));
                     }

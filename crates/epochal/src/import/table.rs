@@ -264,8 +264,11 @@ fn is_whole(number: &[u8]) -> bool {
 }
 
 fn has_fraction(cell: &[u8]) -> bool {
-    let number = str::from_utf8(cell).ok().and_then(|text| text.trim().parse::<f64>().ok());
-    number.is_some_and(|number| number.fract().abs() > 0.0)
+    let text = str::from_utf8(cell).unwrap_or_default().trim();
+    // A double has no room for the fraction of a large number.
+    let decimals = text.split_once('.').map(|(_, rest)| rest).filter(|rest| !rest.contains(['e', 'E']));
+    let has_decimals = decimals.is_some_and(|decimals| decimals.bytes().any(|digit| digit != b'0'));
+    text.parse::<f64>().is_ok_and(|number| has_decimals || number.fract().abs() > 0.0)
 }
 
 fn is_flag(cell: &[u8]) -> bool {

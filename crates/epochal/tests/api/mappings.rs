@@ -150,7 +150,8 @@ fn a_flat_object_is_searched_by_key_or_whole_and_adds_no_fields() {
         (json!({"prefix": {"details.wood": "t"}}), &["2"]),
         (json!({"range": {"details.wood": {"gt": "oak"}}}), &["2"]),
         (json!({"range": {"details.woods": {"lt": "oak"}}}), &[]),
-        (json!({"exists": {"field": "details.size"}}), &["1"]),
+        (json!({"exists": {"field": "details.size.cm"}}), &["1"]),
+        (json!({"exists": {"field": "details.size"}}), &[]),
         (json!({"term": {"details": "pine"}}), &[]),
     ] {
         let answer = search(&client, query.clone());
@@ -422,4 +423,42 @@ fn the_half_of_an_update_that_is_not_stored_need_not_fit() {
         client.post(&format!("/shop/_update/{id}"), json!({"doc": doc, "upsert": upsert})).ok();
     }
     assert_eq!(properties(&client, "shop")["prices"]["type"], "float");
+}
+
+/// The answers of these three tests are those of OpenSearch 3.9.
+#[test]
+fn in_a_flat_object_only_a_key_with_a_value_of_its_own_exists() {
+    let (_server, client) = shop();
+    client.put("/flat", json!({"mappings": {"properties": {"specs": {"type": "flat_object"}}}})).ok();
+    client.put("/flat/_doc/1", json!({"specs": {"size": {"width": 3}}})).ok();
+    let count =
+        |field| client.post("/flat/_count", json!({"query": {"exists": {"field": field}}})).ok()["count"].take();
+    assert_eq!(["specs", "specs.size", "specs.size.width"].map(count), [1, 0, 1]);
+}
+
+#[test]
+fn a_copy_may_not_lead_into_a_nested_object() {
+    let (_server, client) = shop();
+    let parts = json!({"type": "nested", "properties": {"name": {"type": "text"}}});
+    let copying = json!({"type": "text", "copy_to": "parts.name"});
+    let both = json!({"properties": {"title": copying, "parts": parts}});
+    refused(client.put("/kits", json!({"mappings": both})), 400, "illegal_argument_exception", "copy_to");
+    client.put("/kits", json!({"mappings": {"properties": {"parts": parts}}})).ok();
+    refused(client.put("/kits/_mapping", both.clone()), 400, "illegal_argument_exception", "copy_to");
+    client
+        .put("/kits/_mapping", json!({"properties": {"parts": {"type": "nested", "properties": {"code": copying}}}}))
+        .ok();
+
+    // The previous release took it.
+    client.with_header("Epochal-Restoring", "true").put("/older", json!({"mappings": both})).ok();
+    client.put("/older/_mapping", both).ok();
+}
+
+#[test]
+fn an_alias_that_must_exist_cannot_be_removed_twice() {
+    let (_server, client) = shop();
+    client.put("/shop/_alias/live", json!({})).ok();
+    let remove = json!({"remove": {"index": "shop", "alias": "live", "must_exist": true}});
+    client.post("/_aliases", json!({"actions": [remove, remove]})).expect(404);
+    client.post("/_aliases", json!({"actions": [remove]})).ok();
 }

@@ -497,6 +497,7 @@ fn a_fraction_that_is_sent_as_a_string_is_not_cut_off_either() {
         (&mapped, "name, price\nlamp, 9.99\nlamp, 8\n", &[][..], 1),
         (&mapped, "name,price\nlamp,9.99\nlamp,8\n", &["--id-field", "price"], 1),
         (&by_template, "name,price\nlamp,9.99\nlamp,8\n", &["--id-field", "price"], 1),
+        (&mapped, "name,price\nlamp,9007199254740993.5\nlamp,8\n", &[], 1),
         (&by_template, &late, &[], 1002),
         (&by_template, "name,price\nlamp,n/a\nlamp,9.99\nlamp,8\n", &[], 1),
     ] {

@@ -1,6 +1,6 @@
 //! Creating, describing and deleting indexes.
 
-use super::definition::{Definition, Draft};
+use super::definition::{self, Definition, Draft};
 use super::selection::Selection;
 use super::{aliases, idle_options, settings, templates};
 use crate::failure::{Failure, Result, own_fault};
@@ -111,6 +111,11 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
             // A definition that is sent again means what it did.
             if schema.find(&field.name).map_or(!is_restoring, |(_, known)| known.search_analyzer().is_some()) {
                 epochal_source::prefer_default_search(&schema.analyzers, field);
+            }
+        }
+        for field in change.fields.iter().filter(|field| !is_restoring && field.copy_targets().next().is_some()) {
+            if schema.find(&field.name).is_none() {
+                definition::check_copies(field, schema.nested.iter().chain(&change.nested))?;
             }
         }
         Ok(change)
