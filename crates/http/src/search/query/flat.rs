@@ -41,8 +41,14 @@ impl<'a> Key<'a> {
         Query::TermRange(self.field, within(lower, first), within(upper, beyond))
     }
 
-    /// As in OpenSearch, the values of the keys below it count only for the whole.
-    pub fn exists(self) -> Query {
-        if self.rest.is_empty() { Query::Exists(self.field) } else { self.range(Bound::Unbounded, Bound::Unbounded) }
+    /// Either of these: it has a value, or a key below it has.
+    pub fn exists(self) -> Vec<Query> {
+        let [dot, slash] = ['.', '/'].map(|next| format!("{}{next}", self.rest));
+        let below = Query::TermRange(self.field, Bound::Included(dot), Bound::Excluded(slash));
+        if self.rest.is_empty() {
+            vec![Query::Exists(self.field)]
+        } else {
+            vec![self.range(Bound::Unbounded, Bound::Unbounded), below]
+        }
     }
 }

@@ -173,7 +173,7 @@ impl Compiler<'_> {
             return Err(Failure::against_mapping(format!("[exists] is not supported on [{name}]; name one field")));
         }
         if let Some(key) = flat::Key::find(self.schema, &name).filter(|_| self.is_in_scope(&name)) {
-            return self.any_of(vec![key.exists()]);
+            return self.any_of(key.exists());
         }
         let is_meant = |field: &Field| match self.schema.find(&name) {
             Some(_) => field.name == name,
