@@ -44,3 +44,4 @@ Each fix after `8964f84d` was given to a tester who had written none of it. This
 | [b5-a-patch-left-an-ignored-field-unmapped](b5-a-patch-left-an-ignored-field-unmapped.md) | 768 sequences of writes before a patch were sent in a bulk and step by step, at versions 6 and 7 and beside nodes of de33e19, and conditional ones were also retried with a node frozen or killed. No conflict let a patch pass and no sound bulk was refused, but a patch is still taken without its fields behind an earlier patch that fails for a bad value. |
 | [t-a-list-in-one-string-was-one-word](t-a-list-in-one-string-was-one-word.md) | Indexes and both kinds of template of de33e19, with four forms of synonyms, kept their hits through an upgrade and restores of old and new backups. `import --from` now refuses an old index whose synonyms are one string with a comma, where it lost them in silence; it still cuts such an index's stop words, which changes the copy's hits. |
 | [t-a-long-copy-undid-deletes](t-a-long-copy-undid-deletes.md) | With the renumbering undone, restores at version 6 beside patches and deletes, with a node killed, lost no patch, undid no delete and gave every untouched document its version. About a tenth of the patched documents kept a low version, which is the known issue. |
+| [t-four-corners](t-four-corners.md) | 140 queries, 54 mappings with `copy_to` and over 150 alias requests were compared with OpenSearch 3.9, and old templates and indexes were taken through an upgrade and a restore; a `copy_to` that names the nested object itself, a pattern with `must_exist` that fits a removed alias, and a CSV fraction of over 15 digits with an exponent are still taken. During an upgrade from de33e19, old and new gateways answer the changed `exists` differently under one point in time, and a scroll of it that meets both ends early with a 200. |

@@ -4,12 +4,19 @@
 
 | What happened | The cause | The fix | The test |
 | --- | --- | --- | --- |
-| `exists` matched an object inside a `flat_object` | It counted the values of the keys below. | Only the whole does. | `in_a_flat_object_only_a_key_with_a_value_of_its_own_exists` |
+| `exists` matched an object inside a `flat_object` | It counted the values of the keys below. | Only the whole did, but [that was undone](#what-is-still-open). | `in_a_flat_object_only_a_key_with_a_value_of_its_own_exists` |
 | A `copy_to` could lead from outside a nested object into it | Nothing checked that. | A new field with one gets a 400. | `a_copy_may_not_lead_into_a_nested_object` |
 | An alias with `must_exist` could be removed twice in one request | Removals go by the aliases at the start. | That one also needs it to be there still. | `an_alias_that_must_exist_cannot_be_removed_twice` |
 | CSV took `9007199254740993.5` for a whole number | It was read as a double. | Its decimals are looked at too. | `a_fraction_that_is_sent_as_a_string_is_not_cut_off_either` |
 
-Each test failed without its fix, and the script holds. `a_flat_object_is_searched_by_key_or_whole_and_adds_no_fields` had required the old `exists`, and now requires what OpenSearch answers.
+Each test failed without its fix.
 
-**What it cost.** A gateway of `de33e19` answers that `exists` as before, and a query that relied on it must name a key with a value. Fields that exist or are restored keep their `copy_to`, but `PUT /index` under an older template with one gets the 400.
-A `copy_to` is not checked again if its target's object is mapped as nested later.
+**What it cost.** Fields that exist or are restored keep their `copy_to`, but `PUT /index` under an older template with one gets the 400. A `copy_to` is not checked again if its target's object is mapped as nested later.
+
+## What is still open
+
+**The fix for `exists` was undone.** A tester of it found that during an upgrade, old and new gateways gave two answers under one point in time, and a scroll ended after 10 of its 30 hits (`upgrade_changes_exists_in_a_flat_object.py`).
+That is worse than the difference. A cure must keep the old meaning for whatever began before version 7, which was not built. Its test is expected to fail, and so the first script fails too.
+
+The same tester reached the other three by other spellings, for which no fix was tried: a pattern with `must_exist` that fits an alias just removed, a `copy_to` that names the nested object itself,
+and a fraction of over 15 digits with an exponent. `three_corners_remain.py` is expected to fail.
