@@ -91,7 +91,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--opensearch", default="http://127.0.0.1:9200", metavar="URL")
     # Off, since it replaces what a test expects. Give it for a new OpenSearch. There is no gain to measure. See
-    # journal/every-code-point.md.
+    # journal/features/every-code-point.md.
     parser.add_argument("--record", action="store_true", help=f"write the checksums of OpenSearch's words to {RECORD.name}")
     options = parser.parse_args()
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """In a bulk, or an import, a first document with the prices 10 and 9.99 is still stored as whole numbers, if the next has a whole price.
 
-Promised: journal/t-a-first-document-lost-its-own-fractions.md: such a document is refused.
+Promised: journal/bugs/t-a-first-document-lost-its-own-fractions.md: such a document is refused.
 Cause: crates/gateway/src/write/targets.rs, `aim`, forgets a round's refusals. The second document maps a `long`, and the next round admits the first.
 Control: the same documents one by one, where the first gets its 400.
 """

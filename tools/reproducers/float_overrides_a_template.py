@@ -2,7 +2,7 @@
 """A dynamic template for whole numbers whose type keeps fractions (`double`, `keyword`) is passed over if a later value has one.
 
 The field becomes a `float`: sums and terms are wrong for good, and a document that the last release took gets a 400.
-Promised: dynamic templates are as in OpenSearch; journal/t-a-first-document-lost-its-own-fractions.md is only about whole types.
+Promised: dynamic templates are as in OpenSearch; journal/bugs/t-a-first-document-lost-its-own-fractions.md is only about whole types.
 Cause: crates/source/src/dynamic.rs, `map_if_unknown`: `may_be_fractional` no longer asks whether the template's type is a whole one.
 Control: the same fields, mapped by a first document without the fraction.
 """

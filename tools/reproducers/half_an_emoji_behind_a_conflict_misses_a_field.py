@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A patch with half an emoji that follows a failed write of its document, and is on its way as the upgrade is finished, is taken without mapping that document's fields.
 
-Promised: once an index maps unknown fields again, a patch maps those of its whole document; journal/t-half-an-emoji-is-refused.md: "and likewise a patch".
+Promised: once an index maps unknown fields again, a patch maps those of its whole document; journal/bugs/t-half-an-emoji-is-refused.md: "and likewise a patch".
 Cause: `survey_patched` (crates/gateway/src/write/patched.rs) drops the refusal of version 6 if `may_meet_another`, and the partition goes by version 7.
 Control, in the same run: the same patches without the failed write.
 """

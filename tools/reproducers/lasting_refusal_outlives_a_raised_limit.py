@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A document with a new field is refused for too many nested objects, with an `_epoch` after that limit was raised.
 
-Promised: API.md: `_epoch` is "the epoch in which the write was decided"; journal/t-a-refusal-was-older-than-its-epoch.md.
+Promised: API.md: `_epoch` is "the epoch in which the write was decided"; journal/bugs/t-a-refusal-was-older-than-its-epoch.md.
 Cause: `Discovery::can_never_fit` takes this fault for one that nothing can lift, so the batch has no grounds (crates/gateway/src/write/targets.rs).
 But `index.mapping.nested_objects.limit` can be raised. Control: the same document without a new field, which its partition judges.
 """

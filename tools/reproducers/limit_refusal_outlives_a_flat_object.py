@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A document is refused for too many fields, with an `_epoch` after its object was mapped as a `flat_object` and the same document was taken.
 
-Promised: API.md: `_epoch` is "the epoch in which the write was decided"; journal/e40-a-refusal-for-a-limit-was-older-than-its-epoch.md.
+Promised: API.md: `_epoch` is "the epoch in which the write was decided"; journal/bugs/e40-a-refusal-for-a-limit-was-older-than-its-epoch.md.
 Cause: `may_have_made_room_since` (crates/coordinator/src/catalog/rules.rs) looks for disabled objects, but not for flat ones.
 Control: the object is mapped as disabled.
 """

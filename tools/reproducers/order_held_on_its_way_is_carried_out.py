@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An order that is held up between the command and a gateway is still carried out late, and undoes a later one.
 
-Promised: journal/t-a-late-order-removed-a-new-node.md; the commit's "carry out no order that comes late".
+Promised: journal/bugs/t-a-late-order-removed-a-new-node.md; the commit's "carry out no order that comes late".
 Cause: crates/coordinator/src/client.rs, `order`: the roster's version is the gateway's when the order arrives, and the command names none.
 The link here takes 20 ms for the end of a connection to follow its data, as one of a round trip does after a retransmission.
 Control: the link drops what it held.

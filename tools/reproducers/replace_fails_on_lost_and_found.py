@@ -2,7 +2,7 @@
 """If `data/NAME` is the root of an ext4 disk, `cluster replace` still fails, and leaves the node stopped and part of its files deleted.
 
 Such a disk has a `lost+found` that only root may read. Run as root, this script gives its commands to the user 65534.
-Promised: journal/t-replace-did-not-replace.md: "It empties that directory and leaves it, so a mount point or a link stays."
+Promised: journal/bugs/t-replace-did-not-replace.md: "It empties that directory and leaves it, so a mount point or a link stays."
 Cause: crates/epochal/src/cluster/directory.rs, `empty`, stops at the first entry that it cannot remove. CONTROL=1 has no `lost+found`.
 """
 from rig import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On a slow link, a gateway's small writes queue behind a large document that another client gets back.
 
-Promised: CHANGELOG.md: small writes do not queue behind their node's downloads (journal/e34-small-writes-queued-behind-feeds.md).
+Promised: CHANGELOG.md: small writes do not queue behind their node's downloads (journal/bugs/e34-small-writes-queued-behind-feeds.md).
 
 Cause: `ReadResults` is asked with `Hedge::Late` (gateway/src/write/batch.rs), on the connection of the small slices, and
 in all three zones once it is late. It has the source of an update that asks for it. (A small write's results go through

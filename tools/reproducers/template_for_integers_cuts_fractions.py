@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Under the usual dynamic template that maps whole numbers as `integer`, a first document of `[10, 9.99]` still loses its fractions.
 
-Promised: journal/t-a-first-document-lost-its-own-fractions.md, whose only exception is a template that asks for the type whatever the value.
+Promised: journal/bugs/t-a-first-document-lost-its-own-fractions.md, whose only exception is a template that asks for the type whatever the value.
 Cause: crates/source/src/dynamic.rs, `map_if_unknown`, watches a field only if its type is spelled `long`, and only for JSON numbers.
 Control: without the template, the document is refused.
 """

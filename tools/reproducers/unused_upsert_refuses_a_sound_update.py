@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An `upsert` that is not stored gets a sound update refused. The last release took the first three.
 
-Promised: journal/t-an-unused-upsert-chose-a-type.md; CHANGELOG: a new field is not "typed by an `upsert` that is not stored".
+Promised: journal/bugs/t-an-unused-upsert-chose-a-type.md; CHANGELOG: a new field is not "typed by an `upsert` that is not stored".
 Cause: crates/gateway/src/write/targets.rs, `admit`, still reads both sources, and fails the write on the error of either.
 Control: each update without its unused half.
 """

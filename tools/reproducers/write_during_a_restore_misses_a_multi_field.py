@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A document that a client writes during a restore is never found by a multi-field that the index had when it was backed up.
 
-Promised: docs/operations.md: "Clients may write meanwhile"; journal/t-a-write-during-a-copy-was-never-found.md: "Mapped fields can be written".
+Promised: docs/operations.md: "Clients may write meanwhile"; journal/bugs/t-a-write-during-a-copy-was-never-found.md: "Mapped fields can be written".
 Cause: crates/epochal/src/backup/restore.rs, `mappings`: the index goes through its earlier mappings, which lack the multi-field. Gateways refuse only
 a key that is unknown, and its parent is known.
 Control: the same write after the restore. It passes too if the write is refused.

@@ -90,7 +90,7 @@ fn http_address(bound: SocketAddr, given: Option<&str>, advertised: &str) -> Str
 
 /// With `EPOCHAL_MAX_VERSION`, the node passes for an older build, so that an upgrade can be rehearsed with one binary.
 /// It is unset otherwise, since it keeps the cluster from finishing an upgrade. Set it only in tests and rehearsals.
-/// There is no gain to measure. See journal/rolling-upgrades.md.
+/// There is no gain to measure. See journal/cluster-changes/rolling-upgrades.md.
 fn supported_versions() -> Result<Supported> {
     let Ok(max) = std::env::var("EPOCHAL_MAX_VERSION") else { return Ok(Supported::BUILD) };
     let newest = max.parse().ok().map(ClusterVersion).filter(|&max| Supported::BUILD.check("it", max).is_ok());

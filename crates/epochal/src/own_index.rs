@@ -28,7 +28,7 @@ const MAX_STALENESS: Duration = Duration::from_secs(5);
 pub struct FillOptions {
     // Gains a restore or a copy of any length before the upgrade to cluster version 7 is finished, in one write for each
     // document. Off, since it would undo clients' deletes. Give it when the index has no such clients. See
-    // journal/t-a-long-copy-undid-deletes.md.
+    // journal/bugs/t-a-long-copy-undid-deletes.md.
     /// Promise that no client deletes documents meanwhile. Only a cluster whose upgrade is unfinished needs this
     #[arg(long)]
     no_deletes_meanwhile: bool,

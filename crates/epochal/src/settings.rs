@@ -34,7 +34,7 @@ pub struct Options {
     settings: Settings,
     // Never read from the file, which outlives the first start: a wiped coordinator must not found a second cluster.
     // Off, since nodes that have lost their disks would start an empty cluster. Give it once, to get a new one; there
-    // is no gain to measure. See journal/launcher.md.
+    // is no gain to measure. See journal/operations/launcher.md.
     /// Found a new cluster, and lay it out once N nodes have joined. For coordinators, on their first start only
     #[arg(long, value_name = "N")]
     found: Option<NonZeroUsize>,
@@ -42,13 +42,13 @@ pub struct Options {
     sets: Sets,
     // Gains a start while a member is down. Off, since a member cannot tell alone that its disk is an older copy. Give
     // it when a zone stays down and you know that this disk is the latest. The time that it saves was not measured. See
-    // journal/coordinator-recovery.md and journal/c18-a-restart-while-a-zone-is-down.md.
+    // journal/replication/coordinator-recovery.md and journal/bugs/c18-a-restart-while-a-zone-is-down.md.
     /// Start a coordinator although this seed is down. Acknowledged writes can be lost if --dir is an older copy
     #[arg(long, value_name = "HOST:PORT")]
     without_seed: Option<String>,
     // Gains a node its name back at a former address. Off, since an old machine that returned would oust a successor
     // that is only down. Give it once that successor is gone for good. There is no gain to measure. See
-    // journal/c10-an-old-machine-ousted-its-successor.md.
+    // journal/bugs/c10-an-old-machine-ousted-its-successor.md.
     /// With an empty --dir, at an address that was replaced: the node that replaced it is gone for good, so take its name
     #[arg(long)]
     take_back: bool,

@@ -31,7 +31,7 @@ pub struct Host {
     pub(crate) memory: usize,
     // Off until the program finds a worker for each of several cores, as it does without `--threads`. It turns on
     // spreading, which took the median search from 14.2 ms to 12.9 at 40 million listings
-    // (journal/where-a-search-waits.md), and allows speculative reads (journal/speculative-reads.md). Both spend CPU
+    // (journal/scale/where-a-search-waits.md), and allows speculative reads (journal/scale/speculative-reads.md). Both spend CPU
     // that nodes on one machine would take from each other, so it is for a node with a machine to itself.
     pub(crate) has_own_cores: bool,
     pub(crate) versions: Supported,

@@ -251,8 +251,8 @@ fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
     let tags = index.schema.find("tags").expect("the benchmark's mapping has it").0;
     // These three are off, so that a run is the baseline. Set one to see what it gains, or all to be nearest to a
     // cluster that names its filters. `COMMON_FILTERS` took a search for `vintage` from 2,269 µs to 1,539
-    // (journal/copying-filters.md). `WEIGHTED` saved about 3% of the CPU (journal/weighted-signatures.md). `FORECAST`
-    // took the busiest of 15 groups from 1.61 times the mean to 1.22, in a model (journal/dealing-out-words.md).
+    // (journal/search/copying-filters.md). `WEIGHTED` saved about 3% of the CPU (journal/search/weighted-signatures.md). `FORECAST`
+    // took the busiest of 15 groups from 1.61 times the mean to 1.22, in a model (journal/search/dealing-out-words.md).
     let names_filters = std::env::var_os("COMMON_FILTERS").is_some();
     for (tag, _) in market.workload.corpus.hot_tags.iter().filter(|_| names_filters) {
         index.mark_filter(&Term::new(tags, tag.as_bytes()), 0);

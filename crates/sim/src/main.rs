@@ -19,7 +19,7 @@ struct Arguments {
     #[arg(alias = "most-failures")]
     max_failures: usize,
     // Off, since it runs one seed at a time. Give it to follow one that failed. There is no gain to measure. See
-    // journal/simulation.md.
+    // journal/testing/simulation.md.
     /// Run them one by one, and print what the nodes log, what befalls them and what the clients do.
     #[arg(long)]
     log: bool,

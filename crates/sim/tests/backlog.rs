@@ -20,7 +20,7 @@ async fn write_heavy(cluster: &Cluster, bytes: usize) {
 }
 
 /// Applying waits until flushes have made up for the large one twice over. See
-/// journal/a-large-epoch-stalls-writes-behind-a-backlog.md.
+/// journal/bugs/a-large-epoch-stalls-writes-behind-a-backlog.md.
 #[test]
 #[should_panic(expected = "a call was not served, with only nodes {} out of action")]
 fn a_small_write_is_served_after_a_large_one_though_flushes_are_far_behind() {

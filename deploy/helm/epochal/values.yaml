@@ -15,13 +15,13 @@ zones:
 zoneLabel: topology.kubernetes.io/zone
 
 # True for the first start only. Nodes with empty volumes then start a new cluster, which they must never do again.
-# That is why it is off. There is no gain to measure. See journal/packaging.md.
+# That is why it is off. There is no gain to measure. See journal/operations/packaging.md.
 found: false
 # With `found`: the new cluster begins above this epoch, such as the one that `epochal salvage` has printed.
 afterEpoch: 0
 # The zone (a, b or c) whose seed is down, for one start of another seed without it. That can lose writes: see docs/kubernetes.md.
 # So it is off until a zone stays down and a seed must start. The time saved was not measured. See
-# journal/coordinator-recovery.md.
+# journal/replication/coordinator-recovery.md.
 withoutSeed: ""
 
 security:
@@ -29,7 +29,7 @@ security:
   secretName: ""
   # No TLS and no keys: whoever reaches a pod can read, change and delete everything.
   # So it is off, but for a network where everybody is trusted. It saves 4% to 5% of the CPU. See
-  # journal/closed-by-default.md.
+  # journal/operations/closed-by-default.md.
   insecure: false
 
 # Each pool is a StatefulSet in each zone, and takes from `defaults` what it does not say.

@@ -24,12 +24,12 @@ const SHORT_PATIENCE: u32 = 5;
 #[derive(Parser)]
 struct Cli {
     // Lets a debug build be judged, as in CI. Off, since fixed cases find nothing new. The time saved was not measured.
-    // See journal/requests-that-multiply.md.
+    // See journal/overload/requests-that-multiply.md.
     /// A few fixed cases, with five times the patience, for a debug build
     #[arg(long, conflicts_with = "minutes")]
     short: bool,
     // Gains a run on many cores, where the bystander alone passes for work. Off, since it leaves a check out. Give it
-    // only beside a run on four. See journal/e4-the-bystander-passed-for-work-after-a-timeout.md.
+    // only beside a run on four. See journal/bugs/e4-the-bystander-passed-for-work-after-a-timeout.md.
     /// It is no finding if the nodes stay busy after a read has timed out
     #[arg(long)]
     allow_busy: bool,

@@ -32,7 +32,7 @@ struct Cli {
     #[arg(long, value_delimiter = ',', value_parser = clap::builder::PossibleValuesParser::new(ROWS.map(|row| row.name)))]
     rows: Vec<String>,
     // Lets a debug build on a busy machine be judged, as in CI. Off, since it checks no latency. The time saved was not
-    // measured. See journal/fault-table.md.
+    // measured. See journal/testing/fault-table.md.
     /// A small cluster, light load and brief faults. Judges everything but milliseconds
     #[arg(long)]
     short: bool,

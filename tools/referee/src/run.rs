@@ -65,7 +65,7 @@ pub struct Options {
     #[arg(long)]
     pub wait_for_refresh: bool,
     // Off, since the main job sends no keys. Give it to measure what they cost, which is 22 bytes each in the
-    // coordinator. See journal/millions-of-keys.md.
+    // coordinator. See journal/writes/millions-of-keys.md.
     /// Send each request of edits with an Idempotency-Key of its own, as a client that retries would.
     #[arg(long)]
     pub idempotency_keys: bool,

@@ -105,7 +105,7 @@ pub struct Extras {
     pub catalogue: usize,
     // The next four each check the promises under one more strain. They are off, since each changes what a seed does
     // and what a run needs; give one after a change to what it strains. What they add was not measured. See
-    // journal/bugs-found.md for what they found, and journal/e5-checks-that-were-lenient.md.
+    // journal/testing/bugs-found.md for what they found, and journal/bugs/e5-checks-that-were-lenient.md.
     /// Add or remove a node just before each fault. With --urls, somebody else must
     #[arg(long)]
     pub moves: bool,

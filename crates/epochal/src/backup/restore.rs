@@ -19,7 +19,7 @@ pub struct Options {
     /// The directory that `epochal backup` wrote
     from: PathBuf,
     // Finds a damaged backup before it is needed, in 0.2 s for a million listings. Off, since it restores nothing. Use
-    // it after making or moving a backup. See journal/backups.md.
+    // it after making or moving a backup. See journal/operations/backups.md.
     /// Only check that the backup is whole. This needs no cluster
     #[arg(long)]
     check: bool,

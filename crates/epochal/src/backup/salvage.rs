@@ -51,7 +51,7 @@ pub struct Options {
     #[arg(required = true)]
     from: Vec<PathBuf>,
     // Gains a backup of what is left. Off, so that the operator first reads what would be lost. Give it when the lost
-    // disks will not return. There is no gain to measure. See journal/two-lost-disks.md.
+    // disks will not return. There is no gain to measure. See journal/repair/two-lost-disks.md.
     /// Write the backup, although acknowledged writes may be missing from it. Without this, only say what is left
     #[arg(long)]
     accept_loss: bool,

@@ -59,7 +59,7 @@ pub enum Command {
         names: Vec<String>,
         // Gains a restart without waiting for the other zones; the time saved was not measured. Off, since with two
         // zones short there is no majority. Give it when the cluster is stopped anyway, or an outage will do. The
-        // launcher's entry is journal/launcher.md, which does not discuss this flag.
+        // launcher's entry is journal/operations/launcher.md, which does not discuss this flag.
         /// Go on although another zone is not whole, so that requests will fail
         #[arg(long)]
         force: bool,

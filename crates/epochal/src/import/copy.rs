@@ -35,19 +35,19 @@ pub struct CopyOptions {
     skip_unsupported: bool,
     // Lets the operator choose the definition. Off, since it writes over documents in an index that exists. Give it
     // after creating the index from an edited `--save-definition`. There is no gain to measure. See
-    // journal/a14-import-lost-documents.md.
+    // journal/bugs/a14-import-lost-documents.md.
     /// Copy only the documents, into an index that you have made. They replace those that it had with their ids
     #[arg(long, requires = "from", conflicts_with_all = ["check", "save_definition", "skip_unsupported"])]
     documents_only: bool,
     // Gains a copy by a user who may only read. Off, since acknowledged writes could be left out. Give it once the
     // source's writers have stopped and it has been refreshed. There is no gain to measure. See
-    // journal/t-a-copy-missed-unrefreshed-writes.md.
+    // journal/bugs/t-a-copy-missed-unrefreshed-writes.md.
     /// Do not refresh the source first, for want of the right. Writes since its last refresh are then left out
     #[arg(long, requires = "from")]
     no_refresh: bool,
     // Gains a copy of what the source still has. Off, since fields would be lost in silence. Give it when you can do
     // without them, or will write them again. There is no gain to measure. See
-    // journal/t-a-copy-lost-fields-left-out-of-the-source.md.
+    // journal/bugs/t-a-copy-lost-fields-left-out-of-the-source.md.
     /// Copy an index whose mapping leaves fields out of _source. Those fields are lost
     #[arg(long, requires = "from")]
     partial_source: bool,

@@ -47,7 +47,7 @@ pub struct Options {
     id_field: Option<String>,
     // Gains the good documents of a file that begins with bad ones. Off, since such a start mostly means a wrong format
     // or mapping. Give it when you know that it does not. There is no gain to measure. The entry on imports is
-    // journal/backups.md, which does not discuss this flag.
+    // journal/operations/backups.md, which does not discuss this flag.
     /// Go on even if the first 100 documents all fail
     #[arg(long)]
     keep_going: bool,

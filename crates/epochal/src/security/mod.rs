@@ -34,18 +34,18 @@ const API_KEYS: &str = "api-keys";
 #[serde(default, deny_unknown_fields)]
 pub struct Security {
     // Gains encryption and keys, for 4% to 5% more CPU. Off, since it needs certificates, and a node without it stays
-    // on loopback. Turn it on to listen anywhere else. See journal/closed-by-default.md.
+    // on loopback. Turn it on to listen anywhere else. See journal/operations/closed-by-default.md.
     /// This host's folder from `epochal secrets`. Nodes then use mutual TLS, and clients HTTPS and API keys
     #[arg(long, value_name = "DIR")]
     pub secrets: Option<PathBuf>,
     // Saves making certificates, and the 4% to 5% of the CPU that TLS takes. Off, since it lets anybody in. Turn it on
-    // only in a network where everybody is trusted. See journal/closed-by-default.md.
+    // only in a network where everybody is trusted. See journal/operations/closed-by-default.md.
     /// Listen beyond loopback without --secrets. Whoever reaches a port can read, change and delete everything
     #[arg(long, conflicts_with = "secrets")]
     #[serde(skip_serializing_if = "Not::not")]
     pub insecure: bool,
     // Saves about 1% of the CPU, which is within the noise of the runs. Off, since clients then need no key. Turn it on
-    // behind a proxy that alone can reach the port. See journal/closed-by-default.md.
+    // behind a proxy that alone can reach the port. See journal/operations/closed-by-default.md.
     /// Keep TLS between nodes, but serve clients plain HTTP without keys, as behind a proxy that sees to both
     #[arg(long, requires = "secrets")]
     #[serde(skip_serializing_if = "Not::not")]

@@ -51,7 +51,7 @@ impl Watermarks {
     ///
     /// Speculation takes 2 to 3 ms, or a sixth, off the median search between machines. It starts off, since each edit
     /// then waits about 15 ms longer, and turns itself on only where the conditions below say that it pays. See
-    /// journal/speculative-reads.md.
+    /// journal/scale/speculative-reads.md.
     pub(super) fn wanted_notice(&self) -> Duration {
         let round = *self.mean_round.lock();
         // Where nodes share a machine, reads that set out one by one would cost the CPU that waves are there to save.

@@ -1,52 +1,0 @@
-# Differences from OpenSearch that looked like wrong counts, and the order of ties
-
-> **In short.** Each of the counts that differed here was OpenSearch's fault, as it showed by disagreeing with itself. Ties stay newest first, since its order would double the work of a category page.
-
-## Counts inside aggregations
-
-**The problem.** One run of [the comparison](../tools/differential/README.md) had shown another count in a `filter` aggregation than OpenSearch's, and
-nobody had made sure why. A wrong count would be the worst kind of bug, so we ran 96,000 more searches from eight seeds. Seventeen differed, and eleven of those in counts or buckets.
-
-**How we told who was wrong.** Agreement between two servers proves little about a third case, so each time we asked OpenSearch the same question in another way.
-
-| What differed | Times | The other way | Verdict |
-| --- | --: | --- | --- |
-| Buckets two levels inside the `missing` of an unmapped field | 8 | `filter` with `match_all`, which has the same documents | OpenSearch then agreed with us. Before, it had put documents inside a bucket whose own count was 0. |
-| A `date_histogram` of no matches, to which it gave one empty bucket | 3 | With `search.max_aggregation_rewrite_filters` at 0 | It then agreed with us. |
-| No highlight for a `wildcard` without `*` or `?` | 1 | Without the phrase beside it, or with a `?` | It then marked the word, as we do. |
-| Both refused a query string, in other words | 3 | | The generator had taken `AND` from a licence for a word. |
-| We refused five phrase prefixes of 1,000 expansions each | 2 | | That is our documented limit. |
-
-Our first guess for the eight was the short cut of the second row, since most had a `date_histogram`. Turning it off changed none of them. OpenSearch's source
-then showed the cause: for an unmapped field, `missing` tells the aggregations inside it that they will never be asked for anything, and some then keep one set of buckets for all their parents.
-
-**The count in the `filter`** was most likely ours, and has been right since `57056fc`: inside a filter, boosts were dropped before a query string's `minimum_should_match` was applied.
-The request was not kept, and a seed names a run only until the repository's prose changes, so it cannot be replayed. But none of the 96,000 differed in a filter's own count.
-
-## With all the new features
-
-[Another 139,000 searches](../tools/differential/README.md#the-last-runs) found two mistakes of ours in new code, and two more differences that looked like wrong answers.
-
-- **A `cardinality` of 10, where OpenSearch said 27.** The search had a `min_score` and 22 hits, so 27 was impossible, and its own `terms` gave 10 buckets.
-- **A lower score for `only t` with a `slop`.** OpenSearch scores `["did the", "only takes the"]` above the same values in the other order, and we do not. Lucene's cursor for the second word
-  comes from the earlier value, and so meets the occurrence twice. Within one value we copy that, and agree.
-
-Two answers were wrong without the comparison seeing it, since it never asked: `docvalue_fields` left out `_id`, which is all that Magento reads of a hit, and the keys inside a `flat_object`.
-The first was found by sending such a request to both servers by hand, and the second by a YAML test.
-
-## Ties
-
-Four of OpenSearch's YAML tests fail only because they expect hits with equal scores to come oldest first. Ours come newest first, since a pass counts from the
-newest postings and ranks those as it goes. Queries that give every match one score could be sorted by `_doc` with a few lines at the gateway, so we measured that,
-on 3 million documents in one process of a debug build (medians of 15, from `profile`):
-
-| Query | Newest first | Oldest first |
-| --- | --: | --: |
-| `match_all` | 288 µs | 399 µs |
-| A keyword | 181 µs | 370 µs |
-| A range | 496 µs | 979 µs |
-| Two filters | 536 µs | 912 µs |
-| Three keywords and a range | 3,198 µs | 5,245 µs |
-
-That is 1.4 to 2 times the work for every category page, to copy an order that OpenSearch does not promise and that its own merges change. We kept ours, and those tests fail.
-Reordering ties only when all the matches fit on one page would have passed them for nothing, but the order would then depend on `size`.

@@ -1,40 +1,0 @@
-# E4: Costly searches got other clients' cheap ones refused
-
-**How it showed.** While 120 clients flooded the groups, half to two thirds of a bystander's searches got a 429 (`tools/reproducers/costly_searches_get_others_refused.py`).
-It came with [the cure for bursts of steps](e4-bursts-of-steps-held-the-workers.md), since which the scheduler sees their line.
-
-**The cause.** A replica refused whichever step came while its line was too long, and a step did not say whose it was. Nor did the gateway's note of a refusal, by which it refuses others for 5 ms without asking.
-
-**The fix.** A step carries its *origin*: a digest of its gateway and API key, and one of the shape of its search (`gateway/src/read/origin.rs`). Probes inherit it. The scheduler adds up the work that each has had done or has in hand.
-Going up from the least, all are light until they have a third of the work together (`replica/src/group/scheduler/shares.rs`). Where the line is long, a light step is taken on and goes first.
-
-A first version gave the spared steps one budget between them. A flood that looked light at first used it up, and the bystander still got a 429 now and then. The bar now depends only on those who are lighter.
-
-**The tests.** `a_flood_through_one_gateway_gets_no_search_through_another_refused` in the simulation, and the scheduler's four that begin with `a_flood_`. In release builds the reproducer's bystander was refused
-in none of four runs, and in none of two more where it used the flood's own gateway and index.
-
-**What it cost.** Up to ten bytes in each step, from cluster version 7. Until an upgrade is finished, all steps have one origin and are treated alike. Each step takes the scheduler's lock once more, which was not measured.
-
-Clients that share a gateway and a key, and send searches of one shape, cannot be told apart. And a gateway that is itself overloaded still refuses all its clients alike, [as it always has](../docs/overload.md#when-requests-are-refused).
-
-## Attacked
-
-**A flood passed for light by giving each search a new shape,** as with clauses that match nothing. Its steps then stood in one line with those of a light client, ahead of all others. Beside the reproducer's flood, varied so,
-a cheap search through another gateway took 0.97 s at the median, and 0.04 s beside the plain one. That was a debug build on four busy cores.
-
-Light clients now have a line of their own, ahead of light shapes, and after three spared steps another has a turn. The same search then took 0.06 s. `a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_a_light_client` and
-`steps_that_are_spared_leave_turns_to_the_others` each failed without its part. The story above failed when steps had no origin.
-
-Such a flood is still taken on by the groups, and times out where a plain one is refused. Searches that share its gateway and its key wait with it, 1.5 s at the median, and a few got a 429.
-**That is open,** and `tools/reproducers/new_shapes_hold_up_cheap_searches.py` shows it.
-In five runs of a debug build on four cores, they took 0.7 to 2.1 s at the median, and in one run four were refused.
-
-**A line for shapes that have proved cheap was tried, and not kept.** It spared a shape whose passes took under a third of the mean one, ahead of light shapes. Each of two forms had three runs of a debug build.
-
-| A shape's first pass was expected to take | The cheap searches' median | Refused in each run |
-| --- | --- | --- |
-| As much as the mean pass | 0.08 to 0.19 s | 29, 7 and 6 |
-| As much as its brief steps, as now | 0.10 to 0.17 s | 0, 21 and 0 |
-
-So the wait was gone, but there were more 429s than before. The likely cause is that a shape can prove itself only by a pass that is taken on, and until then looks like the flood's. That was not traced.
-A cure would have to judge a new shape before it has run, as by the lengths of its lists.

@@ -1,68 +1,0 @@
-# Twelve nodes on one machine: where the time went
-
-> **In short.** Where nodes share cores, they use batch scheduling, keep few segments, map them in huge pages, and ask a second replica only if the
-> first is silent.
->
-> **Since then.** These figures are of the first search. Epochs [are longer](fewer-packets.md#what-was-changed), rounds of the watermark
-> [are spaced out](reads-in-waves.md) after all, and flushes [rest](writing-less.md#out-of-the-tail) in place of a random delay.
-
-**The problem.** The first version spent about 2.8 ms of CPU for each search and its 2.4 edits at 10 million listings,
-where the peak allows about 1.1. A profile of the running cluster put a third of that in searching the groups, a quarter
-in the kernel, 14% in applying edits and 10% in the allocator. [Searching](where-covered-values-live.md),
-[planning](search-plan.md) and [edits](cost-of-an-edit.md) have their own entries. This one has the rest.
-
-**How far to trust the figures.** The 32-core machine is virtual, and its speed drifted by up to a factor of two within
-minutes. A dependent read from memory took 330 to 550 ns on it. Only pairs that were alternated mean much, and none of
-these is more than three pairs. [The benchmarks](../results/benchmarks.md) have the one careful comparison.
-
-## Settings, each alternated with the default
-
-Six nodes on 8 cores, 4 million listings, 5,000 searches a second, 10 s a run, one machine for each row. The first pair
-of each is left out, as it came straight after the load. The figures are cores in use, user and system together.
-
-| Change | Without | With | Kept |
-| --- | --- | --- | --- |
-| Batch scheduling, so that a waking thread does not preempt | 5.53, 5.15 | 4.75, 4.77 | Yes. Search p99 also fell, from 69 and 27 ms to 22 and 16. |
-| A connection handles requests for 1.5 ms before it sends, not 0.25 | 5.03, 4.80 | 4.67, 4.79 | Yes, as 1 ms |
-| Epochs every 3 ms whatever the load, not up to 25 ms | 5.35, 4.59 | 5.54, 5.31 | No. It halves an edit's p50 (21 to 10 ms), for up to 15% more CPU. |
-| Epochs up to 60 ms | 5.55, 5.57 | 5.17, 5.03 | No. It doubles an edit's p50. |
-| One worker thread a node, not two | 4.57, 4.55 | 3.99, 3.89 | No. It is cheapest, but p99 tripled and doubled. |
-| Watermark rounds 2 ms apart, not 0.5 | 6.11, 5.37 | 5.64, 5.29 | No. It adds up to 2 ms to the median for little. |
-| Let other tasks run before a connection flushes | 6.35, 5.84 | 5.82, 5.97 | No: noise. |
-
-The losers were settings or a few lines, and were not committed.
-
-## The larger changes
-
-**Five segments, not twelve.** Each step looks its terms up in every segment, at a few cache misses each, so the merge
-policy that wrote least was costing every search. On one thread, merging 13 segments into 3 cut a search from 931 to
-613 µs, and from 1,133 to 632. In the cluster, at 10,000 searches a second, CPU went from 18.6 cores to 14.4 and 16.3,
-and p99 from 35 ms to 13 and 12. That was not alternated, and the machine was getting faster at the time. The disk
-wrote 230 MB/s at 16,000 searches a second and 370 at 21,000.
-
-**A stack of freed blocks in front of mimalloc.** One instruction, following mimalloc's free list, was 7% of all CPU:
-it uses a whole page before any freed block, so each allocation was a cache miss. glibc took 14% in all and tcmalloc
-12%. jemalloc took about 5%, but needs `make` to build. With a last-in-first-out stack for each thread and size, the
-allocator's share fell from 12% to about 5%. At 9,000 searches a second, p99 went from 72 and 47 ms to 45 and 38, and
-CPU from 19.2 and 19.6 cores to 19.5 and 18.3. It is 130 lines of unsafe code for a modest gain, and should go if a
-library does as well.
-
-**Huge pages for segments.** Written in aligned steps of 2 MiB, a file is cached and mapped in huge pages. In a small
-test a dependent read fell from 530 and 547 ns to between 325 and 346. It was not measured apart in the cluster.
-
-**Hedging only past silence.** A request that was 20 ms late used to go to a second replica. Near capacity that adds
-load just when there is too much. Now the replica is pinged first, and a second one is asked at 20 ms only if it is
-silent, and at 80 ms if it is merely busy. **Flushes are staggered** at random, as all replicas otherwise reach their
-limit in the same epoch. Both were reasoned from timelines, and not measured apart.
-
-## Wrong guesses
-
-- **That the disk would be the limit.** A first `dd` gave 218 MB/s, and formats were squeezed to fit. It was the cost of
-  first touching a virtual disk's blocks: loading later wrote 670 MB/s.
-- **That messages would cost more than intersections.** Sending and receiving are about 11% of the CPU. Waiting for
-  memory inside searches is three times that.
-
-## What is left, at 21,000 searches a second
-
-Searching the groups 35%; system calls 22%; the gateway's HTTP, planning and sending 16%; applying edits 12%; fetching
-documents 4%. (The second and third overlap.)
