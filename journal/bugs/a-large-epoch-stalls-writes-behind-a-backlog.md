@@ -38,6 +38,6 @@ Not tried: to flush many waiting memtables as one, with one commit. That would s
 
 ## The test
 
-`a_small_write_is_served_after_a_large_one_though_flushes_are_far_behind`, in `crates/sim/tests/backlog.rs`, is expected to fail. With every node in action and a backlog of some 600 memtables, one write adds nearly 300, and the next epoch waits for 10 s.
+`a_small_write_is_served_after_a_large_one_though_flushes_are_far_behind`, in `testing/sim/tests/backlog.rs`, is expected to fail. With every node in action and a backlog of some 600 memtables, one write adds nearly 300, and the next epoch waits for 10 s.
 
 It has not been shown on real processes. Their memtables are thousands of times as large, so an epoch is far fewer of them. And E4's fix lets small records pass there for a quarter of a memtable, while in these runs hardly any record counts as small.

@@ -2,8 +2,8 @@
 
 **How it showed.** A node came back at an address that another had just had, or a name server gave an old record. A member was then a
 majority by itself, and old data was served as fresh. A batch was sealed with one copy. A dead node was `serving`, and health green.
-See `tools/reproducers/one_member_counts_twice.py`, `tools/reproducers/one_stager_counts_twice.py`,
-`tools/reproducers/dead_node_serves_at_reused_address.py` and `tools/reproducers/swapped_pod_address_is_green.py`.
+See `testing/reproducers/one_member_counts_twice.py`, `testing/reproducers/one_stager_counts_twice.py`,
+`testing/reproducers/dead_node_serves_at_reused_address.py` and `testing/reproducers/swapped_pod_address_is_green.py`.
 
 **The cause.** Calls went to addresses, and every majority counted replies. Nothing said who had answered. A connection that worked was kept
 for good, so a name was never looked up again.
@@ -17,7 +17,7 @@ The introduction goes by the two builds, and not by the cluster version, so it g
 Beside the previous build, a gateway counts a slice only for the node that the reply names, and a leader turns down a batch whose stagers are too
 few. The rounds of an old gateway, and calls to an old node, stay unguarded until that node is upgraded.
 
-**The test.** In `crates/sim/tests/identity.rs`: `a_member_at_anothers_address_is_no_majority_by_itself`,
+**The test.** In `testing/sim/tests/identity.rs`: `a_member_at_anothers_address_is_no_majority_by_itself`,
 `a_slice_is_not_sealed_with_one_copy_that_answers_at_two_addresses`, `a_dead_node_does_not_serve_because_another_has_its_address` and
 `members_that_were_led_to_each_others_addresses_meet_once_the_names_are_right`. Each fails with its check taken out. A third of the random runs
 now reuse and swap addresses between their other faults. With the two checks of `planted/any-peer-believed.patch` taken out, seeds 8, 26 and 33 failed,
@@ -38,7 +38,7 @@ Until then a member of the previous build can still count twice in a round. None
 On `a14b2f4`, `epochal-sim --seeds 0..120` passes, and with `--log` seeds 2 and 5 show their `AddressTaken` faults. This takes the fix out, and stops at seed 2:
 
 ```sh
-SEEDS=200 crates/sim/planted/hunt crates/sim/planted/any-peer-believed.patch
+SEEDS=200 testing/sim/planted/hunt testing/sim/planted/any-peer-believed.patch
 target/planted/target/release/epochal-sim --seeds 0..120 --max-failures 100
 ```
 

@@ -9,7 +9,7 @@ elects a leader with them. The acknowledged write was gone from the log, and the
 **The fix.** Recovery notes where each answer came from. If the best of the three logs says that a machine has been replaced, both rounds are made again, with its successor.
 They are also made again if two machines answered for one seat.
 
-**The test.** `a_member_with_old_seeds_does_not_recover_from_a_machine_that_has_been_replaced`, in `crates/sim/tests/identity.rs`, which failed first.
+**The test.** `a_member_with_old_seeds_does_not_recover_from_a_machine_that_has_been_replaced`, in `testing/sim/tests/identity.rs`, which failed first.
 
 **What it cost.** Such a member now waits for the successor, as it does when the old machine is off. A start reads the registrations in the log twice more. No format or message has changed.
 

@@ -1,8 +1,8 @@
 # A3: one seed passed for a majority
 
 **How it showed.** A member that ran for three seconds with itself as its only seed elected itself and forked the log, and epochs later went
-back. A gateway with one seed served that member's old watermark as fresh. See `tools/reproducers/member_with_one_seed_forks_the_log.py` and
-`tools/reproducers/one_seed_passes_for_a_majority.py`.
+back. A gateway with one seed served that member's old watermark as fresh. See `testing/reproducers/member_with_one_seed_forks_the_log.py` and
+`testing/reproducers/one_seed_passes_for_a_majority.py`.
 
 **The cause.** The size of a majority came from the settings, and nothing compared those with the cluster.
 
@@ -15,7 +15,7 @@ A member whose seeds are in another order is not the seat that its peers mean, s
 through the roster.
 
 **The test.** `a_member_that_is_its_own_only_seed_takes_no_part` and `a_gateway_does_not_take_its_only_seed_for_a_majority`, in
-`crates/sim/tests/identity.rs`, at both cluster versions. Both fail with the checks taken out. Random runs give nodes one seed, or seeds in
+`testing/sim/tests/identity.rs`, at both cluster versions. Both fail with the checks taken out. Random runs give nodes one seed, or seeds in
 another order. Both reproducers hold.
 
 **What it cost.** A member decodes its snapshot and its log twice more as it starts. A gateway that ran with one seed of three no longer serves.

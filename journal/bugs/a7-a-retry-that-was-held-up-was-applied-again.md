@@ -8,7 +8,7 @@ by 15 s, though one proposal can be on its way for 30.
 **The fix.** A write with a key is proposed only within 15 s of its arrival, so that it is sealed within the 45 s or never (`gateway/write/patience.rs`). Time in which nothing is sealed does not count.
 One that has waited for 5 s has its key looked up, and if the coordinator does not know it, may go on for ten minutes. Otherwise it gets a 503. The receipts of changes last as long as their keys.
 
-**The tests.** `a_retry_that_is_held_up_until_its_key_has_expired_is_not_applied_again`, in `crates/sim/tests/keys.rs`, and `a_late_copy_of_a_change_gets_the_outcome_of_the_first`, in `coordinator`.
+**The tests.** `a_retry_that_is_held_up_until_its_key_has_expired_is_not_applied_again`, in `testing/sim/tests/keys.rs`, and `a_late_copy_of_a_change_gets_the_outcome_of_the_first`, in `coordinator`.
 Both failed first. `a_first_attempt_may_be_held_up_for_as_long` is the control.
 
 **What it cost.** One small proposal for each slow write with a key and a `timeout` of over 15 s. Such a write now gets a 503 if it is a retry, or cannot reach the leader, or the cluster is at version 6,

@@ -1,8 +1,8 @@
 # A9: an empty member believed any cluster
 
 **How it showed.** A cluster was founded anew at the same addresses. A gateway that was left over gave it the old watermark, so it never served.
-A node with an old directory was let in, and its documents were served. See `tools/reproducers/empty_member_believes_another_cluster.py` and
-`tools/reproducers/old_clusters_disk_is_served_by_the_new.py`.
+A node with an old directory was let in, and its documents were served. See `testing/reproducers/empty_member_believes_another_cluster.py` and
+`testing/reproducers/old_clusters_disk_is_served_by_the_new.py`.
 
 **The cause.** Clusters were compared only if both sides had one, and an empty disk has none until it registers. A node also took the name that
 came with its registration, without looking at its own. The same gap let an empty member recover from another cluster's log.
@@ -13,7 +13,7 @@ from then on. A registration that is answered with another cluster's name is an 
 the name is looked up again.
 
 **The test.** `a_new_cluster_neither_believes_nor_admits_a_node_that_is_left_of_an_old_one` and
-`an_empty_member_that_is_led_to_another_cluster_takes_neither_its_log_nor_a_place_in_it`, in `crates/sim/tests/identity.rs`. Both fail with the
+`an_empty_member_that_is_led_to_another_cluster_takes_neither_its_log_nor_a_place_in_it`, in `testing/sim/tests/identity.rs`. Both fail with the
 checks taken out. Both reproducers hold.
 
 **What it cost.** A node with an empty directory must reach two members, where one used to do. One that has seen a cluster at its seeds

@@ -7,6 +7,6 @@ and it reported each epoch as sealed. The next leader then sealed another epoch 
 
 **The fix.** That reading reports no events. The check is unchanged, and still hears every member that applies its log.
 
-**The test.** Seed 33, which `crates/sim/tests/seeds.rs` plays. The fix changes no timing, so it is the same run.
+**The test.** Seed 33, which `testing/sim/tests/seeds.rs` plays. The fix changes no timing, so it is the same run.
 
 **What it cost.** Nothing.

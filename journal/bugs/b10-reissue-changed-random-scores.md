@@ -1,7 +1,7 @@
 # B10: A reissue changed random scores
 
 **How it showed.** Splitting a hot term changed the seeded `random_score` of documents that nobody had written, and so what passed a `min_score`:
-`tools/reproducers/splitting_a_term_changes_random_scores.py`.
+`testing/reproducers/splitting_a_term_changes_random_scores.py`.
 
 **The cause.** The score was said to go by `_seq_no`, but hashed the version's seq. Those differ after a reissue, and the groups knew only the seq.
 
@@ -19,7 +19,7 @@ with a `min_score`, in a filter, over a phrase, ids or nested objects, in a `res
 
 ## After a reissue at version 6
 
-**How it showed.** In `tools/reproducers/reissue_after_version_6_changes_scores.py`, all 100 reissued listings changed their scores, and all 200 their places among ties, both before the upgrade and once more after it.
+**How it showed.** In `testing/reproducers/reissue_after_version_6_changes_scores.py`, all 100 reissued listings changed their scores, and all 200 their places among ties, both before the upgrade and once more after it.
 
 **The cause.** Groups know a document that version 6 reissued by its new seq. Version 7 then gave them its `_seq_no`, which they had stopped going by.
 

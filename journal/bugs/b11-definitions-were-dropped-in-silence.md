@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`tools/reproducers/definitions_dropped_in_silence.py` sends eight definitions. Each got a 200, and a search that OpenSearch answers with one hit then found none.
+`testing/reproducers/definitions_dropped_in_silence.py` sends eight definitions. Each got a 200, and a search that OpenSearch answers with one hit then found none.
 
 ## The cause and the fix
 
@@ -44,7 +44,7 @@ A field was taken in place of a template's object, and `{"a.b": []}` did not map
 
 ## Fields of version 6
 
-**How it showed.** `tools/reproducers/fields_of_version_6_keep_old_rules.py`. At version 6, the dotted key above was still a 400, where `de33e19` took it. And a field
+**How it showed.** `testing/reproducers/fields_of_version_6_keep_old_rules.py`. At version 6, the dotted key above was still a 400, where `de33e19` took it. And a field
 that was mapped at version 6 kept both old rules for ever.
 
 **The fix.** At version 6, an object that a template would disable for a dotted key is mapped with `"dynamic": false`. Nodes of both builds take the key, and index

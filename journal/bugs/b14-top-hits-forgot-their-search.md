@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In `tools/reproducers/top_hits_forget_their_search.py`, `top_hits` ignored the search's `rescore` and its named queries, highlighted the
+In `testing/reproducers/top_hits_forget_their_search.py`, `top_hits` ignored the search's `rescore` and its named queries, highlighted the
 bucket's key and the words of a `filter`, and marked nothing under `global`. The inner hits of a `collapse` had no `matched_queries`.
 
 ## The cause
@@ -24,7 +24,7 @@ score alone is rescored, and the inner hits of a `collapse` mark the collapsed v
 
 ## The test
 
-25 new searches in `answers_are_opensearchs`, which fails on the build before the fix. `tools/differential` no longer excuses the `max_score` of an empty page.
+25 new searches in `answers_are_opensearchs`, which fails on the build before the fix. `testing/differential` no longer excuses the `max_score` of an empty page.
 
 ## What it cost
 

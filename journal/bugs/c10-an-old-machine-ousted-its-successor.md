@@ -1,8 +1,8 @@
 # C10: an old machine ousted its successor
 
 **How it showed.** A replaced machine came back with an empty disk, or a removed one came back after its name had been given out again. It
-registered, and the healthy node of that name stopped for good. See `tools/reproducers/old_machine_evicts_its_replacement.py` and
-`tools/reproducers/removed_node_ousts_its_successor.py`.
+registered, and the healthy node of that name stopped for good. See `testing/reproducers/old_machine_evicts_its_replacement.py` and
+`testing/reproducers/removed_node_ousts_its_successor.py`.
 
 **The cause.** An empty directory was always taken for a replacement, and the roster forgot a removed node's address when its name was used again.
 
@@ -13,7 +13,7 @@ A replaced member's old machine could also pass the fence of peers that still ha
 looks at the registrations in the log that it has recovered, and stays out if they say that it was replaced. That case was reasoned, and not seen.
 
 **The test.** `a_replaced_machine_that_comes_back_with_an_empty_disk_is_turned_away` and
-`a_removed_machine_is_turned_away_though_its_name_has_been_given_out_again`, in `crates/sim/tests/identity.rs`. Both fail with the checks taken out.
+`a_removed_machine_is_turned_away_though_its_name_has_been_given_out_again`, in `testing/sim/tests/identity.rs`. Both fail with the checks taken out.
 `the_log_keeps_a_replaced_members_old_machine_out_before_anything_is_committed`, in `coordinator`, has the old member. Both reproducers hold.
 
 **What it cost.** A node that moves or is replaced registers up to a second later, if its former address is silent. A replacement that is started
@@ -21,13 +21,13 @@ while the old process still runs is refused, and must be started again. One rule
 
 ## Attacked
 
-An old machine with an *empty* disk still took the name while its successor was down, as `tools/reproducers/old_machine_takes_the_name_of_a_successor_that_is_down.py` showed.
+An old machine with an *empty* disk still took the name while its successor was down, as `testing/reproducers/old_machine_takes_the_name_of_a_successor_that_is_down.py` showed.
 The cluster sees the same name, address and empty directory as when an operator replaces the successor on the former machine. So only the operator can tell the two apart.
 
 A node with an empty directory now reads the roster before it takes a name that is in use. If its address is among those that this name has replaced, it waits, and logs why.
 A successor that comes back keeps its name. `--take-back` is the operator's word that it will not, and `epochal cluster replace` gives that by itself. A pod keeps its address, so Kubernetes needs nothing.
 
-The test is `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down`, in `crates/sim/tests/identity.rs`. The reproducer failed before, and holds.
+The test is `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down`, in `testing/sim/tests/identity.rs`. The reproducer failed before, and holds.
 
 It cost a flag in one step of the manual. A node that takes a name needs a majority of the members in reach, and waits 250 ms more if one is silent. No message has changed, so it holds at version 6 too,
 though not for an old machine that runs the previous build.

@@ -1,7 +1,7 @@
 # C12: a repartitioning and clients' writes starved each other
 
-**How it showed.** With `--memory 1G`, writes of 100 KB got a 503 throughout a repartitioning (`tools/reproducers/repartitioning_refuses_large_writes.py`). Under 160 edits a second of
-15 KB each, it never ended (`tools/reproducers/repartitioning_never_ends_under_writes.py`).
+**How it showed.** With `--memory 1G`, writes of 100 KB got a 503 throughout a repartitioning (`testing/reproducers/repartitioning_refuses_large_writes.py`). Under 160 edits a second of
+15 KB each, it never ended (`testing/reproducers/repartitioning_never_ends_under_writes.py`).
 
 **The cause.** The transfer was charged to the throttle of large writes, and was never refused by it, so they waited for it. And it waited for small writes, which did not wait for it.
 Every row that is written must be sent too, so once the writes took half of the rate, the cursor fell behind for good.
@@ -11,7 +11,7 @@ that share. And it may always send twice as many bytes as the writes add in rows
 
 A fixed share of the throttle would not have done. Writes that take four fifths of it would have to be cut by half before the cursor gained on them, and would then fail.
 
-**The tests.** `large_writes_do_not_wait_for_a_transfer` and `a_transfer_outruns_writes_that_take_most_of_what_the_memory_allows`, in `crates/sim/tests/repartitioning.rs`. Both failed first.
+**The tests.** `large_writes_do_not_wait_for_a_transfer` and `a_transfer_outruns_writes_that_take_most_of_what_the_memory_allows`, in `testing/sim/tests/repartitioning.rs`. Both failed first.
 `a_transfer_gets_what_the_writes_leave_but_stays_ahead_of_them` has the arithmetic. Both reproducers hold, and the second now ends in 8 s.
 
 Three more loads ran while three nodes of 1G with 30 MB grew to nine: two clients sending bulks as fast as they could, nine patching large documents, and one writing 100 KB twice a second. No write failed, in the

@@ -1,6 +1,6 @@
 # C18: a member that restarts while a zone is down stops everything (open)
 
-**How it shows.** Zone c is down, and b is killed and started again. It waits to hear from c, and a alone is no majority (`tools/reproducers/zone_down_restart.py`, which is expected to fail).
+**How it shows.** Zone c is down, and b is killed and started again. It waits to hear from c, and a alone is no majority (`testing/reproducers/zone_down_restart.py`, which is expected to fail).
 
 **Why three members cannot cure it.** Take two histories, in which a leads at first.
 
@@ -11,7 +11,7 @@
 In both, a has had the same messages at the same times, and b starts with the same bytes. Only one disk has forgotten, so the second is within the assumptions. Whatever lets a and b go on in the first history lets them in the second, where
 an acknowledged write is lost and its epoch is sealed again. So one of three things must go: that any majority serves, that a disk may be an older copy, or going on here.
 
-**The model.** `crates/spec/src/restarting.rs` checks this in every state of three members with one write, where one disk at a time may go back to an older copy.
+**The model.** `testing/spec/src/restarting.rs` checks this in every state of three members with one write, where one disk at a time may go back to an older copy.
 
 | A member that restarts | Outcome | Test |
 | --- | --- | --- |

@@ -14,7 +14,7 @@ A gateway says that disks are full only from a roster that is known to be curren
 
 ## The test
 
-`a_member_that_is_catching_up_is_not_believed_that_the_disks_are_full`, in `crates/sim/tests/full_disks.rs`, failed first, with one of its twelve seeds.
+`a_member_that_is_catching_up_is_not_believed_that_the_disks_are_full`, in `testing/sim/tests/full_disks.rs`, failed first, with one of its twelve seeds.
 
 ## What it cost
 

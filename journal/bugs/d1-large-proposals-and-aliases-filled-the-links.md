@@ -20,7 +20,7 @@ The links between its zones carry about 55 MB a second, and were full, while the
 
 ## The test
 
-In `crates/sim/tests/catalog.rs`: `wide_mappings_are_not_sent_again_and_again_while_they_wait`, where each was sent 18 times before, and `a_new_alias_or_a_point_in_time_has_no_other_alias_sent_again`,
+In `testing/sim/tests/catalog.rs`: `wide_mappings_are_not_sent_again_and_again_while_they_wait`, where each was sent 18 times before, and `a_new_alias_or_a_point_in_time_has_no_other_alias_sent_again`,
 where 3 MB were, and `the_mapping_of_an_index_that_is_deleted_is_not_sent_again`. `aliases_that_were_left_out_are_completed_from_any_earlier_version` checks that a gateway still comes to the very same catalog.
 
 With the first two fixes, seed 4205 had no failure under `alias-patterns`, and 13 under `wide-mappings`, all of which began as the indexes were deleted.
@@ -32,4 +32,4 @@ A large change to the catalog may take up to a second longer to get past a leade
 ## Attacked
 
 On real processes, 635 random steps made, deleted and made again four indexes, changed their aliases and mappings, and opened points in time, while nodes were killed or frozen in turn. In 790 looks,
-every gateway showed just the aliases and fields that it should. A cluster of mixed builds was not tried: nothing is left out before version 7. `tools/reproducers/deleted_mappings_travel_again.py` holds.
+every gateway showed just the aliases and fields that it should. A cluster of mixed builds was not tried: nothing is left out before version 7. `testing/reproducers/deleted_mappings_travel_again.py` holds.

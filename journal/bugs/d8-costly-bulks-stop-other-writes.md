@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Sixteen bulks of 1.5 MB gave most of a bystander's writes a 504: `tools/reproducers/costly_bulks_stop_other_writes.py`. The check of promises saw it as
+Sixteen bulks of 1.5 MB gave most of a bystander's writes a 504: `testing/reproducers/costly_bulks_stop_other_writes.py`. The check of promises saw it as
 `available` under `costly-bulks`.
 
 ## The cause
@@ -25,7 +25,7 @@ No request is refused an item that it could pay for before. A write still waits 
 
 ## The test
 
-In `crates/sim/tests/fairness.rs`: `a_small_write_waits_for_only_one_of_many_heavy_bulks`, where it waited for all four before, and `small_documents_that_their_mapping_makes_costly_take_turns`.
+In `testing/sim/tests/fairness.rs`: `a_small_write_waits_for_only_one_of_many_heavy_bulks`, where it waited for all four before, and `small_documents_that_their_mapping_makes_costly_take_turns`.
 `large_slices_that_wait_for_their_epoch_leave_room_for_small_ones` is in `staging.rs`.
 
 The reproducer was run twice, with all three nodes on four cores of a busy machine. **It held once and failed once.** In the first run, each of the bystander's 318 writes got a 200, the slowest in 3.6 s. Of each 16 costly bulks, 11 were applied and 5 got a 429.

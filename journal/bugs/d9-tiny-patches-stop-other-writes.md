@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Patches of 25 bytes shut a partition to everybody for 4 s at a time: `tools/reproducers/tiny_patches_stop_other_writes.py`.
+Patches of 25 bytes shut a partition to everybody for 4 s at a time: `testing/reproducers/tiny_patches_stop_other_writes.py`.
 
 ## The cause
 
@@ -22,7 +22,7 @@ Giving requests no reserve during a debt would have been simpler, and could not 
 
 ## The test
 
-In `crates/sim/tests/fairness.rs`: `tiny_patches_of_a_large_document_keep_only_their_own_kind_waiting` and `a_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting`.
+In `testing/sim/tests/fairness.rs`: `tiny_patches_of_a_large_document_keep_only_their_own_kind_waiting` and `a_bulk_that_makes_the_document_which_it_patches_keeps_only_its_own_kind_waiting`.
 The bystander uses the same gateway and index. Before, its bulk took 2.2 s in the first, and got a 503 after 10 s in the second.
 
 The reproducer holds: none of the bystander's 60 writes took over 2.5 s. The patches got 29 times 200, and 61 times 429.
@@ -58,4 +58,4 @@ that is put off, so its ordinary writes get a 503 with the costly ones. It took 
 To let such a batch take a turn when it asks again, below cluster version 7, was tried. Ordinary writes still waited for seconds, and one of seven got a 503, so that was undone. To let it pass for ordinary may do better,
 and has not been measured. Until then, keep costly writes away from gateways that are not upgraded, or upgrade those first.
 
-`tools/reproducers/old_gateway_stalls_beside_costly_writes.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only its control.
+`testing/reproducers/old_gateway_stalls_beside_costly_writes.py` shows it if `PREVIOUS` names that build. CI has none, so there it runs only its control.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Both were suspected from reading, and three stories in `crates/sim/tests/identity.rs` then showed them.
+Both were suspected from reading, and three stories in `testing/sim/tests/identity.rs` then showed them.
 
 - With both copies of `identity` gone, another cluster's member was let in, and the cluster took no more writes. Another cluster's replicas were taken for this one's.
 - After the coordinator had lost epochs, as in [A17](a17-a-rolled-back-coordinator-was-silent.md), a leader that heard no replica sealed them again, and nothing showed the loss afterwards.

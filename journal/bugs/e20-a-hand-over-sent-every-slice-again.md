@@ -18,7 +18,7 @@ Keeping the earlier answer would have needed no new request. But a gateway may m
 
 ## The test
 
-`a_bulk_is_sent_once_to_each_node_however_many_replicas_are_handed_over` in `crates/sim/tests/fairness.rs`, which counted the eleven copies without the fix.
+`a_bulk_is_sent_once_to_each_node_however_many_replicas_are_handed_over` in `testing/sim/tests/fairness.rs`, which counted the eleven copies without the fix.
 
 ## What it cost
 

@@ -15,7 +15,7 @@ Those fetches have a connection of their own, `Rpc::download`.
 
 ## The test
 
-`a_small_write_does_not_queue_behind_what_its_node_fetches_on_a_slow_link` in `crates/sim/tests/fairness.rs`. Without the fix, the write took 2.3 s after a bulk, and 0.6 s alone.
+`a_small_write_does_not_queue_behind_what_its_node_fetches_on_a_slow_link` in `testing/sim/tests/fairness.rs`. Without the fix, the write took 2.3 s after a bulk, and 0.6 s alone.
 
 ## What it cost
 

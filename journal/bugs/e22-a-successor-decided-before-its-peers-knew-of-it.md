@@ -9,7 +9,7 @@ seeds, while the successor is down and the old machine runs again. No log that b
 **The fix.** A member with an empty disk looks at the log that it has recovered. If that has its seat at another address, it stays out until its registration is committed, and then recovers again.
 So its two peers commit that alone, and whichever loses its disk later hears of the successor from the other. A member that is emptied at its own address starts as before.
 
-**The test.** `a_successor_decides_nothing_until_both_of_its_peers_know_of_it`, in `crates/sim/tests/identity.rs`. Without the fix, an index that had been acknowledged could be created again in all six of its runs.
+**The test.** `a_successor_decides_nothing_until_both_of_its_peers_know_of_it`, in `testing/sim/tests/identity.rs`. Without the fix, an index that had been acknowledged could be created again in all six of its runs.
 
 **What it cost.** A replacement at a new address needs its two peers to be able to commit, also after a restart of all. The manual has always said that they must be running. No message changes.
 

@@ -13,7 +13,7 @@ first entry of the next leader, which the replicas need in order to register at 
 seals nothing, and says that the cure is `salvage`. A partition takes no record that follows another epoch than its own, neither from the coordinator nor from a peer, so the evidence outlasts any restart.
 An acknowledged epoch is on two replicas of every partition, so the watermark cannot go on without one that knows better.
 
-**The test.** `lost_epochs_that_were_sealed_again_are_told_from_those_that_the_replicas_have`, in `crates/sim/tests/identity.rs`, with each member as the sleeper. It failed first.
+**The test.** `lost_epochs_that_were_sealed_again_are_told_from_those_that_the_replicas_have`, in `testing/sim/tests/identity.rs`, with each member as the sleeper. It failed first.
 
 **What it cost.** About 20 bytes in each sealed epoch and 15 in each report of a partition. It changes messages and the partitions' logs, so it holds from cluster version 7 on.
 

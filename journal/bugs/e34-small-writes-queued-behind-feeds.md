@@ -8,7 +8,7 @@ It took 2.7 s while a group on its gateway's node got the feed of somebody else'
 **The fix.** Feeds have a connection of their own, `Rpc::call_for_feed`. They could have gone with the downloads, but the watermark would then wait behind the copy of a replica.
 The pages of a backup do go with the downloads. So do a regrouping's lists, though they have only 300 ids.
 
-**The tests.** `a_small_write_does_not_queue_behind_its_nodes_feeds_on_a_slow_link` and `a_small_write_does_not_queue_behind_its_gateways_backup_on_a_slow_link`, in `crates/sim/tests/fairness.rs`, failed without the fix.
+**The tests.** `a_small_write_does_not_queue_behind_its_nodes_feeds_on_a_slow_link` and `a_small_write_does_not_queue_behind_its_gateways_backup_on_a_slow_link`, in `testing/sim/tests/fairness.rs`, failed without the fix.
 
 **What it cost.** One more connection to each document node, from a node that has groups and also a gateway or a member of the coordinator. No message has changed.
 

@@ -1,6 +1,6 @@
 # E4: Bursts of steps held a connection, or every worker
 
-**How it showed.** In `tools/amplify/by_hand/run`, "buckets: every number, 60 clients" stood the watermark for 1.8 s and cost the bystander a 503. On `a14b2f4` with four cores it stood for 5.1 s, a gateway
+**How it showed.** In `testing/amplify/by_hand/run`, "buckets: every number, 60 clients" stood the watermark for 1.8 s and cost the bystander a 503. On `a14b2f4` with four cores it stood for 5.1 s, a gateway
 lost its majority, and the nodes worked on for 5.9 s. In the same run "regexp: such walks from 60 clients" stood it for 2.7 s.
 
 **The cause.** [Two earlier cures](../overload/an-attack-by-hand.md#what-was-left-and-its-cures) each wait for one long stretch. After one of 5 ms, steps leave the task that reads their connection. After one of 50 ms, a third of

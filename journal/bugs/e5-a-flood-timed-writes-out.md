@@ -2,7 +2,7 @@
 
 ## How it showed
 
-With 200 writers of 60 to 600 KB and `--memory 768M`, 427 writes got a 503 or 504 after their whole timeout: `tools/reproducers/overload_times_writes_out.py`.
+With 200 writers of 60 to 600 KB and `--memory 768M`, 427 writes got a 503 or 504 after their whole timeout: `testing/reproducers/overload_times_writes_out.py`.
 
 ## The cause
 
@@ -19,7 +19,7 @@ A 429 must mean that the write is never applied. So a request and its batch race
 
 ## The test
 
-In `crates/sim/tests/fairness.rs`, `writes_that_a_partition_has_no_room_for_are_refused_and_leave_no_trace`, `writes_that_a_partition_has_no_room_for_are_refused_while_a_replica_is_out`,
+In `testing/sim/tests/fairness.rs`, `writes_that_a_partition_has_no_room_for_are_refused_and_leave_no_trace`, `writes_that_a_partition_has_no_room_for_are_refused_while_a_replica_is_out`,
 `a_flood_gets_429s_while_a_replica_is_silent` and `a_flood_gets_429s_while_batches_are_turned_away_for_new_rules` each got a 503 without their part of the fix. The reproducer holds.
 
 ## What it cost

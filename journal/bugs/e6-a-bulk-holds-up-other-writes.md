@@ -3,7 +3,7 @@
 ## How it showed
 
 - With seed 4152 of the check of promises, three small writes failed at a gateway that was staging a bulk of 10 MB over slow links.
-- A bulk of tens of megabytes stalls all writes while it is applied: `tools/reproducers/huge_bulk_holds_up_other_writes.py`, which is expected to fail. With three nodes on four cores of a very busy machine,
+- A bulk of tens of megabytes stalls all writes while it is applied: `testing/reproducers/huge_bulk_holds_up_other_writes.py`, which is expected to fail. With three nodes on four cores of a very busy machine,
   one of 39 MB in 700,000 documents kept a write waiting for 5.7 s.
 
 ## The cause
@@ -32,7 +32,7 @@ and give them their seqs when its epoch comes, mending whatever was written to t
 
 ## The test
 
-`a_small_write_does_not_queue_behind_a_bulk_on_a_slow_link` in `crates/sim/tests/fairness.rs`. Before, the write took 1.7 s beside the bulk and 0.66 s alone.
+`a_small_write_does_not_queue_behind_a_bulk_on_a_slow_link` in `testing/sim/tests/fairness.rs`. Before, the write took 1.7 s beside the bulk and 0.66 s alone.
 `only_a_short_epoch_gives_way_to_searches` counts the jobs that are run behind reads, and fails without the rule for records of 1 MB.
 
 ## What it cost

@@ -1,7 +1,7 @@
 # E8: feeds that were large never arrived, and stopped all writes
 
 **How it showed.** With 32 groups to a partition, one bulk of 99 MB made 1.17 GB of feeds for a relay. The reply could not be sent, and no write was acknowledged again
-(`tools/reproducers/feed_over_a_gibibyte.py`). Far smaller feeds did the same on a slow link, in the simulation.
+(`testing/reproducers/feed_over_a_gibibyte.py`). Far smaller feeds did the same on a slow link, in the simulation.
 
 **The cause.** There were two limits that refused what an epoch's budget had allowed.
 
@@ -12,7 +12,7 @@
 
 The coordinator's snapshot and catalog do not come near. By reading, its keys take at most 176 MB, and since [D1](d1-mappings-stopped-the-cluster.md) mappings and templates take some 50 MB.
 
-**The tests.** `a_reply_of_over_a_gibibyte_arrives` and `a_log_takes_a_record_of_over_a_gibibyte`, in `platform`, and `a_relay_gets_feeds_that_take_seconds_to_arrive`, in `crates/sim/tests/relays.rs`. All failed first.
+**The tests.** `a_reply_of_over_a_gibibyte_arrives` and `a_log_takes_a_record_of_over_a_gibibyte`, in `platform`, and `a_relay_gets_feeds_that_take_seconds_to_arrive`, in `testing/sim/tests/relays.rs`. All failed first.
 The reproducer holds.
 
 **What it cost.** After a long stall, a relay may be as long again in turning to an earlier epoch, which its group then has from a peer. The layouts are the same, but a node of version 6

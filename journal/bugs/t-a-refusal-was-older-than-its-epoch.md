@@ -9,7 +9,7 @@ The same went for a missing alias, and for a document whose new fields could not
 **The fix.** A batch has the `Grounds` of its refusals: hashes of the names, the indexes of such documents, and the last epoch of the catalog. If any of them has changed since, the coordinator turns the batch away,
 and its gateway aims again. To go by the catalog's version would be simpler, but every point in time raises that, and a slow bulk might never get through.
 
-**The tests.** The three stories in `crates/sim/tests/catalog.rs` whose names end in `at_its_epoch`.
+**The tests.** The three stories in `testing/sim/tests/catalog.rs` whose names end in `at_its_epoch`.
 
 **What it cost.** A field in a batch, so it holds only from version 7. A batch with such a document is staged again if its index's mapping grows meanwhile, and may get a 503 if that happens at every try.
 

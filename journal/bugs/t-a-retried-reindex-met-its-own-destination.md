@@ -1,6 +1,6 @@
 # T: A retried `_reindex` was refused for the index that it had made
 
-**How it showed.** Found by a tester of the promises, with `tools/reproducers/retried_reindex_meets_its_own_destination.py`. A keyed `_reindex` of `logs-*` into a new `logs-all` made that index and timed out. Every retry got a 400 for writing into its own source.
+**How it showed.** Found by a tester of the promises, with `testing/reproducers/retried_reindex_meets_its_own_destination.py`. A keyed `_reindex` of `logs-*` into a new `logs-all` made that index and timed out. Every retry got a 400 for writing into its own source.
 
 **The cause.** A retry that finds no batch applied starts over at a new epoch, where the pattern fits the empty destination. The refusal was then kept under the key.
 
@@ -12,6 +12,6 @@
 
 ## What is still open
 
-A tester of the fix found that it does not help if the query needs a mapping, as `nested` and the geo queries do (`tools/reproducers/retried_reindex_queries_its_own_destination.py`, which is expected to fail).
+A tester of the fix found that it does not help if the query needs a mapping, as `nested` and the geo queries do (`testing/reproducers/retried_reindex_queries_its_own_destination.py`, which is expected to fail).
 The scroll compiles the query for every index of the pattern, the empty destination among them, before that can be passed over. So the retry gets a 400 for an unmapped field. Nothing is lost.
 The cure is to leave the destination out of the scroll itself, in every later step and every copy of the request alike. That has not been tried. A destination outside the pattern avoids it, and so does `ignore_unmapped`.

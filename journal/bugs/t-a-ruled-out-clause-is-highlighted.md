@@ -4,4 +4,4 @@
 
 **The cause.** We take words from every clause. OpenSearch first drops a `bool` whose range is empty, or beyond all the values of a shard.
 
-**Why it is open.** It was found too late for a fix to be tried. Hits and scores agree. `tools/reproducers/ruled_out_clause_is_highlighted.py` is expected to fail.
+**Why it is open.** It was found too late for a fix to be tried. Hits and scores agree. `testing/reproducers/ruled_out_clause_is_highlighted.py` is expected to fail.

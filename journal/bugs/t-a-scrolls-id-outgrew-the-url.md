@@ -1,7 +1,7 @@
 # T: A scroll's id outgrew the URL
 
 **How it showed.** Found by a tester of OpenSearch's clients. The JavaScript client puts a scroll's id in the path. With a search of over some 48 KB, such as 2,000 ids, the next page got a 414, and so did the clearing:
-`tools/reproducers/scroll_id_outgrows_the_url.py`.
+`testing/reproducers/scroll_id_outgrows_the_url.py`.
 
 **The cause.** The id held the whole search. The server's URLs end at 64 KB, and a proxy's often at 8 KB.
 
@@ -24,4 +24,4 @@ The pin is now kept open meanwhile, and a search that is not attached in half of
 ## What is still open
 
 At version 6, and once the 16 MB are used up, the JavaScript client still gets its 414. That the manual says so is no fix. `scroll_id_of_version_6_outgrows_the_url.py` and
-`scroll_id_outgrows_the_url_beside_large_ones.py` in `tools/reproducers` are expected to fail.
+`scroll_id_outgrows_the_url_beside_large_ones.py` in `testing/reproducers` are expected to fail.

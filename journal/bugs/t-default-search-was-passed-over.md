@@ -1,6 +1,6 @@
 # T: `default_search` was passed over
 
-**How it showed.** Found by a tester of clients and connectors, with `tools/reproducers/default_search_is_passed_over.py`. In a copy of an index with n-grams in `default` and plain words in `default_search`,
+**How it showed.** Found by a tester of clients and connectors, with `testing/reproducers/default_search_is_passed_over.py`. In a copy of an index with n-grams in `default` and plain words in `default_search`,
 `table` found "teak chairs", and `_delete_by_query` deleted it.
 
 **The cause.** A search took the field's `analyzer` before the index's `default_search`, where OpenSearch takes it after. And OpenSearch shows `"analyzer": "default"` on every text of such an index, so every text of a copy had one.
@@ -13,7 +13,7 @@
 
 ## Attacked
 
-Found by a tester of this fix, with `tools/reproducers/upgrade_changes_the_search_analyzer.py`: the new order held for every index. So during an upgrade two gateways gave 30 hits and 0 at one epoch, a scroll ended
+Found by a tester of this fix, with `testing/reproducers/upgrade_changes_the_search_analyzer.py`: the new order held for every index. So during an upgrade two gateways gave 30 hits and 0 at one epoch, a scroll ended
 after 10 of its 30 hits, and an index that had worked stopped finding its words.
 
 The order at a search is the old one again. A text that is mapped with an `analyzer` is now given `default_search` as its `search_analyzer`, which gateways of `de33e19` honour too. Older fields, and restored ones,

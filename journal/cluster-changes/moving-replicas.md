@@ -61,7 +61,7 @@ cut off could still give a watermark to a gateway that is as far behind, hence t
 
 ## Results
 
-`NODES=6 tools/bench/run up`, `SEED=7 tools/bench/run load 1000000`, `tools/bench/run resize --rate 1000`: 1,000 searches
+`NODES=6 bench/scenarios/run up`, `SEED=7 bench/scenarios/run load 1000000`, `bench/scenarios/run resize --rate 1000`: 1,000 searches
 and 2,400 edits a second for two minutes, with a point in time held throughout, on 24 cores shared with other work.
 
 | Load average | 6 to 12 nodes | 12 to 6 | Failed | Wrong, of those compared | Search p99 before, and at worst while changing |

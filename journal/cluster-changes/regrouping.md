@@ -52,7 +52,7 @@ What had to be thought about:
 
 ## What the checks found
 
-The model (`crates/spec/src/regrouping.rs`) holds with its eight safeguards, and breaks without any one. In the simulation,
+The model (`testing/spec/src/regrouping.rs`) holds with its eight safeguards, and breaks without any one. In the simulation,
 seeds from 2,000,000,000 on ask for 1 to 6 groups whenever a fault begins or ends, and in a third of them the cluster chooses too.
 
 Seed 2000000035 found that the filling never ended if an index was deleted on the way while a pin kept it. The partitions went on
@@ -66,8 +66,8 @@ versions that they never had, failed all of the first 8 seeds.
 
 ## From 3 nodes to 24, and back to 6
 
-    NODES=3 SEED=7 tools/bench/run up && tools/bench/run load 100000
-    tools/bench/run resize --rate 300 --seconds 560 --grow-to 24 --shrink-to 6
+    NODES=3 SEED=7 bench/scenarios/run up && bench/scenarios/run load 100000
+    bench/scenarios/run resize --rate 300 --seconds 560 --grow-to 24 --shrink-to 6
 
 The cluster was founded with no options, and a point in time was held throughout. The machine's 32 cores had a load of 100 to 200
 from other work, so the times say little. The rate was not chosen by measuring the capacity.

@@ -66,11 +66,11 @@ partitions. One that had just lost its relay went on sleeping until its next dir
 
 ## What the checks found
 
-The model (`crates/spec/src/repartitioning.rs`, 1,980,169 states) holds with its eight safeguards, and breaks without any one. In the
+The model (`testing/spec/src/repartitioning.rs`, 1,980,169 states) holds with its eight safeguards, and breaks without any one. In the
 simulation, seeds from 3,000,000,000 on ask for 1 to 5 partitions whenever a fault begins or ends. A third of them also add and remove
 nodes, a third also regroup, and in a third the cluster chooses too. The first 100 passed at the first try, and switched 1,960 times.
 
-Four bugs were planted (`crates/sim/planted`), and each was found within two seeds:
+Four bugs were planted (`testing/sim/planted`), and each was found within two seeds:
 
 | Bug | How it showed |
 | --- | --- |
@@ -105,8 +105,8 @@ the node that holds least of any kind.
 
 ## From 3 nodes to 24, and back to 6
 
-    NODES=3 SEED=7 tools/bench/run up --memory 3G && tools/bench/run load 100000
-    tools/bench/run resize --rate 500 --seconds 200 --grow-to 24 --shrink-to 6
+    NODES=3 SEED=7 bench/scenarios/run up --memory 3G && bench/scenarios/run load 100000
+    bench/scenarios/run resize --rate 500 --seconds 200 --grow-to 24 --shrink-to 6
 
 The 32 cores had a load of 70 to 150 from other work. A point in time was held throughout.
 
@@ -122,7 +122,7 @@ in an earlier run.
 
 That run would have fitted the scenario's usual 120 s. **The four that were given just 120 s did not:** two with 500,000 listings and `--memory 1G`,
 which throttles transfers and reissues as it does a load, and two with 100,000 at a load of 80 to 170. None failed a request or gave a wrong answer. The last
-was `tools/bench/growth`, at half of the 2,166 searches a second that it had measured for three nodes on three cores, and its search p99 was 1.2 s.
+was `bench/scenarios/growth`, at half of the 2,166 searches a second that it had measured for three nodes on three cores, and its search p99 was 1.2 s.
 Other work shared those cores, so **whether the limits hold at half of the capacity is not known.** One reason why they may not: the scenario sends all
 traffic to the founding gateways, and each request costs those more once there are twice as many partitions and groups.
 

@@ -52,7 +52,7 @@ What remains is that every one of those words is a long list, and a signature th
 ## The numbers
 
 Six million listings in 11 groups, one copy, in one process on a crowded machine, at `5882ceb`. Each row is 200 searches of
-`tools/referee/workloads/shop.toml` with the other kinds' weights at 0, sent one at a time with `"profile": true`. Cells are the mean and the p99.
+`bench/referee/workloads/shop.toml` with the other kinds' weights at 0, sent one at a time with `"profile": true`. Cells are the mean and the p99.
 
 | Kind | CPU at the replicas, ms | Steps | Postings scanned | Candidates moved | Documents read |
 | --- | --- | --- | --- | --- | --- |

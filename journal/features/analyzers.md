@@ -49,7 +49,7 @@ The stop words of the `stop-words` crate are NLTK's edition of Snowball's, and d
 
 ## Against OpenSearch
 
-`tools/differential/analyzers.py` gave 81 analyzers 200 random texts and 200 searches each. Of the 16,200 texts 7 had other tokens, and so 9 searches other scores:
+`testing/differential/analyzers.py` gave 81 analyzers 200 random texts and 200 searches each. Of the 16,200 texts 7 had other tokens, and so 9 searches other scores:
 all under `danish` and `norwegian`, whose stemmers in Snowball 3.2 treat an apostrophe otherwise. One more search differed in a score: a phrase that `word_delimiter_graph`
 gave several readings. The script reports these, and does not allow for them.
 

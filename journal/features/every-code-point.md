@@ -18,7 +18,7 @@ like are *pictographs* but not emoji. And we kept 27,479 that it drops, as Lucen
 
 ASCII text keeps its own quick path, which a property test holds to the grammar.
 
-`tools/differential/code_points.py` compares 20.9 million texts in about 12 s: every code point in 17 contexts, every short run of the
+`testing/differential/code_points.py` compares 20.9 million texts in about 12 s: every code point in 17 contexts, every short run of the
 kinds, and words that reach the limit of 255 units. Its first run found one block that Unicode 12.1 had reserved for pictographs and later
 gave away, and **600 letters that `asciifolding` folded differently.** No property predicts Lucene's choices there, so that filter now has a table of
 what OpenSearch answers, and the `deunicode` library is gone. Now no text differs. `crates/source/tests/code_points.rs` holds the

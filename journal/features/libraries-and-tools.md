@@ -4,7 +4,7 @@
 > and a scroll keeps its place in its id.
 
 Of eleven real integrations, none worked completely. Most did not fail on a search, but before it: on an option that they
-send whether or not their user chose it. The tests in `tools/clients` run real software, with OpenSearch 3.9 as the control.
+send whether or not their user chose it. The tests in `testing/clients` run real software, with OpenSearch 3.9 as the control.
 
 ## Refuse, ignore or warn
 

@@ -66,7 +66,7 @@ to the groups, but moves every distinct value, and counts a document twice if tw
 
 ## What the comparison with OpenSearch found
 
-[`tools/differential`](../../tools/differential/README.md). Its first 800 searches had 6 disagreements. Our wrong guesses:
+[`testing/differential`](../../testing/differential/README.md). Its first 800 searches had 6 disagreements. Our wrong guesses:
 
 - That a `boost` on a `function_score` multiplies its result. It reaches only the inner query.
 - That `terms` and `range` always score 1. On a boolean, if they leave one value, they get BM25.

@@ -26,4 +26,4 @@ but counts a document twice if it has two dates in one month.
 **What the comparison with OpenSearch found.** Three mistakes of ours: a collapsed hit without a value has no `fields` at all; a field's boost keeps
 `minimum_should_match` from a query string's words even in a filter; and `""~2` in a
 `simple_query_string` is an empty phrase and not the word `2`. It also found five faults of OpenSearch, which
-[compatibility.md](../../docs/compatibility.md#searches) lists. `tools/differential` has [the runs](../../tools/differential/README.md#the-last-runs).
+[compatibility.md](../../docs/compatibility.md#searches) lists. `testing/differential` has [the runs](../../testing/differential/README.md#the-last-runs).

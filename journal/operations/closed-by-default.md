@@ -45,7 +45,7 @@ keep out neither a node nor a client, even from the same address.
 
 ## What it costs
 
-`tools/bench/tls-cost 1000000 1000 20`: 12 nodes on one machine, 1M listings, 1,000 searches and 2,400 edits a second for
+`bench/scenarios/tls-cost 1000000 1000 20`: 12 nodes on one machine, 1M listings, 1,000 searches and 2,400 edits a second for
 20 s. One cluster restarts for each run, and the order rotates. **The machine was very noisy**, with a load average of 160
 to 1,060. Every run had the verdict `ok` and no failed request.
 
@@ -63,7 +63,7 @@ but its delay is. That row's slow requests come at the start: in one more run, w
 seconds had a search p99 of 0.6 to 1.3 s, and every later one at most 104 ms. The likely cause is the relay making all of
 the referee's connections at once, but that was not established.
 
-**Again on a quiet machine** (32 Xeon threads, `b4e0a2e`), with `tools/bench/tls-cost 2000000 8000 8 3`:
+**Again on a quiet machine** (32 Xeon threads, `b4e0a2e`), with `bench/scenarios/tls-cost 2000000 8000 8 3`:
 
 | Encrypted | CPU seconds of all nodes | Search p50, ms | Search p99, ms |
 | --- | --- | --: | --- |
@@ -76,7 +76,7 @@ is still there, and still has the relay in it.
 
 ## Fuzzing
 
-`fuzz/run`, with overflow checks and debug assertions and without a sanitizer. Each ran on one core for 10 minutes at
+`testing/fuzz/run`, with overflow checks and debug assertions and without a sanitizer. Each ran on one core for 10 minutes at
 `f0cdd49`, after the rewrite for speed, and went on from the same corpus for 9½ more at `a8a02c0`. Neither run found
 anything; the very first had found [one bug](../testing/bugs-found.md), in `store`.
 

@@ -10,7 +10,7 @@ idle, and no edit was acknowledged for 20 s. The watermark needs two replicas of
 Each link waited behind all the steps that were ready. Nothing bounded those but the gateways' 96 reads each, and a gateway could only refuse
 *all* searches alike, since it knew nothing of groups.
 
-**Seeing it on one machine.** `tools/bench/run hot-group --rate 1000 --seconds 15 --tag sale`, on 12 nodes with 3 million listings and
+**Seeing it on one machine.** `bench/scenarios/run hot-group --rate 1000 --seconds 15 --tag sale`, on 12 nodes with 3 million listings and
 no term split. It confines the tag's three nodes to a core each, and floods them with three times what they can do, of a search that takes
 tens of milliseconds. The machine was shared with compilers, at a load average of 40 to 150, so only large differences mean anything.
 
@@ -184,7 +184,7 @@ The model itself had a fault. It offered a step's read before its write, so in a
 ## A zone that is cut off, and a frozen leader
 
 At 400 million, searches had a p99 of 220 ms while a zone was cut off, but that counted the cut zone's own gateways. In the simulation, those through another zone have a p99 of 25 to 39 ms in the very first
-second, which a test now holds to 50. `tools/bench/machine` can leave a zone's gateways out, so that real machines can show the same.
+second, which a test now holds to 50. `bench/scenarios/machine` can leave a zone's gateways out, so that real machines can show the same.
 
 While the leader was frozen, the edits' p99 was 490 ms: 350 until the election, and then an ordinary epoch. That was left as it is. To meet 250 would take an election after about 100 ms, and a healthy leader on a busy
 machine can go that long without a core.

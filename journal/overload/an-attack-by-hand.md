@@ -4,7 +4,7 @@
 > leave the workers.
 
 **The problem.** [The accounts](metering-requests.md) and [the budget of an epoch](bounding-an-epoch.md) had been tested by those who wrote
-them, and the search had been rewritten since. So somebody else wrote [124 hostile inputs](../../tools/amplify/by_hand/inputs.py) from the manuals alone.
+them, and the search had been rewritten since. So somebody else wrote [124 hostile inputs](../../testing/amplify/by_hand/inputs.py) from the manuals alone.
 They were sent to three nodes of 1G that held 150,000 listings, while a bystander searched, patched and read through every gateway.
 
 All runs were on 32 cores with a load average of 110 to 280 from other work, with the cluster at a slightly higher priority. So times are long, and each
@@ -119,7 +119,7 @@ were given back only ten times a second. With the allocator's delay at zero it w
 ## A second attack, on the newer features
 
 Nested objects, score functions, points, patterns, suggestions and more aggregations came later. Somebody who wrote none of them read their code and wrote
-[142 more inputs](../../tools/amplify/by_hand/features.py). They went to three nodes of 1G, on 32 cores with a load of 10 to 70. No node died, panicked or passed 555 MB, and no answer was a 500.
+[142 more inputs](../../testing/amplify/by_hand/features.py). They went to three nodes of 1G, on 32 cores with a load of 10 to 70. No node died, panicked or passed 555 MB, and no answer was a 500.
 Nor was any of 5,482 random searches with extreme numbers. In 2,897 more, a page of five and a count agreed with the list of all hits.
 
 | Finding | Cause | Cure |

@@ -25,7 +25,7 @@ A write is refused whenever a read would be. Random arrivals find the door shut 
 same share, with no model of what each costs. A search flood would then refuse sellers who had done nothing, so writes
 keep the rate of the last 20 calm seconds.
 
-`tools/bench/run surge`, for 60 s each:
+`bench/scenarios/run surge`, for 60 s each:
 
 | Cluster | Offered, searches and edits a second | Completed | Refused edits, of which none appeared | The limits returned |
 | --- | --- | --- | --- | --- |

@@ -1,14 +1,14 @@
 # A fuzzer for requests that multiply
 
-> **In short.** `tools/amplify` builds valid requests from a grammar, with sizes at their limits, and watches real nodes' memory and the watermark.
+> **In short.** `testing/amplify` builds valid requests from a grammar, with sizes at their limits, and watches real nodes' memory and the watermark.
 
-**The problem.** The fuzzers in `fuzz/` had nothing more to show, and a reviewer still stopped the cluster with a bulk of 139 KB.
+**The problem.** The fuzzers in `testing/fuzz/` had nothing more to show, and a reviewer still stopped the cluster with a bulk of 139 KB.
 They mutate bytes and wait for a panic. These requests were valid, and their cost was a product: of a patch's repeats and a document's
 size, or of a pattern's stars and a document's keys. No mutation of a small input gets there, and nothing panics.
 
 ## The design
 
-[`tools/amplify`](../../tools/amplify/README.md) builds requests from a grammar and draws every size alone.
+[`testing/amplify`](../../testing/amplify/README.md) builds requests from a grammar and draws every size alone.
 
 - **A third of the sizes are at their limits, and a third are tiny.** Drawn evenly on a logarithmic scale, two sizes would seldom be large
   together. The tiny ones matter as much, since a body has only so much room, and the worst items are small and many.

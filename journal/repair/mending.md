@@ -90,7 +90,7 @@ a long absence, and watches that the node is never without its stores and never 
 | `store-deleted-before-copy` | 61 | A node was without its store |
 | `damage-copied` | 66 | A sound node came to have a damaged store |
 
-That was at `5ab6955`. Each also fails one or two of the stories in `crates/sim/tests/mending.rs`.
+That was at `5ab6955`. Each also fails one or two of the stories in `testing/sim/tests/mending.rs`.
 
 ## What is left
 

@@ -45,7 +45,7 @@ serving, without the writes that it had lost. No answer would be wrong, but the 
 
 So a receipt now says how many registrations the member has applied, and the next report echoes that. Only reports that know of the latest are evidence, and an incarnation that the
 member has not yet applied is told nothing. Forgetting old reports after some seconds would have been simpler, but would rest on clocks. The price is that each restart of any node
-puts the proof off by two rounds of reports. `crates/spec/src/standstill.rs` checks the rule in 218,643 states, and shows the old history as
+puts the proof off by two rounds of reports. `testing/spec/src/standstill.rs` checks the rule in 218,643 states, and shows the old history as
 `a_member_that_no_longer_hears_the_set_believes_in_a_standstill_that_is_over`. The model has no moves.
 
 ## Counting deaths

@@ -42,7 +42,7 @@ new cluster begins 10^12 epochs later, which takes 95 years at the shortest epoc
 epoch at which it is empty, and an empty store opens there. The salvage records the origin that it needs, and `restore`
 refuses a cluster below it, so forgetting the flag does no harm.
 
-The models in `crates/spec` assume one lost disk, and within that nothing has changed: the new rule only makes a member wait.
+The models in `testing/spec` assume one lost disk, and within that nothing has changed: the new rule only makes a member wait.
 
 **Still silent:** one member wiped and another rolled back to an older copy, at once. An older copy looks like any other.
 

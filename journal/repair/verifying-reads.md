@@ -89,7 +89,7 @@ With the check taken out (`planted/reads-unverified.patch`), seed 8 gave a total
 
 On real processes, at `b5da30c`, with data in memory-backed files:
 
-    for seed in 2 3; do tools/faults/run --rows rot,rot-leader --nodes 6 --listings 200000 --rate 500 --seed $seed; done
+    for seed in 2 3; do testing/faults/run --rows rot,rot-leader --nodes 6 --listings 200000 --rate 500 --seed $seed; done
 
 | Row, seed | Bits | Times damage was found | Longest until whole | Searches compared with the oracle | Wrong, or failed |
 | --- | --- | --- | --- | --- | --- |

@@ -209,7 +209,7 @@ It was found by reading, and then [shown by a model](../repair/poison-epochs.md#
 
 ## By playing the stories on other seeds
 
-The stories of `crates/sim/tests` name four seeds each. `crates/sim/stories` adds to those numbers. The 21 stories of full disks, mending, damage, poison and probes were
+The stories of `testing/sim/tests` name four seeds each. `testing/sim/stories` adds to those numbers. The 21 stories of full disks, mending, damage, poison and probes were
 played on over 80 further seeds each, at `86cba73`. Six of them failed on some. No failure was a wrong answer or a lost write.
 
 | Story | Failed | Cause |
@@ -261,7 +261,7 @@ both ends logged that no hello came, and the called end waited its full 10 s, so
 Between connecting and passing bytes, the proxy did one thing: read `/proc/net/tcp`, every socket of the machine, to
 learn who called. Once that takes 3 s the caller is gone, the proxy reads it four more times, and the node's next attempts
 add readers. That is reasoned from the logs; the load was not made again. The proxy now asks the kernel for the one socket.
-The relay of `tools/faults` still reads the table.
+The relay of `testing/faults` still reads the table.
 
 **No answer was wrong.** After a failed recovery the witness skipped its read-back, so it never learned the fate of 52
 unanswered bulks, and took those that had been applied for writes from nowhere. Reads in the same history show 49 of
@@ -417,7 +417,7 @@ sound, and at least as strict as what they replace.**
 Up to `b4e0a2e`, no line of code changed in the fault table, the referee, the benchmark's scenarios, the simulation or the models.
 
 The witness gained four flags, from the reviewer. Without them its clients, faults, limits and seeds are as they were. Only
-`--overload` excuses anything, as [its page](../../tools/witness/PROMISES.md) says. *one tie order* now tells indexes apart: on the first run
+`--overload` excuses anything, as [its page](../../testing/witness/PROMISES.md) says. *one tie order* now tells indexes apart: on the first run
 with two that are searched, it compared one's ranking with the other's.
 
 A second reader, who wrote none of it, then read that change (`063b127`). **Without the new flags, every check is as strict as before.**
@@ -561,14 +561,14 @@ Somebody who wrote none of them read the changes to the witness, the fault table
 
 | Change | What the reader found |
 | --- | --- |
-| The tools share `tools/harness` | As strict. The witness still tells "never sent" from "never answered", and still demands a `Content-Length`. The table's cuts block the same pairs. Its proxy now has a thread for each direction, and closes both when one ends. |
+| The tools share `testing/harness` | As strict. The witness still tells "never sent" from "never answered", and still demands a `Content-Length`. The table's cuts block the same pairs. Its proxy now has a thread for each direction, and closes both when one ends. |
 | The witness's impossible request is a `span_term`, and not a `regexp` | As strict. `regexp` is now supported, `span_term` is documented as missing, and a 400 is still demanded. |
 | Renames, split bindings, and the recording of runs | They change no verdict, no exit code, and no order of drawing from the dice. |
 | The referee's shop workload | The main job sends the same bytes as before. The shop's own searches are not compared with the oracle. |
 | The simulation hears typed events | As strict. It has the same 68 landmarks and demands the same ones. Seals, reissues and versions are checked as before, and the log is still formatted. |
 | The stories of `speculation.rs` | They only add. The third does not assert that any guess was made, so it would pass if speculation were off. |
 | In `6e5027c`, the scheduler's test takes 20 ms for cheap and 60 for costly, and not 1 and 20 | As strict, **of a weaker promise.** The threshold went from 5 ms to 50, and the test brackets it more closely than it did. Steps of 5 to 50 ms no longer leave a third of the workers free. |
-| In `a403079`, `tools/amplify` sends a read again if reissuing kept the nodes busy | **Weaker.** The old check blamed a read for the reissuing. But the second attempt was judged only if it timed out too. |
+| In `a403079`, `testing/amplify` sends a read again if reissuing kept the nodes busy | **Weaker.** The old check blamed a read for the reissuing. But the second attempt was judged only if it timed out too. |
 | `8de148f` mends that | As strict as a check of CPU time can be: the nodes must rest once reissuing ends, and a read that cannot be made to time out again is a finding. It misses work that overruns only during reissuing and ends first. It was read, and not run. |
 
 ### Since `bf56941`

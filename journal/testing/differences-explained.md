@@ -4,7 +4,7 @@
 
 ## Counts inside aggregations
 
-**The problem.** One run of [the comparison](../../tools/differential/README.md) had shown another count in a `filter` aggregation than OpenSearch's, and
+**The problem.** One run of [the comparison](../../testing/differential/README.md) had shown another count in a `filter` aggregation than OpenSearch's, and
 nobody had made sure why. A wrong count would be the worst kind of bug, so we ran 96,000 more searches from eight seeds. Seventeen differed, and eleven of those in counts or buckets.
 
 **How we told who was wrong.** Agreement between two servers proves little about a third case, so each time we asked OpenSearch the same question in another way.
@@ -25,7 +25,7 @@ The request was not kept, and a seed names a run only until the repository's pro
 
 ## With all the new features
 
-[Another 139,000 searches](../../tools/differential/README.md#the-last-runs) found two mistakes of ours in new code, and two more differences that looked like wrong answers.
+[Another 139,000 searches](../../testing/differential/README.md#the-last-runs) found two mistakes of ours in new code, and two more differences that looked like wrong answers.
 
 - **A `cardinality` of 10, where OpenSearch said 27.** The search had a `min_score` and 22 hits, so 27 was impossible, and its own `terms` gave 10 buckets.
 - **A lower score for `only t` with a `slop`.** OpenSearch scores `["did the", "only takes the"]` above the same values in the other order, and we do not. Lucene's cursor for the second word

@@ -8,7 +8,7 @@
 **Problem.** Each trap in the design needs several rare events in one order. Random faults may never find it.
 
 **Options.** One model of the whole cluster was only reasoned about: its states would be roughly the product of those
-below. We wrote eight small ones in `crates/spec`, from the code as it stood, with stateright. Each lets its neighbours
+below. We wrote eight small ones in `testing/spec`, from the code as it stood, with stateright. Each lets its neighbours
 do anything that they might. Each safeguard can be removed, and a test shows the history that then breaks a promise.
 
 | Model | Size | States | Safeguards |

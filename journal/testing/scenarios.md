@@ -1,11 +1,11 @@
 # Surges, flash sales and long runs under the referee
 
-> **In short.** The referee, which drives and checks a cluster from outside, can vary its traffic without giving up a check. `tools/bench` judges the
+> **In short.** The referee, which drives and checks a cluster from outside, can vary its traffic without giving up a check. `bench/scenarios` judges the
 > history afterwards.
 
 **The problem.** The referee sent one rate for a minute or so. Overload, hot terms and version pileup need a surge, a
 flash sale and half an hour with a point in time, and none of them may give up a check. The referee only learnt to vary
-its traffic. [`tools/bench`](../../tools/bench/README.md) judges the history afterwards, as the fault table does.
+its traffic. [`bench/scenarios`](../../bench/scenarios/README.md) judges the history afterwards, as the fault table does.
 
 ## A flash sale that the oracle can follow
 

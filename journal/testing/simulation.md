@@ -5,7 +5,7 @@
 >
 > **Since then.** One run in 16 [waits out the life of idempotency keys](../writes/made-up-ids.md).
 
-`crates/sim` runs the production nodes in the [simulated world](simulated-world.md), under seeded faults, and checks
+`testing/sim` runs the production nodes in the [simulated world](simulated-world.md), under seeded faults, and checks
 every answer. What it found is in [bugs-found.md](bugs-found.md).
 
 ## Knowing the true history
@@ -37,7 +37,7 @@ replicas with 27,000 pins.
 
 ## Planted bugs
 
-`crates/sim/planted/hunt` applies each patch and runs seeds from 0 until one fails. It was run twice, with small changes
+`testing/sim/planted/hunt` applies each patch and runs seeds from 0 until one fails. It was run twice, with small changes
 to the workload and to the search code in between. Any change draws all seeds anew, so the two show how much luck is in
 one such number.
 

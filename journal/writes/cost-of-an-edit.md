@@ -6,7 +6,7 @@
 At the peak, every zone applies 60,000 edits a second, on the cores that also answer searches. In a profile of the
 first version's cluster an edit cost each zone 50 to 90 µs, two thirds of it in the partition.
 
-`crates/replica/examples/edit_cost.rs` measures this alone: four partitions and four groups, the referee's listings
+`bench/costs/src/bin/edit_cost.rs` measures this alone: four partitions and four groups, the referee's listings
 and edits, flushes and merges, but no network and no log. Times are CPU time on a 32-core VM that other work kept
 overloaded, so they drift by a tenth or more. Compare only figures that were taken side by side.
 

@@ -59,8 +59,8 @@ epoch. For this to hold, all the writes of an epoch are applied with the mapping
 
 ## Simulation
 
-`crates/sim/src/migration.rs` moves an alias to an index whose mapping grows, in every random run. 120 seeds finished
-684 such migrations. Each of three planted bugs (`crates/sim/planted/old-*.patch`) failed within the 48 seeds tried.
+`testing/sim/src/migration.rs` moves an alias to an index whose mapping grows, in every random run. 120 seeds finished
+684 such migrations. Each of three planted bugs (`testing/sim/planted/old-*.patch`) failed within the 48 seeds tried.
 
 Seeds 233 and 288 then failed the check for leftovers, which allows a store the files of three indexes. The fault was
 the new workload's: migrations that faults had cut short left 30 and 35 indexes behind. The limit and the seeds stayed.

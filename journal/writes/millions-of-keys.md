@@ -38,4 +38,4 @@ background, makes two passing copies. And a member that needs a whole snapshot i
 two copies, of about 80 ms each. Sending chunks one by one would cure both.
 
 **Fifteen minutes.** Three nodes of 2G were offered 6,000 requests a second, each with a key and one edit, by `referee run --idempotency-keys`. They took 5.3 million and refused none, and each stayed at about 1 GB.
-The machine had a load of about 100, so the p99 was 3.4 s, and the referee dropped 2% unsent. The peak has ten edits in each request, and [takes separate machines](../../tools/bench/README.md).
+The machine had a load of about 100, so the p99 was 3.4 s, and the referee dropped 2% unsent. The peak has ten edits in each request, and [takes separate machines](../../bench/scenarios/README.md).

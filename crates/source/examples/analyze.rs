@@ -1,4 +1,4 @@
-//! Prints the words of texts, for `tools/differential/code_points.py`.
+//! Prints the words of texts, for `testing/differential/code_points.py`.
 //!
 //! The argument is the `analysis` of an index's settings. Each line of the input is a JSON array of an analyzer's name and
 //! a text, and each line of the output is an array of its words.

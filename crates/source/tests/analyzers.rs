@@ -1,6 +1,6 @@
 //! Every tokenizer, filter and analyzer gives the tokens that OpenSearch gives, and none can be made to panic or run away.
 //!
-//! `analyzers.jsonl` has requests to `_analyze`, each with OpenSearch's tokens. `tools/differential/analyzers.py` records it.
+//! `analyzers.jsonl` has requests to `_analyze`, each with OpenSearch's tokens. `testing/differential/analyzers.py` records it.
 
 use epochal_model::cost::CostMeter;
 use epochal_model::{ErrorKind, FieldId, Schema, length};

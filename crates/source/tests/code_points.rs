@@ -1,6 +1,6 @@
 //! Every code point, in several contexts, and every short run of the kinds of character, gives the words that OpenSearch gives.
 //!
-//! `code_points.json` has checksums of OpenSearch's words. `tools/differential/code_points.py` records them, and says where
+//! `code_points.json` has checksums of OpenSearch's words. `testing/differential/code_points.py` records them, and says where
 //! the difference is if this fails. A new compiler can cause that too, as lower case is the standard library's.
 
 use epochal_model::Schema;

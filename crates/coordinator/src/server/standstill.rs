@@ -6,7 +6,7 @@
 //! if all three of *any* set say that they never have, no client has seen the epoch.
 //!
 //! They must have said so *after* the restart, or the epoch may have been applied since. So every report echoes a count
-//! of registrations, and only those that know of the latest are evidence. `crates/spec` has a model of this.
+//! of registrations, and only those that know of the latest are evidence. `testing/spec` has a model of this.
 
 use crate::{Incarnation, Report, Roster, majority};
 use epochal_model::{Epoch, NodeId, ReplicaSet};

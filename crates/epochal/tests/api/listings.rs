@@ -1,4 +1,4 @@
-//! What the search page of a shop asks for. `tools/differential` compares the details with OpenSearch.
+//! What the search page of a shop asks for. `testing/differential` compares the details with OpenSearch.
 
 use crate::*;
 

@@ -1,4 +1,4 @@
-//! Nested objects. `tools/differential` compares far more searches of them with OpenSearch.
+//! Nested objects. `testing/differential` compares far more searches of them with OpenSearch.
 
 use crate::harness::Cluster;
 use crate::*;

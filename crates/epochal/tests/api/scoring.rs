@@ -1,4 +1,4 @@
-//! Points, score functions, `rescore` and `explain`. `tools/differential` compares their numbers with OpenSearch's.
+//! Points, score functions, `rescore` and `explain`. `testing/differential` compares their numbers with OpenSearch's.
 
 use crate::*;
 

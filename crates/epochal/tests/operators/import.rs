@@ -127,7 +127,7 @@ fn copy(from: &str, to: &Client, options: &[&str]) -> Output {
     epochal().args(["import", "--from", from, "--url", &to.url]).args(options).output().unwrap()
 }
 
-/// Another Epochal stands in for OpenSearch here. `tools/clients` copies from the real one.
+/// Another Epochal stands in for OpenSearch here. `testing/clients` copies from the real one.
 fn stocked_source(server: &Server) -> Client {
     let source = server.client();
     let analysis = json!({"analyzer": {"folded": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding"]}}});
