@@ -157,7 +157,8 @@ fn commit() -> Option<String> {
         output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
     };
     let head = git(&["rev-parse", "--short=7", "HEAD"])?;
-    let changes = git(&["--no-optional-locks", "status", "--porcelain", "--", "crates", "testing", "bench", "Cargo.*"])?;
+    let changes =
+        git(&["--no-optional-locks", "status", "--porcelain", "--", "crates", "testing", "bench", "Cargo.*"])?;
     Some(if changes.is_empty() { head } else { head + "+" })
 }
 

@@ -1,8 +1,6 @@
 //! Real clusters that grow, shrink, restart and have nodes replaced, while clients write and search.
 
-mod harness;
-
-use harness::{Client, Cluster, Ledger, assert_refused, stdout, under_load, wait_until};
+use crate::harness::{Client, Cluster, Ledger, assert_refused, stdout, under_load, wait_until};
 use serde_json::{Value, json};
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -129,10 +127,10 @@ fn a_dead_coordinator_is_replaced_at_its_address_or_at_another() {
     let old_config = cluster.dir.path().join("old.toml");
     let old_log = cluster.dir.path().join("logs/old.log");
     fs::write(&old_config, old_settings).unwrap();
-    let mut command = harness::epochal();
+    let mut command = crate::harness::epochal();
     command.args(["node", "--http", &format!("127.0.0.1:{}", old_address + 2), "--config"]).arg(old_config);
     command.arg("--dir").arg(old_data).stderr(fs::File::create(&old_log).unwrap());
-    let _old = harness::Stopping(command.spawn().unwrap());
+    let _old = crate::harness::Stopping(command.spawn().unwrap());
     wait_until("it is turned away", || fs::read_to_string(&old_log).unwrap().contains("c1 has been replaced"));
 
     // Every majority now needs the new member, which b1 finds although its settings name the old one.
@@ -151,7 +149,7 @@ fn no_command_takes_the_cluster_on_its_ports_for_that_of_its_directory() {
     let running = Cluster::start(6);
     let [old, copy] = [Cluster::unstarted(), Cluster::unstarted()];
     stdout(running.run(&["cluster", "down"]));
-    harness::copy_files(running.dir.path(), copy.dir.path());
+    crate::harness::copy_files(running.dir.path(), copy.dir.path());
     stdout(old.run(&["cluster", "up", "--nodes", "6", "--port", &running.ports.first.to_string()]));
     stdout(old.run(&["cluster", "down"]));
     running.up();
@@ -171,12 +169,12 @@ fn no_command_takes_the_cluster_on_its_ports_for_that_of_its_directory() {
 #[test]
 fn a_gateway_of_another_cluster_is_passed_over() {
     let cluster = Cluster::start(3);
-    let stranger = harness::Server::start();
+    let stranger = crate::harness::Server::start();
     let url = stranger.client().url;
     let file = cluster.dir.path().join("documents.ndjson");
     fs::write(&file, "{}\n".repeat(200)).unwrap();
     let urls = format!("{},{url}", cluster.client(0).url);
-    stdout(harness::epochal().args(["import", "shop", "--url", &urls]).arg(file).output().unwrap());
+    stdout(crate::harness::epochal().args(["import", "shop", "--url", &urls]).arg(file).output().unwrap());
     assert_eq!(cluster.client(0).get("/shop/_count").ok()["count"], 200);
 
     // As if another machine's node had given its address up.
@@ -190,9 +188,9 @@ fn a_node_is_replaced_only_if_it_can_be_spared_once_the_lock_is_held() {
     let cluster = Cluster::start(3);
     let lock = fs::File::open(cluster.dir.path().join("lock")).unwrap();
     lock.lock().unwrap();
-    let mut command = harness::epochal();
+    let mut command = crate::harness::epochal();
     command.args(["cluster", "replace", "a1", "--dir"]).arg(cluster.dir.path()).stderr(Stdio::piped());
-    let mut replacing = harness::Stopping(command.spawn().unwrap());
+    let mut replacing = crate::harness::Stopping(command.spawn().unwrap());
     wait_for_the_lock(&replacing);
 
     // What another `replace` does while it holds the lock.
@@ -214,9 +212,9 @@ fn commands_that_waited_for_the_lock_know_of_the_nodes_that_were_added_meanwhile
         let mut before: serde_json::Value = serde_json::from_slice(&with_all).unwrap();
         before["nodes"].as_array_mut().unwrap().pop();
         fs::write(&manifest, before.to_string()).unwrap();
-        let mut command = harness::epochal();
+        let mut command = crate::harness::epochal();
         command.arg("cluster").args(words).arg("--dir").arg(cluster.dir.path()).stdout(Stdio::null());
-        let mut command = harness::Stopping(command.stderr(Stdio::null()).spawn().unwrap());
+        let mut command = crate::harness::Stopping(command.stderr(Stdio::null()).spawn().unwrap());
         wait_for_the_lock(&command);
 
         // What `add` does while it holds the lock.
@@ -240,7 +238,7 @@ fn replace_empties_the_directory_that_a_node_uses_or_says_why_not() {
     // Like a mount point, a link stands for another disk, on which the node has to stay.
     stdout(cluster.run(&["cluster", "down"]));
     let data = &cluster.nodes()[2].dir;
-    harness::copy_files(data, disk.path());
+    crate::harness::copy_files(data, disk.path());
     fs::remove_dir_all(data).unwrap();
     std::os::unix::fs::symlink(disk.path(), data).unwrap();
     fs::write(disk.path().join("old"), "").unwrap();
@@ -257,21 +255,21 @@ fn a_new_node_is_not_given_the_data_that_an_interrupted_removal_has_left() {
     let add = || stdout(cluster.run(&["cluster", "add", "--roles", "gateway"]));
     add();
     let (data, left) = (cluster.nodes().remove(3).dir, tempfile::tempdir().unwrap());
-    harness::copy_files(&data, left.path());
+    crate::harness::copy_files(&data, left.path());
     stdout(cluster.run(&["cluster", "remove", "a2"]));
     // As if it had been stopped once cluster.json was written.
     fs::create_dir(&data).unwrap();
-    harness::copy_files(left.path(), &data);
+    crate::harness::copy_files(left.path(), &data);
 
-    let mut command = harness::epochal();
+    let mut command = crate::harness::epochal();
     command.args(["cluster", "add", "--roles", "gateway", "--dir"]).arg(cluster.dir.path());
-    let mut adding = harness::Stopping(command.stdout(Stdio::null()).spawn().unwrap());
+    let mut adding = crate::harness::Stopping(command.stdout(Stdio::null()).spawn().unwrap());
     wait_until("it has ended", || adding.0.try_wait().unwrap().is_some());
     assert!(adding.0.wait().unwrap().success());
     assert!(cluster.nodes()[3].dir != data && data.join("identity").exists());
 }
 
-fn wait_for_the_lock(command: &harness::Stopping) {
+fn wait_for_the_lock(command: &crate::harness::Stopping) {
     let pid = command.0.id().to_string();
     let is_waiting = |line: &str| line.contains("->") && line.split_whitespace().any(|word| word == pid);
     wait_until("it waits for the lock", || fs::read_to_string("/proc/locks").unwrap().lines().any(is_waiting));
@@ -290,9 +288,9 @@ fn of_two_nodes_that_are_replaced_at_once_on_two_machines_one_keeps_its_disk() {
     client.put("/shop/_doc/1?timeout=25s", json!({})).ok();
 
     let mut replacing = [(0, "a1"), (1, "b1")].map(|(at, name)| {
-        let mut command = harness::epochal();
+        let mut command = crate::harness::epochal();
         command.args(["cluster", "replace", name, "--dir"]).arg(machines[at].dir.path());
-        harness::Stopping(command.stderr(Stdio::null()).spawn().unwrap())
+        crate::harness::Stopping(command.stderr(Stdio::null()).spawn().unwrap())
     });
     for command in &mut replacing {
         wait_until("it has ended, one way or the other", || command.0.try_wait().unwrap().is_some());
@@ -321,9 +319,9 @@ fn nodes_that_are_named_with_commas_are_each_waited_for() {
     cluster.kill(0);
     let client = cluster.client(2);
     wait_until("the others take writes", || client.put("/shop/_doc/1", json!({})).status < 300);
-    let mut command = harness::epochal();
+    let mut command = crate::harness::epochal();
     command.args(["nodes", "remove", "a2,b2", "--url", &client.url]);
-    let mut removing = harness::Stopping(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut removing = crate::harness::Stopping(command.stderr(Stdio::piped()).spawn().unwrap());
     let first_line = BufReader::new(removing.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
     assert!(first_line.contains("a2: holds"), "{first_line}");
 }

@@ -1,8 +1,6 @@
 //! The commands that scripts rely on, and a real cluster's way through crashes.
 
-mod harness;
-
-use harness::{
+use crate::harness::{
     Client, Cluster, Ledger, Ports, Server, Signal, Stopping, assert_refused, epochal, read_nodes, signal, stdout,
     wait_until,
 };

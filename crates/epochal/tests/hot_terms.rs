@@ -1,8 +1,6 @@
 //! A flash sale on a real cluster, seen through HTTP alone.
 
-mod harness;
-
-use harness::{Client, Cluster, wait_until};
+use crate::harness::{Client, Cluster, wait_until};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 

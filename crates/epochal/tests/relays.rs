@@ -1,9 +1,7 @@
 //! So many gateways on one machine that they learn the watermark through a relay, which the simulation cannot show: each
 //! of its nodes has a machine of its own.
 
-mod harness;
-
-use harness::{Cluster, Ledger, Ports, stdout, wait_until};
+use crate::harness::{Cluster, Ledger, Ports, stdout, wait_until};
 use serde_json::json;
 
 #[test]

@@ -1,9 +1,7 @@
 //! Closed by default: real processes, and those who try to get in without the right key or certificate.
 
-mod harness;
-
+use crate::harness::{Client, Cluster, Ports, epochal, stdout, wait_until};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use harness::{Client, Cluster, Ports, epochal, stdout, wait_until};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde_json::json;
 use std::fs::{self, File};

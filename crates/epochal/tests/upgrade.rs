@@ -2,10 +2,10 @@
 //!
 //! The binary under test passes for the previous build too. To use the real one, give its path in `EPOCHAL_PREVIOUS`.
 
-mod harness;
-
+use crate::harness::{
+    Client, Cluster, Ledger, Stopping, assert_refused, epochal, epochal_at, stdout, under_load, wait_until,
+};
 use epochal_compat::{ClusterVersion, Supported};
-use harness::{Client, Cluster, Ledger, Stopping, assert_refused, epochal, epochal_at, stdout, under_load, wait_until};
 use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::process::{Command, Output};

@@ -1,12 +1,10 @@
 //! What one epoch may cost a partition, and which items fail when it would cost more.
 
-mod partition;
-
+use crate::partition::{Applied, Partition, item, patch, put};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::cost::{Grant, MAX_DOCUMENT_COST};
 use epochal_model::{Action, ErrorKind, Extras, Field, FieldKind, Grouping, Provenance};
 use epochal_replica::messages::Item;
-use partition::{Applied, Partition, item, patch, put};
 use serde_json::{Map, Value as Json, json};
 
 const REFUSED: Result<u64, ErrorKind> = Err(ErrorKind::OverBudget);

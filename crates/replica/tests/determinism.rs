@@ -3,11 +3,9 @@
 //! So this holds what some epochs come to against a record, for each cluster version. It notices a change to analysis,
 //! to prices or to the layout of rows and feeds, as far as these documents show it. See `docs/changing-formats.md`.
 
-mod partition;
-
+use crate::partition::{Partition, item, patch, put};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::Action;
-use partition::{Partition, item, patch, put};
 use serde_json::{Value as Json, json};
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,6 +1,6 @@
 //! Aliases.
 
-use crate::*;
+use super::*;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 fn switch(client: &Client, to: &str) -> Reply {

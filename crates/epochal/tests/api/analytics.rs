@@ -1,7 +1,7 @@
 //! Regular expressions, date math, further metrics, `composite`, and the endpoints that describe fields and queries.
 
+use super::{hits, ids, refused, shop};
 use crate::harness::{Client, Server};
-use crate::{hits, ids, refused, shop};
 use serde_json::{Value, json};
 
 fn stocked(properties: Value, documents: &[Value]) -> (Server, Client) {

@@ -1,6 +1,6 @@
 //! Bad input gets an error that names its cause, changes nothing, and stops nothing.
 
-use crate::*;
+use super::*;
 
 #[test]
 fn what_is_not_supported_is_refused_by_name() {

@@ -1,6 +1,6 @@
 //! What another site's page can make a browser send to a server on loopback.
 
-use crate::*;
+use super::*;
 
 const FORBIDDEN: &str = "security_exception";
 

@@ -1,6 +1,6 @@
 //! Requests that write by a query act on the index and the documents that they were aimed at, and say truly how far they got.
 
-use crate::*;
+use super::*;
 
 pub fn load(client: &Client, index: &str, count: u64, state: &str) {
     let lines = (0..count).flat_map(|id| [json!({"index": {"_id": id}}), json!({"state": state})]);
@@ -225,7 +225,7 @@ fn a_batch_that_is_too_costly_for_one_epoch_is_spread_over_several() {
 
 #[test]
 fn no_batch_is_larger_than_a_bulk_may_be() {
-    let (_cluster, client) = crate::overload::cramped_shop();
+    let (_cluster, client) = super::overload::cramped_shop();
     for index in ["/old", "/new"] {
         client.put(index, json!({"mappings": {"properties": {"raw": {"type": "object", "enabled": false}}}})).ok();
     }

@@ -48,7 +48,7 @@ fn mappings_are_bounded_together_and_small_ones_always_have_room() {
 
 #[test]
 fn a_restore_is_held_to_what_the_nodes_have_memory_for() {
-    let (_cluster, client) = crate::overload::cramped_shop();
+    let (_cluster, client) = super::overload::cramped_shop();
     let restoring = client.with_header("Epochal-Restoring", "true");
     let definition = json!({"mappings": wide_mapping()});
     let create = |number| restoring.put(&format!("/big-{number}?timeout=60s"), definition.clone());

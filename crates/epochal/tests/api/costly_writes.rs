@@ -1,7 +1,7 @@
 //! Small writes that would make much work.
 
+use super::*;
 use crate::harness::Cluster;
-use crate::*;
 
 fn items(answer: &Value) -> impl Iterator<Item = &Value> {
     answer["items"].as_array().unwrap().iter().flat_map(|item| item.as_object().unwrap().values())

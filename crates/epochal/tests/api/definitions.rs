@@ -1,6 +1,6 @@
 //! All that an acknowledged mapping, setting or template says takes effect. What is expected is what OpenSearch 3.9 does.
 
-use crate::*;
+use super::*;
 
 fn mappings(client: &Client, index: &str) -> Value {
     client.get(&format!("/{index}/_mapping")).ok()[index]["mappings"].take()

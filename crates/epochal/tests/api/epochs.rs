@@ -1,7 +1,7 @@
 //! What Epochal adds to OpenSearch's API.
 
+use super::*;
 use crate::harness::Cluster;
-use crate::*;
 
 fn open_pit(client: &Client) -> Value {
     client.send("POST", "/shop/_search/point_in_time?keep_alive=5m", "").ok()

@@ -1,6 +1,6 @@
 //! Indexes, and what the cluster says about itself.
 
-use crate::*;
+use super::*;
 use epochal_compat::ClusterVersion;
 
 #[test]

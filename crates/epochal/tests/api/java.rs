@@ -1,6 +1,6 @@
 //! Requests as Java's high-level client words them, with every default spelt out.
 
-use crate::*;
+use super::*;
 
 fn shop() -> (Server, Client) {
     let server = Server::start();

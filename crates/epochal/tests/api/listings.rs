@@ -1,6 +1,6 @@
 //! What the search page of a shop asks for. `testing/differential` compares the details with OpenSearch.
 
-use crate::*;
+use super::*;
 
 fn furniture() -> (Server, Client) {
     let server = Server::start();

@@ -1,6 +1,6 @@
 //! Mappings that grow: by themselves, and by request.
 
-use crate::*;
+use super::*;
 use epochal_compat::ClusterVersion;
 
 #[track_caller]

@@ -1,8 +1,8 @@
 //! Small requests that make much: each is held to its account and to its timeout.
 
+use super::overload::cramped_shop;
+use super::*;
 use crate::harness::wait_until;
-use crate::overload::cramped_shop;
-use crate::*;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};

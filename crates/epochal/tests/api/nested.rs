@@ -1,7 +1,7 @@
 //! Nested objects. `testing/differential` compares far more searches of them with OpenSearch.
 
+use super::*;
 use crate::harness::Cluster;
-use crate::*;
 
 fn mappings() -> Value {
     json!({"properties": {

@@ -1,6 +1,6 @@
 //! The options that libraries send: those that are honoured, and those that get a warning.
 
-use crate::*;
+use super::*;
 
 fn warnings(reply: &Reply) -> String {
     reply.headers.get_all("warning").iter().map(|value| value.to_str().unwrap()).collect()

@@ -1,7 +1,7 @@
 //! More than a cluster can do or hold.
 
+use super::*;
 use crate::harness::{Cluster, stdout, wait_until};
-use crate::*;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Mutex;

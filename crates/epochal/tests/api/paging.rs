@@ -1,6 +1,6 @@
 //! Every way of paging that is accepted visits each hit once.
 
-use crate::*;
+use super::*;
 use epochal_compat::ClusterVersion;
 
 fn load(client: &Client, properties: Value, documents: impl Iterator<Item = Value>) {

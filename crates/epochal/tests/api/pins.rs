@@ -1,6 +1,6 @@
 //! Who can end a pin.
 
-use crate::*;
+use super::*;
 
 fn open(client: &Client) -> String {
     client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].as_str().unwrap().into()

@@ -1,8 +1,8 @@
 //! Whatever has an `Idempotency-Key` is applied once, and each copy of it gets the same answer.
 
-use crate::by_query::{count_in, load};
+use super::by_query::{count_in, load};
+use super::*;
 use crate::harness::{Cluster, wait_until};
-use crate::*;
 use epochal_compat::ClusterVersion;
 use std::io::Write;
 

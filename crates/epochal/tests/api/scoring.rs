@@ -1,6 +1,6 @@
 //! Points, score functions, `rescore` and `explain`. `testing/differential` compares their numbers with OpenSearch's.
 
-use crate::*;
+use super::*;
 
 fn stocked_shop() -> (Server, Client) {
     let (server, client) = shop();

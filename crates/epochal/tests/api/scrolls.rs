@@ -1,7 +1,7 @@
 //! Scrolls, and `_delete_by_query` and `_reindex`, which are built on them.
 
+use super::*;
 use crate::harness::Cluster;
-use crate::*;
 use std::collections::BTreeSet;
 
 /// Many tie, on both their prices and their scores, and some have no price.

@@ -3,7 +3,7 @@
 //! `recorded/searches.ndjson` holds one search a line, and `recorded/answers.ndjson` OpenSearch's answer to each.
 //! After adding a search, start the benchmark's OpenSearch peer and run this module with `RECORD_FROM` set to its URL.
 
-use crate::*;
+use super::*;
 use std::fs;
 
 const RECORDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/api/recorded");

@@ -1,6 +1,6 @@
 //! Term suggestions.
 
-use crate::*;
+use super::*;
 
 #[test]
 fn the_likest_and_then_the_commonest_words_of_live_documents_are_suggested() {

@@ -1,6 +1,6 @@
 //! Index templates.
 
-use crate::*;
+use super::*;
 
 fn template(pattern: &str, priority: u32, kind: &str) -> Value {
     let mappings = json!({"properties": {"price": {"type": kind}, "seller": {"properties": {"id": {"type": kind}}}}});

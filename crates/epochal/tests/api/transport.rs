@@ -1,7 +1,7 @@
 //! What happens below the JSON: encodings, sizes, slow clients and plain garbage.
 
+use super::*;
 use crate::harness::wait_until;
-use crate::*;
 use flate2::{Compression, write::GzEncoder};
 use std::fs::{DirEntry, read_dir, read_to_string};
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};

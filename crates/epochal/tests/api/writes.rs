@@ -1,6 +1,6 @@
 //! Writing documents, and getting them back.
 
-use crate::*;
+use super::*;
 
 fn summary(result: &Value) -> (&str, u64) {
     (result["result"].as_str().unwrap(), result["_version"].as_u64().unwrap())

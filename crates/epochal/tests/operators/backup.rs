@@ -1,7 +1,7 @@
-use crate::complaint;
+use super::complaint;
+use super::observe::Metrics;
+use super::proxy::{Fate, through};
 use crate::harness::{Client, Cluster, Server, epochal, stdout, wait_until};
-use crate::observe::Metrics;
-use crate::proxy::{Fate, through};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::path::Path;

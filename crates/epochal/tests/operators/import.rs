@@ -1,6 +1,6 @@
-use crate::complaint;
+use super::complaint;
+use super::proxy::{Fate, through};
 use crate::harness::{Client, Server, epochal, stdout};
-use crate::proxy::{Fate, through};
 use epochal_compat::ClusterVersion;
 use flate2::{Compression, write::GzEncoder};
 use serde_json::{Value, json};
@@ -196,7 +196,7 @@ fn a_copy_that_loses_a_page_fails_and_gives_the_index_no_alias() {
 
     // It lacks the source's rules for unknown fields, so nothing may pass it for a whole index.
     for options in [&["shop"][..], &["shop", "--documents-only"]] {
-        let refusal = crate::complaint(copy(&source.url, &target, options));
+        let refusal = super::complaint(copy(&source.url, &target, options));
         assert!(refusal.contains("shop is unfinished") && !refusal.contains("--documents-only"), "{refusal}");
     }
     target.put("/shop/_doc/new", json!({"colour": "red"})).expect(400);

@@ -1,6 +1,6 @@
 //! Two disks of a set are lost, or a zone is down while a member restarts: the cluster waits, and says for what.
 
-use crate::complaint;
+use super::complaint;
 use crate::harness::{Client, Cluster, Server, assert_refused, epochal, stdout, wait_until};
 use epochal_model::Slot;
 use serde_json::{Value, json};

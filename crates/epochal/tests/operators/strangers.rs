@@ -1,8 +1,8 @@
 //! A command acts on the cluster and on the index that it was aimed at, whoever comes to have their addresses and names.
 
-use crate::complaint;
+use super::complaint;
+use super::proxy::{Delivery, Fate, through};
 use crate::harness::{Client, Cluster, Reply, Server, epochal, stdout, wait_until};
-use crate::proxy::{Delivery, Fate, through};
 use epochal_compat::ClusterVersion;
 use serde_json::json;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};

@@ -11,8 +11,6 @@ mod costly_writes;
 mod definitions;
 mod epochs;
 mod fields;
-#[path = "../harness/mod.rs"]
-mod harness;
 mod indexes;
 mod java;
 mod listings;
@@ -32,7 +30,7 @@ mod templates;
 mod transport;
 mod writes;
 
-use harness::{Client, Reply, Server};
+use crate::harness::{Client, Reply, Server};
 use serde_json::{Value, json};
 
 /// A server with an empty index called `shop`.

@@ -1,8 +1,5 @@
 //! What operators use, against real processes: metrics, tables, probes, logs, import, backup and restore.
 
-#[path = "../harness/mod.rs"]
-mod harness;
-
 mod backup;
 mod formats;
 mod import;

@@ -1,0 +1,5 @@
+//! Tests of what a partition makes of its epochs.
+
+mod budget;
+mod determinism;
+mod partition;
