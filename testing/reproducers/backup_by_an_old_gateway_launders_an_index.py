@@ -2,7 +2,7 @@
 """During an upgrade, a backup that asks a gateway of de33e19 passes an unfinished index for finished. Once restored, it ignores new fields for good.
 
 Promised: docs/operations.md: "A backup names each index whose rules were suspended at its epoch. So does a restore, which leaves that index unfinished".
-Cause: only a new gateway sets `unfinished` (crates/http/src/manage/backup.rs, `describe`). The command takes an old one's word, though that lists the `~~~` alias.
+Cause: only a new gateway sets `unfinished` (crates/api/src/manage/backup.rs, `describe`). The command takes an old one's word, though that lists the `~~~` alias.
 Control: the same backup through the upgraded gateway. It shows only if PREVIOUS names a build of de33e19.
 """
 from copy_brings_back_a_plain_delete import *

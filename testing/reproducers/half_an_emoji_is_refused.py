@@ -2,7 +2,7 @@
 """A text that was cut inside an emoji, as JavaScript's `slice` and `JSON.stringify` give it, gets a 400 in a document or a query. OpenSearch 3.9 takes both.
 
 Promised: docs/switching.md: "Your application keeps its client and its requests"; compatibility.md lists no such difference.
-Cause: the JSON readers of crates/source and crates/http/src/json.rs refuse a lone surrogate's escape.
+Cause: the JSON readers of crates/source and crates/dsl/src/json.rs refuse a lone surrogate's escape.
 Control: the whole emoji.
 """
 from rig import *

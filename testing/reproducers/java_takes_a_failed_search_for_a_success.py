@@ -2,7 +2,7 @@
 """Java's high-level client takes a failed search of an `_msearch` for a success: `isFailure()` is false, and the error is gone.
 
 Promised: docs/api.md: "errors for the `User-Agent` `Apache-HttpAsyncClient` have no epoch in their bodies".
-Cause: crates/http/src/search/mod.rs:147 puts `epoch` and `stale` after an item's `error`, and that client reads any key but `error` and `status` as the start of a result.
+Cause: crates/api/src/search/mod.rs:147 puts `epoch` and `stale` after an item's `error`, and that client reads any key but `error` and `status` as the start of a result.
 Control: the same error of a lone search. This script sends that client's header, and needs no Java.
 """
 from rig import *

@@ -2,7 +2,7 @@
 """From JavaScript, `search_after` gets a 400 once a page ends in a hit that lacks the `long` that is sorted by. OpenSearch 3.9 pages on.
 
 Promised: docs/switching.md: "Your application keeps its client and its requests"; docs/api.md: "A missing number is shown in `sort` as the end of its type's range".
-Cause: JavaScript reads that end as a double, and sends 9223372036854776000, which crates/http/src/search/sort.rs refuses.
+Cause: JavaScript reads that end as a double, and sends 9223372036854776000, which crates/dsl/src/sort.rs refuses.
 Control: the exact values.
 """
 from rig import *

@@ -3,7 +3,7 @@
 
 Promised: "do what OpenSearch does" (the contract). OpenSearch 3.9 tries the word on the column, and finds the document.
 
-Cause: crates/http/src/search/query/text.rs (`near`). Such a field has no terms, and a lenient search passes over it.
+Cause: crates/dsl/src/query/text.rs (`near`). Such a field has no terms, and a lenient search passes over it.
 
 The control is the same word without a misprint.
 """

@@ -2,7 +2,7 @@
 """`HEAD /_alias/present,missing`, which is `exists_alias` of a list, says 200. OpenSearch 3.9 says 404, as it does for the `GET`.
 
 Promised: docs/switching.md: "Your application keeps its client and its requests"; compatibility.md lists no such difference.
-Cause: crates/http/src/manage/aliases.rs, `list`, gives a 404 only if nothing at all was found.
+Cause: crates/api/src/manage/aliases.rs, `list`, gives a 404 only if nothing at all was found.
 Control: each name alone.
 """
 from rig import *

@@ -2,7 +2,7 @@
 """A template of `de33e19` with one rule of synonyms as a string loses it, in silence, by a backup and a restore.
 
 Promised: a restore brings the templates back.
-Cause: `put` (crates/http/src/manage/templates.rs) reads it as a new one, which cuts "sofa, couch" into two rules of one word.
+Cause: `put` (crates/api/src/manage/templates.rs) reads it as a new one, which cuts "sofa, couch" into two rules of one word.
 Control: the same rule in an array. It shows only if PREVIOUS names a build of `de33e19`.
 """
 from rig import *

@@ -3,7 +3,7 @@
 
 Promised: a restore brings the templates back; docs/api.md: "a search takes `search_analyzer`, else `default_search`, else `analyzer`",
 and "a list that is given as one string is cut at its commas".
-Cause: a template is shown and backed up as it was sent (crates/http/src/manage/templates.rs), and a restore reads that as one of `de33e19`:
+Cause: a template is shown and backed up as it was sent (crates/api/src/manage/templates.rs), and a restore reads that as one of `de33e19`:
 `Draft::finish` skips `prefer_default_search`, and cuts no lists. Controls: an index from before the backup, and one that a `PUT` creates.
 """
 from rig import *

@@ -2,7 +2,7 @@
 """Restoring an index under another name, as the manual says, puts it behind the live index's alias. Searches then find every document twice, deleted ones too, and writes get a 400.
 
 Promised: docs/operations.md: "To restore one index, or under another name, create that from the `definition` in the manifest and `epochal import` its files where they lie."
-Cause: the `definition` has the aliases (crates/http/src/manage/backup.rs, `definition`), and the manual does not say to leave them out.
+Cause: the `definition` has the aliases (crates/api/src/manage/backup.rs, `definition`), and the manual does not say to leave them out.
 Control: the same without `aliases`. It passes once the manual's sentence, beside this script in the repository, speaks of the aliases.
 """
 from rig import *

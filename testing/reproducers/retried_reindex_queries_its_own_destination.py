@@ -2,7 +2,7 @@
 """A keyed `_reindex` of `logs-*` into a new `logs-all`, with a `nested` or a geo query, makes that index and times out. Its retry gets a 400, for good.
 
 Promised: a keyed request can be sent again; docs/api.md: "A keyed retry passes over the empty one that an earlier attempt has made."
-Cause: `begin` (crates/http/src/write/by_query/run.rs) runs the query on all of the pattern before `find` passes over the destination,
+Cause: `begin` (crates/api/src/write/by_query/run.rs) runs the query on all of the pattern before `find` passes over the destination,
 which has no mapping yet. Control: the destination's name does not fit the pattern.
 """
 from rig import *

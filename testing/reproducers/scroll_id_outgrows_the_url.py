@@ -2,7 +2,7 @@
 """A scroll whose search is over some 48 KB cannot be continued or cleared as the JavaScript client does it, with its id in the URL: 414.
 
 Promised: docs/api.md: `/_search/scroll[/{id}]`, and "the search of a scroll" may have 2 MB.
-Cause: the id holds the whole search in Base64 (crates/http/src/search/scroll.rs, `reply`), and hyper takes URLs of up to 64 KB.
+Cause: the id holds the whole search in Base64 (crates/api/src/search/scroll.rs, `reply`), and hyper takes URLs of up to 64 KB.
 Control: 100 values in place of 2,000.
 """
 import uuid

@@ -2,7 +2,7 @@
 """A scroll of several indexes gives a short page at the end of each, so a client that stops at the first short page misses the others.
 
 Promised: docs/switching.md: "Your application keeps its client and its requests". OpenSearch fills every page but the last.
-Cause: crates/http/src/search/scroll.rs, `page`, never fills a page from the next index.
+Cause: crates/api/src/search/scroll.rs, `page`, never fills a page from the next index.
 Control: the same documents in one index.
 """
 from rig import *

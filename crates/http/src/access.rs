@@ -1,8 +1,8 @@
 //! Who may do what: API keys, and the right that each route needs.
 
-use crate::failure::{Failure, Result};
-use crate::route::{segments, split_index};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use epochal_api::route::{segments, split_index};
+use epochal_dsl::failure::{Failure, Result};
 use hyper::header::AUTHORIZATION;
 use hyper::{HeaderMap, Method};
 use sha2::{Digest, Sha256};

@@ -3,7 +3,7 @@
 //! Most work is in proportion to what a request holds, so its account tells which requests are slow, wherever in them
 //! the time goes: in parsing, in planning a search, or in writing the reply.
 
-use crate::request::Deadline;
+use epochal_api::request::Deadline;
 use epochal_model::Account;
 use epochal_platform::{copying, off_the_workers};
 use std::future::poll_fn;

@@ -2,10 +2,10 @@
 
 use crate::access::KeyId;
 use crate::aside::Aside;
-use crate::failure::{Failure, Result};
-use crate::request::Deadline;
 use crate::shares::{Share, Shares};
 use bytes::Bytes;
+use epochal_api::request::Deadline;
+use epochal_dsl::failure::{Failure, Result};
 use epochal_model::{ErrorKind, Quota, cost::MAX_SOURCE_BYTES};
 use epochal_platform::copying;
 use flate2::write::MultiGzDecoder;

@@ -4,7 +4,7 @@
 //! any page sends here. A page can send a request that it may not read the answer to, which is enough to delete an
 //! index. It can also point its own name at this machine (DNS rebinding), and then read everything.
 
-use crate::failure::{Failure, Result};
+use epochal_dsl::failure::{Failure, Result};
 use hyper::header::{ACCEPT_LANGUAGE, AsHeaderName, CONTENT_TYPE, HOST, HeaderName, ORIGIN, USER_AGENT};
 use hyper::http::uri::Authority;
 use hyper::{HeaderMap, Method, Uri};

@@ -5,8 +5,8 @@
 //! yet to show a key, for probes, and for the operator.
 
 use crate::access::{Caller, KeyId, Right};
-use crate::failure::Result;
 use crate::shares::{Share, Shares};
+use epochal_dsl::failure::Result;
 use epochal_gateway::Work;
 use epochal_model::{ErrorKind, Quota};
 use epochal_platform::tls::{Lobby, Ticket};

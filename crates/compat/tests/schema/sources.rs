@@ -13,7 +13,7 @@ pub const AFTER_NAME: &str = " = ";
 pub const BETWEEN_MEMBERS: &str = " | ";
 
 /// What these serialize is JSON, or never leaves a test.
-const OTHER_CRATES: [&str; 5] = ["epochal", "http", "sim", "source", "spec"];
+const OTHER_CRATES: [&str; 4] = ["api", "epochal", "http", "source"];
 /// The constants that name a layout which is written by hand.
 const LAYOUT_NAMES: [&str; 2] = ["MAGIC", "VERSION"];
 

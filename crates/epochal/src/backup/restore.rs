@@ -6,7 +6,7 @@ use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::own_index::{FillOptions, Maker, OwnIndex, Rules, TakenNames, hand_over};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
-use epochal_http::SETTINGS_LEFT_BEHIND;
+use epochal_api::SETTINGS_LEFT_BEHIND;
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use serde_json::{Map, Value, json, value::RawValue};

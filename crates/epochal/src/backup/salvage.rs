@@ -96,7 +96,7 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
         epoch: whole_through.0,
         after_epoch: Some(after_epoch),
         indexes: BTreeMap::new(),
-        templates: serde_json::from_value(epochal_http::backup_templates(&remains.catalog.templates))?,
+        templates: serde_json::from_value(epochal_api::backup_templates(&remains.catalog.templates))?,
     };
     let saved = save(&Archive::create(to)?, &mut manifest, &remains, &indexes, sources, &lists);
     saved.with_context(|| format!("the backup in {} is unfinished", to.display()))?;
@@ -219,7 +219,7 @@ fn save(
         // A later index may have taken the name of an alias.
         let aliases = remains.catalog.aliases_at(remains.sealed);
         let aliases = aliases.filter(|(alias, _)| indexes.iter().all(|index| index.name != alias.name));
-        let definition = epochal_http::backup_definition(index, aliases, COPIES);
+        let definition = epochal_api::backup_definition(index, aliases, COPIES);
         let is_unfinished =
             remains.catalog.aliases_at(remains.sealed).any(|(alias, id)| id == index.id && alias.suspends_rules());
         let (documents, files, earlier_mappings) = Default::default();
@@ -237,7 +237,7 @@ fn save(
         for (number, (index, saved)) in indexes.iter().zip(manifest.indexes.values_mut()).enumerate() {
             let page_from = |from| {
                 let page = source.scan(index.id, from, others.make_contiguous())?;
-                Ok(epochal_http::backup_page(index, &page.documents, page.next))
+                Ok(epochal_api::backup_page(index, &page.documents, page.next))
             };
             let name = format!("{number}-{place}.ndjson.gz");
             let sum = archive.write(&name, |file| {

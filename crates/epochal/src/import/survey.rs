@@ -3,7 +3,7 @@
 //! A gateway stops at the first fault. So this builds the definition up, a setting, an option or an alias at a time,
 //! and has the gateways' own code read it after each. There is no second list of what is supported.
 
-use epochal_http::check_definition;
+use epochal_api::check_definition;
 use serde_json::{Map, Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 

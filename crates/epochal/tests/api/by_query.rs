@@ -167,7 +167,9 @@ fn a_fuzzy_word_is_tried_on_a_keyword_that_has_only_doc_values() {
         let answer = client.post("/shop/_search", json!({"query": query})).ok();
         Vec::from_iter(hits(&answer).iter().map(|hit| hit["_score"].as_f64().unwrap()))
     };
-    harness::wait_until("the gateway knows", || !scores(json!({"query_string": {"query": "tabel~1"}})).is_empty());
+    crate::harness::wait_until("the gateway knows", || {
+        !scores(json!({"query_string": {"query": "tabel~1"}})).is_empty()
+    });
     let fuzzy = |fixed: u8| json!({"value": "tabel", "fuzziness": 2, "prefix_length": fixed, "max_expansions": 1});
     assert_eq!(scores(json!({"fuzzy": {"code": fuzzy(0)}})), [1.0; 3]);
     assert_eq!(scores(json!({"fuzzy": {"code": fuzzy(1)}})), [1.0; 2]);

@@ -83,7 +83,7 @@ fn points_in_time_expire_or_are_closed_together() {
     let (_server, client) = shop();
     let open = || client.get("/_search/point_in_time/_all").ok()["pits"].as_array().unwrap().len();
     let brief = client.send("POST", "/shop/_search/point_in_time?keep_alive=1ms", "").ok();
-    harness::wait_until("the point in time expires", || open() == 0);
+    crate::harness::wait_until("the point in time expires", || open() == 0);
     let search = client.post("/_search", json!({"pit": {"id": brief["pit_id"]}}));
     refused(search, 404, "search_context_missing_exception", "");
 
@@ -118,7 +118,7 @@ fn every_gateway_gives_the_same_answers() {
 
     // Alone, a gateway refuses a client that knows nothing of epochs, and acknowledges nothing.
     cluster.kill(2);
-    harness::wait_until("the gateway is alone", || a.get("/_cluster/health").json["status"] == "red");
+    crate::harness::wait_until("the gateway is alone", || a.get("/_cluster/health").json["status"] == "red");
     refused(a.get("/shop/_count?timeout=300ms"), 503, "unavailable_exception", "");
     assert!(matches!(a.put("/shop/_doc/2?timeout=300ms", json!({})).status, 503 | 504));
 }

@@ -68,7 +68,7 @@ fn buckets_and_sort_values_are_charged_for_where_they_are_collected() {
     never_fits(facets(64));
     // The other steps of that search outlast its refusal, and until they end the node may have no room for this one's.
     let mut sorted = None;
-    harness::wait_until("there is room", || {
+    crate::harness::wait_until("there is room", || {
         let reply = client.post("/skus/_search?timeout=30s", json!({"size": 300, "sort": vec!["sku"; 32]}));
         sorted.insert(reply).status != 429
     });
@@ -173,7 +173,9 @@ fn an_unread_answer_holds_its_memory_so_that_large_requests_wait_and_small_ones_
     assert_eq!(count(&client), 2);
 
     drop(unread);
-    harness::wait_until("there is room again", || client.send("POST", "/shop/_bulk?timeout=30s", &bulk).status != 429);
+    crate::harness::wait_until("there is room again", || {
+        client.send("POST", "/shop/_bulk?timeout=30s", &bulk).status != 429
+    });
     assert_eq!(count(&client), 25_002);
 }
 

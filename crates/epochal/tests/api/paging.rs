@@ -137,7 +137,7 @@ fn check_that_now_stands_still(server: &Server) {
     let opened = client.send("POST", "/shop/_search/point_in_time?keep_alive=5m", "").ok();
     let opening = opened["creation_time"].as_f64().unwrap();
     let pit = json!({"id": opened["pit_id"]});
-    harness::wait_until("the clock has moved", || fresh_now() > opening);
+    crate::harness::wait_until("the clock has moved", || fresh_now() > opening);
     assert_eq!(now_in(&client.post("/_search", json!({"pit": pit, "aggs": past})).ok()), opening);
     let search = json!({"pit": pit, "query": by_age, "sort": ["_score", "n"], "size": 4});
     assert_each_once(&page_through(&client, search, 30), 30, &by_age);

@@ -131,13 +131,13 @@ fn garbage_on_either_port_ends_only_its_own_connection() {
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "only Linux says when bytes arrived")]
 fn the_time_that_a_request_lies_unread_counts_towards_its_timeout() {
-    let cluster = harness::Cluster::start(3);
+    let cluster = crate::harness::Cluster::start(3);
     let client = cluster.client(0);
     client.put("/shop/_doc/1?timeout=30s", json!({})).expect(201);
     cluster.freeze(0);
     let threads = format!("/proc/{}/task", cluster.nodes()[0].pid.unwrap());
     let is_stopped = |thread: DirEntry| read_to_string(thread.path().join("stat")).is_ok_and(|it| it.contains(") T "));
-    harness::wait_until("the signal has arrived", || read_dir(&threads).unwrap().flatten().all(is_stopped));
+    crate::harness::wait_until("the signal has arrived", || read_dir(&threads).unwrap().flatten().all(is_stopped));
     let streams = ["2?timeout=1s", "3?timeout=30s"].map(|target| {
         let mut stream = connect(address(&client));
         write!(stream, "PUT /shop/_doc/{target} HTTP/1.0\r\nContent-Length: 2\r\n\r\n{{}}").unwrap();

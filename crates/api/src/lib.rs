@@ -1,0 +1,27 @@
+//! The endpoints of OpenSearch 3's REST API, with epochs, over a [`Gateway`](epochal_gateway::Gateway). `docs/api.md`
+//! is the contract.
+//!
+//! [`route`] hands a request whose body has arrived to an endpoint in `search`, `get`, `write`, `pins`, `manage` or
+//! `observe`. The other modules are what the endpoints share. An option that is accepted but has no effect is named in
+//! a `Warning` header. This crate touches no socket.
+
+mod batches;
+pub mod filter_path;
+mod get;
+mod manage;
+pub mod observe;
+mod pins;
+pub mod reply;
+pub mod request;
+pub mod route;
+mod search;
+pub mod warnings;
+mod write;
+
+pub use manage::backup::{
+    SETTINGS_LEFT_BEHIND, definition as backup_definition, render_page as backup_page, templates as backup_templates,
+};
+pub use manage::definition::check as check_definition;
+
+/// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.
+const PRIMARY_TERM: u64 = 1;

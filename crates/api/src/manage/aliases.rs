@@ -1,0 +1,178 @@
+//! Adding, removing and listing aliases: `_aliases` and `_alias`.
+
+use super::indexes;
+use super::selection::work_of_matching;
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::meter::Meter;
+use epochal_gateway::Reader;
+use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::{Map, Value as Json, json};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
+/// Several times the longest name. Each is copied into every change that it is part of, and so into the coordinator's log.
+const MAX_PATTERN_BYTES: usize = 1024;
+
+/// `POST /_aliases`: all of the actions happen in one epoch.
+pub async fn change(request: Request<'_>) -> Result<Reply> {
+    let mut body = request.object("aliases")?;
+    let actions = json::array("actions", body.require("actions")?)?;
+    body.finish()?;
+    let mut changes = Vec::new();
+    actions.into_iter().try_for_each(|action| parse_action(action, &mut changes))?;
+    submit(request, changes).await
+}
+
+pub async fn add(request: Request<'_>, indexes: &str, name: &str) -> Result<Reply> {
+    check_lengths(indexes::patterns(indexes).chain([name]))?;
+    let alias = parse_alias(name.to_owned(), request.object("alias")?)?;
+    let changes = indexes::patterns(indexes).map(|index| AliasChange::Add(index.into(), alias.clone()));
+    submit(request, changes.take(MAX_CHANGES + 1).collect()).await
+}
+
+pub async fn remove(request: Request<'_>, indexes: &str, names: &str) -> Result<Reply> {
+    request.object("alias")?.finish()?;
+    check_lengths(indexes::patterns(indexes).chain(indexes::patterns(names)))?;
+    indexes::refuse_exclusions(indexes::patterns(names))?;
+    let remove = |index: &str, name: &str| AliasChange::Remove(index.into(), name.into());
+    let changes =
+        indexes::patterns(indexes).flat_map(|index| indexes::patterns(names).map(move |name| remove(index, name)));
+    submit(request, changes.take(MAX_CHANGES + 1).collect()).await
+}
+
+/// Without `names`, it also lists the indexes that have no alias.
+pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Option<&str>) -> Result<Reply> {
+    request.params.ignore(&["local"]);
+    let of_index = |_: &Index, aliases: &[&Alias]| {
+        (names.is_none() || !aliases.is_empty()).then(|| json!({"aliases": describe(aliases)}))
+    };
+    let mut listed = indexes::descriptions(&mut request, expression, Some(names.unwrap_or("*")), of_index).await?;
+    if let Some(name) = names.zip(listed.value.as_ref().ok()).and_then(|(names, text)| first_missing(names, text)) {
+        listed.value = Err(ErrorKind::AliasMissing.because(format!("alias [{name}] missing")).into());
+    }
+    Ok(Reply::of_read(listed, |text, _| Reply::new(200, text)))
+}
+
+/// An alias that was asked for by its whole name, and is not in a listing.
+fn first_missing<'a>(names: &'a str, listing: &[u8]) -> Option<&'a str> {
+    #[derive(Deserialize)]
+    struct Listed {
+        aliases: BTreeMap<String, IgnoredAny>,
+    }
+    if listing == b"{}" && !indexes::patterns(names).any(|name| name.contains('*')) {
+        return names.split(',').next();
+    }
+    // An earlier one may have been excluded.
+    let asked = names.rsplit(',').take_while(|name| !name.starts_with('-'));
+    let asked = Vec::from_iter(asked.filter(|name| !name.is_empty() && *name != "_all" && !name.contains('*')));
+    if asked.is_empty() {
+        return None;
+    }
+    let listed: BTreeMap<String, Listed> = serde_json::from_slice(listing).ok()?;
+    let found = BTreeSet::from_iter(listed.values().flat_map(|index| index.aliases.keys().map(String::as_str)));
+    asked.into_iter().rfind(|name| !found.contains(name))
+}
+
+/// By index, the aliases that fit any of some patterns, and no later one that begins with `-`.
+pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, Vec<&'a Alias>>> {
+    let meter = Meter::of(reader);
+    meter.in_turn(work_of_matching(names, reader.aliases().map(|(alias, _)| alias.name.as_str())), || {
+        let parse = |part: &str| Pattern::new(part.strip_prefix('-').unwrap_or(part));
+        let patterns = Vec::from_iter(indexes::patterns(names).map(|part| (parse(part), part)));
+        let mut chosen = BTreeMap::<_, Vec<_>>::new();
+        for (alias, index) in reader.aliases() {
+            meter.check_time()?;
+            let last =
+                patterns.iter().rfind(|(pattern, part)| pattern.fits(&alias.name) && !alias.is_hidden_from(part));
+            if last.is_some_and(|(_, part)| !part.starts_with('-')) {
+                chosen.entry(index).or_default().push(alias);
+            }
+        }
+        Ok(chosen)
+    })?
+}
+
+pub fn describe(aliases: &[&Alias]) -> Map<String, Json> {
+    let definition = |alias: &Alias| alias.takes_writes.map_or(json!({}), |it| json!({"is_write_index": it}));
+    aliases.iter().map(|alias| (alias.name.clone(), definition(alias))).collect()
+}
+
+/// Reads the `aliases` of a new index.
+pub fn parse_all(name: &str, json: Json) -> Result<Vec<Alias>> {
+    let aliases = json::members(name, json)?;
+    check_count(aliases.len())?;
+    aliases.into_iter().map(|(name, alias)| parse_alias(name, Object::new("alias", alias)?)).collect()
+}
+
+fn parse_alias(name: String, mut definition: Object) -> Result<Alias> {
+    definition.drop_default("is_write_index", Json::Null);
+    let takes_writes = definition.read("is_write_index", json::flag)?;
+    definition.finish().map(|()| Alias { name, takes_writes })
+}
+
+fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
+    let (verb, action) = Object::new("actions", action)?.only()?;
+    let mut action = Object::new("alias action", action)?;
+    let indexes = take_names(&mut action, "index", "indices")?;
+    if verb == "remove_index" {
+        changes.extend(indexes.into_iter().map(AliasChange::DeleteIndex));
+        return action.finish();
+    }
+    let names = take_names(&mut action, "alias", "aliases")?;
+    check_count(changes.len() + indexes.len() * names.len())?;
+    let spelt_out = |name: &String| if name == "_all" { "*".to_owned() } else { name.clone() };
+    let pairs = indexes.iter().flat_map(|index| names.iter().map(move |name| (spelt_out(index), name)));
+    match verb.as_str() {
+        "add" => {
+            let takes_writes = action.read("is_write_index", json::flag)?;
+            changes
+                .extend(pairs.map(|(index, name)| AliasChange::Add(index, Alias { name: name.clone(), takes_writes })));
+        }
+        "remove" => {
+            indexes::refuse_exclusions(names.iter().map(String::as_str))?;
+            let remove = match action.read("must_exist", json::flag)? {
+                None => AliasChange::Remove,
+                Some(true) => AliasChange::RemoveExisting,
+                Some(false) => return Err(Failure::malformed("[remove] does not support [must_exist] set to false")),
+            };
+            changes.extend(pairs.map(|(index, name)| remove(index, spelt_out(name))));
+        }
+        _ => return Err(Failure::malformed(format!("[actions] does not support [{verb}]"))),
+    }
+    action.finish()
+}
+
+fn take_names(action: &mut Object, singular: &str, plural: &str) -> Result<Vec<String>> {
+    let names = json::strings(singular, action.take(plural).map_or_else(|| action.require(singular), Ok)?)?;
+    check_lengths(names.iter().map(String::as_str))?;
+    Ok(names)
+}
+
+fn check_lengths<'a>(mut names: impl Iterator<Item = &'a str>) -> Result<()> {
+    if names.any(|name| name.len() > MAX_PATTERN_BYTES) {
+        return Err(Failure::illegal(format!("a name or a pattern is limited to {MAX_PATTERN_BYTES} bytes")));
+    }
+    Ok(())
+}
+
+fn check_count(changes: usize) -> Result<()> {
+    if changes > MAX_CHANGES {
+        return Err(Failure::illegal(format!("a request is limited to {MAX_CHANGES} changes of aliases")));
+    }
+    Ok(())
+}
+
+async fn submit(mut request: Request<'_>, changes: Vec<AliasChange>) -> Result<Reply> {
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
+    request.params.finish()?;
+    check_count(changes.len())?;
+    if changes.is_empty() {
+        return Err(Failure::invalid("no action specified"));
+    }
+    request.gateway.change_aliases(changes, request.key_of_whole()?, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}

@@ -1,0 +1,248 @@
+//! What an index is created with: its settings, mappings and aliases.
+
+use super::settings::{self, Changes, Flat};
+use super::{aliases, common_filters, idle_options};
+use crate::warnings::Warnings;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_model::{Alias, Error, ErrorKind, Field, Schema, Sharding, TemplateKind, Term, check_alias_name};
+use serde_json::{Map, Value as Json, json};
+use std::collections::BTreeSet;
+
+const MAX_SHARDS: u64 = 1024;
+/// A large cluster has more groups than this, and fewer shards would leave some of them idle.
+const FEW_SHARDS: u64 = 16;
+
+/// A definition whose parts have not been read yet.
+#[derive(Clone, Default)]
+pub struct Draft {
+    pub settings: Flat,
+    pub mappings: Option<Json>,
+    pub aliases: Vec<Alias>,
+    /// It comes from a backup, so it was accepted once.
+    pub is_restored: bool,
+}
+
+pub struct Definition {
+    pub sharding: Sharding,
+    pub schema: Schema,
+    pub aliases: Vec<Alias>,
+    pub common_filters: Vec<Term>,
+}
+
+impl Draft {
+    pub fn take(body: &mut Object) -> Result<Draft> {
+        Ok(Draft {
+            settings: body.read("settings", settings::flatten)?.unwrap_or_default(),
+            mappings: body.take("mappings"),
+            aliases: body.read("aliases", aliases::parse_all)?.unwrap_or_default(),
+            is_restored: false,
+        })
+    }
+
+    /// Adds what a template says, where this says nothing.
+    pub fn fill_from(&mut self, mut template: Draft, kind: TemplateKind) -> Result<()> {
+        template.settings.append(&mut self.settings);
+        self.settings = template.settings;
+        template.aliases.retain(|alias| self.aliases.iter().all(|own| own.name != alias.name));
+        self.aliases.append(&mut template.aliases);
+        if let Some(mappings) = template.mappings {
+            fill_object(
+                self.mappings.get_or_insert_with(|| json!({})),
+                mappings,
+                kind,
+                kind == TemplateKind::Composable,
+            )?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, copies: usize, warnings: &Warnings) -> Result<Definition> {
+        let Draft { mut settings, mappings, aliases, is_restored } = self;
+        let mut sharding = Sharding::default();
+        if let Some(shards) = settings.remove("number_of_shards") {
+            sharding.shards = shards_for(json::count("number_of_shards", shards)?, warnings)?;
+        }
+        if let Some(splits) = settings.remove("split_hot_terms") {
+            sharding.splits_hot_terms = json::flag("split_hot_terms", splits)?;
+        }
+        let filters =
+            settings.remove("common_filters").map_or(Ok(Vec::new()), |it| json::strings("common_filters", it))?;
+        let Changes { kept, analysis } = Changes::parse(settings, copies, warnings)?;
+        let analyzers = settings::analyzers(analysis, is_restored)?;
+
+        let mut mappings = mappings.unwrap_or_else(|| json!({}));
+        idle_options::remove(&mut mappings, warnings);
+        let schema = epochal_source::parse_mapping_with(analyzers, &mappings);
+        let mut schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
+        if !is_restored {
+            schema.fields.iter().try_for_each(|field| check_copies(field, &schema.nested))?;
+            schema.fields.iter_mut().for_each(|field| epochal_source::prefer_default_search(&schema.analyzers, field));
+        }
+        schema.settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+        if !filters.is_empty() && !sharding.splits_hot_terms {
+            return Err(Failure::illegal("[common_filters] moves terms, and so needs [split_hot_terms]"));
+        }
+        let common_filters = common_filters::parse(&filters, &schema)?;
+        Ok(Definition { sharding, schema, aliases, common_filters })
+    }
+}
+
+/// A copy may stay in its nested object or leave it. One from outside would belong to none of them.
+pub fn check_copies<'a>(field: &Field, nested: impl IntoIterator<Item = &'a String>) -> std::result::Result<(), Error> {
+    let is_inside = |path: &str, object: &str| path.strip_prefix(object).is_some_and(|rest| rest.starts_with('.'));
+    let mut others = nested.into_iter().filter(|object| !is_inside(&field.path, object));
+    match others.find(|object| field.copy_targets().any(|target| is_inside(target, object))) {
+        Some(object) => Err(ErrorKind::IllegalArgument
+            .because(format!("[copy_to] on field [{}] may not lead into the nested object [{object}]", field.name))),
+        None => Ok(()),
+    }
+}
+
+/// Reads the body of a request to create an index, as a gateway would. Gives the warnings, or the reason for a refusal.
+pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
+    const COPIES: usize = 3;
+    let warnings = Warnings::default();
+    let read = || {
+        let mut body = Object::new("create index", body)?;
+        let Definition { aliases, .. } = Draft::take(&mut body)?.finish(COPIES, &warnings)?;
+        aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
+        body.finish()
+    };
+    read().map(|()| warnings.into_texts()).map_err(|failure| failure.reason)
+}
+
+pub fn shards_for(asked: u64, warnings: &Warnings) -> Result<u32> {
+    let usual = Sharding::default().shards;
+    match asked {
+        // It is OpenSearch's default, which libraries send on behalf of people who never chose it.
+        1 => {
+            warnings.add(&format!("[number_of_shards] of 1 would put every term on one shard, so {usual} are used"));
+            Ok(usual)
+        }
+        2..FEW_SHARDS => {
+            warnings.add(&format!(
+                "[number_of_shards] spreads terms, and with {asked} no more nodes of a zone can share the searches; \
+                 leave it out to get {usual}"
+            ));
+            Ok(asked as u32)
+        }
+        FEW_SHARDS..=MAX_SHARDS => Ok(asked as u32),
+        _ => Err(Failure::illegal(format!("[number_of_shards] must be 1 to {MAX_SHARDS}, not [{asked}]"))),
+    }
+}
+
+/// Objects are merged field by field. As in OpenSearch, a field that both define is taken whole from the request if
+/// the template is composable, and is otherwise merged too, which leaves an object's parameters on a field to be refused.
+///
+/// With a legacy template, `shapes_must_agree` only below a name that one side writes with dots and the other does not.
+fn fill_object(own: &mut Json, template: Json, kind: TemplateKind, shapes_must_agree: bool) -> Result<()> {
+    let (Json::Object(own), Json::Object(template)) = (own, template) else { return Ok(()) };
+    for (key, value) in template {
+        match (key.as_str(), own.get_mut(&key), value) {
+            ("properties", Some(Json::Object(own_fields)), Json::Object(mut fields)) => {
+                let implied = BTreeSet::from_iter(implied(own_fields, &fields).chain(implied(&fields, own_fields)));
+                undot(own_fields);
+                undot(&mut fields);
+                for (name, field) in fields {
+                    let shapes_must_agree = shapes_must_agree || implied.contains(&name);
+                    match own_fields.get_mut(&name) {
+                        Some(own) if shapes_must_agree && shape(own) != shape(&field) => {
+                            let (ours, theirs) = (shape(own), shape(&field));
+                            return Err(Failure::illegal(format!("[{name}] is {ours}, but {theirs} in the template")));
+                        }
+                        Some(own) if is_object(own) && is_object(&field) => {
+                            fill_object(own, field, kind, shapes_must_agree)?
+                        }
+                        Some(own) if kind == TemplateKind::Legacy => fill(own, field),
+                        Some(_) => {}
+                        None => drop(own_fields.insert(name, field)),
+                    }
+                }
+            }
+            ("dynamic_templates", Some(Json::Array(own_rules)), Json::Array(rules)) => {
+                fill_rules(own_rules, rules, kind);
+            }
+            (_, Some(own), value) => fill(own, value),
+            (_, None, value) => drop(own.insert(key, value)),
+        }
+    }
+    Ok(())
+}
+
+/// The objects that one side has only as the beginnings of dotted names, which the other does not share.
+fn implied<'a>(fields: &'a Map<String, Json>, others: &'a Map<String, Json>) -> impl Iterator<Item = String> {
+    let parents = fields.keys().filter(|name| !others.contains_key(*name)).filter_map(|name| name.split_once('.'));
+    parents.filter(|(parent, _)| !fields.contains_key(*parent)).map(|(parent, _)| parent.into())
+}
+
+fn is_object(definition: &Json) -> bool {
+    definition.is_object() && definition.get("type").is_none_or(|kind| kind == "object" || kind == "nested")
+}
+
+fn shape(definition: &Json) -> &'static str {
+    match is_object(definition) {
+        true if definition["type"] == "nested" => "a nested object",
+        true => "an object",
+        false => "a field",
+    }
+}
+
+/// Moves `a.b` into the object `a`, so that both ways of naming a field meet. What clashes stays, to be refused later.
+fn undot(fields: &mut Map<String, Json>) {
+    let (dotted, plain): (Map<_, _>, _) = std::mem::take(fields).into_iter().partition(|(name, _)| name.contains('.'));
+    *fields = plain;
+    for (name, field) in dotted {
+        let (parent, rest) = name.split_once('.').expect("it has a dot");
+        let parent = fields.entry(parent).or_insert_with(|| json!({}));
+        let inside = Some(parent).filter(|parent| is_object(parent)).and_then(Json::as_object_mut);
+        match inside.and_then(|parent| parent.entry("properties").or_insert_with(|| json!({})).as_object_mut()) {
+            Some(inside) if !inside.contains_key(rest) => inside.insert(rest.into(), field),
+            _ => fields.insert(name, field),
+        };
+    }
+}
+
+/// The first rule that fits a field wins. OpenSearch puts a request's own before those of a legacy template, and after
+/// those of a composable one, unless they take the place of a namesake.
+fn fill_rules(own: &mut Vec<Json>, rules: Vec<Json>, kind: TemplateKind) {
+    let name = |rule: &Json| rule.as_object().and_then(|rule| rule.keys().next().cloned());
+    let places = std::collections::BTreeMap::from_iter(own.iter().map(name).zip(0..));
+    let mut first = Vec::new();
+    let mut taken = BTreeSet::new();
+    for rule in rules {
+        match (kind, places.get(&name(&rule))) {
+            (TemplateKind::Legacy, Some(&place)) => fill(&mut own[place], rule),
+            (TemplateKind::Legacy, None) => own.push(rule),
+            (TemplateKind::Composable, Some(&place)) if taken.insert(place) => first.push(own[place].take()),
+            (TemplateKind::Composable, Some(_)) => {}
+            (TemplateKind::Composable, None) => first.push(rule),
+        }
+    }
+    first.extend(own.drain(..).zip(0..).filter(|(_, place)| !taken.contains(place)).map(|(rule, _)| rule));
+    *own = first;
+}
+
+/// Adds the members that it lacks, at any depth.
+fn fill(own: &mut Json, template: Json) {
+    let (Json::Object(own), Json::Object(template)) = (own, template) else { return };
+    for (key, value) in template {
+        match own.get_mut(&key) {
+            Some(own) => fill(own, value),
+            None => drop(own.insert(key, value)),
+        }
+    }
+}
+
+#[test]
+fn settings_are_nested_or_dotted() {
+    let shards = |settings: Json| {
+        let draft = Draft::take(&mut Object::new("create index", json!({"settings": settings}))?)?;
+        draft.finish(3, &Warnings::default()).map(|definition| definition.sharding.shards)
+    };
+    assert_eq!(shards(json!({})).unwrap(), 240);
+    assert_eq!(shards(json!({"index": {"number_of_shards": "8", "translog": {"durability": "async"}}})).unwrap(), 8);
+    assert_eq!(shards(json!({"index.number_of_shards": 4, "refresh_interval": "-1"})).unwrap(), 4);
+    assert!(shards(json!({"number_of_shards": 0})).is_err());
+    assert!(shards(json!({"sort": {"field": "a"}})).unwrap_err().reason.contains("[index.sort.field]"));
+}

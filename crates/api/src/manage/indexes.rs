@@ -1,0 +1,280 @@
+//! Creating, describing and deleting indexes.
+
+use super::definition::{self, Definition, Draft};
+use super::selection::Selection;
+use super::{aliases, idle_options, settings, templates};
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_dsl::failure::{Failure, Result, own_fault};
+use epochal_dsl::json;
+use epochal_dsl::meter::Meter;
+use epochal_dsl::render::{Quoted, emit};
+use epochal_gateway::{Read, Reader, Remapped};
+use epochal_model::{Alias, ErrorKind, IdempotencyKey, Index, Schema, check_index_name};
+use serde_json::{Value as Json, json};
+use std::sync::Arc;
+
+/// Describing an index is like scanning so many bytes, and so many for each of its fields and aliases, and for each
+/// byte of its `analysis`, its `_meta` and its dynamic templates.
+const WORK_FOR_AN_INDEX: usize = 8 << 10;
+const WORK_FOR_A_FIELD: usize = 2 << 10;
+const WORK_FOR_A_BYTE: usize = 30;
+
+/// Which part of an index's description is asked for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    All,
+    Mappings,
+    Settings,
+}
+
+/// Refuses an expression that could stand for several indexes.
+pub fn single(name: &str) -> Result<&str> {
+    if name == "_all" || name.contains([',', '*']) {
+        return Err(Failure::illegal(format!("several indexes in one request are not supported: [{name}]")));
+    }
+    Ok(name)
+}
+
+pub fn find(reader: &Reader, name: &str) -> Result<Arc<Index>> {
+    reader.index(single(name)?).map_err(|error| Failure::from(error).about(name))
+}
+
+/// The parts of an expression such as `shop,old-*`.
+pub fn patterns(expression: &str) -> impl Iterator<Item = &str> {
+    expression.split(',').map(|pattern| if pattern == "_all" { "*" } else { pattern })
+}
+
+/// For a deletion that knows no exclusions, and would take what one was meant to spare.
+pub fn refuse_exclusions<'a>(mut patterns: impl Iterator<Item = &'a str>) -> Result<()> {
+    match patterns.find(|pattern| pattern.starts_with('-')) {
+        Some(exclusion) => Err(Failure::illegal(format!("an exclusion is not supported here: [{exclusion}]"))),
+        None => Ok(()),
+    }
+}
+
+pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    check_index_name(name)?;
+    let mut body = request.object("create index")?;
+    let mut draft = Draft::take(&mut body)?;
+    body.finish()?;
+    let ignores_templates = request.params.flag("ignore_templates")?.unwrap_or(false);
+    request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
+    request.params.finish()?;
+    let terms = request.terms()?;
+    draft.is_restored = request.is_restoring();
+    let Request { gateway, deadline, .. } = request;
+    let definition = async {
+        if !ignores_templates && let Some((kind, template)) = templates::draft_for(&request, name).await? {
+            draft.fill_from(template, kind)?;
+        }
+        draft.finish(gateway.copies(), request.warnings)
+    };
+    match definition.await {
+        Ok(Definition { sharding, schema, aliases, common_filters }) => {
+            let fields = if common_filters.is_empty() { Vec::new() } else { schema.fields.clone() };
+            let created = gateway.create_aliased_index(name, sharding, schema, aliases, terms, deadline.left()).await;
+            created.map_err(|error| Failure::from(error).about(name))?;
+            gateway.mark_terms(name, &fields, common_filters, deadline.left()).await;
+        }
+        Err(failure) => refuse_unless_applied(&request, terms.key, failure).await.map_err(|it| it.about(name))?,
+    }
+    Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
+}
+
+/// For a failure that depends on what the catalog holds now. An earlier copy of the request may have found it otherwise,
+/// and a later one must not.
+pub async fn refuse_unless_applied(request: &Request<'_>, key: Option<IdempotencyKey>, failure: Failure) -> Result<()> {
+    if !failure.is_final() {
+        return Err(failure);
+    }
+    let own = failure.clone().into_error();
+    let outcome = request.gateway.refuse(own.clone(), key, request.deadline.left()).await;
+    outcome.map_err(|error| if error == own { failure } else { error.into() })
+}
+
+/// Adds fields to a mapping, or changes what becomes of unknown ones.
+pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    let mut mappings = json::parse(&request.required_body()?, request.meter())?;
+    idle_options::remove(&mut mappings, request.warnings);
+    let mappings = &mappings;
+    // They have nothing to choose among, as the one index or alias must exist.
+    Selection::from_params(&mut request.params)?;
+    let is_for_one = request.params.flag("write_index_only")?.unwrap_or(false);
+    let indexes = if is_for_one { Remapped::WrittenAs(name) } else { Remapped::Named(name) };
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
+    request.params.finish()?;
+    let is_restoring = request.is_restoring();
+    let change = |schema: &Schema| {
+        let mut change = epochal_source::parse_mapping_change(schema, mappings)
+            .map_err(|error| ErrorKind::BadDocument.because(error.reason))?;
+        for field in change.fields.iter_mut().filter(|field| field.analyzer.is_some()) {
+            // A definition that is sent again means what it did.
+            if schema.find(&field.name).map_or(!is_restoring, |(_, known)| known.search_analyzer().is_some()) {
+                epochal_source::prefer_default_search(&schema.analyzers, field);
+            }
+        }
+        for field in change.fields.iter().filter(|field| !is_restoring && field.copy_targets().next().is_some()) {
+            if schema.find(&field.name).is_none() {
+                definition::check_copies(field, schema.nested.iter().chain(&change.nested))?;
+            }
+        }
+        Ok(change)
+    };
+    let changed = request.gateway.remap_all(indexes, change, request.terms()?, request.deadline.left()).await;
+    changed.map_err(|error| Failure::from(error).about(name))?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+pub async fn delete(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    let may_be_missing = Selection::from_params(&mut request.params)?.ignore_unavailable;
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
+    request.finish_without_body()?;
+    match request
+        .gateway
+        .delete_index(name, request.key_of_whole()?, request.deadline.left())
+        .await
+        .map_err(Failure::from)
+    {
+        Err(failure) if !(may_be_missing && failure.status == 404) => Err(failure.about(name)),
+        _ => Ok(Reply::ok(&json!({"acknowledged": true}))),
+    }
+}
+
+pub async fn describe(request: Request<'_>, name: Option<&str>, part: Part) -> Result<Reply> {
+    describe_with(request, name, part, None).await
+}
+
+/// The same, with only those settings that fit some patterns.
+pub async fn describe_with(
+    mut request: Request<'_>,
+    name: Option<&str>,
+    part: Part,
+    setting_names: Option<&str>,
+) -> Result<Reply> {
+    request.params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
+    let is_flat = request.params.flag("flat_settings")?.unwrap_or(false);
+    let shows_defaults = request.params.flag("include_defaults")?.unwrap_or(false) && part != Part::Mappings;
+    let wanted = settings::patterns(setting_names.unwrap_or("*"))?;
+    let copies = request.gateway.copies();
+    let describe = |index: &Index, aliases: &[&Alias]| {
+        let mut description = description(aliases, index, copies, part);
+        if let Some(all) = description.get_mut("settings").filter(|_| is_flat || setting_names.is_some()) {
+            *all = settings::narrow(all.take(), &wanted, is_flat);
+        }
+        if shows_defaults {
+            description["defaults"] = settings::narrow(settings::defaults(&index.schema), &wanted, is_flat);
+        }
+        Some(description)
+    };
+    let aliases = (part == Part::All).then_some("*");
+    Ok(Reply::of_read(descriptions(&mut request, name, aliases, describe).await?, |text, _| Reply::new(200, text)))
+}
+
+/// The text of an object with a member for each of the named indexes that has a description. It can be far larger and
+/// slower than its request, so it is made in a turn, and charged for as it grows. Each index is described with
+/// those of its aliases that some patterns choose.
+pub async fn descriptions(
+    request: &mut Request<'_>,
+    expression: Option<&str>,
+    alias_names: Option<&str>,
+    describe: impl Fn(&Index, &[&Alias]) -> Option<Json> + Sync,
+) -> Result<Read<Result<Vec<u8>>>> {
+    let selection = Selection::from_params(&mut request.params)?;
+    let options = request.read_options(None)?;
+    request.finish_without_body()?;
+    let write_all = |reader: &Reader| {
+        let (indexes, meter) = (selection.select(reader, expression.unwrap_or("*"))?, Meter::of(reader));
+        let aliases = alias_names.map(|names| aliases::choose(reader, names)).transpose()?.unwrap_or_default();
+        let aliases_of = |index: &Index| aliases.get(&index.id).map_or(&[][..], Vec::as_slice);
+        let work = indexes.iter().map(|index| work_of_describing(&index.schema, aliases_of(index).len())).sum();
+        meter.in_turn(work, || {
+            let mut text = b"{".to_vec();
+            for index in &indexes {
+                meter.check_time()?;
+                let Some(description) = describe(index, aliases_of(index)).as_ref().map(Json::to_string) else {
+                    continue;
+                };
+                // The buffer grows by doubling.
+                meter.spend(2 * (index.name.len() + description.len()))?;
+                let comma = if text.len() > 1 { "," } else { "" };
+                emit!(&mut text, comma, Quoted(&index.name), ":", description.as_str());
+            }
+            text.push(b'}');
+            Ok(text)
+        })?
+    };
+    Ok(request.read(options, |reader| std::future::ready(own_fault(write_all(&reader)))).await?)
+}
+
+fn work_of_describing(Schema { fields, analyzers, meta, templates, .. }: &Schema, aliases: usize) -> usize {
+    let bytes: usize = templates.iter().chain(meta).chain([&analyzers.definition]).map(String::len).sum();
+    WORK_FOR_AN_INDEX + WORK_FOR_A_FIELD * (fields.len() + aliases) + WORK_FOR_A_BYTE * bytes
+}
+
+/// `HEAD`, for which a wildcard must find something.
+pub async fn exists(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    request.params.ignore(&["local", "flat_settings", "include_defaults", "cluster_manager_timeout", "master_timeout"]);
+    let found = read(&mut request, Some(name), |_, _| ()).await?;
+    Ok(Reply::of_read(found, |found, _| Reply::new(if found.is_empty() { 404 } else { 200 }, Vec::new())))
+}
+
+/// No index is ever closed. Tools close a new one in order to give it analyzers, which it takes here as it is.
+pub async fn close(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
+    let are_blank = read(&mut request, Some(name), |_, index| index.schema.is_blank()).await?;
+    Ok(Reply::of_read(are_blank, |are_blank, _| {
+        if are_blank.contains(&false) {
+            return Failure::illegal("[_close] is not supported for an index that has fields").into();
+        }
+        request.warnings.add("the index stays open, and takes [analysis] settings for as long as it has no fields");
+        Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": {}}))
+    }))
+}
+
+/// Has nothing to do, as every index is open.
+pub async fn open(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
+    let found = read(&mut request, Some(name), |_, _| ()).await?;
+    Ok(Reply::of_read(found, |_, _| Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true}))))
+}
+
+/// Has nothing to do, as an acknowledged write is already visible and durable, and segments merge by themselves.
+pub async fn refresh(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
+    request.params.ignore(&["flush", "force", "max_num_segments", "only_expunge_deletes", "wait_if_ongoing"]);
+    Ok(Reply::of_read(read(&mut request, name, |_, index| u64::from(index.shards)).await?, |shards, _| {
+        let shards: u64 = shards.iter().sum();
+        Reply::ok(&json!({"_shards": {"total": shards, "successful": shards, "failed": 0}}))
+    }))
+}
+
+/// Looks at the named indexes, or else at all.
+pub async fn read<T>(
+    request: &mut Request<'_>,
+    expression: Option<&str>,
+    look: impl Fn(&Reader, &Arc<Index>) -> T + Sync,
+) -> Result<Read<Result<Vec<T>>>>
+where
+    T: Send,
+{
+    let selection = Selection::from_params(&mut request.params)?;
+    let options = request.read_options(None)?;
+    request.finish_without_body()?;
+    let look_up = |reader: Reader| {
+        let indexes = selection.select(&reader, expression.unwrap_or("*"));
+        std::future::ready(Ok(indexes.map(|indexes| indexes.iter().map(|index| look(&reader, index)).collect())))
+    };
+    Ok(request.read(options, look_up).await?)
+}
+
+pub fn description(aliases: &[&Alias], index: &Index, copies: usize, part: Part) -> Json {
+    let mappings = epochal_source::render_mapping(&index.schema);
+    let settings = settings::describe(index, copies);
+    match part {
+        Part::All => {
+            json!({"aliases": aliases::describe(aliases), "mappings": mappings, "settings": settings})
+        }
+        Part::Mappings => json!({"mappings": mappings}),
+        Part::Settings => json!({"settings": settings}),
+    }
+}

@@ -1,0 +1,303 @@
+//! An index's settings: reading those that can change, changing them, and showing them.
+
+use super::{definition, indexes};
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::warnings::Warnings;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json;
+use epochal_gateway::Remapped;
+use epochal_model::{Analyzers, ErrorKind, Index, MappingChange, Pattern, Schema, SettingsChange};
+use serde_json::{Map, Value as Json, json};
+use std::collections::{BTreeMap, BTreeSet};
+
+const DEFAULT_RESULT_WINDOW: u64 = 10_000;
+/// Every pass of a search ranks so many hits, and sends them to the gateway.
+pub const MAX_RESULT_WINDOW: u64 = 100_000;
+/// Of a name with its value. Those that are kept travel with every epoch that writes to the index.
+const MAX_SETTING_BYTES: usize = 160;
+
+/// Settings, and families of them, that tune machinery of OpenSearch's, or move limits that are fixed here.
+const IDLE_SETTINGS: &[&str] = &[
+    "analyze.max_token_count",
+    "auto_expand_replicas",
+    "codec",
+    "compound_format",
+    "gc_deletes",
+    "highlight.max_analyzed_offset",
+    "indexing.slowlog",
+    "load_fixed_bitset_filters_eagerly",
+    "mapping.depth.limit",
+    "mapping.field_name_length.limit",
+    "mapping.nested_fields.limit",
+    "mapping.total_fields.limit",
+    "max_docvalue_fields_search",
+    "max_inner_result_window",
+    "max_ngram_diff",
+    "max_refresh_listeners",
+    "max_regex_length",
+    "max_rescore_window",
+    "max_script_fields",
+    "max_shingle_diff",
+    "max_slices_per_scroll",
+    "max_terms_count",
+    "merge",
+    "number_of_routing_shards",
+    "priority",
+    "queries.cache",
+    "refresh_interval",
+    "replication.type",
+    "requests.cache",
+    "routing.allocation",
+    "routing.rebalance",
+    "search.concurrent_segment_search",
+    "search.idle",
+    "search.slowlog",
+    "soft_deletes",
+    "store",
+    "translog",
+    "unassigned.node_left",
+    "write.wait_for_active_shards",
+];
+
+/// Switches, and families of them, that are taken only if they are off.
+const SWITCHES: &[&str] = &["append_only.enabled", "blocks", "derived_source.enabled", "hidden", "knn"];
+
+/// Settings by their dotted names, without `index.`.
+pub type Flat = BTreeMap<String, Json>;
+
+/// Settings may be nested, dotted, or some of each.
+pub fn flatten(name: &str, settings: Json) -> Result<Flat> {
+    fn add(prefix: &str, settings: Map<String, Json>, flat: &mut Flat) -> Result<()> {
+        for (key, value) in settings {
+            let name = format!("{prefix}{key}");
+            if name.len() > 2 * MAX_SETTING_BYTES {
+                return Err(unsupported(&name));
+            }
+            match value {
+                Json::Object(inner) => add(&format!("{name}."), inner, flat)?,
+                value => drop(flat.insert(name.strip_prefix("index.").unwrap_or(&name).into(), value)),
+            }
+        }
+        Ok(())
+    }
+    let mut flat = Flat::new();
+    add("", json::members(name, settings)?, &mut flat).map(|()| flat)
+}
+
+/// What a request says of the settings that can change.
+#[derive(Default)]
+pub struct Changes {
+    /// `None` takes a setting back to its default.
+    pub kept: BTreeMap<String, Option<String>>,
+    /// Those whose names begin with `analysis.`.
+    pub analysis: Flat,
+}
+
+impl Changes {
+    pub fn parse(settings: Flat, copies: usize, warnings: &Warnings) -> Result<Changes> {
+        let mut changes = Changes::default();
+        for (name, value) in settings {
+            match name.as_str() {
+                "split_hot_terms" | "common_filters" => return Err(is_final(&name)),
+                _ if name.contains('*') && value.is_null() => changes.keep(name, value)?,
+                _ if name.starts_with("analysis.") => drop(changes.analysis.insert(name, value)),
+                _ if value.is_null() => changes.keep(name, value)?,
+                "number_of_replicas" => {
+                    let replicas = copies as u64 - 1;
+                    if json::count(&name, value)? != replicas {
+                        warnings.add(&format!("[index.{name}] is {replicas} here, as each zone holds one copy"));
+                    }
+                }
+                "max_result_window" => {
+                    let window = json::count(&name, value)?;
+                    if window == 0 {
+                        return Err(Failure::illegal(format!("[index.{name}] must be at least 1")));
+                    }
+                    if window > MAX_RESULT_WINDOW {
+                        warnings.add(&format!("[from] + [size] is at most {MAX_RESULT_WINDOW}, whatever [{name}] is"));
+                    }
+                    changes.keep(name, window.into())?;
+                }
+                Schema::NESTED_OBJECTS_LIMIT => {
+                    let limit = json::count(&name, value)?;
+                    let max = Schema::MAX_NESTED_OBJECTS;
+                    if limit > max as u64 {
+                        warnings.add(&format!("a document has at most {max} nested objects, whatever [{name}] is"));
+                    }
+                    changes.keep(name, limit.into())?;
+                }
+                _ if is_in(SWITCHES, &name) && json::as_flag(&value) == Some(false) => {}
+                _ if is_in(IDLE_SETTINGS, &name) => {
+                    warnings.add(&format!("the setting [index.{name}] has no effect here"));
+                    changes.keep(name, value)?;
+                }
+                _ => return Err(unsupported(&name)),
+            }
+        }
+        Ok(changes)
+    }
+
+    fn keep(&mut self, name: String, value: Json) -> Result<()> {
+        let text = (!value.is_null()).then(|| value.as_str().map_or_else(|| value.to_string(), String::from));
+        if name.len() + text.as_ref().map_or(0, String::len) > MAX_SETTING_BYTES {
+            return Err(Failure::illegal(format!("[index.{name}] and its value exceed {MAX_SETTING_BYTES} bytes")));
+        }
+        self.kept.insert(name, text);
+        Ok(Schema::check_settings(self.kept.len())?)
+    }
+}
+
+/// Reads all of an index's `analysis` settings. One that is null is as good as left out.
+pub fn analyzers(analysis: Flat, is_restored: bool) -> Result<Analyzers> {
+    let mut nested = Json::Null;
+    for (name, value) in analysis.into_iter().filter(|(_, value)| !value.is_null()) {
+        nest(&mut nested, &name, value)?;
+    }
+    let parse = if is_restored { epochal_source::parse_restored_analyzers } else { epochal_source::parse_analyzers };
+    Ok(nested.get("analysis").map(parse).transpose()?.unwrap_or_default())
+}
+
+/// An index's analyzers, once these settings have been added to those that defined them.
+fn analyzers_with(present: &Analyzers, added: &Flat, preserves_existing: bool) -> Result<Analyzers> {
+    let definition = present.definition.parse().unwrap_or_else(|_| json!({}));
+    let mut analysis = flatten("settings", json!({"analysis": definition}))?;
+    let mut has_changed = false;
+    for (name, value) in added {
+        if !(preserves_existing && analysis.contains_key(name)) {
+            has_changed |= analysis.insert(name.clone(), value.clone()).as_ref() != Some(value);
+        }
+    }
+    // An older index's definition would not be read in the same way today.
+    if has_changed { analyzers(analysis, false) } else { Ok(present.clone()) }
+}
+
+/// The most that `from` and `size` may add up to.
+pub fn result_window(schema: &Schema) -> u64 {
+    let given = schema.settings.get("max_result_window").and_then(|window| window.parse().ok());
+    given.unwrap_or(DEFAULT_RESULT_WINDOW).min(MAX_RESULT_WINDOW)
+}
+
+/// `PUT _settings`. All of its indexes change in one epoch.
+pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Result<Reply> {
+    let mut body = json::parse(&request.required_body()?, request.meter())?;
+    if let Some(inner) = body.as_object_mut().filter(|body| body.len() == 1).and_then(|it| it.remove("settings")) {
+        body = inner;
+    }
+    let mut settings = flatten("settings", body)?;
+    // Libraries send what differs from what they asked for, as it does if they asked for one shard.
+    let shards = settings.remove("number_of_shards").map(|count| json::count("number_of_shards", count)).transpose()?;
+    let shards = shards.map(|count| definition::shards_for(count, request.warnings)).transpose()?;
+    let Changes { kept, analysis } = Changes::parse(settings, request.gateway.copies(), request.warnings)?;
+    let preserves_existing = request.params.flag("preserve_existing")?.unwrap_or(false);
+    request.params.ignore(&["flat_settings", "cluster_manager_timeout", "master_timeout"]);
+    let terms = request.terms()?;
+    request.body.clear();
+
+    let chosen = indexes::read(&mut request, expression, |_, index| (index.id, index.shards)).await?.value;
+    let chosen = chosen.and_then(|chosen| {
+        let unchanged = |(id, own)| shards.is_none_or(|asked| asked == own).then_some(id);
+        chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
+    });
+    let change = SettingsChange { settings: kept, preserves_existing };
+    let with_analysis = |schema: &Schema| {
+        let analyzers = analyzers_with(&schema.analyzers, &analysis, preserves_existing);
+        let analyzers = analyzers.map_err(|failure| ErrorKind::IllegalArgument.because(failure.reason))?;
+        Ok(MappingChange { analyzers: Some(analyzers), ..change.of(schema) })
+    };
+    let time = request.deadline.left();
+    match chosen {
+        Ok(ids) if analysis.is_empty() => request.gateway.change_settings(ids, change, terms, time).await?,
+        Ok(ids) => {
+            request.gateway.remap_all(Remapped::Among(BTreeSet::from_iter(ids)), with_analysis, terms, time).await?
+        }
+        Err(failure) => indexes::refuse_unless_applied(&request, terms.key, failure).await?,
+    }
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+/// All of an index's settings, nested.
+pub fn describe(index: &Index, copies: usize) -> Json {
+    let mut settings = json!({
+        "number_of_shards": index.shards.to_string(),
+        "number_of_replicas": (copies - 1).to_string(),
+        "provided_name": index.name,
+        "uuid": index.id.0.to_string(),
+    });
+    if !index.splits_hot_terms {
+        settings["split_hot_terms"] = "false".into();
+    }
+    if let Ok(analysis) = serde_json::from_str(&index.schema.analyzers.definition) {
+        settings["analysis"] = analysis;
+    }
+    for (name, value) in &index.schema.settings {
+        insert(&mut settings, name, value.as_str().into());
+    }
+    json!({"index": settings})
+}
+
+/// Those that an index has not been given, and that have an effect.
+pub fn defaults(schema: &Schema) -> Json {
+    match schema.settings.contains_key("max_result_window") {
+        true => json!({}),
+        false => json!({"index": {"max_result_window": DEFAULT_RESULT_WINDOW.to_string()}}),
+    }
+}
+
+/// Reads a list of the names of settings, which may have wildcards.
+pub fn patterns(names: &str) -> Result<Vec<Pattern>> {
+    Schema::check_settings(names.split(',').count())?;
+    Ok(indexes::patterns(names).map(Pattern::new).collect())
+}
+
+/// Those of an index's settings that fit some patterns, nested again or by their dotted names.
+pub fn narrow(settings: Json, wanted: &[Pattern], is_flat: bool) -> Json {
+    let mut narrowed = json!({});
+    for (name, value) in flatten("settings", settings).unwrap_or_default() {
+        let name = format!("index.{name}");
+        match wanted.iter().any(|pattern| pattern.fits(&name)) {
+            true if is_flat => narrowed[name] = value,
+            true => insert(&mut narrowed, &name, value),
+            false => {}
+        }
+    }
+    narrowed
+}
+
+/// Puts a value at its dotted name. Where one setting's name begins another's, the rest of that one stays dotted.
+pub fn insert(settings: &mut Json, name: &str, value: Json) {
+    const MAX_DEPTH: usize = 8;
+    let mut parent = settings;
+    let mut rest = name;
+    for _ in 0..MAX_DEPTH {
+        let Some((first, more)) = rest.split_once('.') else { break };
+        if parent.get(first).is_some_and(|taken| !taken.is_object()) {
+            break;
+        }
+        parent = &mut parent[first];
+        rest = more;
+    }
+    parent[rest] = value;
+}
+
+/// Undoes [`flatten`] for a setting of the form `analysis.filter.name.option`.
+fn nest(settings: &mut Json, name: &str, value: Json) -> Result<()> {
+    let [analysis, section, item, option] = name.split('.').collect::<Vec<_>>()[..] else {
+        return Err(unsupported(name));
+    };
+    settings[analysis][section][item][option] = value;
+    Ok(())
+}
+
+fn is_in(families: &[&str], setting: &str) -> bool {
+    let mut rests = families.iter().filter_map(|family| setting.strip_prefix(family));
+    rests.any(|rest| rest.is_empty() || rest.starts_with('.'))
+}
+
+fn is_final(name: &str) -> Failure {
+    Failure::illegal(format!("[index.{name}] is final, and set when an index is created"))
+}
+
+fn unsupported(name: &str) -> Failure {
+    Failure::illegal(format!("the setting [index.{name}] is not supported"))
+}

@@ -1,0 +1,168 @@
+//! Index templates: `_index_template`, and the older `_template`.
+
+use super::definition::{Definition, Draft};
+use super::selection::work_of_matching;
+use super::{indexes, settings};
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::warnings::Warnings;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_model::{ErrorKind, IndexTemplate, Pattern, TemplateKind, check_alias_name, check_index_name};
+use serde_json::{Map, Value as Json, json};
+use std::sync::Arc;
+
+const MAX_PATTERNS: usize = 16;
+const MAX_PATTERN_BYTES: usize = 255;
+/// Showing a template is like scanning so many bytes for each of its own.
+const WORK_FOR_A_BYTE: usize = 30;
+
+pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Result<Reply> {
+    check_index_name(name).map_err(|error| Failure::bad_request("invalid_index_template_exception", error.reason))?;
+    let mut body = request.object("index template")?;
+    let patterns = json::strings("index_patterns", body.require("index_patterns")?)?;
+    if !(1..=MAX_PATTERNS).contains(&patterns.len()) || patterns.iter().any(|it| it.len() > MAX_PATTERN_BYTES) {
+        let reason = format!("[index_patterns] needs 1 to {MAX_PATTERNS} patterns of up to {MAX_PATTERN_BYTES} bytes");
+        return Err(Failure::illegal(reason));
+    }
+    let mut shown = json!({"index_patterns": patterns});
+    if let Some(version) = body.read("version", json::count)? {
+        shown["version"] = version.into();
+    }
+    let (priority, mut draft) = match kind {
+        TemplateKind::Composable => take_composable(&mut body, &mut shown)?,
+        TemplateKind::Legacy => {
+            let order = body.read("order", json::count)?.unwrap_or(0);
+            shown["order"] = order.into();
+            let draft = Draft::take(&mut body)?;
+            let empty = ["settings", "mappings", "aliases"].map(|part| (part.to_owned(), json!({})));
+            empty.into_iter().chain(describe(&draft)).for_each(|(part, value)| shown[part] = value);
+            (order, draft)
+        }
+    };
+    body.finish()?;
+    let must_be_new = request.params.flag("create")?.unwrap_or(false);
+    request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
+    request.params.finish()?;
+
+    // A template is shown as it was sent, so only a refusal can tell that it is from an older build.
+    draft.is_restored =
+        request.is_restoring() && draft.clone().finish(request.gateway.copies(), &Warnings::default()).is_err();
+    let Definition { sharding, schema, aliases, common_filters } =
+        draft.finish(request.gateway.copies(), request.warnings)?;
+    aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
+    if !common_filters.is_empty() || aliases.iter().any(|alias| alias.name.contains("{index}")) {
+        return Err(Failure::illegal("[common_filters], and [{index}] in an alias, are not supported in a template"));
+    }
+    let definition = shown.to_string();
+    let template = IndexTemplate { kind, name: name.into(), patterns, priority, definition, sharding, schema, aliases };
+    template.check_size()?;
+    request.gateway.put_template(template, must_be_new, request.terms()?, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+fn take_composable(body: &mut Object, shown: &mut Json) -> Result<(u64, Draft)> {
+    if body.read("composed_of", json::array)?.is_some_and(|components| !components.is_empty()) {
+        return Err(Failure::illegal("[composed_of] is not supported: put all of it in [template]"));
+    }
+    shown["composed_of"] = json!([]);
+    let priority = body.read("priority", json::count)?;
+    if let Some(priority) = priority {
+        shown["priority"] = priority.into();
+    }
+    if let Some(meta) = body.read("_meta", json::members)? {
+        shown["_meta"] = meta.into();
+    }
+    let mut template = Object::new("template", body.take("template").unwrap_or_else(|| json!({})))?;
+    let draft = Draft::take(&mut template)?;
+    shown["template"] = describe(&draft).into();
+    template.finish().map(|()| (priority.unwrap_or(0), draft))
+}
+
+/// The parts that it has, with the settings nested and as strings, as OpenSearch shows them.
+fn describe(draft: &Draft) -> Map<String, Json> {
+    let mut parts = json!({});
+    for (name, value) in &draft.settings {
+        let value = if value.is_number() || value.is_boolean() { value.to_string().into() } else { value.clone() };
+        settings::insert(&mut parts["settings"]["index"], name, value);
+    }
+    if let Some(mappings) = &draft.mappings {
+        parts["mappings"] = mappings.clone();
+    }
+    for alias in &draft.aliases {
+        parts["aliases"][&alias.name] = alias.takes_writes.map_or(json!({}), |it| json!({"is_write_index": it}));
+    }
+    json::members("template", parts).expect("it is an object")
+}
+
+/// What the template for a new index says, if there is one.
+pub async fn draft_for(request: &Request<'_>, index: &str) -> Result<Option<(TemplateKind, Draft)>> {
+    let templates = request.gateway.templates(request.deadline.left()).await?;
+    let Some(template) = IndexTemplate::choose(&templates, index) else { return Ok(None) };
+    let mut shown = definition_of(request, template)?;
+    let parts = if template.kind == TemplateKind::Composable { shown["template"].take() } else { shown };
+    Ok(Some((template.kind, Draft::take(&mut Object::new("template", parts)?)?)))
+}
+
+pub async fn get(mut request: Request<'_>, kind: TemplateKind, names: Option<&str>) -> Result<Reply> {
+    request.params.allow("flat_settings", &["false"])?;
+    request.params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
+    request.finish_without_body()?;
+    let names = names.unwrap_or("*");
+    let templates = fitting(&request, kind, names).await?;
+    let bytes: usize = templates.iter().map(|template| template.definition.len()).sum();
+    request.meter().in_turn(WORK_FOR_A_BYTE * bytes, || show(&request, kind, names, &templates))?
+}
+
+fn show(request: &Request<'_>, kind: TemplateKind, names: &str, templates: &[Arc<IndexTemplate>]) -> Result<Reply> {
+    let mut found = Map::new();
+    for template in templates {
+        found.insert(template.name.clone(), definition_of(request, template)?);
+    }
+    let is_missing = found.is_empty() && names != "*";
+    let body = match kind {
+        TemplateKind::Legacy => Json::from(found),
+        TemplateKind::Composable if is_missing && !names.contains('*') => {
+            let reason = format!("index template matching [{names}] not found");
+            return Err(Failure::new(404, "resource_not_found_exception", reason));
+        }
+        TemplateKind::Composable => {
+            let entry = |(name, definition)| json!({"name": name, "index_template": definition});
+            json!({"index_templates": found.into_iter().map(entry).collect::<Json>()})
+        }
+    };
+    Ok(Reply::new(if is_missing { 404 } else { 200 }, body.to_string().into_bytes()))
+}
+
+pub async fn delete(mut request: Request<'_>, kind: TemplateKind, names: &str) -> Result<Reply> {
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
+    request.finish_without_body()?;
+    indexes::refuse_exclusions(indexes::patterns(names))?;
+    let found = Vec::from_iter(fitting(&request, kind, names).await?.iter().map(|template| template.name.clone()));
+    let (key, time) = (request.key_of_whole()?, request.deadline.left());
+    let outcome = if found.is_empty() && names != "*" {
+        let missing = ErrorKind::IndexNotFound.because(format!("index_template [{names}] missing"));
+        request.gateway.refuse(missing, key, time).await
+    } else {
+        request.gateway.delete_templates(kind, found, key, time).await
+    };
+    outcome.map_err(|error| match error.kind {
+        ErrorKind::IndexNotFound => Failure::new(404, "index_template_missing_exception", error.reason),
+        _ => error.into(),
+    })?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+async fn fitting(request: &Request<'_>, kind: TemplateKind, names: &str) -> Result<Vec<Arc<IndexTemplate>>> {
+    let mut templates = request.gateway.templates(request.deadline.left()).await?;
+    let work = work_of_matching(names, templates.iter().map(|template| template.name.as_str()));
+    request.meter().in_turn(work, || {
+        let patterns = Vec::from_iter(indexes::patterns(names).map(Pattern::new));
+        templates.retain(|template| template.kind == kind && patterns.iter().any(|it| it.fits(&template.name)));
+        templates
+    })
+}
+
+fn definition_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Json> {
+    json::parse(template.definition.as_bytes(), request.meter())
+}

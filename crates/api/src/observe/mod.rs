@@ -1,0 +1,75 @@
+//! What operators look at: the status, metrics, tables, probes and the console.
+//!
+//! Only a gateway's own requests are counted as they pass. All else is asked of the nodes when somebody looks, so a
+//! node needs no HTTP port to be seen, and one that is frozen is reported by the others.
+
+pub(crate) mod cat;
+pub(crate) mod cluster;
+pub(crate) mod console;
+mod counts;
+pub(crate) mod metrics;
+pub(crate) mod nodes;
+mod traffic;
+
+pub use counts::Census;
+pub use traffic::Traffic;
+
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_dsl::failure::Result;
+use epochal_model::{NodeState, Progress, Roles};
+use serde_json::{Value as Json, json};
+
+/// Says only that the process answers. It depends on no other node, so a restart is the cure if it fails.
+pub(crate) fn live(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    Ok(Reply::ok(&json!({"live": true})))
+}
+
+/// Whether to send clients here. A stalled watermark does not count against it: searches go on, and the other gateways
+/// would do no better.
+pub(crate) fn ready(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    Ok(match request.gateway.is_connected() {
+        true => Reply::ok(&json!({"ready": true})),
+        false => {
+            let body = json!({"ready": false, "reason": "no majority of the coordinator is in reach"});
+            Reply::new(503, body.to_string().into_bytes())
+        }
+    })
+}
+
+/// The `progress` of `/_epochal/status`.
+pub(crate) fn describe_progress(progress: &Progress) -> Json {
+    let sets = progress.sets.iter().map(|set| {
+        let replicas = set.replicas.iter().map(|(node, durable)| json!({"node": node, "durable_epoch": durable}));
+        json!({"name": set.set.to_string(), "durable_epoch": set.durable, "replicas": replicas.collect::<Json>()})
+    });
+    json!({
+        "sealed": progress.sealed,
+        "watermark_age_ms": progress.watermark_age.as_millis() as u64,
+        "held_by": progress.holding_back().map(|set| set.set.to_string()).collect::<Json>(),
+        "poison_epoch": progress.poison_epoch,
+        "pins": progress.pins.len(),
+        "replica_sets": sets.collect::<Json>(),
+    })
+}
+
+pub(crate) fn role_names(has: Roles) -> Vec<&'static str> {
+    let roles = [
+        ("gateway", has.gateway),
+        ("coordinator", has.coordinator),
+        ("documents", has.documents),
+        ("terms", has.terms),
+    ];
+    roles.into_iter().filter_map(|(role, has)| has.then_some(role)).collect()
+}
+
+pub(crate) fn state_name(state: &NodeState) -> &'static str {
+    match state {
+        NodeState::Serving => "serving",
+        NodeState::CatchingUp => "catching_up",
+        NodeState::Failed(_) => "failed",
+        NodeState::Unreachable => "unreachable",
+    }
+}

@@ -1,0 +1,123 @@
+//! `_nodes`, which clients read to learn the version, the plugins, and where else they may send requests.
+
+use super::cluster::{API_VERSION, CLUSTER_NAME};
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_model::{ErrorKind, Member, NodeState, Pattern};
+use futures::future::join;
+use hyper::header::HOST;
+use serde_json::{Map, Value as Json, json};
+
+/// What OpenSearch can be asked to tell of a node. All that is known here is always told.
+const METRICS: [&str; 12] = [
+    "aggregations",
+    "http",
+    "indices",
+    "ingest",
+    "jvm",
+    "os",
+    "plugins",
+    "process",
+    "search_pipelines",
+    "settings",
+    "thread_pool",
+    "transport",
+];
+const MAX_NAMES: usize = 1024;
+
+/// `parts` are the names of nodes, or metrics, or both in that order.
+pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) -> Result<Reply> {
+    request.params.ignore(&["flat_settings"]);
+    request.finish_without_body()?;
+    let are_metrics = |list: &str| list.split(',').all(|name| name == "_all" || METRICS.contains(&name));
+    let names = match *parts {
+        [] => "*",
+        [metrics] if are_metrics(metrics) => "*",
+        [names] if !matches!(names, "stats" | "usage" | "hot_threads") => names,
+        [names, metrics] if are_metrics(metrics) && names != "stats" => names,
+        _ => return Err(Failure::illegal(format!("[_nodes/{}] is not supported; see [/metrics]", parts.join("/")))),
+    };
+    let pattern = |name| match name {
+        "_all" => Pattern::new("*"),
+        "_local" => Pattern::new(own_name),
+        name => Pattern::new(name),
+    };
+    if names.split(',').count() > MAX_NAMES {
+        return Err(Failure::illegal(format!("a list of nodes has at most {MAX_NAMES} parts")));
+    }
+    let patterns = Vec::from_iter(names.split(',').map(pattern));
+
+    let survey = join(request.gateway.shared_status(), request.gateway.http_addresses());
+    let (status, addresses) = request.deadline.hear_nodes(survey).await?;
+    // A client that sniffs keeps only the gateways that it is told of, and a refusal leaves it those that it has.
+    let members = || status.nodes.iter().filter(|node| node.member.roles.coordinator);
+    let is_with_majority =
+        2 * members().filter(|node| node.state != NodeState::Unreachable).count() > members().count();
+    if status.nodes.is_empty() || parts.last() == Some(&"http") && !is_with_majority {
+        return Err(ErrorKind::Unavailable
+            .because("this gateway cannot tell which nodes there are, as it hears no majority of the coordinator")
+            .into());
+    }
+    let reached_by = request.headers.get(HOST).and_then(|it| it.to_str().ok());
+    // Behind a proxy, it can reach none but the proxy's.
+    let is_direct = reached_by.zip(addresses.get(own_name)).is_some_and(|(used, own)| is_same_address(used, own));
+
+    // Its answer would have no address at all.
+    let is_itself_listed =
+        status.nodes.iter().any(|it| it.member.name == own_name && it.state != NodeState::Unreachable);
+    if parts.last() == Some(&"http") && !is_itself_listed {
+        return Err(ErrorKind::Unavailable.because("this gateway is not among the cluster's nodes").into());
+    }
+
+    let mut nodes = Map::new();
+    for node in &status.nodes {
+        let name = &node.member.name;
+        if node.state == NodeState::Unreachable || !patterns.iter().any(|pattern| pattern.fits(name)) {
+            continue;
+        }
+        let mut description = describe_member(&node.member);
+        let published = addresses.get(name).filter(|_| is_direct).map(String::as_str);
+        if let Some(address) = if name == own_name { reached_by } else { published } {
+            description["http"] = json!({"bound_address": [address], "publish_address": address});
+        }
+        nodes.insert(name.clone(), description);
+    }
+    let counts = json!({"total": nodes.len(), "successful": nodes.len(), "failed": 0});
+    Ok(Reply::ok(&json!({"_nodes": counts, "cluster_name": CLUSTER_NAME, "nodes": nodes})))
+}
+
+fn is_same_address(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(|it| it.to_ascii_lowercase().replace("localhost:", "127.0.0.1:"));
+    one == other
+}
+
+fn describe_member(Member { name, zone, address, roles, .. }: &Member) -> Json {
+    let host = address.rsplit_once(':').map_or(address.as_str(), |(host, _)| host);
+    let has_data = roles.documents || roles.terms;
+    // Clients that sniff pass over a node whose only role is that of a manager.
+    let seems_dedicated = roles.gateway && roles.coordinator && !has_data;
+    let roles = [(roles.coordinator, "cluster_manager"), (has_data, "data"), (seems_dedicated, "ingest")];
+    json!({
+        "name": name,
+        "transport_address": address,
+        "host": host,
+        "ip": host,
+        "version": API_VERSION,
+        "build_type": "epochal",
+        "build_hash": "unknown",
+        "roles": roles.into_iter().filter_map(|(has, role)| has.then_some(role)).collect::<Json>(),
+        "attributes": {"zone": zone},
+        "plugins": [],
+        "modules": [],
+    })
+}
+
+#[test]
+fn a_gateway_does_not_pass_for_a_dedicated_cluster_manager() {
+    let shown = |gateway| {
+        let roles = epochal_model::Roles { gateway, coordinator: true, ..Default::default() };
+        describe_member(&Member { name: "a1".into(), zone: "a".into(), roles, address: "a1:1".into() })["roles"].take()
+    };
+    assert_eq!([shown(true), shown(false)], [json!(["cluster_manager", "ingest"]), json!(["cluster_manager"])]);
+}

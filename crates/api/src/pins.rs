@@ -1,0 +1,133 @@
+//! Points in time, which the rest of Epochal calls pins.
+
+use crate::manage::selection::Selection;
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::params::parse_duration;
+use epochal_gateway::{Pin, PinInfo, PinUse, ReadOptions};
+use epochal_model::Epoch;
+use serde_json::{Value as Json, json};
+use std::time::Duration;
+
+const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
+/// Several times as many as can be open. They all go into the coordinator's log.
+const MAX_IDS_TO_CLOSE: usize = 1000;
+
+pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
+    let given_keep_alive =
+        request.params.take("keep_alive").ok_or_else(|| Failure::invalid("[keep_alive] is missing"))?;
+    let keep_alive = parse_keep_alive("keep_alive", &given_keep_alive)?;
+    // They have nothing to choose among, as the one index must exist.
+    Selection::from_params(&mut request.params)?;
+    request.params.flag("allow_partial_pit_creation")?;
+    let min_epoch = request.read_options(None)?.min_epoch;
+    // Java's high-level client repeats its URL there.
+    let mut body = request.object("point_in_time")?;
+    body.drop_default("keep_alive", given_keep_alive.as_ref().into());
+    body.drop_default("indices", json!([index]));
+    body.ignore(&[
+        "allow_partial_pit_creation",
+        "expand_wildcards",
+        "ignore_unavailable",
+        "allow_no_indices",
+        "ignore_throttled",
+    ]);
+    body.finish()?;
+    request.params.finish()?;
+    wait_for(&request, min_epoch).await?;
+    let pin = request.gateway.open_pin(index, request.deadline.now, keep_alive, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({
+        "pit_id": encode(pin),
+        "_shards": {"total": 1, "successful": 1, "skipped": 0, "failed": 0},
+        "creation_time": request.deadline.now.0,
+        "epoch": pin.epoch,
+    })))
+}
+
+/// Has a pin that is opened next be of this epoch or a later one. A pin's is fresh, so at least that of any read before it.
+pub async fn wait_for(request: &Request<'_>, min_epoch: Option<Epoch>) -> Result<()> {
+    if min_epoch.is_some() {
+        let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
+        request.gateway.read(options, |_| async { Ok(()) }).await?;
+    }
+    Ok(())
+}
+
+pub async fn close(request: Request<'_>) -> Result<Reply> {
+    let mut body = request.object("point_in_time")?;
+    let ids = json::strings("pit_id", body.require("pit_id")?)?;
+    check_count("pit_id", ids.len())?;
+    body.finish()?;
+    request.params.finish()?;
+    close_these(&request, ids.iter().map(|id| decode(id)).collect::<Result<_>>()?).await
+}
+
+pub fn check_count(name: &str, ids: usize) -> Result<()> {
+    if ids > MAX_IDS_TO_CLOSE {
+        return Err(Failure::illegal(format!("[{name}] may have at most {MAX_IDS_TO_CLOSE} ids, not {ids}")));
+    }
+    Ok(())
+}
+
+pub async fn close_all(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    let open = request.gateway.pins(request.deadline.left()).await?;
+    close_these(&request, open.iter().map(|info| info.pin).collect()).await
+}
+
+/// As in OpenSearch, closing what is already closed succeeds.
+async fn close_these(request: &Request<'_>, pins: Vec<Pin>) -> Result<Reply> {
+    let results: Vec<Json> = pins.iter().map(|&pin| json!({"successful": true, "pit_id": encode(pin)})).collect();
+    if !pins.is_empty() {
+        request.gateway.close_pins(pins, request.deadline.left()).await?;
+    }
+    Ok(Reply::ok(&json!({"pits": results})))
+}
+
+pub async fn list(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    let describe = |&PinInfo { pin, keep_alive, opened, .. }: &PinInfo| {
+        let keep_alive_ms = keep_alive.as_millis() as u64;
+        // Java's high-level client needs one, and a gateway of the last release kept none.
+        let creation_time = opened.0.map_or(0, |time| time.0);
+        json!({"pit_id": encode(pin), "creation_time": creation_time, "keep_alive": keep_alive_ms, "epoch": pin.epoch})
+    };
+    let open = request.gateway.pins(request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"pits": open.iter().map(describe).collect::<Json>()})))
+}
+
+/// Reads a search's `pit`.
+pub fn parse_use(json: Json) -> Result<PinUse> {
+    let mut pit = Object::new("pit", json)?;
+    let pin = decode(&json::string("id", pit.require("id")?)?)?;
+    let keep_alive = pit.read("keep_alive", |name, time| parse_keep_alive(name, &json::string(name, time)?))?;
+    pit.finish().map(|()| PinUse { pin, keep_alive })
+}
+
+pub fn parse_keep_alive(name: &str, text: &str) -> Result<Duration> {
+    let keep_alive = parse_duration(name, text)?;
+    if keep_alive.is_zero() || keep_alive > MAX_KEEP_ALIVE {
+        return Err(Failure::illegal(format!("[{name}] must be above zero and at most 24h, not [{text}]")));
+    }
+    Ok(keep_alive)
+}
+
+pub fn encode(pin: Pin) -> String {
+    format!("{:016x}{:016x}", pin.epoch.0, pin.token)
+}
+
+pub fn decode(id: &str) -> Result<Pin> {
+    match u128::from_str_radix(id, 16) {
+        Ok(bits) if id.len() == 32 => Ok(Pin { epoch: Epoch((bits >> 64) as u64), token: bits as u64 }),
+        _ => Err(Failure::illegal(format!("[{id}] is not the id of a point in time"))),
+    }
+}
+
+#[test]
+fn an_id_holds_the_epoch_and_the_token() {
+    let pin = decode(&encode(Pin { epoch: Epoch(41), token: u64::MAX })).unwrap();
+    assert_eq!((pin.epoch, pin.token), (Epoch(41), u64::MAX));
+    assert!(decode("41").is_err());
+}

@@ -1,0 +1,196 @@
+//! A request whose body has arrived, as the endpoints see it.
+
+use crate::route::segments;
+use crate::warnings::Warnings;
+use bytes::Bytes;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::meter::Meter;
+use epochal_dsl::params::Params;
+use epochal_gateway::{Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
+use epochal_model::{Account, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
+use epochal_platform::in_proportion_to;
+use hyper::{HeaderMap, Method, Uri};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+/// The most of a timeout that is kept back for writing the answer.
+const TIME_TO_REPLY: Duration = Duration::from_millis(10);
+const MAY_DIFFER_IN_A_RETRY: &[&str] = &[
+    "cluster_manager_timeout",
+    "error_trace",
+    "filter_path",
+    "human",
+    "master_timeout",
+    "pretty",
+    "refresh",
+    "timeout",
+    "wait_for_active_shards",
+];
+
+/// What an endpoint is given.
+pub struct Request<'a> {
+    /// The gateway that carries it through the cluster.
+    pub gateway: &'a Gateway,
+    /// Its headers.
+    pub headers: &'a HeaderMap,
+    /// Its method and its URL, as they were sent.
+    pub line: (&'a Method, &'a Uri),
+    /// Stands for its API key.
+    pub owner: u64,
+    /// The URL's parameters that have not been taken yet.
+    pub params: Params<'a>,
+    /// Its body, decompressed.
+    pub body: Bytes,
+    /// The account that its memory is charged to.
+    pub account: &'a Account,
+    /// When it must be answered.
+    pub deadline: &'a Deadline,
+    /// Collects the `Warning` headers of its answer.
+    pub warnings: &'a Warnings,
+}
+
+impl<'a> Request<'a> {
+    /// It goes by the timeout that is known so far.
+    pub fn meter(&self) -> Meter<'a> {
+        self.deadline.meter(self.account)
+    }
+
+    /// Whether `epochal restore` sent it.
+    pub fn is_restoring(&self) -> bool {
+        self.headers.get("epochal-restoring").is_some_and(|it| it == "true")
+    }
+
+    /// For a change to the catalog. `epochal restore` asks not to be held to the limits on all indexes together.
+    pub fn terms(&self) -> Result<Terms> {
+        Ok(Terms {
+            limits: if self.is_restoring() { Limits::Waived } else { Limits::Enforced },
+            key: self.key_of_whole()?,
+        })
+    }
+
+    /// A read that is charged to this request.
+    pub fn read<T, F: Future<Output = std::result::Result<T, Error>> + Send>(
+        &self,
+        options: ReadOptions,
+        body: impl Fn(Reader) -> F + Send + Sync,
+    ) -> impl Future<Output = std::result::Result<Read<T>, Error>> {
+        let now = self.deadline.now;
+        self.gateway.read_for(self.account, options, move |reader| body(reader.asked_at(now)))
+    }
+
+    /// The body as a JSON object, which is empty if there is no body.
+    pub fn object(&self, name: &'static str) -> Result<Object> {
+        if self.body.trim_ascii().is_empty() {
+            return Ok(Object::empty(name));
+        }
+        Object::new(name, json::parse(&self.body, self.meter())?)
+    }
+
+    /// The same for a body that has a query.
+    pub fn search_object(&self, name: &'static str) -> Result<Object> {
+        if self.body.trim_ascii().is_empty() {
+            return Ok(Object::empty(name));
+        }
+        Object::new(name, json::parse_search(&self.body, self.meter())?)
+    }
+
+    /// The body, which must not be blank.
+    pub fn required_body(&self) -> Result<Bytes> {
+        match self.body.trim_ascii() {
+            [] => Err(Failure::bad_request("parse_exception", "request body is required")),
+            body => Ok(self.body.slice_ref(body)),
+        }
+    }
+
+    /// Refuses a body, and any parameter that was not taken.
+    pub fn finish_without_body(&self) -> Result<()> {
+        if !self.body.trim_ascii().is_empty() {
+            return Err(Failure::illegal("this request does not support having a body"));
+        }
+        self.params.finish()
+    }
+
+    /// Takes `min_epoch`. The result holds the time that is left now, so call this just before reading.
+    pub fn read_options(&mut self, pin: Option<PinUse>) -> Result<ReadOptions> {
+        self.params.take_preference()?;
+        // There is no cache of answers.
+        self.params.ignore(&["request_cache"]);
+        Ok(ReadOptions { min_epoch: self.params.number("min_epoch")?.map(Epoch), pin, timeout: self.deadline.left() })
+    }
+
+    /// The `Idempotency-Key`, bound to the parts that say what the request means.
+    pub fn idempotency_key(&self, meaning: &[&[u8]]) -> Result<Option<IdempotencyKey>> {
+        let mut keys = self.headers.get_all("idempotency-key").iter();
+        match (keys.next(), keys.next()) {
+            (None, _) => Ok(None),
+            (Some(key), None) if !key.is_empty() => {
+                Ok(Some(IdempotencyKey::new(key.as_bytes(), meaning).of(self.owner)))
+            }
+            _ => Err(Failure::illegal("the header [Idempotency-Key] must have one value that is not empty")),
+        }
+    }
+
+    /// The `Idempotency-Key`, bound to all of the request but what says only how to answer it.
+    pub fn key_of_whole(&self) -> Result<Option<IdempotencyKey>> {
+        if !self.headers.contains_key("idempotency-key") {
+            return Ok(None);
+        }
+        let (method, uri) = self.line;
+        let mut params = Params::parse(uri.query().unwrap_or_default())?;
+        params.ignore(MAY_DIFFER_IN_A_RETRY);
+        params.sort();
+        let line = serde_json::json!([method == Method::DELETE, segments(uri.path())?, params.to_query()]);
+        in_proportion_to(self.body.len(), || self.idempotency_key(&[line.to_string().as_bytes(), &self.body]))
+    }
+}
+
+/// When a request must be answered, counted from the arrival of its head at this machine.
+pub struct Deadline {
+    arrived: Instant,
+    /// When it arrived, by the wall clock. A fresh read's `now` is no earlier.
+    pub now: WallTime,
+    timeout: OnceLock<Duration>,
+}
+
+/// The failure of a survey of the nodes that timed out.
+pub fn nodes_unheard() -> Failure {
+    ErrorKind::Unavailable.because("not every node was heard within the [timeout]").into()
+}
+
+impl Deadline {
+    /// For a request that lay unread for so long.
+    pub fn start(unread: Duration) -> Deadline {
+        let began = Instant::now();
+        let now = WallTime(jiff::Timestamp::now().as_millisecond());
+        Deadline { arrived: began.checked_sub(unread).unwrap_or(began), now, timeout: OnceLock::new() }
+    }
+
+    /// The first call wins, so that the URL overrides the body.
+    pub fn set(&self, timeout: Duration) {
+        self.timeout.get_or_init(|| timeout.min(MAX_TIMEOUT));
+    }
+
+    /// How much longer the work may take.
+    pub fn left(&self) -> Duration {
+        let timeout = self.timeout.get().copied().unwrap_or(DEFAULT_TIMEOUT);
+        timeout.saturating_sub(self.arrived.elapsed() + TIME_TO_REPLY.min(timeout / 10))
+    }
+
+    /// For what asks every node, and waits for a silent one. To wait for less would have a slow node pass for dead.
+    pub async fn hear_nodes<T>(&self, survey: impl Future<Output = T>) -> Result<T> {
+        tokio::time::timeout(self.left(), survey).await.map_err(|_| nodes_unheard())
+    }
+
+    /// A meter that allows the time that is left.
+    pub fn meter<'a>(&self, account: &'a Account) -> Meter<'a> {
+        Meter::new(account, epochal_platform::Deadline::after(self.left()))
+    }
+
+    /// The `took` of an answer.
+    pub fn took_ms(&self) -> u64 {
+        self.arrived.elapsed().as_millis() as u64
+    }
+}

@@ -1,0 +1,190 @@
+//! Which endpoint a method and a path lead to. A new one is for admins alone, until [`crate::access`] says otherwise.
+
+use crate::manage::indexes::{self, Part};
+use crate::manage::{aliases, analyze, backup, field_caps, orders, settings, templates};
+use crate::observe::{self, Census, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes};
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::search::scroll;
+use crate::write::{self, Verb};
+use crate::{get, pins, search};
+use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::Work;
+use epochal_model::TemplateKind;
+use hyper::Method;
+use percent_encoding::percent_decode_str;
+use std::borrow::Cow;
+
+/// Runs the endpoint that a method and a path name.
+pub async fn route(
+    method: &Method,
+    path: &str,
+    request: Request<'_>,
+    node_name: &str,
+    traffic: &Traffic,
+    census: &Census,
+) -> Result<Reply> {
+    let segments = segments(path)?;
+    let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
+    match (method.as_str(), &segments[..]) {
+        // This hides `GET /{index}` for an index of that name, and nothing else of it.
+        ("GET", ["metrics"]) => return metrics::scrape(request, traffic, Scope::Cluster).await,
+        ("GET", ["metrics", "gateway"]) => return metrics::scrape(request, traffic, Scope::Gateway).await,
+        _ => {}
+    }
+    let (index, rest) = split_index(&segments);
+    // hyper leaves out the body of a reply to HEAD.
+    match (method.as_str(), index, rest) {
+        ("GET" | "POST", _, ["_search"]) => search::search(request, index).await,
+        ("GET" | "POST", None, ["_search", "scroll", id @ ..]) if id.len() < 2 => {
+            Box::pin(scroll::resume(request, id.first().copied())).await
+        }
+        ("DELETE", None, ["_search", "scroll", ids @ ..]) if ids.len() < 2 => {
+            scroll::clear(request, ids.first().copied()).await
+        }
+        ("GET" | "POST", _, ["_count"]) => search::count(request, index).await,
+        ("GET" | "POST", _, ["_validate", "query"]) => Box::pin(search::validate::validate(request, index)).await,
+        ("GET" | "POST", _, ["_field_caps"]) => Box::pin(field_caps::describe(request, index)).await,
+        ("GET" | "POST", _, ["_msearch"]) => search::multi_search(request, index).await,
+        ("GET" | "POST", Some(index), ["_explain", id]) => {
+            Box::pin(search::explain::document(request, index, id)).await
+        }
+        ("GET" | "POST", _, ["_mget"]) => get::multi_get(request, index).await,
+        ("GET" | "HEAD", Some(index), ["_doc", id]) => get::document(request, index, id).await,
+        ("GET" | "HEAD", Some(index), ["_source", id]) => get::source(request, index, id).await,
+
+        ("POST" | "PUT", _, ["_bulk"]) => write::bulk(request, index).await,
+        ("POST", Some(index), ["_doc"]) => write::single(request, Verb::Index, index, None).await,
+        ("POST" | "PUT", Some(index), ["_doc", id]) => write::single(request, Verb::Index, index, Some(id)).await,
+        ("POST" | "PUT", Some(index), ["_create", id]) => write::single(request, Verb::Create, index, Some(id)).await,
+        ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
+        ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
+        ("POST", Some(index), ["_delete_by_query"]) => Box::pin(write::by_query::delete(request, index)).await,
+        ("POST", Some(index), ["_update_by_query"]) => Box::pin(write::by_query::update(request, index)).await,
+        ("POST", None, ["_reindex"]) => Box::pin(write::by_query::reindex(request)).await,
+
+        ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, indexes::single(index)?).await,
+        ("DELETE", None, ["_search", "point_in_time"]) => pins::close(request).await,
+        ("DELETE", None, ["_search", "point_in_time", "_all"]) => pins::close_all(request).await,
+        ("GET", None, ["_search", "point_in_time", "_all"]) => pins::list(request).await,
+
+        ("PUT", Some(index), []) => indexes::create(request, index).await,
+        ("DELETE", Some(index), []) => indexes::delete(request, indexes::single(index)?).await,
+        ("HEAD", Some(index), []) => indexes::exists(request, index).await,
+        ("GET", Some(_), []) => indexes::describe(request, index, Part::All).await,
+        ("GET", _, ["_mapping"]) => indexes::describe(request, index, Part::Mappings).await,
+        ("PUT" | "POST", Some(index), ["_mapping"]) => indexes::remap(request, indexes::single(index)?).await,
+        ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
+        ("GET" | "POST", _, ["_analyze"]) => analyze::analyze(request, index).await,
+        ("GET", _, ["_settings", names]) => indexes::describe_with(request, index, Part::Settings, Some(names)).await,
+        ("PUT", _, ["_settings"]) => settings::change(request, index).await,
+        ("GET" | "POST", _, ["_refresh" | "_flush"]) | ("POST", _, ["_forcemerge"]) => {
+            indexes::refresh(request, index).await
+        }
+        ("POST", Some(index), ["_close"]) => indexes::close(request, index).await,
+        ("POST", Some(index), ["_open"]) => indexes::open(request, index).await,
+
+        ("PUT" | "POST", None, [api @ ("_index_template" | "_template"), name]) => {
+            templates::put(request, template_kind(api), name).await
+        }
+        ("GET" | "HEAD", None, [api @ ("_index_template" | "_template"), names @ ..]) if names.len() < 2 => {
+            templates::get(request, template_kind(api), names.first().copied()).await
+        }
+        ("DELETE", None, [api @ ("_index_template" | "_template"), names]) => {
+            templates::delete(request, template_kind(api), names).await
+        }
+
+        ("POST", None, ["_aliases"]) => aliases::change(request).await,
+        ("PUT" | "POST", Some(index), ["_alias" | "_aliases", name]) => aliases::add(request, index, name).await,
+        ("DELETE", Some(index), ["_alias" | "_aliases", names]) => aliases::remove(request, index, names).await,
+        ("GET", _, ["_alias" | "_aliases"]) => aliases::list(request, index, None).await,
+        ("GET" | "HEAD", _, ["_alias", names]) => aliases::list(request, index, Some(names)).await,
+
+        ("GET" | "HEAD", None, []) => cluster::greet(request, node_name),
+        ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).await,
+        ("GET", None, ["_cluster", "health", index]) => cluster::health(request, Some(indexes::single(index)?)).await,
+        ("GET", None, ["_epochal", "status"]) => cluster::status(request).await,
+        ("DELETE", None, ["_epochal", "nodes", names]) => orders::remove_nodes(request, names).await,
+        ("POST", None, ["_epochal", "upgrade", "finish"]) => orders::finish_upgrade(request).await,
+        ("PUT", None, ["_epochal", "policy"]) => orders::set_policy(request).await,
+        ("GET" | "HEAD", None, ["_epochal", "live"]) => observe::live(request),
+        ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),
+        ("GET", None, ["_epochal", "console"]) => console::file(request, None),
+        ("GET", None, ["_epochal", "console", name]) => console::file(request, Some(name)),
+        ("GET", None, ["_nodes", parts @ ..]) => nodes::describe(request, parts, node_name).await,
+        ("GET", None, ["_cat", "health"]) => cat::health(request).await,
+        ("GET", None, ["_cat", "aliases", names @ ..]) if names.len() < 2 => {
+            cat::aliases(request, names.first().copied()).await
+        }
+        ("GET", None, ["_cat", "nodes"]) => cat::nodes(request).await,
+        ("GET", None, ["_cat", "indices", index @ ..]) if index.len() < 2 => {
+            cat::indices(request, index.first().copied(), census).await
+        }
+        ("GET", None, ["_cat", "shards", index @ ..]) if index.len() < 2 => {
+            cat::shards(request, index.first().copied()).await
+        }
+
+        ("POST", None, ["_epochal", "backup"]) => backup::open(request).await,
+        ("GET", None, ["_epochal", "backup", id]) => backup::describe(request, id).await,
+        ("GET", None, ["_epochal", "backup", id, index, partition]) => {
+            backup::page(request, id, index, partition).await
+        }
+        ("DELETE", None, ["_epochal", "backup", id]) => backup::close(request, id).await,
+        ("POST", None, ["_epochal", "restore", index]) => Box::pin(write::restore(request, index)).await,
+
+        _ => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
+    }
+}
+
+fn template_kind(api: &str) -> TemplateKind {
+    if api == "_template" { TemplateKind::Legacy } else { TemplateKind::Composable }
+}
+
+/// The work that a request is, if it is of a kind that an overload refuses. An operator's requests never are.
+pub fn work(method: &Method, path: &str) -> Option<Work> {
+    let segments = path.split('/').map(|segment| percent_decode_str(segment).decode_utf8_lossy());
+    let mut endpoint = segments.skip_while(|segment| !segment.starts_with('_') || segment == "_all");
+    match (endpoint.next()?.as_ref(), endpoint.next().as_deref()) {
+        ("_search", Some("point_in_time")) => None,
+        ("_search", Some("scroll")) if method == Method::DELETE => None,
+        ("_search" | "_count" | "_msearch" | "_mget" | "_explain" | "_source" | "_analyze", _) => Some(Work::Read),
+        ("_validate" | "_field_caps", _) => Some(Work::Read),
+        ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
+        ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_update_by_query" | "_reindex", _) => {
+            Some(Work::Write)
+        }
+        _ => None,
+    }
+}
+
+/// An index's name never starts with an underscore, and an endpoint's always does.
+pub fn split_index<'a>(segments: &'a [&'a str]) -> (Option<&'a str>, &'a [&'a str]) {
+    match segments.split_first() {
+        Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(first), rest),
+        _ => (None, segments),
+    }
+}
+
+/// Splits before it decodes, so that an id can hold a slash.
+pub fn segments(path: &str) -> Result<Vec<Cow<'_, str>>> {
+    let decode = |segment| match percent_decode_str(segment).decode_utf8() {
+        Ok(segment) if !segment.is_empty() => Ok(segment),
+        _ => Err(Failure::illegal(format!("the path [{path}] has a part that is empty or not UTF-8"))),
+    };
+    path.strip_prefix('/').unwrap_or(path).split_terminator('/').map(decode).collect()
+}
+
+#[test]
+fn work_cannot_be_disguised_by_escapes() {
+    assert_eq!(work(&Method::POST, "/shop/%5Fsearch"), Some(Work::Read));
+    assert_eq!(work(&Method::POST, "/_bul%6B"), Some(Work::Write));
+    assert_eq!(work(&Method::GET, "/_epochal/status"), None);
+}
+
+#[test]
+fn paths_are_split_and_then_decoded() {
+    assert!(segments("/").unwrap().is_empty());
+    assert_eq!(segments("/shop/_doc/a%2Fb+%C3%A9/").unwrap(), ["shop", "_doc", "a/b+é"]);
+    assert!(segments("/shop/_doc/%FF").is_err());
+    assert!(segments("//_doc/1").is_err());
+}

@@ -1,0 +1,445 @@
+//! The top level of a search's body, and the parameters that override it.
+
+use super::aggregations::Aggregations;
+use super::fields::Wishes;
+use super::inner_hits::InnerHits;
+use super::rescore::Rescorer;
+use super::{Target, scroll};
+use crate::manage::selection::Selection;
+use crate::manage::settings::{MAX_RESULT_WINDOW, result_window};
+use crate::pins;
+use epochal_compat::ClusterVersion;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::meter::Meter;
+use epochal_dsl::params::{Params, parse_duration};
+use epochal_dsl::sort::{self, Order};
+use epochal_dsl::source_filter;
+use epochal_dsl::{query, url_query};
+use epochal_gateway::PinUse;
+use epochal_model::{FunctionScore, NestedId, Query, Schema, Search, SortBy, SourceFilter, Value};
+use epochal_platform::in_proportion_to;
+use serde_json::{Value as Json, json};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+const DEFAULT_SIZE: u64 = 10;
+const DEFAULT_INNER_SIZE: u64 = 3;
+const MAX_INNER_WINDOW: usize = 100;
+const DEFAULT_COUNT_UP_TO: u64 = 10_000;
+const COUNT_ALL: u64 = i64::MAX as u64;
+/// A running search holds its query again, compiled and in its steps. These are far denser than a tree of JSON, but a
+/// text is as long in each.
+const COPIES_OF_A_BODY: usize = 2;
+
+/// A search whose field names have not been looked up yet.
+#[derive(Clone)]
+pub struct SearchBody {
+    /// What its JSON was charged.
+    pub bytes: usize,
+    pub target: Target,
+    pub selection: Selection,
+    pub timeout: Option<Duration>,
+    pub source: SourceFilter,
+    pub fields: Wishes,
+    /// `None` leaves the total out.
+    pub count_up_to: Option<u64>,
+    /// Whether the total is a bare number, as it was before Elasticsearch 7.
+    pub total_as_number: bool,
+    /// Whether `track_total_hits` was given as a number.
+    has_count_limit: bool,
+    pub track_scores: bool,
+    /// As in OpenSearch's top hits and nested hits: if there is a `sort`, a score is shown only among its values.
+    pub hides_sort_scores: bool,
+    pub show_version: bool,
+    pub show_seq_no: bool,
+    pub profile: bool,
+    pub explain: bool,
+    pub rescore: Vec<Json>,
+    pub highlight: Option<Json>,
+    pub collapse: Option<Json>,
+    pub suggest: Option<Json>,
+    /// The nested objects that it searches, if it is for the inner hits of a `nested` query.
+    pub within: Option<NestedId>,
+    /// Whether its matches are to be written, so that a lenient query may leave out none.
+    pub chooses_writes: bool,
+    /// See [`query::Parts::respelled`]. A deletion of `1.10` must not take `1.1`, though a search for it finds that.
+    pub respelled: Arc<BTreeSet<u64>>,
+    from: usize,
+    size: usize,
+    query: Option<Json>,
+    /// Takes the place of `query`, for the hits inside another search.
+    compiled_query: Option<Query>,
+    /// What it has from the search around it.
+    pub outer: Option<Outer>,
+    min_score: Option<f32>,
+    post_filter: Option<Json>,
+    sort: Vec<Json>,
+    search_after: Option<Vec<Json>>,
+    aggregations: Option<Json>,
+    /// Set for a page of a scroll, with the engine's sort values of the hit before it.
+    scrolls_after: Option<Option<Vec<Option<Value>>>>,
+}
+
+/// What a list of top hits or inner hits has from the search that it is part of.
+#[derive(Clone)]
+pub struct Outer {
+    /// Its words are the ones to highlight.
+    pub query: Query,
+    pub parts: query::Parts,
+    /// They reorder only a list that goes by score alone.
+    pub rescorers: Vec<Rescorer>,
+}
+
+/// A search for the engine, and what is needed to read its result. How it is run is another plan, the engine's own.
+pub struct Plan {
+    pub search: Search,
+    /// What the hits must match too, but not what is aggregated.
+    pub post_filter: Option<Query>,
+    pub order: Order,
+    pub aggregations: Aggregations,
+    pub parts: query::Parts,
+}
+
+impl SearchBody {
+    pub fn parse(mut body: Object, index: Option<&str>, params: &mut Params<'_>) -> Result<SearchBody> {
+        for name in ["from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term", "explain"] {
+            if let Some(value) = params.take(name) {
+                body.set(name, if value.is_empty() { true.into() } else { value.into() });
+            }
+        }
+        url_query::move_into(&mut body, params);
+        for name in ["stored_fields", "docvalue_fields"] {
+            if let Some(names) = params.take(name) {
+                body.set(name, names.split_terminator(',').collect());
+            }
+        }
+        let mut search = SearchBody::parse_without_url(body, index)?;
+        search.selection = Selection::from_params(params)?;
+        if let Some(source) = source_filter::from_params(params)? {
+            search.source = source;
+        }
+        if let Some(keys) = params.take("sort") {
+            let key = |key: &str| key.rsplit_once(':').map_or(json!(key), |(field, order)| json!({field: order}));
+            search.sort.extend(keys.split(',').map(key));
+        }
+        Ok(search)
+    }
+
+    pub fn parse_count(mut body: Object, index: Option<&str>) -> Result<SearchBody> {
+        let query = body.take("query");
+        body.finish()?;
+        let search = SearchBody::parse_without_url(Object::empty("count"), index)?;
+        Ok(SearchBody { query, size: 0, count_up_to: Some(COUNT_ALL), ..search })
+    }
+
+    /// The options of `top_hits` or `inner_hits`.
+    pub fn parse_inner(mut options: Object) -> Result<SearchBody> {
+        const OPTIONS: &[&str] = &[
+            "from",
+            "size",
+            "sort",
+            "_source",
+            "highlight",
+            "version",
+            "seq_no_primary_term",
+            "track_scores",
+            "stored_fields",
+            "docvalue_fields",
+            "fields",
+        ];
+        const TREE_BYTES_FOR_A_BYTE: usize = 16;
+        let mut text_bytes = 0;
+        let mut body = Object::empty("inner hits");
+        body.set("size", DEFAULT_INNER_SIZE.into());
+        body.set("track_total_hits", true.into());
+        for (name, value) in OPTIONS.iter().filter_map(|name| Some((name, options.take(name)?))) {
+            text_bytes += value.to_string().len();
+            body.set(name, value);
+        }
+        options.allow("explain", false)?;
+        options.finish()?;
+        let search =
+            SearchBody { bytes: TREE_BYTES_FOR_A_BYTE * text_bytes, ..SearchBody::parse_without_url(body, None)? };
+        if search.from + search.size > MAX_INNER_WINDOW {
+            let reason = format!("[from] + [size] of top hits and inner hits is limited to {MAX_INNER_WINDOW}");
+            return Err(Failure::illegal(reason).in_search_phase());
+        }
+        Ok(search)
+    }
+
+    pub fn inside(&self, outer: Outer, query: Query) -> SearchBody {
+        SearchBody { compiled_query: Some(query), outer: Some(outer), ..self.clone() }
+    }
+
+    pub fn parse_without_url(mut body: Object, index: Option<&str>) -> Result<SearchBody> {
+        let target = match (index, body.take("pit")) {
+            (Some(index), None) => Target::Index(index.to_owned()),
+            (None, Some(pit)) => Target::Pit(pins::parse_use(pit)?),
+            (Some(_), Some(_)) => return Err(Failure::invalid("[indices] cannot be used with point in time")),
+            (None, None) => Target::Index("*".into()),
+        };
+        let from = body.read("from", json::count)?.unwrap_or(0);
+        let size = body.read("size", json::count)?.unwrap_or(DEFAULT_SIZE);
+        check_window(from.saturating_add(size), MAX_RESULT_WINDOW)?;
+        let fields = Wishes::take(&mut body)?;
+        let usual_source = if fields.hides_source { SourceFilter::Nothing } else { SourceFilter::All };
+        let given_limit = body.read("track_total_hits", count_up_to)?;
+        let mut search = SearchBody {
+            bytes: 0,
+            selection: Selection::default(),
+            scrolls_after: None,
+            chooses_writes: false,
+            respelled: Arc::default(),
+            hides_sort_scores: false,
+            target,
+            total_as_number: false,
+            has_count_limit: given_limit.flatten().is_some_and(|limit| limit != COUNT_ALL),
+            timeout: body.read("timeout", |name, time| parse_duration(name, &json::string(name, time)?))?,
+            source: body.read("_source", source_filter::from_json)?.unwrap_or(usual_source),
+            fields,
+            count_up_to: given_limit.unwrap_or(Some(DEFAULT_COUNT_UP_TO)),
+            track_scores: body.read("track_scores", json::flag)?.unwrap_or(false),
+            show_version: body.read("version", json::flag)?.unwrap_or(false),
+            show_seq_no: body.read("seq_no_primary_term", json::flag)?.unwrap_or(false),
+            within: None,
+            from: from as usize,
+            size: size as usize,
+            profile: body.read("profile", json::flag)?.unwrap_or(false),
+            explain: body.read("explain", json::flag)?.unwrap_or(false),
+            rescore: body.take("rescore").map(json::one_or_many).unwrap_or_default(),
+            highlight: body.take("highlight"),
+            collapse: body.take("collapse"),
+            suggest: body.take("suggest"),
+            query: body.take("query"),
+            compiled_query: None,
+            outer: None,
+            min_score: body.read("min_score", json::number)?.map(|min| min as f32),
+            post_filter: body.take("post_filter"),
+            sort: body.take("sort").map(json::one_or_many).unwrap_or_default(),
+            search_after: body.read("search_after", json::array)?,
+            aggregations: body.take("aggs").or_else(|| body.take("aggregations")),
+        };
+        // As in OpenSearch, a search that asks only for suggestions has no hits.
+        if search.suggest.is_some() && search.query.is_none() && search.aggregations.is_none() {
+            search.compiled_query = Some(Query::None);
+        }
+        if search.search_after.is_some() && search.collapse.is_some() {
+            return Err(Failure::illegal("[collapse] cannot be used with [search_after]").in_search_phase());
+        }
+        if search.search_after.is_some() && from > 0 {
+            return Err(Failure::illegal("[from] must be 0 when [search_after] is used").in_search_phase());
+        }
+        if let Some(name) = search.collapse.as_ref().and_then(|collapse| collapse["field"].as_str()) {
+            search.fields.add_collapsed(name);
+        }
+        body.finish().map(|()| search)
+    }
+
+    /// A bare number cannot say "at least", so it must be exact.
+    pub fn show_total_as_number(&mut self) -> Result<()> {
+        if let Some(limit) = self.count_up_to.filter(|_| self.has_count_limit) {
+            return Err(Failure::illegal(format!(
+                "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate, got {limit}"
+            )));
+        }
+        self.total_as_number = true;
+        self.count_up_to = self.count_up_to.and(Some(COUNT_ALL));
+        Ok(())
+    }
+
+    pub fn has_search_after(&self) -> bool {
+        self.search_after.is_some()
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn check_scroll(&self) -> Result<()> {
+        let obstacle = match self {
+            SearchBody { target: Target::Pit(_), .. } => "using [point in time] is not allowed",
+            SearchBody { from: 1.., .. } => "using [from] is not allowed",
+            SearchBody { size: 0, .. } => "[size] cannot be [0]",
+            SearchBody { search_after: Some(_), .. } => "[search_after] cannot be used",
+            SearchBody { collapse: Some(_), .. } => "[collapse] cannot be used",
+            SearchBody { count_up_to: None, .. } => "disabling [track_total_hits] is not allowed",
+            _ => return Ok(()),
+        };
+        Err(Failure::invalid(&format!("{obstacle} in a scroll context")))
+    }
+
+    /// Such a scroll goes through one index after another, so its hits must need no order.
+    pub fn check_scroll_of_several(&self) -> Result<()> {
+        let is_unordered = match &self.sort[..] {
+            [] => self.query.as_ref().is_none_or(|query| query.get("match_all").is_some()),
+            [key] => key == "_doc" || key.as_object().is_some_and(|keys| keys.keys().eq(["_doc"])),
+            _ => false,
+        };
+        if !is_unordered || self.aggregations.is_some() || self.suggest.is_some() {
+            return Err(Failure::illegal(
+                "a scroll of several indexes needs a [sort] by [_doc] alone, and no [aggs] or [suggest]",
+            ));
+        }
+        Ok(())
+    }
+
+    /// A page of a scroll. Only one of them has to look at every match.
+    pub fn for_scroll(&self, after: Option<Vec<Option<Value>>>, size: usize, counts: bool) -> SearchBody {
+        let mut page = SearchBody { scrolls_after: Some(after), size, ..self.clone() };
+        page.count_up_to = counts.then_some(COUNT_ALL);
+        page.aggregations.take_if(|_| !counts);
+        page.suggest.take_if(|_| !counts);
+        page
+    }
+
+    pub fn with_size(&self, size: usize) -> SearchBody {
+        SearchBody { size, ..self.clone() }
+    }
+
+    pub fn for_count(&self) -> SearchBody {
+        SearchBody { size: 0, count_up_to: Some(COUNT_ALL), ..self.clone() }
+    }
+
+    /// `from`, and what to ask of each of so many indexes: all hits up to the end of the page.
+    pub fn for_each_index(&self, count: usize) -> Result<(usize, SearchBody)> {
+        if count == 0 {
+            let mut bare = SearchBody::parse_without_url(Object::empty("search"), None)?;
+            bare.count_up_to = self.count_up_to;
+            return Ok((0, bare));
+        }
+        if !self.sort.is_empty() || self.search_after.is_some() || self.aggregations.is_some() || self.profile {
+            return Err(Failure::illegal(
+                "[sort], [search_after], [aggs] and [profile] need one index, not several indexes",
+            ));
+        }
+        if self.collapse.is_some() || self.suggest.is_some() {
+            return Err(Failure::illegal("[collapse] and [suggest] need one index, not several indexes"));
+        }
+        Ok((self.from, SearchBody { from: 0, size: self.from + self.size, ..self.clone() }))
+    }
+
+    pub fn pit(&self) -> Option<PinUse> {
+        match self.target {
+            Target::Pit(pit) => Some(pit),
+            Target::Index(_) => None,
+        }
+    }
+
+    /// Leaves the body whole, as a read that is tried again may meet another mapping.
+    pub fn plan(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
+        meter.spend(COPIES_OF_A_BODY * self.bytes)?;
+        in_proportion_to(self.bytes, || self.compile(schema, meter))
+    }
+
+    fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
+        check_window((self.from + self.size) as u64, result_window(schema))?;
+        let mut parts = self.outer.as_ref().map(|outer| outer.parts.clone()).unwrap_or_default();
+        parts.respelled = self.respelled.clone();
+        let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);
+        let query = match &self.query {
+            Some(query) => compile(query.clone())?,
+            None => self.compiled_query.clone().unwrap_or(Query::All),
+        };
+        let query = match self.min_score {
+            None => query,
+            min_score => FunctionScore { min_score, ..FunctionScore::of(query) }.into(),
+        };
+        let post_filter = self.post_filter.clone().map(compile).transpose()?;
+        // Bad options are refused even if no hit will show them.
+        InnerHits::parse_all(schema, &parts.inner_hits)?;
+        if let Some(failure) = parts.passed_over.take().filter(|_| self.chooses_writes) {
+            return Err(failure);
+        }
+        let mut order = Order::parse(schema, self.within, self.sort.clone(), self.track_scores, meter)?;
+        if self.scrolls_after.is_some() && query == Query::All {
+            order = order.knowing_equal_scores();
+        }
+        let pages = self.search_after.is_some() || self.from > 0 && self.outer.is_none();
+        if pages && self.pit().is_none() && order.needs_pit_to_page() {
+            return Err(Failure::invalid(
+                "paging by [_doc] or [_shard_doc] needs a point in time, as they change between epochs; \
+                 give a [pit], use a scroll, or sort by a unique field",
+            ));
+        }
+        if self.search_after.is_some() && self.pit().is_none() && parts.is_shuffled && order.pages_by_score() {
+            return Err(Failure::invalid("paging by a [random_score] needs a [seed] or a [pit]"));
+        }
+        let after = self.search_after.as_deref().map(|values| order.after(values, meter)).transpose()?;
+        let aggregations = self.aggregations.clone().map(|all| Aggregations::parse(schema, all, meter));
+        let aggregations = aggregations.transpose()?.unwrap_or_default();
+        let mut search = Search {
+            query,
+            sort: order.keys(),
+            after,
+            from: self.from,
+            size: self.size,
+            count_up_to: self.count_up_to.unwrap_or(0),
+            aggregations: aggregations.requests(),
+        };
+        if let Some(after) = &self.scrolls_after {
+            // Only a key can say where among the ties the last page ended.
+            if search.sort.iter().all(|key| key.by != SortBy::Seq) {
+                search.sort.push(sort::NEWEST_FIRST);
+            }
+            if after.as_ref().is_some_and(|after| !sort::fit_keys(schema, &search.sort, after)) {
+                return Err(scroll::not_an_id());
+            }
+            search.after = after.clone();
+        } else if self.within.is_none() && meter.cluster_version >= ClusterVersion::V7 {
+            order.break_ties(&mut search);
+        }
+        Ok(Plan { search, post_filter, order, aggregations, parts })
+    }
+}
+
+fn check_window(window: u64, limit: u64) -> Result<()> {
+    if window > limit {
+        let reason = format!(
+            "Result window is too large, from + size must be less than or equal to: [{limit}] but was [{window}]. \
+             Page further with [search_after] or a scroll, or raise [index.max_result_window]."
+        );
+        return Err(Failure::illegal(reason).in_search_phase());
+    }
+    Ok(())
+}
+
+fn count_up_to(name: &str, json: Json) -> Result<Option<u64>> {
+    match json::as_flag(&json) {
+        Some(all) => Ok(all.then_some(COUNT_ALL)),
+        None if json == -1 || json == "-1" => Ok(None),
+        None => json::count(name, json).map(|limit| Some(limit.min(COUNT_ALL))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(body: Json, url: &str) -> Result<SearchBody> {
+        SearchBody::parse(Object::new("search", body)?, Some("shop"), &mut Params::parse(url)?)
+    }
+
+    #[test]
+    fn the_url_overrides_the_body() {
+        let body = json!({"size": 3, "from": 2, "track_total_hits": 5});
+        let search = parse(body, "size=7&track_total_hits=false&version&sort=a:desc,b").unwrap();
+        assert_eq!((search.from, search.size, search.count_up_to, search.show_version), (2, 7, None, true));
+        assert_eq!(search.sort, [json!({"a": "desc"}), json!("b")]);
+    }
+
+    #[test]
+    fn a_bad_body_names_its_fault() {
+        for (body, fault) in [
+            (json!({"collapse": {}, "search_after": [1]}), "[collapse]"),
+            (json!({"explain": "why"}), "[explain]"),
+            (json!({"size": -1}), "[size]"),
+            (json!({"from": 99_991}), "[100001]"),
+            (json!({"from": u64::MAX}), "too large"),
+            (json!({"from": 1, "search_after": [1]}), "[from]"),
+            (json!({"aggs": {}, "aggregations": {}}), "[aggregations]"),
+            (json!({"pit": {"id": "0".repeat(32)}}), "[indices]"),
+        ] {
+            assert!(parse(body, "").err().expect(fault).reason.contains(fault), "{fault}");
+        }
+    }
+}

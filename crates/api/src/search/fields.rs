@@ -1,0 +1,223 @@
+//! The `fields` of a hit, which `stored_fields`, `docvalue_fields` and `fields` ask for. All come from its source.
+
+use crate::get::STORED_FIELD_EXPANSION;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::meter::Meter;
+use epochal_dsl::query::flat;
+use epochal_dsl::sort::kind_with_doc_values;
+use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Schema};
+use epochal_platform::in_proportion_to;
+use epochal_source::{Notation, flat_term, flat_values, key_as_string};
+use serde_json::{Map, Value as Json};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each is tried on every field of the mapping.
+const MAX_PATTERNS: usize = 1024;
+
+/// Which key of a search asked for a field. As in OpenSearch, each mention in `docvalue_fields` shows its values once
+/// more, and one in `fields` takes the place of all others.
+#[derive(Clone, Copy, PartialEq)]
+enum Manner {
+    Stored,
+    /// Sorted, and for keywords distinct.
+    DocValues,
+    Mapped,
+}
+
+#[derive(Clone)]
+struct Wish {
+    manner: Manner,
+    name: String,
+    format: Option<String>,
+}
+
+/// What a search asks for.
+#[derive(Clone, Default)]
+pub struct Wishes {
+    all: Vec<Wish>,
+    /// Whether there is no `_source` unless the search asks for it.
+    pub hides_source: bool,
+    /// Whether there is not even an `_id`.
+    pub hides_metadata: bool,
+}
+
+impl Wishes {
+    pub fn take(body: &mut Object) -> Result<Wishes> {
+        let mut wishes = Wishes::default();
+        if let Some(names) = body.read("stored_fields", json::strings)? {
+            wishes.hides_source = !names.iter().any(|name| name == "_source");
+            wishes.hides_metadata = names.iter().any(|name| name == "_none_");
+            if wishes.hides_metadata && names.len() > 1 {
+                return Err(Failure::illegal("cannot combine _none_ with other fields"));
+            }
+            wishes.all.extend(names.into_iter().map(|name| Wish { manner: Manner::Stored, name, format: None }));
+        }
+        for (key, manner) in [("docvalue_fields", Manner::DocValues), ("fields", Manner::Mapped)] {
+            for entry in body.read(key, json::array)?.unwrap_or_default() {
+                let mut entry = Object::or_shorthand(key, "field", entry)?;
+                let name = json::string("field", entry.require("field")?)?;
+                let format = entry.read("format", json::string)?.filter(|format| format != "use_field_mapping");
+                entry.finish()?;
+                wishes.all.push(Wish { manner, name, format });
+            }
+        }
+        if wishes.all.len() > MAX_PATTERNS {
+            return Err(Failure::illegal(format!("a search may ask for at most {MAX_PATTERNS} fields")));
+        }
+        Ok(wishes)
+    }
+
+    /// A hit has one `fields`, so if any are asked for, the one that it is collapsed on has to be among them.
+    pub fn add_collapsed(&mut self, name: &str) {
+        let covers = |wish: &Wish| wish.manner == Manner::DocValues && Pattern::new(&wish.name).fits(name);
+        if !self.is_empty() && !self.all.iter().any(covers) {
+            let place = self.all.partition_point(|wish| wish.manner != Manner::Mapped);
+            self.all.insert(place, Wish { manner: Manner::DocValues, name: name.into(), format: None });
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    /// Magento asks for nothing else of a hit, and in this way.
+    pub fn include_id(&self) -> bool {
+        self.all.iter().any(|wish| wish.manner != Manner::Stored && wish.name == "_id")
+    }
+
+    /// `None` if no field of this mapping is asked for.
+    pub fn resolve<'a>(
+        &self,
+        schema: &'a Schema,
+        within: Option<NestedId>,
+        meter: Meter,
+    ) -> Result<Option<Fields<'a>>> {
+        let mut views = vec![Vec::new(); schema.fields.len()];
+        let mut keys = BTreeMap::new();
+        for Wish { manner, name, format } in &self.all {
+            meter.check_time()?;
+            if let Some((id, owner)) = flat::owner(schema, name).filter(|(_, owner)| owner.name != *name)
+                && *manner == Manner::DocValues
+                && schema.nested_around(&owner.name) == within
+            {
+                date_format(owner, format.as_deref())?;
+                keys.insert(name.clone(), (id, flat_term(&name[owner.name.len()..], "")));
+            }
+            let pattern = Pattern::new(name);
+            for (field, views) in schema.fields.iter().zip(&mut views).filter(|(field, _)| pattern.fits(&field.name)) {
+                match manner {
+                    Manner::Stored | Manner::DocValues if schema.nested_around(&field.name) != within => continue,
+                    Manner::Stored if !field.stored => continue,
+                    Manner::DocValues if name.contains('*') && !field.doc_values => continue,
+                    Manner::DocValues => drop(kind_with_doc_values(field)?),
+                    _ if field.flat => continue,
+                    _ => {}
+                }
+                let date_format = date_format(field, format.as_deref())?;
+                if *manner != Manner::DocValues {
+                    views.clear();
+                } else if !views.is_empty() {
+                    meter.spend(2 * size_of::<View>() + date_format.as_ref().map_or(0, String::len))?;
+                }
+                views.push(View { manner: *manner, date_format });
+            }
+        }
+        Ok((!keys.is_empty() || views.iter().any(|views| !views.is_empty())).then_some(Fields { schema, views, keys }))
+    }
+}
+
+/// That of the request, or else the mapping's.
+fn date_format(field: &Field, asked: Option<&str>) -> Result<Option<String>> {
+    if let Some(format) = asked.filter(|_| field.kind != FieldKind::Date) {
+        return Err(Failure::illegal(format!("the [format] [{format}] is not supported for [{}]", field.name)));
+    }
+    Notation::from(field).with_date_format(asked)?;
+    Ok(asked.or(field.date_format()).map(String::from))
+}
+
+/// How one field is shown.
+#[derive(Clone)]
+struct View {
+    manner: Manner,
+    date_format: Option<String>,
+}
+
+/// What a search asks for of one mapping.
+pub struct Fields<'a> {
+    schema: &'a Schema,
+    /// By field.
+    views: Vec<Vec<View>>,
+    /// The names inside a `flat_object`, each with its field and what its keywords begin with.
+    keys: BTreeMap<String, (FieldId, String)>,
+}
+
+impl Fields<'_> {
+    /// The JSON of a hit's `fields`, or `None` if it has none of them.
+    pub fn of(&self, source: &[u8], meter: Meter) -> Result<Option<String>> {
+        let is_wanted = Vec::from_iter(self.views.iter().map(|views| !views.is_empty()));
+        let copies = self.schema.max_views_of_a_value(&is_wanted) * self.views.iter().map(Vec::len).fold(1, usize::max);
+        let tree = meter.account.part();
+        meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION * copies)?;
+        let text = in_proportion_to(tree.charged() / 8, || {
+            let mut found = epochal_source::field_values(self.schema, source, &is_wanted);
+            let mut shown = Map::new();
+            for (field, views) in self.schema.fields.iter().zip(&self.views).filter(|(_, views)| !views.is_empty()) {
+                let Some(Json::Array(values)) = found.get_mut(&field.name) else { continue };
+                self.normalize(field, values, meter)?;
+                if !values.is_empty() {
+                    let copies = std::iter::repeat_n(std::mem::take(values), views.len());
+                    let arranged = views.iter().zip(copies).flat_map(|(view, values)| view.arrange(field, values));
+                    shown.insert(field.name.clone(), arranged.collect());
+                }
+            }
+            for (name, (field, start)) in &self.keys {
+                meter.check_time()?;
+                let values = BTreeSet::from_iter(flat_values(self.schema, source, *field, start));
+                if !values.is_empty() {
+                    shown.insert(name.clone(), values.into_iter().collect());
+                }
+            }
+            Ok::<_, Failure>((!shown.is_empty()).then(|| Json::from(shown).to_string()))
+        })?;
+        meter.spend(2 * text.as_ref().map_or(0, String::len)).map(|()| text)
+    }
+
+    /// Makes keywords what they are in the index.
+    fn normalize(&self, field: &Field, values: &mut Vec<Json>, meter: Meter) -> Result<()> {
+        if let Some(limit) = field.ignore_above {
+            values.retain(|value| value.as_str().is_none_or(|text| text.encode_utf16().count() <= limit as usize));
+        }
+        for value in values.iter_mut().filter(|_| field.kind == FieldKind::Keyword && field.analyzer.is_some()) {
+            let keyword = epochal_source::normalized(self.schema, field, value.as_str().unwrap_or_default())?;
+            meter.spend(keyword.len())?;
+            *value = keyword.into_owned().into();
+        }
+        Ok(())
+    }
+}
+
+impl View {
+    fn arrange(&self, field: &Field, mut values: Vec<Json>) -> Vec<Json> {
+        let encoded = |value: &Json| epochal_source::parse_number(field.kind, value).ok().flatten();
+        match (self.manner, field.kind) {
+            (Manner::DocValues, FieldKind::Keyword) => {
+                values.sort_by(|a, b| a.as_str().cmp(&b.as_str()));
+                values.dedup();
+            }
+            (Manner::DocValues, kind) => {
+                values.sort_by_cached_key(encoded);
+                // Doc values show all the digits of a double.
+                for value in values.iter_mut().filter(|_| kind == FieldKind::Float) {
+                    *value = value.as_f64().map(|float| f64::from(float as f32)).into();
+                }
+            }
+            _ => {}
+        }
+        for value in values.iter_mut().filter(|_| field.kind == FieldKind::Date) {
+            let notation = Notation::new(field.kind, self.date_format.as_deref());
+            *value = value.as_i64().and_then(|millis| key_as_string(notation, millis)).into();
+        }
+        values
+    }
+}

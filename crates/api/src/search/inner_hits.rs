@@ -1,0 +1,288 @@
+//! The `inner_hits` of a `nested` query: which of a hit's objects matched.
+//!
+//! The gateway makes each hit's record again from its source, and searches that as a group would.
+
+use super::answer::Answer;
+use super::body::{Plan, SearchBody};
+use super::fields::Fields;
+use super::highlight::Highlighter;
+use super::profile::Searcher;
+use bytes::Bytes;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::meter::Meter;
+use epochal_dsl::query::nested::AskedHits;
+use epochal_dsl::render::{Quoted, emit, escaped_len};
+use epochal_gateway::{matches_object, rank_objects};
+use epochal_model::{Document, Nested, NestedId, Query, Reduction, Schema, SortBy, SourceFilter};
+use epochal_platform::in_proportion_to;
+use epochal_source::{Location, NestedObject, Objects, Projection, locate_nested};
+use futures::future::{BoxFuture, FutureExt};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// Side by side.
+const MAX_LISTS: usize = 16;
+/// The most that a record takes while it is made and searched, for each byte of its source and view of a value.
+const RECORD_EXPANSION: usize = 64;
+/// Making a record and searching it are each like scanning its source so many times.
+const WORK_FOR_A_BYTE: usize = 64;
+const WORK_IN_A_MILLISECOND: usize = 512 << 10;
+/// What a list takes in the response, beside its name and its hits.
+const LIST_BYTES: usize = 256;
+
+/// One list that each hit is to have.
+pub struct InnerHits {
+    name: String,
+    nested: Nested,
+    body: SearchBody,
+    /// The parts of its query that have a `_name`.
+    named: Vec<(String, Query)>,
+    /// The lists that each of its own hits is to have.
+    deeper: Vec<InnerHits>,
+}
+
+impl InnerHits {
+    pub fn parse_all(schema: &Schema, asked: &[AskedHits]) -> Result<Vec<InnerHits>> {
+        asked.iter().map(|asked| InnerHits::parse(schema, asked)).collect()
+    }
+
+    fn parse(schema: &Schema, AskedHits { nested, options, named, deeper }: &AskedHits) -> Result<InnerHits> {
+        let deeper = InnerHits::parse_all(schema, deeper)?;
+        let mut options = Object::new("inner_hits", options.clone())?;
+        let name = options.read("name", json::string)?.unwrap_or_else(|| schema.nested_path(nested.path).into());
+        options.ignore(&["ignore_unmapped"]);
+        let mut body = SearchBody::parse_inner(options)?;
+        body.within = Some(nested.path);
+        body.hides_sort_scores = true;
+        let nested = Nested { score_mode: Some(Reduction::Max), ..nested.clone() };
+        Ok(InnerHits { name, nested, body, named: named.clone(), deeper })
+    }
+}
+
+/// Adds `,"inner_hits":{…}` to what each of some whole documents shows.
+pub async fn write(
+    searcher: &Searcher<'_>,
+    asked: &[AskedHits],
+    documents: &[Document],
+    outs: &mut [Vec<u8>],
+) -> Result<()> {
+    let meter = Meter::of(searcher.reader);
+    let schema = &searcher.index.schema;
+    let lists = InnerHits::parse_all(schema, asked)?;
+    let lists = prepare(searcher, &lists).await?;
+    let views = schema.max_views_of_a_value(&vec![true; schema.fields.len()]);
+    for (document, out) in documents.iter().zip(outs) {
+        let source = document.source.as_deref().unwrap_or_default();
+        let scratch = meter.account.part();
+        meter.on(&scratch).spend(RECORD_EXPANSION * views * source.len())?;
+        let work = WORK_FOR_A_BYTE * views * source.len();
+        let (record, locations) = in_proportion_to(work, || locate_nested(schema, document.epoch, source))?;
+        // N-grams make more words than were allowed for.
+        scratch.charge(record.len())?;
+        let listing = Listing { searcher, document, source, locations };
+        listing.write_lists(&lists, Objects(&record), out).await?;
+        searcher.reader.give_way((work / WORK_IN_A_MILLISECOND).try_into().unwrap_or(u32::MAX)).await?;
+    }
+    Ok(())
+}
+
+/// A list with its queries rewritten, and its options checked against the mapping.
+struct List<'a> {
+    asked: &'a InnerHits,
+    nested: Nested,
+    plan: Plan,
+    named: Vec<(&'a str, Query)>,
+    projection: Projection<'a>,
+    highlighter: Option<Highlighter<'a>>,
+    fields: Option<Fields<'a>>,
+    deeper: Vec<List<'a>>,
+    /// About how many scans of a record it takes to search one.
+    scans: usize,
+}
+
+fn prepare<'a>(searcher: &'a Searcher<'a>, lists: &'a [InnerHits]) -> BoxFuture<'a, Result<Vec<List<'a>>>> {
+    let prepare_all = async move {
+        let mut names = BTreeSet::new();
+        if let Some(InnerHits { name, .. }) = lists.iter().find(|list| !names.insert(&list.name)) {
+            return Err(Failure::illegal(format!("[inner_hits] already contains an entry for key [{name}]")));
+        }
+        if lists.len() > MAX_LISTS {
+            return Err(Failure::illegal(format!("a hit is limited to {MAX_LISTS} lists of [inner_hits]")));
+        }
+        let mut prepared = Vec::new();
+        for asked in lists {
+            prepared.push(List::new(searcher, asked).await?);
+        }
+        Ok(prepared)
+    };
+    prepare_all.boxed()
+}
+
+impl<'a> List<'a> {
+    async fn new(searcher: &'a Searcher<'a>, asked: &'a InnerHits) -> Result<List<'a>> {
+        let meter = Meter::of(searcher.reader);
+        let schema = &searcher.index.schema;
+        let body = &asked.body;
+        let mut plan = body.plan(schema, meter)?;
+        for key in &mut plan.search.sort {
+            let SortBy::Objects(sort) = &mut key.by else { continue };
+            for level in &mut Arc::make_mut(sort).levels {
+                level.filter = rewrite_filter(searcher, level.path, &level.filter).await?;
+            }
+        }
+        let mut named = Vec::new();
+        for (name, query) in &asked.named {
+            named.push((name.as_str(), rewrite_filter(searcher, asked.nested.path, query).await?));
+        }
+        let nested = rewrite(searcher, asked.nested.clone()).await?;
+        let highlighter = body.highlight.clone().map(|it| Highlighter::parse(schema, &asked.nested.query, it, meter));
+        Ok(List {
+            asked,
+            scans: serde_json::to_vec(&(&nested, Vec::from_iter(plan.search.sort.iter().map(|key| &key.by))))
+                .expect("plain values serialize")
+                .len(),
+            nested,
+            plan,
+            named,
+            projection: Projection::new(&body.source),
+            highlighter: highlighter.transpose()?,
+            fields: body.fields.resolve(schema, body.within, meter)?,
+            deeper: prepare(searcher, &asked.deeper).await?,
+        })
+    }
+}
+
+async fn rewrite(searcher: &Searcher<'_>, nested: Nested) -> Result<Nested> {
+    let Query::Nested(rewritten) = searcher.rewrite(&Query::Nested(nested.into())).await? else {
+        unreachable!("rewriting changes only the inside of a nested query");
+    };
+    Ok(Arc::unwrap_or_clone(rewritten))
+}
+
+async fn rewrite_filter(searcher: &Searcher<'_>, path: NestedId, filter: &Query) -> Result<Query> {
+    Ok(rewrite(searcher, Nested { path, query: filter.clone(), score_mode: None }).await?.query)
+}
+
+/// One hit of the search, and where its objects are.
+struct Listing<'a> {
+    searcher: &'a Searcher<'a>,
+    document: &'a Document,
+    source: &'a [u8],
+    locations: Vec<Location>,
+}
+
+impl Listing<'_> {
+    fn write_lists<'b>(
+        &'b self,
+        lists: &'b [List<'_>],
+        objects: Objects<'b>,
+        out: &'b mut Vec<u8>,
+    ) -> BoxFuture<'b, Result<()>> {
+        let write_all = async move {
+            for (place, list) in lists.iter().enumerate() {
+                let InnerHits { name, body, .. } = list.asked;
+                Meter::of(self.searcher.reader).spend(2 * (LIST_BYTES + escaped_len(name)))?;
+                emit!(out, if place == 0 { r#","inner_hits":{"# } else { "," }, Quoted(name), ":{");
+                self.answer(list, objects).await?.write_hits(out, body);
+                emit!(out, if place + 1 == lists.len() { "}}" } else { "}" });
+            }
+            Ok(())
+        };
+        write_all.boxed()
+    }
+
+    async fn answer(&self, list: &List<'_>, objects: Objects<'_>) -> Result<Answer> {
+        let reader = self.searcher.reader;
+        let meter = Meter::of(reader);
+        let work = objects.0.len().saturating_mul(list.scans);
+        let rank = || rank_objects(&list.nested, &list.plan.search, objects, meter.deadline.left());
+        let (found, page) = meter.in_turn(work, rank)??;
+
+        // Filters, fields and highlights all go by whole paths, so each object is put under its own.
+        let mut opening = Vec::new();
+        emit!(&mut opening, "{", Quoted(self.searcher.index.schema.nested_path(list.nested.path)), ":");
+        let mut documents = Vec::new();
+        let mut extras = Vec::new();
+        for &object in &page {
+            let own = self.source[self.locations[object.number].span.clone()].trim_ascii();
+            meter.spend(3 * (opening.len() + own.len()) + self.document.id.len())?;
+            let source = Bytes::from([&opening, own, b"}"].concat());
+            extras.push(self.extras(list, object, &source).await?);
+            documents.push(Document { source: Some(source), ..self.document.clone() });
+        }
+        let highlights = match &list.highlighter {
+            Some(highlighter) => highlighter.apply_to_all(reader, &documents).await?,
+            None => Vec::new(),
+        };
+        for document in &mut documents {
+            document.source = document.source.take().and_then(|source| list.shown(&source, &opening));
+        }
+        let answer = Answer {
+            indexes: vec![self.searcher.index.clone()],
+            origins: Vec::new(),
+            order: list.plan.order.clone(),
+            aggregations: Default::default(),
+            found,
+            total_as_number: self.searcher.total_as_number,
+            documents,
+            highlights,
+            extras,
+            collapse: None,
+            suggestions: Default::default(),
+            profile: None,
+        };
+        meter.spend(answer.room_for_hits())?;
+        Ok(answer)
+    }
+
+    async fn extras(&self, list: &List<'_>, object: NestedObject<'_>, source: &[u8]) -> Result<Vec<u8>> {
+        let meter = Meter::of(self.searcher.reader);
+        let mut out = Vec::new();
+        self.write_identity(object.number, &mut out);
+        if let Some(fields) = list.fields.as_ref().map(|fields| fields.of(source, meter)).transpose()?.flatten() {
+            emit!(&mut out, r#","fields":"#, fields.as_str());
+        }
+        let mut matched = BTreeSet::new();
+        for (name, query) in &list.named {
+            let matches = || matches_object(query, object, meter.deadline.left());
+            if meter.in_turn(source.len().saturating_mul(list.scans), matches)?? {
+                meter.spend(2 * escaped_len(name))?;
+                matched.insert(name);
+            }
+        }
+        if !matched.is_empty() {
+            emit!(&mut out, r#","matched_queries":"#, Quoted(matched));
+        }
+        self.write_lists(&list.deeper, object.children, &mut out).await?;
+        meter.spend(2 * out.len())?;
+        Ok(out)
+    }
+
+    /// Writes `,"_nested":{…}`, which leads from the document down to an object.
+    fn write_identity(&self, number: usize, out: &mut Vec<u8>) {
+        let schema = &self.searcher.index.schema;
+        let way = Vec::from_iter(std::iter::successors(Some(number), |&number| self.locations[number].parent));
+        let mut prefix = 0;
+        for &Location { path, offset, .. } in way.iter().rev().map(|&number| &self.locations[number]) {
+            let path = schema.nested_path(path);
+            emit!(out, r#","_nested":{"field":"#, Quoted(&path[prefix..]), r#","offset":"#, offset);
+            prefix = path.len() + 1;
+        }
+        out.extend(way.iter().map(|_| b'}'));
+    }
+}
+
+impl List<'_> {
+    /// What is shown of an object, given inside one more that has this opening.
+    fn shown(&self, source: &[u8], opening: &[u8]) -> Option<Bytes> {
+        let filter = &self.asked.body.source;
+        if *filter == SourceFilter::Nothing {
+            return None;
+        }
+        let mut projected = Vec::new();
+        in_proportion_to(source.len() * filter.scans(), || self.projection.apply(source, &mut projected));
+        let own = projected.strip_prefix(opening).and_then(|rest| rest.strip_suffix(b"}"));
+        Some(Bytes::copy_from_slice(own.unwrap_or(b"{}")))
+    }
+}

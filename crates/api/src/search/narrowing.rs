@@ -1,0 +1,204 @@
+//! The further searches that one search may need: each is its query again, narrowed by filters, at the same epoch.
+
+use super::answer::Answer;
+use super::body::{Outer, SearchBody};
+use super::profile::Searcher;
+use super::run_on;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::meter::Meter;
+use epochal_dsl::sort;
+use epochal_model::{
+    Aggregated, Aggregation, Bool, Found, Index, Nested, NestedId, NestedLevel, Query, Schema, Search, Total,
+};
+use futures::future::{BoxFuture, FutureExt};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+const MAX_SEARCHES: usize = 1024;
+pub const CONCURRENT_SEARCHES: usize = 8;
+
+/// Some of the documents, or some of their nested objects.
+#[derive(Clone, Default)]
+pub struct Scope<'a> {
+    /// Whether the search's query is left out.
+    pub is_global: bool,
+    /// Whether it is in a bucket that only fills a gap, such as an empty one of a histogram.
+    pub is_filler: bool,
+    steps: Vec<Step<'a>>,
+}
+
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    /// Keeps those that match.
+    Filter(&'a Query),
+    /// Goes down to the objects inside them, or up to the objects or documents around them.
+    Move(Option<NestedId>),
+}
+
+impl<'a> Scope<'a> {
+    pub fn everything() -> Scope<'a> {
+        Scope { is_global: true, ..Scope::default() }
+    }
+
+    pub fn and(&self, filter: &'a Query) -> Scope<'a> {
+        self.then(Step::Filter(filter))
+    }
+
+    pub fn moved_to(&self, path: Option<NestedId>) -> Scope<'a> {
+        self.then(Step::Move(path))
+    }
+
+    fn then(&self, step: Step<'a>) -> Scope<'a> {
+        Scope { steps: [&self.steps[..], &[step]].concat(), ..*self }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Filter(Query::None)))
+    }
+
+    /// The filters of its documents, and the way from those to its objects. A way that went down and up again leaves a
+    /// filter: that there is something down there.
+    fn resolve(&self, schema: &Schema) -> (Vec<Query>, Vec<NestedLevel>) {
+        let mut of_documents = Vec::new();
+        let mut levels: Vec<(NestedId, Vec<Query>)> = Vec::new();
+        for &step in &self.steps {
+            let filter = match step {
+                Step::Filter(filter) => Some(filter.clone()),
+                Step::Move(to) => {
+                    let is_on_the_way = |path| to.is_some_and(|to| to == path || schema.is_nested_in(to, Some(path)));
+                    let kept = levels.iter().take_while(|(path, _)| is_on_the_way(*path)).count();
+                    let left = levels.split_off(kept).into_iter().map(level).collect();
+                    let is_there = levels.last().map(|(path, _)| *path) == to;
+                    levels.extend(to.filter(|_| !is_there).map(|path| (path, Vec::new())));
+                    having(left)
+                }
+            };
+            levels.last_mut().map_or(&mut of_documents, |(_, filters)| filters).extend(filter);
+        }
+        (of_documents, levels.into_iter().map(level).collect())
+    }
+
+    /// Matches the documents that are in it or have objects in it. It scores as the query does.
+    fn narrow(&self, schema: &Schema, query: &Query) -> Query {
+        if self.is_empty() {
+            return Query::None;
+        }
+        let must = vec![if self.is_global { Query::All } else { query.clone() }];
+        let (mut filter, mut levels) = self.resolve(schema);
+        // A level without a filter would rule out few documents, and only by reading their records.
+        while levels.pop_if(|level| level.filter == Query::All).is_some() {}
+        filter.extend(having(levels));
+        Query::Bool(Bool { must, filter, ..Bool::default() })
+    }
+}
+
+fn level((path, filter): (NestedId, Vec<Query>)) -> NestedLevel {
+    let filter = if filter.is_empty() { Query::All } else { Query::Bool(Bool { filter, ..Bool::default() }) };
+    NestedLevel { path, filter }
+}
+
+/// Matches whatever has an object at the end of a way, unless that is empty.
+fn having(levels: Vec<NestedLevel>) -> Option<Query> {
+    levels.into_iter().rev().fold(None, |deeper, NestedLevel { path, filter }| {
+        let filter = [filter].into_iter().filter(|filter| *filter != Query::All).chain(deeper).collect();
+        Some(Query::Nested(Arc::new(Nested { path, query: level((path, filter)).filter, score_mode: None })))
+    })
+}
+
+pub struct Narrower<'a> {
+    searcher: &'a Searcher<'a>,
+    index: &'a Arc<Index>,
+    /// The query with its phrases found and its fuzzy words looked up, so that this is done once.
+    rewritten: Query,
+    outer: Outer,
+    turns: Semaphore,
+    searches: AtomicUsize,
+}
+
+impl<'a> Narrower<'a> {
+    pub async fn new(
+        searcher: &'a Searcher<'a>,
+        index: &'a Arc<Index>,
+        body: &SearchBody,
+        query: &Query,
+        outer: Outer,
+    ) -> Result<Narrower<'a>> {
+        // Each search that is under way has a copy of the query and of some filters.
+        searcher.reader.account().charge(CONCURRENT_SEARCHES * body.bytes)?;
+        let rewritten = searcher.rewrite(query).await?;
+        let turns = Semaphore::new(CONCURRENT_SEARCHES);
+        Ok(Narrower { searcher, index, rewritten, outer, turns, searches: AtomicUsize::new(0) })
+    }
+
+    pub fn meter(&self) -> Meter<'a> {
+        Meter::of(self.searcher.reader)
+    }
+
+    /// How many documents or objects are in a scope, and the result of each aggregation. An empty scope may have no results.
+    pub async fn count(&self, scope: &Scope<'_>, mut aggregations: Vec<Aggregation>) -> Result<(u64, Vec<Aggregated>)> {
+        if scope.is_empty() {
+            return Ok((0, Vec::new()));
+        }
+        let (_, levels) = scope.resolve(&self.index.schema);
+        if !levels.is_empty() {
+            let each = aggregations.into_iter().map(|inner| Some(Box::new(inner))).chain([None]);
+            aggregations = each.map(|inner| Aggregation::Objects(levels.clone(), inner)).collect();
+        }
+        let sort = vec![sort::BEST_FIRST];
+        let count_up_to = i64::MAX as u64;
+        let search = Search { query: Query::All, sort, after: None, from: 0, size: 0, count_up_to, aggregations };
+        let Found { total, mut aggregations, .. } = self.search(scope, search).await?;
+        let count = match (aggregations.pop_if(|_| !levels.is_empty()), total) {
+            (Some(Aggregated::Counts(objects)), _) => objects.first().map_or(0, |&(_, count)| count),
+            (_, Total::Exactly(count) | Total::MoreThan(count)) => count,
+        };
+        Ok((count, aggregations))
+    }
+
+    /// Runs a search with the scope in place of its query.
+    pub async fn search(&self, scope: &Scope<'_>, search: Search) -> Result<Found> {
+        let _turn = self.turn().await?;
+        Ok(self.searcher.search(&Search { query: scope.narrow(&self.index.schema, &self.rewritten), ..search }).await?)
+    }
+
+    /// Likewise for a whole body, which may ask for sources and highlights. Those are of the search's own words, and of
+    /// any in `also_marked`.
+    pub fn answer<'b>(
+        &'b self,
+        scope: &'b Scope<'b>,
+        body: &'b SearchBody,
+        also_marked: Option<&'b Query>,
+    ) -> BoxFuture<'b, Result<Answer>> {
+        let answer = async move {
+            let _turn = if scope.is_empty() { None } else { Some(self.turn().await?) };
+            let mut outer = self.outer.clone();
+            if let Some(other) = also_marked {
+                outer.query = Query::Bool(Bool { should: vec![outer.query, other.clone()], ..Bool::default() });
+            }
+            let mut narrowed = body.inside(outer, scope.narrow(&self.index.schema, &self.rewritten));
+            narrowed.total_as_number = self.searcher.total_as_number;
+            run_on(self.searcher.reader, &narrowed, self.index.clone()).await
+        };
+        answer.boxed()
+    }
+
+    /// Fails if so many more searches would be too many.
+    pub fn check_room_for(&self, searches: usize) -> Result<()> {
+        if self.searches.load(Relaxed) + searches > MAX_SEARCHES {
+            let reason = format!(
+                "a search is limited to {MAX_SEARCHES} further searches, of which each filter, each bucket with \
+                 aggregations inside it and each list of inner hits takes one; lower a [size] or widen an [interval]"
+            );
+            return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
+        }
+        Ok(())
+    }
+
+    async fn turn(&self) -> Result<SemaphorePermit<'_>> {
+        self.check_room_for(1)?;
+        self.searches.fetch_add(1, Relaxed);
+        let turn = self.turns.acquire().await.expect("it is never closed");
+        self.meter().check_time().map(|()| turn)
+    }
+}

@@ -1,0 +1,179 @@
+//! `_delete_by_query`, `_update_by_query` and `_reindex`: a scroll through the matches of one epoch,
+//! with a batch of writes for each page.
+
+mod run;
+
+use super::assignments::Assignments;
+use crate::manage::selection::Selection;
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::search::SearchBody;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::json_tree;
+use epochal_dsl::meter::Meter;
+use epochal_dsl::url_query;
+use epochal_model::{Action, Document, Expect, ExternalVersion, Extras, IndexId, SourceFilter, Write};
+use epochal_platform::in_proportion_to;
+use serde_json::{Value as Json, json};
+use std::time::Duration;
+
+/// It does the work of many requests, so it has longer than the others unless the client says.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+const DEFAULT_BATCH: u64 = 1000;
+const MAX_BATCH: u64 = 10_000;
+/// Every write repeats the name. No index or alias has a longer one.
+const MAX_NAME_BYTES: usize = 255;
+
+struct Job {
+    search: SearchBody,
+    task: Task,
+    max_docs: u64,
+    proceeds_on_conflicts: bool,
+}
+
+/// What is done with each match.
+enum Task {
+    /// Unless it has changed since.
+    Delete,
+    /// Likewise. With nothing to assign, it is only indexed again, by the mapping as it is now.
+    Update(Assignments),
+    Copy(Destination),
+}
+
+struct Destination {
+    index: String,
+    needs_alias: bool,
+    only_creates: bool,
+    /// Set if copies keep their versions, and so replace only older ones, or if it is true, equal ones too.
+    may_repeat_version: Option<bool>,
+}
+
+pub async fn delete(mut request: Request<'_>, index: &str) -> Result<Reply> {
+    let mut body = begin(&request, "delete_by_query")?;
+    url_query::move_into(&mut body, &mut request.params);
+    let query = body.take("query").ok_or_else(|| Failure::invalid("query is missing"))?;
+    // Java's client sends the size of a batch as `size`.
+    let batch = request.params.number("scroll_size")?.or(body.read("size", json::count)?);
+    body.ignore(&["_source"]);
+    let search = json!({"query": query, "_source": false});
+    Job::parse(&mut request, body, Task::Delete, index, search, batch)?.run(&request).await
+}
+
+pub async fn update(mut request: Request<'_>, index: &str) -> Result<Reply> {
+    let mut body = begin(&request, "update_by_query")?;
+    url_query::move_into(&mut body, &mut request.params);
+    let search = body.take("query").map(|query| ("query", query)).into_iter().collect();
+    let batch = request.params.number("scroll_size")?.or(body.read("size", json::count)?);
+    let assignments =
+        body.take("script").map(|script| Assignments::parse(script, &request.body)).transpose()?.unwrap_or_default();
+    Job::parse(&mut request, body, Task::Update(assignments), index, search, batch)?.run(&request).await
+}
+
+pub async fn reindex(mut request: Request<'_>) -> Result<Reply> {
+    let mut body = begin(&request, "reindex")?;
+    let mut source = Object::new("source", body.require("source")?)?;
+    let index = json::strings("index", source.require("index")?)?.join(",");
+    let batch = source.read("size", json::count)?;
+    let search = ["query", "_source"].into_iter().filter_map(|key| Some((key, source.take(key)?))).collect();
+    source.finish()?;
+
+    let mut dest = Object::new("dest", body.require("dest")?)?;
+    let needs_alias = request.params.flag("require_alias")?.unwrap_or(false);
+    let versioning = [("internal", None), ("external", Some(false)), ("external_gte", Some(true))];
+    let destination = Destination {
+        index: json::string("index", dest.require("index")?)?,
+        needs_alias,
+        only_creates: dest.choice("op_type", &[("index", false), ("create", true)])?.unwrap_or(false),
+        may_repeat_version: dest.choice("version_type", &versioning)?.flatten(),
+    };
+    dest.choice("routing", &[("keep", ())])?;
+    dest.finish()?;
+    if destination.index.len() > MAX_NAME_BYTES {
+        return Err(Failure::invalid(&format!("the name of an index has at most {MAX_NAME_BYTES} bytes")));
+    }
+    if destination.only_creates && destination.may_repeat_version.is_some() {
+        return Err(Failure::invalid("create operations only support internal versioning, use index instead"));
+    }
+    Job::parse(&mut request, body, Task::Copy(destination), &index, search, batch)?.run(&request).await
+}
+
+fn begin(request: &Request<'_>, name: &'static str) -> Result<Object> {
+    request.deadline.set(DEFAULT_TIMEOUT);
+    request.search_object(name)
+}
+
+impl Job {
+    /// Takes the options that both requests have, and refuses any others.
+    fn parse(
+        request: &mut Request<'_>,
+        mut body: Object,
+        task: Task,
+        index: &str,
+        search: Json,
+        batch: Option<u64>,
+    ) -> Result<Job> {
+        let params = &mut request.params;
+        if let Some(value) = params.take("conflicts") {
+            body.set("conflicts", value.into());
+        }
+        let proceeds_on_conflicts = body.choice("conflicts", &[("abort", false), ("proceed", true)])?.unwrap_or(false);
+        let in_url = params.take("max_docs").map(|value| json::count("max_docs", value.into())).transpose()?;
+        let max_docs = match (body.read("max_docs", json::count)?, in_url) {
+            (Some(one), Some(other)) if one != other => {
+                return Err(Failure::illegal(format!("[max_docs] set to two different values [{one}] and [{other}]")));
+            }
+            (in_body, in_url) => in_body.or(in_url).unwrap_or(u64::MAX),
+        };
+        body.finish()?;
+
+        let selection = Selection::from_params(params)?;
+        params.allow("wait_for_completion", &["true"])?;
+        if params.take("requests_per_second").is_some_and(|rate| !rate.starts_with('-')) {
+            request.warnings.add("[requests_per_second] has no effect: batches give way by themselves in an overload");
+        }
+        params.take_preference()?;
+        params.ignore(&["refresh", "request_cache", "scroll", "slices", "wait_for_active_shards"]);
+        params.finish()?;
+
+        let mut search = Object::new("search", search)?;
+        search.set("sort", "_doc".into());
+        search.set("size", batch.unwrap_or(DEFAULT_BATCH).min(max_docs).clamp(1, MAX_BATCH).into());
+        let mut search = SearchBody::parse_without_url(search, Some(index))?;
+        search.bytes = request.account.charged();
+        search.selection = selection;
+        search.chooses_writes = true;
+        search.respelled = in_proportion_to(10 * request.body.len(), || json_tree::respelled(&request.body)).into();
+        if matches!(task, Task::Copy(_)) && search.source == SourceFilter::Nothing {
+            return Err(Failure::invalid("_source:false is not supported in this context"));
+        }
+        Ok(Job { search, task, max_docs, proceeds_on_conflicts })
+    }
+}
+
+impl Task {
+    /// The most by which a document grows.
+    fn added_bytes(&self) -> usize {
+        if let Task::Update(assignments) = self { assignments.bytes() } else { 0 }
+    }
+
+    fn write(&self, (name, index): &(String, IndexId), document: Document, meter: Meter) -> Result<Write> {
+        let Document { id, version, seq, routing, source, .. } = document;
+        let mut extras = Extras { routing, ..Extras::default() };
+        let (action, if_seq) = match self {
+            Task::Delete => (Action::Delete, Some(seq)),
+            Task::Update(assignments) => {
+                let source = source.expect("an update asks for the source");
+                meter.spend(2 * (source.len() + assignments.bytes()))?;
+                (Action::Index(assignments.apply(source)?), Some(seq))
+            }
+            Task::Copy(Destination { only_creates, may_repeat_version, .. }) => {
+                extras.version = may_repeat_version.map(|may_repeat| ExternalVersion { number: version, may_repeat });
+                let source = source.expect("a copy asks for the source");
+                (if *only_creates { Action::Create(source) } else { Action::Index(source) }, None)
+            }
+        };
+        let extras = (extras != Extras::default()).then(|| Box::new(extras));
+        Ok(Write { index: name.clone(), expect: Expect::Same(*index), id: Some(id), action, if_seq, extras })
+    }
+}

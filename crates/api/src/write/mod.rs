@@ -1,0 +1,255 @@
+//! Writes: one document at a time, or in `_bulk`.
+
+mod assignments;
+mod bulk;
+pub mod by_query;
+mod item;
+mod shown;
+
+pub use item::{Verb, VersionType};
+
+use crate::PRIMARY_TERM;
+use crate::reply::Reply;
+use crate::request::Request;
+use bytes::Bytes;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::render::{Quoted, emit, separated};
+use epochal_dsl::source_filter;
+use epochal_model::{Action, Change, Write, WriteOutcome, Written};
+use epochal_platform::in_proportion_to;
+use item::{Item, Shared};
+use shown::Filters;
+use std::time::Duration;
+
+/// About the length of one item's result.
+const RESULT_BYTES: usize = 200;
+/// So much of the timeout is kept back for writing each.
+const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
+
+pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: Option<&str>) -> Result<Reply> {
+    let (shared, is_forced) = take_common_params(&mut request)?;
+    let params = &mut request.params;
+    match verb {
+        Verb::Index => verb = params.parsed("op_type", &"index or create", Verb::from_op_type)?.unwrap_or(verb),
+        Verb::Create => params.allow("op_type", &["create"])?,
+        // Updates are applied in the epoch's order, so they never race and there is nothing to retry.
+        Verb::Update => drop(params.number("retry_on_conflict")?),
+        Verb::Delete => {}
+    }
+    let if_seq_no = params.number("if_seq_no")?;
+    let if_primary_term = params.number("if_primary_term")?;
+    let version = item::version_of(verb, params.parsed("version", &"a whole number", |text| text.parse().ok())?)?;
+    let must_upsert = verb == Verb::Update && params.flag("doc_as_upsert")? == Some(true);
+    let version_type = VersionType::take(params)?;
+    let body = match verb {
+        Verb::Delete => request.finish_without_body().map(|()| Bytes::new())?,
+        _ => request.params.finish().and_then(|()| request.required_body())?,
+    };
+
+    let item = Item {
+        verb,
+        index: index.to_owned(),
+        id: id.map(str::to_owned),
+        if_seq_no,
+        if_primary_term,
+        version,
+        version_type,
+        shared,
+    };
+    let (key, write) = in_proportion_to(body.len(), || {
+        let rest = meaning_of(&item.shared);
+        let condition = [if_seq_no, if_primary_term, version, version_type.map(|kind| kind as u64)]
+            .map(|number| number.unwrap_or(u64::MAX).to_le_bytes());
+        let [verb, index, id] = [verb.name(), index, id.unwrap_or_default()].map(str::as_bytes);
+        (
+            request.idempotency_key(&[verb, index, id, condition.as_flattened(), &rest, &body]),
+            item.into_write(body, request.meter()),
+        )
+    });
+    let (write, filter) = write?;
+    // Java's high-level client says it in both places.
+    if must_upsert && !matches!(&write.action, Action::Update(update) if update.upsert.as_ref() == Some(&update.patch))
+    {
+        return Err(Failure::illegal("[doc_as_upsert] must be in the update's body, and not only in its URL"));
+    }
+    let mut filters = Filters::default();
+    filters.add(0, filter);
+    let mut outcomes = request.gateway.write_for(request.account, vec![write], key?, request.deadline.left()).await?;
+    filters.apply(&mut outcomes, request.meter().deadline)?;
+    let WriteOutcome { id, epoch, result, aliased, shown } =
+        outcomes.into_iter().next().expect("each write has an outcome");
+    let index = aliased.as_deref().unwrap_or(index);
+
+    let reply = match result {
+        Ok(written) => {
+            let mut out = Vec::with_capacity(RESULT_BYTES);
+            emit!(&mut out, r#"{"_index":"#, Quoted(index), r#","_id":"#, Quoted(&id));
+            write_written(&mut out, written, request.gateway.copies());
+            write_extras(&mut out, is_forced, shown);
+            out.push(b'}');
+            Reply::new(status(written.change), out)
+        }
+        Err(error) => Failure::from(error).about(index).into(),
+    };
+    Ok(reply.extended(|out| emit!(out, r#","_epoch":"#, epoch.0)))
+}
+
+pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    let (mut shared, is_forced) = take_common_params(&mut request)?;
+    if request.is_restoring() {
+        shared.is_restoring = true;
+        // It is there to be refused by a gateway that would ignore the header.
+        request.params.ignore(&["restoring"]);
+    }
+    request.params.finish()?;
+    request.required_body()?;
+    let (key, parsed) = in_proportion_to(request.body.len(), || {
+        let key = request.idempotency_key(&[
+            b"bulk",
+            index.unwrap_or_default().as_bytes(),
+            &meaning_of(&shared),
+            &request.body,
+        ]);
+        (key, bulk::parse(&request.body, index, &shared, request.meter()))
+    });
+    let (mut writes, labels, filters) = parsed?;
+    spare_what_clients_made(&request, &mut writes);
+    let time_left = request.deadline.left();
+    let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
+    let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
+
+    request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
+    filters.apply(&mut outcomes, request.meter().deadline)?;
+    let copies = request.gateway.copies();
+    let bytes = (outcomes.len() + 1) * RESULT_BYTES;
+    let mut out = Vec::with_capacity(bytes);
+    let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
+    emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors), r#","items":["#);
+    in_proportion_to(bytes, || {
+        separated(&mut out, labels.iter().zip(outcomes), |out, ((verb, index), outcome)| {
+            write_item(out, verb, index, outcome, copies, is_forced);
+        });
+    });
+    emit!(&mut out, "]}");
+    Ok(Reply::new(200, out))
+}
+
+/// One document of a backup that a `_bulk` has refused, in the same form. Some cluster accepted it, so it is held neither
+/// to this gateway's limit on a body nor to this cluster's on what a new document may cost.
+pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
+    request.params.finish()?;
+    let (key, parsed) = in_proportion_to(request.body.len(), || {
+        let key = request.idempotency_key(&[b"restore", index.as_bytes(), &request.body]);
+        let shared = Shared { is_restoring: request.is_restoring(), ..Shared::default() };
+        (key, bulk::parse(&request.body, Some(index), &shared, request.meter()))
+    });
+    let Ok([mut write @ Write { action: Action::Index(_), .. }]) = <[Write; 1]>::try_from(parsed?.0) else {
+        return Err(Failure::illegal("documents are restored one at a time, each by an [index] action"));
+    };
+    spare_what_clients_made(&request, std::slice::from_mut(&mut write));
+    let outcomes = request.gateway.restore(request.account, write, key?, request.deadline.left()).await?;
+    let mut out = Vec::with_capacity(RESULT_BYTES);
+    emit!(&mut out, r#"{"items":["#);
+    separated(&mut out, outcomes, |out, it| write_item(out, Verb::Index, index, it, request.gateway.copies(), false));
+    emit!(&mut out, "]}");
+    Ok(Reply::new(200, out))
+}
+
+/// `epochal restore` and `import --from` fill an index that they have made. Whatever is there has been written by a client,
+/// though their own version may well be higher. Where they mean to replace a document, they name its `_seq_no`.
+fn spare_what_clients_made(request: &Request<'_>, writes: &mut [Write]) {
+    if !request.is_restoring() {
+        return;
+    }
+    for write in writes.iter_mut().filter(|write| write.if_seq.is_none()) {
+        if let Action::Index(source) = &write.action {
+            write.action = Action::Create(source.clone());
+        }
+    }
+}
+
+/// What an outcome and its result take beyond what was charged before the write. Applying an epoch bounds that.
+fn unforeseen_bytes(outcome: &WriteOutcome) -> usize {
+    let reason = outcome.result.as_ref().map_or_else(|error| error.reason.len(), |_| 0);
+    2 * (reason + outcome.shown.as_ref().map_or(0, Bytes::len))
+}
+
+/// Also tells whether a refresh is demanded, which the result confirms. Every write waits until it is durable on a
+/// majority and visible, whatever it asks for.
+fn take_common_params(request: &mut Request<'_>) -> Result<(Shared, bool)> {
+    let params = &mut request.params;
+    params.ignore(&["wait_for_active_shards"]);
+    let is_forced = params.parsed("refresh", &"true, false or wait_for", |refresh| match refresh {
+        "" | "true" => Some(true),
+        "false" | "wait_for" => Some(false),
+        _ => None,
+    });
+    let shared = Shared {
+        routing: params.take("routing").map(String::from),
+        require_alias: params.flag("require_alias")?.unwrap_or(false),
+        pipeline: params.take("pipeline").map(String::from),
+        source: source_filter::from_params(params)?.map(Into::into),
+        is_restoring: false,
+    };
+    // Retries may differ in `refresh`, and must not in their results.
+    Ok((shared, is_forced? == Some(true) && !request.headers.contains_key("idempotency-key")))
+}
+
+/// What a retry must repeat of them.
+fn meaning_of(shared: &Shared) -> Vec<u8> {
+    if *shared == Shared::default() {
+        return Vec::new();
+    }
+    let Shared { routing, require_alias, pipeline, source, is_restoring: _ } = shared;
+    serde_json::json!([routing, require_alias, pipeline, source]).to_string().into_bytes()
+}
+
+fn write_item(out: &mut Vec<u8>, verb: Verb, index: &str, outcome: WriteOutcome, copies: usize, is_forced: bool) {
+    let index = outcome.aliased.as_deref().unwrap_or(index);
+    emit!(out, r#"{""#, verb.name(), r#"":{"_index":"#, Quoted(index), r#","_id":"#, Quoted(&outcome.id));
+    let status = match outcome.result {
+        Ok(written) => {
+            write_written(out, written, copies);
+            write_extras(out, is_forced, outcome.shown);
+            status(written.change)
+        }
+        Err(error) => {
+            let failure = Failure::from(error).about(index);
+            emit!(out, r#","error":"#);
+            failure.write_cause(out);
+            failure.status
+        }
+    };
+    emit!(out, r#","_epoch":"#, outcome.epoch.0, r#","status":"#, status, "}}");
+}
+
+fn write_written(out: &mut Vec<u8>, Written { change, version, seq }: Written, copies: usize) {
+    let result = match change {
+        Change::Created => "created",
+        Change::Updated => "updated",
+        Change::Deleted => "deleted",
+        Change::NotFound => "not_found",
+        Change::Noop => "noop",
+    };
+    let (total, majority) = if change == Change::Noop { (0, 0) } else { (copies, copies / 2 + 1) };
+    emit!(out, r#","_version":"#, version, r#","result":""#, result);
+    emit!(out, r#"","_shards":{"total":"#, total, r#","successful":"#, majority, r#","failed":0}"#);
+    emit!(out, r#","_seq_no":"#, seq, r#","_primary_term":"#, PRIMARY_TERM);
+}
+
+fn write_extras(out: &mut Vec<u8>, is_forced: bool, shown: Option<Bytes>) {
+    if is_forced {
+        emit!(out, r#","forced_refresh":true"#);
+    }
+    if let Some(source) = shown {
+        emit!(out, r#","get":{"found":true,"_source":"#, &source[..], "}");
+    }
+}
+
+fn status(change: Change) -> u16 {
+    match change {
+        Change::Created => 201,
+        Change::NotFound => 404,
+        Change::Updated | Change::Deleted | Change::Noop => 200,
+    }
+}

@@ -1,0 +1,82 @@
+//! What an endpoint consults as it works: the request's account, and its deadline.
+
+use crate::failure::Result;
+use epochal_compat::ClusterVersion;
+use epochal_gateway::Reader;
+use epochal_model::{Account, Epoch, ErrorKind};
+use epochal_platform::{Deadline, in_turn};
+use jiff::Timestamp;
+
+/// Any loop whose length or yield a client can choose must consult one of these.
+#[derive(Clone, Copy)]
+pub struct Meter<'a> {
+    /// The account that memory is charged to.
+    pub account: &'a Account,
+    /// When the work must stop.
+    pub deadline: Deadline,
+    /// It says what `now` means in a search, so that all of its parts and pages agree.
+    reader: Option<&'a Reader>,
+    /// That of the read, if it is inside one.
+    pub epoch: Epoch,
+    /// Likewise.
+    pub cluster_version: ClusterVersion,
+}
+
+impl<'a> Meter<'a> {
+    /// For work outside a read.
+    pub fn new(account: &'a Account, deadline: Deadline) -> Meter<'a> {
+        Meter { account, deadline, reader: None, epoch: Epoch(0), cluster_version: ClusterVersion::V6 }
+    }
+
+    /// For work inside a read, whose charges are refunded if it has to start again.
+    pub fn of(reader: &'a Reader) -> Meter<'a> {
+        Meter {
+            reader: Some(reader),
+            epoch: reader.epoch(),
+            cluster_version: reader.cluster_version(),
+            ..Meter::new(reader.account(), reader.deadline())
+        }
+    }
+
+    /// A meter without limits, for tests.
+    pub fn unlimited() -> Meter<'static> {
+        static ACCOUNT: std::sync::LazyLock<Account> = std::sync::LazyLock::new(Account::unlimited);
+        Meter::new(&ACCOUNT, Deadline::after(std::time::Duration::MAX))
+    }
+
+    /// The same deadline, with charges going to a part of the account.
+    pub fn on(self, part: &'a Account) -> Meter<'a> {
+        Meter { account: part, ..self }
+    }
+
+    /// What follows from `now`, in milliseconds since 1970. Asking may have the read start again, at a newer epoch.
+    pub fn by_now<T: PartialEq>(self, derive: impl Fn(i64) -> T) -> Result<T> {
+        match self.reader {
+            Some(reader) => Ok(reader.by_now(|now| derive(now.0))?),
+            None => Ok(derive(Timestamp::now().as_millisecond())),
+        }
+    }
+
+    /// Asks leave to go on, and to take so many more bytes.
+    pub fn spend(self, bytes: usize) -> Result<()> {
+        self.check_time()?;
+        Ok(self.account.charge(bytes)?)
+    }
+
+    /// Runs work that is like scanning so many bytes, and that a small request can make very long.
+    pub fn in_turn<T>(self, bytes: usize, work: impl FnOnce() -> T) -> Result<T> {
+        in_turn(bytes, self.account.holder(), || self.deadline.left(), work).ok_or_else(|| {
+            let reason = "this gateway is working on as many slow requests as it can";
+            self.check_time().err().unwrap_or_else(|| ErrorKind::Overloaded.because(reason).into())
+        })
+    }
+
+    /// Fails once the deadline has passed.
+    pub fn check_time(self) -> Result<()> {
+        if self.deadline.has_passed() {
+            let reason = "the request's [timeout] ran out while this gateway was working on it, and it had no effect";
+            return Err(ErrorKind::Unavailable.because(reason).into());
+        }
+        Ok(())
+    }
+}
