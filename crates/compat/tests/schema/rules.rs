@@ -1,7 +1,7 @@
 //! What may change after a release: nothing without a new version, and then only by adding.
 
 use crate::Schema;
-use crate::sources::{AFTER_NAME, BETWEEN_MEMBERS};
+use crate::sources::{AFTER_NAME, BETWEEN_MEMBERS, JSON_CRATE};
 use epochal_compat::ClusterVersion;
 
 /// All that would keep the two from working together.
@@ -31,6 +31,8 @@ fn only_adds(old: &str, new: &str, released: ClusterVersion) -> bool {
     let (_, mut new_members) = parts(new);
     if name.contains(" enum ") {
         new_members.truncate(old_members.len());
+    } else if name.split(' ').next() == Some(JSON_CRATE) {
+        new_members.retain(|field| old_members.contains(field) || !field.contains("#[serde(default"));
     } else {
         new_members.retain(|field| added_in(field).is_none_or(|version| version <= released));
     }

@@ -12,8 +12,10 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const AFTER_NAME: &str = " = ";
 pub const BETWEEN_MEMBERS: &str = " | ";
 
-/// What these serialize is JSON, or never leaves a test.
-const OTHER_CRATES: [&str; 4] = ["api", "epochal", "http", "source"];
+/// No other node reads what these serialize.
+const OTHER_CRATES: [&str; 2] = ["epochal", "source"];
+/// This crate writes JSON: scroll ids, and the bookmarks of writes by a query, which any gateway may have to read.
+pub const JSON_CRATE: &str = "api";
 /// The constants that name a layout which is written by hand.
 const LAYOUT_NAMES: [&str; 2] = ["MAGIC", "VERSION"];
 
@@ -39,7 +41,11 @@ fn read_folder(of_crate: &str, folder: &Path, items: &mut Vec<String>) {
         } else if path.is_dir() {
             read_folder(of_crate, &path, items);
         } else if path.extension().is_some_and(|extension| extension == "rs") {
-            items.extend(describe_file(of_crate, &fs::read_to_string(&path).unwrap()));
+            let source = fs::read_to_string(&path).unwrap();
+            // A file that only deserializes JSON reads clients' requests.
+            if of_crate != JSON_CRATE || source.contains("Serialize") {
+                items.extend(describe_file(of_crate, &source));
+            }
         }
     }
 }
