@@ -15,9 +15,11 @@ impl ClusterVersion {
     pub const V6: ClusterVersion = ClusterVersion(6);
     /// The messages, formats and rules that it took to mend the bugs of version 6. `docs/upgrading.md` lists them.
     pub const V7: ClusterVersion = ClusterVersion(7);
+    /// The version that is under way. `docs/upgrading.md` says what it changes.
+    pub const V8: ClusterVersion = ClusterVersion(8);
 
     /// The last of those above.
-    pub const NEWEST: ClusterVersion = ClusterVersion::V7;
+    pub const NEWEST: ClusterVersion = ClusterVersion::V8;
 }
 
 impl Default for ClusterVersion {

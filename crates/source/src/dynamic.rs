@@ -103,11 +103,11 @@ impl<'a> Discovery<'a> {
         if yielder.is_refused {
             return all_known.map(drop);
         }
-        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(ClusterVersion::NEWEST).check().is_err() {
+        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(ClusterVersion::V7).check().is_err() {
             return Ok(());
         }
         // This cannot be left to its partition, which may go by a newer version by then, and would ignore its new fields.
-        if self.version < ClusterVersion::NEWEST {
+        if self.version < ClusterVersion::V7 {
             start.clone().by_rules_of(self.version).check()?;
         }
         if self.lacks_rules {

@@ -255,7 +255,7 @@ impl Findings<'_> {
             // Its partition may be granted more. The patch's own fields have been seen to.
             Err(error) if is_too_costly(error) => source,
             // Its partition may go by a newer version by then, and take it.
-            Err(error) if self.version < ClusterVersion::NEWEST && merge(ClusterVersion::NEWEST).is_ok() => {
+            Err(error) if self.version < ClusterVersion::V7 && merge(ClusterVersion::V7).is_ok() => {
                 return Ok(Some(Err(error.clone())));
             }
             // Its partition says why.
