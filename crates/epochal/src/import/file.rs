@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use flate2::bufread::MultiGzDecoder;
 use serde_json::{Value, json};
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, stdin};
+use std::io::{BufRead, BufReader, Read, Write, stderr, stdin};
 use std::path::Path;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -47,6 +47,10 @@ pub fn import(options: &Options, index: &str, file: &Path) -> Result<()> {
     let loader = if crate::backup::holds(file) { loader.of_backup() } else { loader };
     let finished = options.load(&loader, &mut *records);
     loader.report()?;
+    let (created, replaced) = (loader.created(), loader.loaded().saturating_sub(loader.created()));
+    if replaced > 0 {
+        writeln!(stderr(), "{created} were new, and {replaced} replaced one with the same id.")?;
+    }
     finished.with_context(|| format!("{} was not imported to its end", file.display()))?;
     loader.ensure_none_refused()
 }

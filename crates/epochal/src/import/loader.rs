@@ -40,6 +40,7 @@ pub struct Loader<'a> {
     known_fields: Mutex<KnownFields>,
     progress: &'a ProgressBar,
     loaded: AtomicU64,
+    created: AtomicU64,
     refused: AtomicU64,
     superseded: AtomicU64,
 }
@@ -106,6 +107,7 @@ struct Item {
 
 #[derive(Deserialize)]
 struct Outcome {
+    result: Option<String>,
     error: Option<Cause>,
     _seq_no: Option<u64>,
 }
@@ -151,6 +153,7 @@ impl<'a> Loader<'a> {
             known_fields,
             progress,
             loaded,
+            created: AtomicU64::default(),
             refused,
             superseded,
         }
@@ -176,6 +179,11 @@ impl<'a> Loader<'a> {
     /// The documents that have been acknowledged.
     pub fn loaded(&self) -> u64 {
         self.loaded.load(Relaxed)
+    }
+
+    /// Those whose ids the index did not have yet.
+    pub fn created(&self) -> u64 {
+        self.created.load(Relaxed)
     }
 
     /// Those that were refused because a client had written their ids first.
@@ -435,7 +443,7 @@ impl<'a> Loader<'a> {
         let items = Vec::from_iter(documents.iter().map(|it| (action(it), &it.source[..])));
         let outcomes = self.post(gateways, path, &items)?;
         let mut causes = Vec::new();
-        for (document, Outcome { mut error, _seq_no }) in documents.iter_mut().zip(outcomes) {
+        for (document, Outcome { mut error, _seq_no, .. }) in documents.iter_mut().zip(outcomes) {
             match &mut error {
                 _ if !is_lowered(document) => {}
                 None if document.action.has_higher_version() => {
@@ -517,12 +525,17 @@ impl<'a> Loader<'a> {
             Err(error) => {
                 let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
                 let cause = || Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true };
-                return Ok(documents.iter().map(|_| Outcome { error: Some(cause()), _seq_no: None }).collect());
+                return Ok(documents
+                    .iter()
+                    .map(|_| Outcome { result: None, error: Some(cause()), _seq_no: None })
+                    .collect());
             }
         };
         let Answer { items } = serde_json::from_slice(&answer)?;
         let sent = documents.len();
         ensure!(items.len() == sent, "{sent} documents were sent, and {} answered", items.len());
+        let created = items.iter().filter(|item| item.index.result.as_deref() == Some("created"));
+        self.created.fetch_add(created.count() as u64, Relaxed);
         Ok(items.into_iter().map(|item| item.index).collect())
     }
 
