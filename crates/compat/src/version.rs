@@ -45,7 +45,9 @@ pub struct Supported {
 
 impl Supported {
     /// Those of this build.
-    pub const BUILD: Supported = Supported { oldest: ClusterVersion::V6, newest: ClusterVersion::NEWEST };
+    pub const BUILD: Supported = Supported { oldest: ClusterVersion::V7, newest: ClusterVersion::NEWEST };
+    /// What a node registers with while it raises a cluster that is too old to be served.
+    pub const WHILE_RAISING: Supported = Supported { oldest: ClusterVersion::V6, newest: ClusterVersion::V7 };
 
     /// Whether there is a version that both have.
     pub fn overlaps(self, other: Supported) -> bool {
@@ -55,15 +57,18 @@ impl Supported {
     /// Unless these include a version, says so of whatever is at it, such as "the cluster", and says what to do.
     pub fn check(self, what: &str, version: ClusterVersion) -> Result<(), String> {
         let cure = if version > self.newest {
-            "is too old: run a newer one, since there is no way back once an upgrade is finished".into()
-        } else if version < ClusterVersion::FIRST {
-            "is too new: back the data up with the build that wrote it, and restore it into a new cluster".into()
+            "is too old: run a newer one, since there is no way back once an upgrade is finished"
         } else if version < self.oldest {
-            format!("is too new: first upgrade to version {}, and finish that upgrade", version.0 + 1)
+            "is too new: run `epochal migrate OLD_DIRECTORY NEW_DIRECTORY --with OLD_PROGRAM`"
         } else {
             return Ok(());
         };
         Err(format!("{what} is at cluster version {version}, and this node's build, which supports {self}, {cure}"))
+    }
+
+    /// Like [`Supported::check`], for a data directory. That may be of a cluster which has yet to be raised.
+    pub fn check_directory(self, version: ClusterVersion) -> Result<(), String> {
+        if version == Supported::WHILE_RAISING.oldest { Ok(()) } else { self.check("the data directory", version) }
     }
 
     /// Like [`Supported::check`], for what is in a log. That may go back beyond the oldest version at which a node can join.

@@ -62,7 +62,7 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
         let replaced = BTreeMap::from_iter(surveyed.iter().filter_map(|(&peer, address)| {
             let is_empty = reports[&peer].term == 0;
             let successor = S::successor(peer, address, is_empty, &image.snapshot().state, image.commands())?;
-            Some((peer, Peer::member(peer, &successor).guessed()))
+            Some((peer, Peer::member(peer, &successor)))
         }));
         if let Some((&peer, successor)) = replaced.first_key_value() {
             let (successor, has_state) = (successor.address().clone(), own.ballot.term > 0);

@@ -9,7 +9,7 @@ use crate::tuning::client::{
     CALM_RETRY, EAGER_ATTEMPTS, HEDGE, HEDGE_FOR_A_BYTE, MAX_HEDGE_FOR_SIZE, RENEWAL_PATIENCE, RETRY,
 };
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict, majority};
-use epochal_compat::{ClusterVersion, Supported};
+use epochal_compat::Supported;
 use epochal_model::{Epoch, Index, IndexId, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Peer, Request, Rpc};
 use futures::{
@@ -320,9 +320,6 @@ impl Client {
             if roster_version.is_some_and(|version| version < roster.version) {
                 return Ok(Err(format!("the roster has changed meanwhile, to version {}", roster.version)));
             }
-            if roster.cluster_version < ClusterVersion::V7 {
-                return self.change(Change::Order(order), deadline).await;
-            }
             match self.ask_leader(Operation::Change(Change::OrderFor(roster.version, order.clone())), deadline).await {
                 Ok((Answer::Changed(outcome), _)) => return Ok(outcome.map(|roster| self.learn_roster(Some(roster)))),
                 Ok((Answer::Outdated(roster), of_others)) => {
@@ -426,7 +423,7 @@ impl Client {
                 (Answer::Renewed(open), _) => Ok(open),
                 _ => Err(Unanswered::Unknown),
             },
-            true = held, if self.roster().cluster_version >= ClusterVersion::V7 => Ok(true),
+            true = held => Ok(true),
         }
     }
 

@@ -18,14 +18,14 @@ pub struct Meter<'a> {
     reader: Option<&'a Reader>,
     /// That of the read, if it is inside one.
     pub epoch: Epoch,
-    /// Likewise.
+    /// The version whose rules the read goes by. Outside a read nothing is sent to another node, so it is the newest.
     pub cluster_version: ClusterVersion,
 }
 
 impl<'a> Meter<'a> {
     /// For work outside a read.
     pub fn new(account: &'a Account, deadline: Deadline) -> Meter<'a> {
-        Meter { account, deadline, reader: None, epoch: Epoch(0), cluster_version: ClusterVersion::V6 }
+        Meter { account, deadline, reader: None, epoch: Epoch(0), cluster_version: ClusterVersion::NEWEST }
     }
 
     /// For work inside a read, whose charges are refunded if it has to start again.

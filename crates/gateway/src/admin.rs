@@ -2,14 +2,14 @@
 
 use crate::read::HOUSEKEEPING_TIMEOUT;
 use crate::write::patience::{Patience, too_late};
-use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, opening, proposal_deadline};
-use epochal_compat::{ClusterVersion, Since};
+use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
+use epochal_compat::Since;
 use epochal_coordinator::{
     Bookmark, Catalog, Decision, Intent, KeyUse, Limits, Outcome, Proposal, Target, Unanswered, Verdict,
 };
 use epochal_model::{
-    Action, Alias, AliasChange, Analyzers, Epoch, Error, ErrorKind, Expect, IdempotencyKey, IndexId, IndexTemplate,
-    LogTime, MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime, Write,
+    Alias, AliasChange, Analyzers, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, IndexTemplate, LogTime,
+    MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
@@ -27,14 +27,6 @@ pub struct Terms {
 struct Due {
     by: Instant,
     patience: Option<Arc<Patience>>,
-}
-
-/// Whom a pin is for. A client's has an index, and what `now` means under it.
-pub(crate) enum Holder {
-    PointInTime(String, WallTime),
-    Scroll(String, WallTime),
-    /// A backup, or a gateway for its own read.
-    Cluster,
 }
 
 /// Of the changes that one proposal makes to several mappings. A catalog has no room for more.
@@ -125,19 +117,8 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<(), Error> {
         let due = self.due(terms.key, timeout);
-        let mut done = 0;
-        loop {
-            let outcome = self.0.try_to_remap(&indexes, &change, terms, &due, &mut done).await;
-            match outcome {
-                Ok(Outcome::Done) => return Ok(()),
-                Ok(_) => {}
-                Err(error) if done == 0 => return Err(error),
-                Err(error) => {
-                    let reason = format!("stopped after {done} indexes; send it again: {error}");
-                    return Err(ErrorKind::OutcomeUnknown.because(reason));
-                }
-            }
-        }
+        while !matches!(self.0.try_to_remap(&indexes, &change, terms, &due).await?, Outcome::Done) {}
+        Ok(())
     }
 
     /// Changes the settings of some indexes in one epoch, or of none of them. It passes over those that are gone.
@@ -148,50 +129,22 @@ impl Gateway {
         terms: Terms,
         timeout: Duration,
     ) -> Result<(), Error> {
-        let due = self.due(terms.key, timeout);
-        if self.0.is_at(ClusterVersion::V7, due.by).await? {
-            return self.0.define(Intent::ChangeSettings(indexes, change), terms, &due).await.map(drop);
-        }
-        let left = due.by.saturating_duration_since(Instant::now());
-        self.remap_all(Remapped::Among(BTreeSet::from_iter(indexes)), |schema| Ok(change.of(schema)), terms, left).await
+        self.0.define(Intent::ChangeSettings(indexes, change), terms, &self.due(terms.key, timeout)).await.map(drop)
     }
 
     /// Makes all the changes in one epoch, or none of them.
     pub async fn change_aliases(
         &self,
-        mut changes: Vec<AliasChange>,
+        changes: Vec<AliasChange>,
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        let due = self.due(key, timeout);
-        if !self.0.is_at(ClusterVersion::V7, due.by).await? {
-            let view = timeout_at(due.by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-            view.catalog.check_alias_patterns(&changes)?;
-            changes = for_version_6(changes);
-        }
-        if changes.iter().any(|change| matches!(change, AliasChange::DeleteIndex(_))) {
-            return self.delete_indexes(Intent::ChangeAliases(changes), key, &due).await;
-        }
-        self.0.decide_once(Intent::ChangeAliases(changes), Limits::Enforced, &due).await.map(drop)
+        self.change(Intent::ChangeAliases(changes), key, timeout).await
     }
 
     /// Deletes an index, and closes its points in time.
     pub async fn delete_index(&self, name: &str, key: Option<IdempotencyKey>, timeout: Duration) -> Result<(), Error> {
-        self.delete_indexes(Intent::DeleteIndex(name.into()), key, &self.due(key, timeout)).await
-    }
-
-    async fn delete_indexes(&self, intent: Intent, key: Option<IdempotencyKey>, due: &Due) -> Result<(), Error> {
-        let by = due.by;
-        if key.is_some() && !self.0.is_at(ClusterVersion::V7, by).await? {
-            // There are no receipts yet. But a write that goes nowhere claims the key, and has the epoch of its first copy.
-            let action = Action::Refuse(ErrorKind::IllegalArgument.because("it only claims a key"));
-            let claim =
-                Write { index: String::new(), expect: Expect::Index, id: None, action, if_seq: None, extras: None };
-            let claimed = self.write(vec![claim], key, by.saturating_duration_since(Instant::now())).await?;
-            let view = timeout_at(by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-            view.catalog.check_deletes_nothing_newer(&intent, claimed[0].epoch)?;
-        }
-        self.0.decide_once(intent, Limits::Enforced, due).await.map(drop)
+        self.change(Intent::DeleteIndex(name.into()), key, timeout).await
     }
 
     /// Keeps an index template, in place of any of its kind and name unless it must be new.
@@ -285,23 +238,9 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.open_or_undo_pin(Holder::PointInTime(index.into(), now), keep_alive, timeout).await
-    }
-
-    /// The same for a scroll, which keeps `now` for itself. So its token is all random, at any cluster version.
-    pub async fn open_scroll_pin(
-        &self,
-        index: &str,
-        now: WallTime,
-        keep_alive: Duration,
-        timeout: Duration,
-    ) -> Result<Pin, Error> {
-        self.open_or_undo_pin(Holder::Scroll(index.into(), now), keep_alive, timeout).await
-    }
-
-    async fn open_or_undo_pin(&self, holder: Holder, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
         let (this, by) = (self.0.clone(), deadline(timeout));
-        let mut opening = Box::pin(async move { this.open_pin(holder, keep_alive, by + HOUSEKEEPING_TIMEOUT).await });
+        let intent = Intent::OpenPointInTime { index: index.into(), keep_alive, token: this.host.random(), now };
+        let mut opening = Box::pin(async move { this.open_pin(intent, by + HOUSEKEEPING_TIMEOUT).await });
         if let Ok(opened) = timeout_at(by, &mut opening).await {
             return opened;
         }
@@ -318,11 +257,7 @@ impl Gateway {
 
     /// Has the coordinator keep a text for as long as a client's pin is open. Tells whether it could take it.
     pub async fn attach(&self, pin: Pin, text: Arc<str>, timeout: Duration) -> Result<bool, Error> {
-        let by = deadline(timeout);
-        if !self.0.is_at(ClusterVersion::V7, by).await? {
-            return Ok(false);
-        }
-        match self.0.decide(Intent::Attach(pin, text), by).await.map_err(|error| error.kind) {
+        match self.0.decide(Intent::Attach(pin, text), deadline(timeout)).await.map_err(|error| error.kind) {
             Ok(_) | Err(ErrorKind::PinMissing) => Ok(true),
             Err(ErrorKind::Overloaded) => Ok(false),
             Err(_) => Err(not_pinned()),
@@ -333,7 +268,7 @@ impl Gateway {
     pub async fn attachment(&self, pin: Pin, bytes: usize, timeout: Duration) -> Result<Option<Arc<str>>, Error> {
         let read = async {
             let view = self.0.watermarks.fresh().await?;
-            if self.0.coordinator.roster().cluster_version < ClusterVersion::V7 || view.catalog.pin(pin).is_none() {
+            if view.catalog.pin(pin).is_none() {
                 return Ok(None);
             }
             Ok(self.0.coordinator.attachment(pin, bytes, view.epoch).await)
@@ -371,28 +306,12 @@ impl Gateway {
 }
 
 impl Shared {
-    pub(crate) async fn open_pin(&self, holder: Holder, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
-        // A gateway that has just started learns the version with its first view.
-        timeout_at(by, self.watermarks.good_enough()).await.map_err(|_| no_majority())??;
-        let token = self.host.random();
-        let intent = match holder {
-            Holder::PointInTime(index, now) | Holder::Scroll(index, now)
-                if self.coordinator.roster().cluster_version >= ClusterVersion::V7 =>
-            {
-                Intent::OpenPointInTime { index, keep_alive, token, now }
-            }
-            Holder::PointInTime(index, now) => {
-                let cluster = timeout_at(by, self.joined_cluster()).await.map_err(|_| no_majority())?;
-                let (token, keep_alive) = opening::stamp(cluster, token, keep_alive, now);
-                Intent::OpenPin { index: Some(index), keep_alive, token }
-            }
-            Holder::Scroll(index, _) => {
-                // Odd nanoseconds would pass for a stamp.
-                let keep_alive = Duration::from_millis(keep_alive.as_millis() as u64);
-                Intent::OpenPin { index: Some(index), keep_alive, token }
-            }
-            Holder::Cluster => Intent::OpenPin { index: None, keep_alive, token },
-        };
+    /// Pins a fresh epoch for a backup, or for one slow read of this gateway.
+    pub(crate) async fn open_own_pin(&self, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
+        self.open_pin(Intent::OpenPin { index: None, keep_alive, token: self.host.random() }, by).await
+    }
+
+    async fn open_pin(&self, intent: Intent, by: Instant) -> Result<Pin, Error> {
         match self.decide(intent, by).await {
             Ok(Outcome::Opened(pin)) => Ok(pin),
             Err(error) if error.kind != ErrorKind::OutcomeUnknown => Err(error),
@@ -404,7 +323,6 @@ impl Shared {
     /// Proposes an index, a change to its mapping or its settings, or a template.
     async fn define(&self, intent: Intent, terms: Terms, due: &Due) -> Result<Outcome, Error> {
         let deadline = due.by;
-        let coordinator_weighs = self.is_at(ClusterVersion::V7, deadline).await?;
         if terms.limits == Limits::Waived {
             // One at a time, so that each is weighed with all those before it.
             let busy = |_| ErrorKind::Overloaded.because("not applied: other definitions are being restored");
@@ -413,8 +331,7 @@ impl Shared {
             if let Err(error) = check_memory(&view.catalog, &intent, self.host.memory()) {
                 return self.decide_once(Intent::Refuse(error), Limits::Enforced, due).await;
             }
-            let limits = if coordinator_weighs { terms.limits } else { Limits::default() };
-            return self.decide_once(intent, limits, due).await;
+            return self.decide_once(intent, terms.limits, due).await;
         }
         let mut of_all = Analyzers::default();
         let analyzers = match &intent {
@@ -435,28 +352,22 @@ impl Shared {
             }
             reserved => reserved?,
         };
-        if !coordinator_weighs {
-            let view = timeout_at(deadline, self.watermarks.fresh()).await.map_err(|_| no_majority())??;
-            check_room(&view.catalog, &intent)?;
-        }
         self.decide_once(intent, terms.limits, due).await
     }
 
-    /// Before version 7 each index takes an epoch of its own, and is counted in `done`.
     async fn try_to_remap(
         &self,
         indexes: &Remapped<'_>,
         change: &impl Fn(&Schema) -> Result<MappingChange, Error>,
         terms: Terms,
         due: &Due,
-        done: &mut usize,
     ) -> Result<Outcome, Error> {
         let by = due.by;
         let view = timeout_at(by, self.watermarks.fresh()).await.map_err(|_| no_majority())??;
         let changes = timeout_at(by, indexes.changes(&view.catalog, change)).await;
         let changes =
             changes.map_err(|_| ErrorKind::Unavailable.because("not applied: too many indexes for the time"))?;
-        let changes = match changes {
+        let mut changes = match changes {
             Ok(changes) => changes,
             Err(error) => return self.define(Intent::Refuse(error), terms, due).await,
         };
@@ -464,38 +375,20 @@ impl Shared {
         let opens = |(target, change): &(Target, MappingChange)| {
             view.catalog.target(&target.name).is_ok_and(|(_, index)| index.schema.is_opened_by(change))
         };
-        if (changes.len() != 1 || changes.iter().any(opens)) && self.is_at(ClusterVersion::V7, by).await? {
-            return self.define(Intent::RemapAll(changes), terms, due).await;
-        }
-        for (target, change) in changes.iter().skip(1) {
-            view.catalog.target(&target.name)?.1.schema.changed(change.clone(), view.epoch)?;
-        }
-        for (target, change) in changes {
-            match self.define(Intent::Remap(target, change), terms, due).await? {
-                Outcome::Done => *done += 1,
-                outdated => return Ok(outdated),
-            }
-        }
-        Ok(Outcome::Done)
+        let is_plain = matches!(&changes[..], [only] if !opens(only));
+        let intent = match changes.pop_if(|_| is_plain) {
+            Some((target, change)) => Intent::Remap(target, change),
+            None => Intent::RemapAll(changes),
+        };
+        self.define(intent, terms, due).await
     }
 
-    /// Whether the cluster has reached a version. A fresh watermark brings any newer roster.
-    pub(crate) async fn is_at(&self, version: ClusterVersion, deadline: Instant) -> Result<bool, Error> {
-        if self.coordinator.roster().cluster_version < version {
-            timeout_at(deadline, self.watermarks.fresh()).await.map_err(|_| no_majority())??;
-        }
-        Ok(self.coordinator.roster().cluster_version >= version)
-    }
-
-    /// Like [`Shared::decide`], but from version 7 all copies of a request that has a key get the outcome of the first.
+    /// Like [`Shared::decide`], but all copies of a request that has a key get the outcome of the first.
     async fn decide_once(&self, intent: Intent, limits: Limits, due: &Due) -> Result<Outcome, Error> {
         let by = due.by;
         let key = due.patience.as_ref().map(|it| it.key);
-        let key = if key.is_some() && self.is_at(ClusterVersion::V7, by).await? { key } else { None };
         match (intent, key) {
             (Intent::Refuse(error), None) => Err(error),
-            (Intent::Bookmark(_), None) => Err(ErrorKind::IllegalArgument
-                .because("[Idempotency-Key] is not supported here until the upgrade to version 7 is finished")),
             (intent, key) => {
                 let time = self.log_time(by).await?;
                 if key.is_some() && due.patience.as_ref().is_some_and(|it| !it.lasts(self, time)) {
@@ -556,19 +449,6 @@ fn not_pinned() -> Error {
     ErrorKind::Unavailable.because("no epoch could be pinned in time")
 }
 
-/// Does at version 6 what the coordinator does later, but cannot know of other proposals that are under way.
-fn check_room(catalog: &Catalog, intent: &Intent) -> Result<(), Error> {
-    match intent {
-        Intent::CreateIndex(_, _, schema, _) => catalog.room().take(0, schema.weight()),
-        Intent::Remap(target, change) => {
-            let old = &catalog.target(&target.name)?.1.schema;
-            catalog.room().take(old.weight(), old.changed(change.clone(), Epoch::default())?.weight())
-        }
-        Intent::PutTemplate { template, .. } => catalog.check_room_for_template(template),
-        _ => Ok(()),
-    }
-}
-
 /// What is restored may pass the limits on weight, but not what a node with so much memory can hold.
 fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(), Error> {
     /// While the catalog changes, a node has some eight copies of it.
@@ -610,20 +490,6 @@ fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(),
         catalog.check_room_for_former()?;
     }
     Ok(())
-}
-
-/// At that version a pattern also takes the aliases that its own request has added, unless it comes first.
-fn for_version_6(changes: Vec<AliasChange>) -> Vec<AliasChange> {
-    let mut changes = Vec::from_iter(changes.into_iter().map(|change| match change {
-        AliasChange::RemoveExisting(indexes, aliases) => AliasChange::Remove(indexes, aliases),
-        other => other,
-    }));
-    let removes_by_pattern = |change: &AliasChange| match change {
-        AliasChange::Remove(indexes, aliases) => indexes.contains('*') || aliases.contains('*'),
-        _ => false,
-    };
-    changes.sort_by_key(|change| !removes_by_pattern(change));
-    changes
 }
 
 pub(crate) fn not_sealed() -> Error {

@@ -9,7 +9,7 @@
 mod admin;
 mod admission;
 mod heat;
-mod opening;
+mod old_pins;
 mod patterns;
 mod punctual;
 mod read;

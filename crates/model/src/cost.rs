@@ -9,7 +9,7 @@
 //! limits of both in a [`Grant`], which goes through the log with it.
 
 use crate::{Error, ErrorKind, Quota};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 
@@ -58,10 +58,9 @@ pub struct Grant {
 impl Grant {
     /// Does for any one write, whatever else its epoch holds, as far as nodes with this memory budget can bear it. The
     /// coordinator lets only one such be under way.
-    pub fn for_any_write(version: ClusterVersion, memory: usize) -> Grant {
+    pub fn for_any_write(memory: usize) -> Grant {
         let outgrown = (Quota::Amplified.of(memory) as u64).clamp(MAX_GROWN_COST, MAX_OUTGROWN_COST);
-        let outgrown = Since((version >= ClusterVersion::V7).then_some(outgrown));
-        Grant { allowance: 2 * MAX_DOCUMENT_COST, max_draw: MAX_DRAW, outgrown }
+        Grant { allowance: 2 * MAX_DOCUMENT_COST, max_draw: MAX_DRAW, outgrown: Since(Some(outgrown)) }
     }
 }
 

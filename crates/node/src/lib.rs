@@ -5,6 +5,7 @@
 //! incarnation ends when the disk fails, and the next begins a moment later, so a node recovers by itself once there is
 //! room. Before it comes to that, [`space`] has the cluster refuse writes.
 
+mod raise;
 mod space;
 
 use epochal_compat::ClusterVersion;
@@ -196,12 +197,12 @@ impl Node {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
         let reason = loop {
-            let versions = self.host.versions();
-            let joined =
-                match self.client.register(&self.member, seat, !has_identity, takes_back, founding, versions).await {
-                    Ok(joined) => joined,
-                    Err(reason) => break reason,
-                };
+            let new = !has_identity;
+            let register = |versions| self.client.register(&self.member, seat, new, takes_back, founding, versions);
+            let joined = match self.join(register).await {
+                Ok(joined) => joined,
+                Err(reason) => break reason,
+            };
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             if let Some(coordinator) = &self.coordinator {
@@ -396,7 +397,7 @@ async fn load_identities(host: &Host) -> io::Result<[Option<Identity>; 2]> {
 async fn load_identity(host: &Host, file: &'static str) -> io::Result<Option<Identity>> {
     let dir = host.dir();
     match host.blocking(move || dir.load::<Identity>(file)).await {
-        Ok(Some(identity)) => match host.versions().check("the data directory", identity.version) {
+        Ok(Some(identity)) => match host.versions().check_directory(identity.version) {
             Ok(()) => Ok(Some(identity)),
             Err(problem) => Err(io::Error::new(io::ErrorKind::Unsupported, problem)),
         },

@@ -2,7 +2,6 @@
 //! that is being moved here. Writes may take all but a part of that reserve, which leaves them the node's *headroom*.
 
 use crate::Node;
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Headroom, Joined, Room, Roster, SpaceReport};
 use epochal_model::{DiskSpace, NodeId, NodeState, ReplicaSet, Usage};
 use futures::future::join;
@@ -32,7 +31,7 @@ impl Node {
         loop {
             let own = *measured.borrow();
             let roster = self.client.roster();
-            if let Some(layout) = roster.layout.as_ref().filter(|_| roster.cluster_version >= ClusterVersion::V7) {
+            if let Some(layout) = &roster.layout {
                 of_groups = self.client.share_headroom(node, own, PATIENCE).await.unwrap_or(of_groups);
                 let partitions = layout.partitions();
                 let held = partitions.ids().filter(|&id| layout.replicas(ReplicaSet::Partition(id)).contains(&node));

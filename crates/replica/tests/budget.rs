@@ -216,7 +216,7 @@ fn widen(partition: &mut Partition, fields: impl IntoIterator<Item = Field>) {
 }
 
 fn alone(megabytes: usize) -> Option<Grant> {
-    Some(Grant::for_any_write(ClusterVersion::V7, megabytes << 20))
+    Some(Grant::for_any_write(megabytes << 20))
 }
 
 #[tokio::test]

@@ -11,7 +11,6 @@ use crate::dice::Dice;
 use crate::operator::change_something;
 use crate::workload::Workload;
 use crate::{Cluster, Condition, Simulation};
-use epochal_compat::Supported;
 use epochal_model::NodeState;
 use epochal_platform::sim::DiskCopy;
 use futures::future::{join, join_all};
@@ -103,8 +102,7 @@ pub(crate) async fn befall(simulation @ Simulation { cluster, dice, .. }: &Simul
         Nemesis { cluster, dice, workload, backups: RefCell::new(vec![Vec::new(); cluster.shape.nodes().len()]) };
     let kinds = Vec::from_iter((0..dice.within(2..8)).map(|_| *dice.pick(&FAULTS)));
     let lanes = dice.within(1..4);
-    // The previous build cannot tell one peer from another.
-    let mixes_up = cluster.shape.versions == Supported::BUILD && dice.one_in(3);
+    let mixes_up = dice.one_in(3);
     let lane = async |_| {
         let mut end = Instant::now() + LENGTH;
         while Instant::now() < end {

@@ -400,12 +400,6 @@ fn no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought()
     patch_as_a_restore_brings_the_document(shape());
 }
 
-#[test]
-#[should_panic(expected = "a patch has met a document that its gateway had not read")]
-fn no_patch_is_merged_with_such_fields_before_the_upgrade_is_finished() {
-    patch_as_a_restore_brings_the_document(shape().of_previous_build());
-}
-
 /// A gateway reads the document that a patch is for, to refuse the fields that the index would ignore for now.
 fn patch_as_a_restore_brings_the_document(shape: Shape) {
     Simulation::run(0, shape, async |Simulation { cluster, .. }| {

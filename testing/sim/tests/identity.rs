@@ -47,7 +47,6 @@ fn a_member_at_anothers_address_is_no_majority_by_itself() {
     });
 }
 
-/// The previous build does not say who it is as it connects, but it does as it stages.
 #[test]
 fn a_slice_is_not_sealed_with_one_copy_that_answers_at_two_addresses() {
     for shape in [shape(), shape().of_previous_build()] {

@@ -199,7 +199,6 @@ fn a_renewal_that_the_members_hold_outlasts_a_power_cut() {
     });
 }
 
-/// The previous build does not say who it is, so a seed that answers may be another member.
 #[test]
 fn a_silent_member_is_not_looked_for_at_an_old_seed_that_another_may_have() {
     for shape in [Shape::new(["g c dt"; 3]), Shape::new(["g c dt"; 3]).of_previous_build()] {

@@ -138,7 +138,7 @@ impl Scroll {
             let choose = |reader| async move { own_fault(name_to_pin(&reader, body)) };
             let chosen = request.read(options, choose).await?;
             let Some(name) = chosen.value? else { return Ok(None) };
-            let pin = match request.gateway.open_scroll_pin(&name, now, keep_alive, request.deadline.left()).await {
+            let pin = match request.gateway.open_pin(&name, now, keep_alive, request.deadline.left()).await {
                 // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
                 Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => {
                     Pin { epoch: chosen.epoch, token: 0 }

@@ -166,11 +166,6 @@ impl Catalog {
         self.aliases_at(LATEST).any(|(alias, id)| id == index && alias.bars_documents())
     }
 
-    /// Whether a copy [replaces](Alias::replaces_documents) the documents of an index.
-    pub fn is_being_replaced(&self, index: IndexId) -> bool {
-        self.aliases_at(LATEST).any(|(alias, id)| id == index && alias.replaces_documents())
-    }
-
     /// See [`EpochHead::being_filled`](epochal_model::EpochHead::being_filled).
     pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Filling> {
         let mut indexes = BTreeMap::new();

@@ -3,8 +3,7 @@
 //! Either can be out of date. The seeds are, once a member has been replaced or moved. A roster is, if it comes from the
 //! snapshot of a member that has just started, or if members have moved and have yet to register, which takes a leader.
 //! So where the two differ, calls go to whichever answers as that member. The exception is a machine that a *current*
-//! roster says has been replaced: it must never again count, or its seat would vote twice. And the less likely place
-//! is only a [guess](Peer::guessed): a member of version 6 that had that address by now would count as two.
+//! roster says has been replaced: it must never again count, or its seat would vote twice.
 
 use super::Client;
 use crate::Roster;
@@ -71,8 +70,8 @@ impl Client {
         match self.is_current(roster) {
             _ if listed.address() == seed.address() => None,
             true if roster.has_replaced(node, seed.address()) => None,
-            true => Some([listed, seed.guessed()]),
-            false => Some([seed, listed.guessed()]),
+            true => Some([listed, seed]),
+            false => Some([seed, listed]),
         }
     }
 

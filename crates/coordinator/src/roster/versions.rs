@@ -1,7 +1,7 @@
 //! The cluster version, and the nodes' part in raising it.
 //!
 //! ```text
-//!   at 5, with builds of 5  --restart each node-->  at 5, with builds of 5 and 6  --finish-->  at 6
+//!   at 7, with builds of 7  --restart each node-->  at 7, with builds of 7 and 8  --finish-->  at 8
 //!                           <------go back--------
 //! ```
 //!
@@ -32,9 +32,9 @@ impl Roster {
         self.version += 1;
     }
 
-    /// A node that is down counts too, since it may hold the only other copy of something.
-    pub(super) fn finish_upgrade(&mut self) -> Result<(), String> {
-        let Some(next) = self.next_version() else { return Ok(()) };
+    /// Names the nodes that do not support a version. One that is down counts too, since it may hold the only other copy
+    /// of something.
+    pub fn check_all_support(&self, next: ClusterVersion) -> Result<(), String> {
         let behind = self.members().filter(|&(node, _)| self.versions(node).newest < next);
         let names = Vec::from_iter(behind.map(|(_, member)| member.name.as_str()));
         if !names.is_empty() {
@@ -42,6 +42,12 @@ impl Roster {
             let names = names[..names.len().min(MAX_NAMED)].join(", ");
             return Err(format!("not every node supports cluster version {next}: upgrade or remove {names}{more}"));
         }
+        Ok(())
+    }
+
+    pub(super) fn finish_upgrade(&mut self) -> Result<(), String> {
+        let Some(next) = self.next_version() else { return Ok(()) };
+        self.check_all_support(next)?;
         self.set_cluster_version(next);
         Ok(())
     }

@@ -27,8 +27,8 @@ use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
-use crate::{Incarnation, Intent, Joined, Proposal, Roster, Seat};
-use epochal_compat::{ClusterVersion, Since};
+use crate::{Incarnation, Joined, Roster, Seat};
+use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, Index, NodeState};
@@ -175,11 +175,8 @@ impl Coordinator {
             self.ledger.raise_watermark(watermark);
         }
         let answer = match (self.leader(), operation) {
-            // It does not name its roster, so it might have lain in a frozen follower's socket, and undo a later order.
-            // One that waits for a frozen leader is dropped with the end of that leader's term.
-            (leader, Operation::Change(Change::Order(_))) if leader != Some(self.me) || forwarded.is_some() => {
-                Answer::NotTaken
-            }
+            // Only old logs have an order that names no roster. One that was held up could undo a later order.
+            (_, Operation::Change(Change::Order(_))) => Answer::NotTaken,
             (Some(leader), operation) if leader == self.me => self.grant(operation).await,
             (Some(leader), operation) if forwarded.is_none() => {
                 // A leader that has restarted takes this for proof that its log lacks nothing which the replicas have.
@@ -200,11 +197,6 @@ impl Coordinator {
 
     async fn grant(&self, operation: Operation) -> Answer {
         let command = match operation {
-            Operation::Proposal(Proposal { intent: Intent::Write(batch), .. })
-                if self.ledger.state.lock().lacks_stagers(&batch) =>
-            {
-                return Answer::NotTaken;
-            }
             Operation::Proposal(proposal) => return self.sealer.submit(proposal).await,
             Operation::Registration(registration) => match self.running_namesake(&registration).await {
                 Some(address) => {
@@ -330,7 +322,7 @@ impl Coordinator {
         let progress = *self.ledger.progress.borrow();
         let (catalog, omitted) = if state.catalog.version <= asked.catalog {
             Default::default()
-        } else if asked.may_omit.0 && state.roster.cluster_version >= ClusterVersion::V7 {
+        } else if asked.may_omit.0 {
             let (catalog, omitted) = self.abridger.lock().abridge(&state.catalog, asked.catalog);
             (Some(Arc::new(catalog)), Since(omitted))
         } else {

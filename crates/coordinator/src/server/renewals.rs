@@ -132,7 +132,6 @@ impl Coordinator {
             sleep(CALM_RETRY).await;
             let (epoch, time) = {
                 let state = self.ledger.state.lock();
-                // Before version 7 they are closed at once.
                 if self.leader() != Some(self.me) || !state.has_overdue_pins() {
                     continue;
                 }

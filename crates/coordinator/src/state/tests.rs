@@ -769,11 +769,3 @@ fn the_log_keeps_a_replaced_members_old_machine_out_before_anything_is_committed
     assert_eq!([objection("n0:1", 3), objection("elsewhere:1", 4), objection("moved:1", 4)], [None, None, None]);
     assert!(objection("n0:1", 4).unwrap().contains("replaced by the node at elsewhere:1"));
 }
-
-#[test]
-fn a_batch_needs_two_different_stagers() {
-    let state = cluster();
-    let staged_by = |stagers| Batch { stagers, roster: state.roster.version, ..batch() };
-    assert!(!state.lacks_stagers(&staged_by(vec![incarnation(0, 1), incarnation(2, 1)])));
-    assert!(state.lacks_stagers(&staged_by(vec![incarnation(1, 1), incarnation(1, 1)])));
-}

@@ -1,11 +1,10 @@
 //! Admits batches of writes to the epoch being sealed, claims their idempotency keys, and numbers their versions.
 
 use super::{Draft, State};
-use crate::majority;
 use crate::proposal::{Allotment, Batch, Incarnation, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
 use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
-use epochal_model::{NodeId, ReplicaSet, Seq};
+use epochal_model::Seq;
 use std::collections::BTreeSet;
 
 impl State {
@@ -54,18 +53,6 @@ impl State {
         draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
         draft.shares.extend(batch.shares);
         Ok(Outcome::Written(repeats))
-    }
-
-    /// Whether some slice of a batch is certainly on fewer nodes than a majority. A gateway of the previous build counts a
-    /// node twice if it answers at two addresses. This is not a rule of the log, so it holds before an upgrade is finished.
-    pub fn lacks_stagers(&self, batch: &Batch) -> bool {
-        let has_same_replicas = (self.roster.stagers_since..=self.roster.version).contains(&batch.roster);
-        let lacks = |share: &Share| {
-            let replicas = self.roster.replicas(ReplicaSet::Partition(share.partition));
-            let has_staged = |&&node: &&NodeId| batch.stagers.iter().any(|stager| stager.node == node);
-            !replicas.is_empty() && replicas.iter().filter(has_staged).count() < majority(replicas.len())
-        };
-        has_same_replicas && batch.shares.iter().any(lacks)
     }
 
     /// Gives each partition a range of seqs in each index, as long as the number of its writes in this epoch.

@@ -4,7 +4,6 @@ use super::leaves::Searched;
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Schema, Stretch, Symbol};
 use epochal_source::{Analyzer, MAX_SEARCH_COST};
@@ -355,12 +354,7 @@ impl Compiler<'_> {
     pub(super) fn near(&mut self, field: FieldId, word: String, fuzziness: &Fuzziness) -> Result<Query> {
         let word = self.normalized(field, word)?;
         let length = word.chars().count();
-        let mapped = self.schema.field(field);
-        let name = &mapped.name;
-        if !mapped.indexed && self.meter.cluster_version < ClusterVersion::V7 {
-            let reason = format!("[fuzziness] needs [{name}] to be indexed, until the cluster's upgrade is finished");
-            return Err(Failure::without_terms(reason));
-        }
+        let name = &self.schema.field(field).name;
         if length > Fuzzy::MAX_CHARS {
             let reason = format!("[fuzziness] in [{name}] takes at most {} characters in a word", Fuzzy::MAX_CHARS);
             return Err(Failure::against_mapping(reason));

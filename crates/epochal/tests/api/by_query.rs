@@ -149,7 +149,7 @@ fn a_lenient_search_passes_over_a_field_that_cannot_be_tried_but_a_delete_does_n
 
 #[test]
 fn a_fuzzy_word_is_tried_on_a_keyword_that_has_only_doc_values() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V6);
+    let server = Server::start();
     let code = json!({"type": "keyword", "index": false});
     let parts = json!({"type": "nested", "properties": {"code": code, "n": {"type": "long"}}});
     server.client().put("/shop", json!({"mappings": {"properties": {"code": code, "parts": parts}}})).ok();
@@ -158,18 +158,12 @@ fn a_fuzzy_word_is_tried_on_a_keyword_that_has_only_doc_values() {
         server.client().put(&format!("/shop/_doc/{id}"), json!({"code": [code, "x"], "parts": parts})).ok();
     }
     let others = json!({"query": {"query_string": {"query": "NOT tabel~1"}}});
-    // An older node could not try it.
-    server.client().post("/shop/_delete_by_query", others.clone()).expect(400);
-
-    server.upgrade();
     let client = server.client();
     let scores = |query: Value| {
         let answer = client.post("/shop/_search", json!({"query": query})).ok();
         Vec::from_iter(hits(&answer).iter().map(|hit| hit["_score"].as_f64().unwrap()))
     };
-    crate::harness::wait_until("the gateway knows", || {
-        !scores(json!({"query_string": {"query": "tabel~1"}})).is_empty()
-    });
+    assert!(!scores(json!({"query_string": {"query": "tabel~1"}})).is_empty());
     let fuzzy = |fixed: u8| json!({"value": "tabel", "fuzziness": 2, "prefix_length": fixed, "max_expansions": 1});
     assert_eq!(scores(json!({"fuzzy": {"code": fuzzy(0)}})), [1.0; 3]);
     assert_eq!(scores(json!({"fuzzy": {"code": fuzzy(1)}})), [1.0; 2]);

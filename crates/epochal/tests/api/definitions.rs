@@ -184,35 +184,6 @@ fn an_empty_number_gets_the_null_value() {
 }
 
 #[test]
-fn fields_from_before_an_upgrade_get_the_present_rules_with_it() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V6);
-    let client = server.client();
-    let disabled = json!({"type": "object", "enabled": false});
-    let number = json!({"type": "long", "null_value": 7});
-    let properties = json!({"n": number, "blob": disabled, "parts": {"type": "nested", "properties": {"n": number}}});
-    let rules = json!([{"a": {"match": "raw", "mapping": disabled}}]);
-    client.put("/shop", json!({"mappings": {"dynamic_templates": rules, "properties": properties}})).ok();
-    client.put("/shop/_doc/old", json!({"n": "", "parts": [{"n": ""}, {"n": 7}]})).ok();
-    client.put("/shop/_doc/dotted", json!({"raw.colour": "red", "raw.size.unit": 1})).ok();
-    assert_eq!(found(&client, "shop", json!({"multi_match": {"query": "red"}})), 0);
-
-    server.upgrade();
-    let client = server.client();
-    client.put("/shop/_doc/new", json!({"n": ""})).ok();
-    client.put("/shop/_doc/dotted", json!({"blob.colour": "red", "raw.weight": 2})).ok();
-    let search = |query: Value| client.post("/shop/_search", json!({"query": query})).ok();
-    assert_eq!(ids(&search(json!({"term": {"n": 7}}))), ["new"]);
-    // Inner hits come of reading the source again, which must give what it gave at first.
-    let parts = || {
-        let answer = search(json!({"nested": {"path": "parts", "query": {"term": {"parts.n": 7}}, "inner_hits": {}}}));
-        hits(&hits(&answer)[0]["inner_hits"]["parts"]).len()
-    };
-    assert_eq!(parts(), 1);
-    client.post("/shop/_update_by_query", json!({})).ok();
-    assert_eq!((found(&client, "shop", json!({"term": {"n": 7}})), parts()), (json!(2), 2));
-}
-
-#[test]
 fn a_request_cannot_put_a_field_in_the_place_of_a_templates_object() {
     let server = Server::start();
     let client = server.client();

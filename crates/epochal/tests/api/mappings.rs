@@ -1,7 +1,6 @@
 //! Mappings that grow: by themselves, and by request.
 
 use super::*;
-use epochal_compat::ClusterVersion;
 
 #[track_caller]
 fn properties(client: &Client, index: &str) -> Value {
@@ -278,21 +277,6 @@ fn an_edit_maps_the_ignored_fields_although_they_make_its_document_too_costly_fo
         assert_eq!(client.get(&format!("/{index}/_count?q=text.f7:oak")).ok()["count"], 1, "{index}");
     }
     client.put("/patched/_doc/2?timeout=60s", document).expect(400);
-}
-
-#[test]
-fn before_version_7_a_patch_whose_ignored_fields_are_too_costly_is_refused_and_maps_nothing() {
-    let server = Server::start_at(ClusterVersion::V6);
-    let client = server.client();
-    let copies = Value::from_iter((0..60).map(|number| (format!("f{number}"), json!({"type": "text"}))));
-    let templates = json!([{"texts": {"match": "text", "mapping": {"type": "text", "fields": copies}}}]);
-    client.put("/shop", json!({"mappings": {"dynamic": false}})).ok();
-    client.put("/shop/_doc/1?timeout=60s", json!({"text": format!("oak {}", "-".repeat(1_000_000))})).ok();
-    client.put("/shop/_mapping", json!({"dynamic": true, "dynamic_templates": templates})).ok();
-    client.post("/shop/_update/1?timeout=60s", json!({"doc": {"price": 2}})).expect(400);
-    assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"]["text"], Value::Null);
-    client.post("/shop/_update/1?timeout=60s", json!({"doc": {"text": "elm"}})).ok();
-    assert_eq!(client.get("/shop/_count?q=text.f7:elm").ok()["count"], 1);
 }
 
 #[test]

@@ -103,7 +103,7 @@ fn now_stands_still_under_a_pit_and_within_a_request() {
 
 #[test]
 fn now_stands_still_before_an_upgrade_is_finished_too() {
-    check_that_now_stands_still(&Server::start_at(ClusterVersion::V6));
+    check_that_now_stands_still(&Server::start_at(ClusterVersion::V7));
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use super::by_query::{count_in, load};
 use super::*;
 use crate::harness::{Cluster, wait_until};
-use epochal_compat::ClusterVersion;
 use std::io::Write;
 
 /// Sends a request, then undoes or overtakes it, and checks that a copy changes nothing and is answered alike.
@@ -146,33 +145,6 @@ fn the_retry_of_a_refused_request_by_a_query_finds_what_was_written_in_between()
         }
         timeout_ms += timeout_ms.div_ceil(6);
     }
-}
-
-#[test]
-fn before_an_upgrade_is_finished_changes_take_a_key_and_no_copy_deletes_a_newer_index() {
-    let mut server = Server::start_at(ClusterVersion::V6);
-    let client = server.client();
-    let send = |method, path: &str, body: &str| {
-        client.with_header("Idempotency-Key", &format!("{method} {path}")).send(method, path, body)
-    };
-    send("PUT", "/_index_template/logs", r#"{"index_patterns": ["logs-*"]}"#).ok();
-    send("DELETE", "/_index_template/logs", "").ok();
-    send("DELETE", "/_index_template/none", "").expect(404);
-    send("PUT", "/shop", "{}").ok();
-    send("PUT", "/shop/_mapping", r#"{"dynamic": true}"#).ok();
-    send("PUT", "/shop/_settings", r#"{"max_result_window": 500}"#).ok();
-    send("PUT", "/shop/_alias/live", "").ok();
-    client.put("/other", json!({})).ok();
-
-    let deletions =
-        [("DELETE", "/shop", ""), ("POST", "/_aliases", r#"{"actions": [{"remove_index": {"index": "other"}}]}"#)];
-    let delete_both = |status| deletions.map(|(method, path, body)| send(method, path, body).expect(status));
-    delete_both(200);
-    ["shop", "other"].into_iter().for_each(|index| load(&client, index, 1, "new"));
-    delete_both(404);
-    server.upgrade();
-    delete_both(404);
-    assert_eq!(client.get("/shop,other/_count").ok()["count"], 2);
 }
 
 #[test]

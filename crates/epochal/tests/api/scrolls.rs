@@ -181,8 +181,8 @@ fn an_update_by_query_sets_fields_or_only_indexes_again() {
 }
 
 #[test]
-fn all_of_a_pits_token_varies_before_an_upgrade_is_finished_too() {
-    let server = Server::start_at(epochal_compat::ClusterVersion::V6);
+fn all_of_a_pits_token_varies() {
+    let server = Server::start();
     let client = server.client();
     client.put("/shop", json!({})).ok();
     let open = || client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok();
@@ -191,8 +191,8 @@ fn all_of_a_pits_token_varies_before_an_upgrade_is_finished_too() {
 }
 
 #[test]
-fn all_of_a_scrolls_token_is_random_before_an_upgrade_is_finished_too() {
-    let server = Server::start_at(epochal_compat::ClusterVersion::V6);
+fn all_of_a_scrolls_token_is_random() {
+    let server = Server::start();
     let client = server.client();
     client.put("/shop", json!({})).ok();
     let first_digits =
@@ -261,15 +261,4 @@ fn scrolls_with_large_searches_do_not_expire_while_they_queue_at_the_coordinator
         }
     };
     std::thread::scope(|scope| (0..80).for_each(|_| drop(scope.spawn(scroll))));
-}
-
-#[test]
-fn a_large_search_is_in_its_scrolls_id_before_an_upgrade_is_finished() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V6);
-    load(&server.client(), "shop", 30);
-    let search = json!({"size": 8, "query": {"ids": {"values": Vec::from_iter((10..5000).map(|id| id.to_string()))}}});
-    let first = server.client().post("/shop/_search?scroll=5m", search).ok();
-    assert_eq!(rest_of(&[server.client()], first.clone()).len(), 20);
-    server.upgrade();
-    assert_eq!(rest_of(&[server.client()], first).len(), 20);
 }

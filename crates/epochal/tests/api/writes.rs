@@ -227,13 +227,6 @@ fn an_update_stores_its_number_even_if_the_old_one_is_the_same_double() {
 }
 
 #[test]
-fn until_the_upgrade_is_finished_numbers_are_compared_as_the_older_build_does() {
-    let server = Server::start_at(epochal_compat::ClusterVersion::V6);
-    server.client().send("PUT", "/shop/_doc/1", r#"{"n":1.10}"#).ok();
-    assert_eq!(server.client().send("POST", "/shop/_update/1", r#"{"doc":{"n":1.1}}"#).ok()["result"], "noop");
-}
-
-#[test]
 fn a_deletion_spares_the_documents_whose_numbers_are_the_same_double() {
     let (_server, client) = shop();
     client.put("/shop/_mapping", json!({"properties": {"serial": {"type": "long"}}})).ok();
@@ -295,17 +288,4 @@ fn half_an_emoji_is_stored_as_it_is_and_indexed_as_the_replacement_character() {
     assert_eq!(source("copy"), sent.replace("nice ", ""));
     client.send("POST", "/cut/_update_by_query", r#"{"script":{"source":"ctx._source.name = '\ud83d'"}}"#).expect(400);
     client.send("PUT", "/cut/_doc/2", r#"{"\ud83d":1}"#).expect(400);
-}
-
-/// A replica of that version would refuse it, and all must do alike.
-#[test]
-fn half_an_emoji_is_refused_at_cluster_version_6() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V6);
-    let client = server.client();
-    client.put("/cut/_doc/1", json!({"name": "whole"})).expect(201);
-    client.send("PUT", "/cut/_doc/1", r#"{"name":"\ud83d","new":1}"#).expect(400);
-    client.send("POST", "/cut/_update/1", r#"{"doc":{"name":"\ud83d"}}"#).expect(400);
-    assert!(!client.get("/cut/_mapping").text.contains("new"));
-    server.upgrade();
-    server.client().send("PUT", "/cut/_doc/1", r#"{"name":"\ud83d","new":1}"#).ok();
 }

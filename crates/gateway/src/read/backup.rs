@@ -1,6 +1,5 @@
 //! Reading the whole collection at one epoch.
 
-use crate::admin::Holder;
 use crate::{Gateway, Pin, Reader, deadline};
 use epochal_coordinator::Intent;
 use epochal_model::{Epoch, Error, Index, IndexTemplate, PartitionId, ReplicaSet, Seq};
@@ -20,7 +19,7 @@ impl Gateway {
 
     /// Pins a fresh epoch of every index. The pin outlives the deletion of any of them.
     pub async fn pin_everything(&self, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
-        self.0.open_pin(Holder::Cluster, keep_alive, deadline(timeout)).await
+        self.0.open_own_pin(keep_alive, deadline(timeout)).await
     }
 
     /// Ends such a pin, if it is still open.

@@ -13,7 +13,6 @@ mod origin;
 pub mod renewal;
 pub mod timeline;
 
-use crate::admin::Holder;
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
 use crate::read::clock::Tick;
@@ -300,7 +299,7 @@ impl Gateway {
         resources @ Resources { deadline, .. }: Resources<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
-        let pin = self.0.open_pin(Holder::Cluster, deadline - Instant::now(), deadline).await?;
+        let pin = self.0.open_own_pin(deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let mut view = self.0.watermarks.fresh().await?;
         view.time_of_day = view.catalog.pin(pin).and_then(|info| info.opened.0);

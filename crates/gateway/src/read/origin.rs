@@ -1,7 +1,6 @@
 //! Says where a step comes from, so that a busy replica can refuse those who keep it busy and serve the others.
 
 use super::Reader;
-use epochal_compat::ClusterVersion;
 use epochal_model::{Index, Query, Search};
 use epochal_replica::messages::Origin;
 use std::cell::RefCell;
@@ -11,9 +10,6 @@ use std::mem::discriminant;
 impl Reader {
     /// For the steps of a search, or of the work that comes before one.
     pub(super) fn origin(&self, index: &Index, search: Option<&Search>) -> Origin {
-        if self.cluster_version() < ClusterVersion::V7 {
-            return Origin::default();
-        }
         let client = digest((self.gateway.name, self.account().holder()));
         Origin { client, shape: digest((client, index.id.0, search.map(shape))) }
     }

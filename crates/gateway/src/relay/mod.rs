@@ -15,7 +15,6 @@ mod server;
 
 pub use server::serve_as_relay;
 
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Incarnation, ProposalId, Roster, Watermark};
 use epochal_model::{Document, Epoch, IndexId, PartitionId, Seq, SourceFilter};
 use epochal_platform::rpc::{Peer, Request, Rpc};
@@ -204,9 +203,6 @@ impl Relay {
     }
 
     fn choose(&self, roster: &Roster) -> Option<Choice> {
-        if roster.cluster_version < ClusterVersion::V6 {
-            return None;
-        }
         let (_, me) = roster.members().find(|&(node, _)| self.rpc.is_me(roster.peer(node)))?;
         let zone = Vec::from_iter(roster.members().filter(|(_, member)| member.zone == me.zone));
         if me.roles.documents || zone.iter().filter(|(_, member)| member.roles.gateway).count() < self.min_gateways {

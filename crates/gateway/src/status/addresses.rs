@@ -2,7 +2,6 @@
 
 use super::PATIENCE;
 use crate::Gateway;
-use epochal_compat::ClusterVersion;
 use epochal_platform::requests;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -13,7 +12,6 @@ requests! {
     401 => ReadHttpAddress -> String,
 }
 
-/// From version 7.
 #[derive(Serialize, Deserialize)]
 struct ReadHttpAddress;
 
@@ -23,13 +21,12 @@ impl Gateway {
         self.0.rpc.serve(move |ReadHttpAddress| ready(address.clone()));
     }
 
-    /// Those of the gateways that answer, by their names. There are none before version 7.
+    /// Those of the gateways that answer, by their names.
     pub async fn http_addresses(&self) -> Arc<BTreeMap<String, String>> {
         let gateway = self.0.clone();
         let gather = async move {
             let roster = gateway.coordinator.roster();
-            let can_ask = roster.cluster_version >= ClusterVersion::V7;
-            let asked = roster.members().filter(|(_, member)| can_ask && member.roles.gateway).map(|(node, member)| {
+            let asked = roster.members().filter(|(_, member)| member.roles.gateway).map(|(node, member)| {
                 let reply = timeout(PATIENCE, gateway.rpc.call(roster.peer(node), &ReadHttpAddress));
                 async move { Some((member.name.clone(), reply.await.ok()?.ok()?)) }
             });

@@ -16,7 +16,7 @@ mod tests;
 use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use ages::Ages;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet, WallTime};
 use epochal_platform::{Host, rpc::Rpc};
@@ -251,8 +251,7 @@ impl Watermarks {
 
     /// What it can tell others of that.
     pub fn expired(&self) -> Since<7, Epoch> {
-        let may_tell = self.coordinator.roster().cluster_version >= ClusterVersion::V7;
-        Since(if may_tell { self.expired_by(self.host.now()) } else { Epoch(0) })
+        Since(self.expired_by(self.host.now()))
     }
 
     /// Waits until an epoch is confirmed.
@@ -362,7 +361,10 @@ impl Watermarks {
             }
             // If this round was held up for seconds, the catalog may be too new to know the epoch's indexes.
             let heard = self.heard.lock().clone();
-            if self.coordinator.roster().layout.is_some() && heard.catalog.complete_from <= epoch {
+            // A cluster of an older version has yet to be raised, and until then this build serves nothing.
+            let roster = self.coordinator.roster();
+            let can_serve = roster.layout.is_some() && roster.cluster_version >= self.host.versions().oldest;
+            if can_serve && heard.catalog.complete_from <= epoch {
                 return Heard { epoch, ..heard };
             }
             sleep(TICK).await;
@@ -450,7 +452,7 @@ impl Watermarks {
         let fetches = request.catalog != NO_CATALOG && !self.is_fetching[member].swap(true, SeqCst);
         let known = fetches.then(|| self.heard.lock().catalog.clone());
         request.catalog = known.as_ref().map_or(NO_CATALOG, |known| known.version);
-        request.may_omit = Since(fetches && self.coordinator.roster().cluster_version >= ClusterVersion::V7);
+        request.may_omit = Since(fetches);
         let call = self.rpc.call(&self.coordinator.members()[member], &request).map(|reply| reply.ok().flatten());
         let Some(known) = known else { return call.left_future() };
         let (answer, answered) = oneshot::channel();

@@ -10,7 +10,6 @@
 //! since the members announce each epoch for longer than a guess is in use. Only that rarity depends on clocks.
 
 use super::{Arrival, MIN_TICKS_UNTIL_CUT_OFF, View, Watermarks};
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::MAX_NOTICE;
 use epochal_model::Epoch;
 use std::ops::RangeInclusive;
@@ -57,8 +56,7 @@ impl Watermarks {
         // Where nodes share a machine, reads that set out one by one would cost the CPU that waves are there to save.
         let pays = self.host.has_own_cores()
             && ROUNDS_WORTH_HIDING.contains(&round)
-            && self.waves.reads_per_second() >= self.host.limit(MIN_READS_PER_SECOND) as f64
-            && self.coordinator.roster().cluster_version >= ClusterVersion::V6;
+            && self.waves.reads_per_second() >= self.host.limit(MIN_READS_PER_SECOND) as f64;
         if pays { (round.max(self.waves.gap()) * ROUNDS_OF_NOTICE).min(MAX_NOTICE) } else { Duration::ZERO }
     }
 

@@ -17,6 +17,7 @@ fn answer(sealed: Epoch) -> Watermark {
     let switch = (sealed >= SWITCH).then_some(SWITCH);
     let mut roster = Roster::default();
     roster.version = sealed.0;
+    roster.cluster_version = epochal_compat::ClusterVersion::NEWEST;
     roster.layout = Some(Layout {
         partitionings: vec![owners(OLD, Some(origin), switch), owners(NEW, switch, None)],
         groupings: vec![GroupingLayout { groups: Grouping { first: 0, count: 1 }, origin, replicas: replicas() }],

@@ -273,7 +273,7 @@ impl BatchTask {
             let grants = cost::grants(&portions, partitions.count.into(), memory);
             for ((partition, items), grant) in items.into_iter().zip(grants) {
                 let grant = match request.must_fit {
-                    true => Grant::for_any_write(self.gateway.coordinator.roster().cluster_version, memory),
+                    true => Grant::for_any_write(memory),
                     false => grant,
                 };
                 allowance += grant.allowance + if request.targets.is_amplified { grant.max_draw } else { 0 };
@@ -400,8 +400,8 @@ impl BatchTask {
             roster,
             keys,
             withdrawn,
-            second_try: Since(self.requests[0].second_try().filter(|_| sliced.version >= ClusterVersion::V7)),
-            grounds: Since(grounds.filter(|_| sliced.version >= ClusterVersion::V7)),
+            second_try: Since(self.requests[0].second_try()),
+            grounds: Since(grounds),
         };
         Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch))
     }
@@ -493,10 +493,6 @@ impl Request {
         let action = match action {
             // However its id should come to be taken, a write that named none replaces nothing.
             Action::Index(source) if write.id.is_none() => Action::Create(source),
-            Action::Update(mut update) if self.targets.without_noops.contains(&index) => {
-                update.detect_noop = false;
-                Action::Update(update)
-            }
             action => action,
         };
         let id = write.id.clone().unwrap_or_else(|| ids::make_up(self.id_seed, position));

@@ -28,7 +28,7 @@ use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
 use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::Roster;
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
@@ -164,9 +164,6 @@ impl Gateway {
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
         *was_decided = true;
-        // A gateway of the previous build would tell a retry that the write has failed, whatever came of a second try.
-        // This one may have heard of the upgrade only during the attempt.
-        let lone = lone.filter(|_| key.is_none() || self.0.can_look_keys_up());
         // A write that came alone cannot be made smaller, and in a busy cluster the reserve may never do for it.
         let Some(lone) = lone.filter(|_| outcomes.iter().any(is_over_budget)) else { return Ok(outcomes) };
         // The key has the failure for its result. A retry finds that again, and so comes to this other key too.
@@ -182,9 +179,7 @@ impl Gateway {
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
-        if self.0.coordinator.roster().cluster_version >= ClusterVersion::V7 {
-            write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup));
-        }
+        write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup));
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
         self.attempt(account, vec![write], keyed, true, timeout).await
     }

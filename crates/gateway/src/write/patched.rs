@@ -105,7 +105,7 @@ impl Shared {
             deadline,
         };
         // The catalog may be ahead of the watermark, and the read must see all that was written under older rules.
-        let is_behind = |&id| version < ClusterVersion::V7 || view.catalog.has_changed_since(id, view.epoch);
+        let is_behind = |&id| view.catalog.has_changed_since(id, view.epoch);
         let mut epoch = if targets.keys().any(is_behind) { view.sealed.max(view.epoch) } else { view.epoch };
         self.watermarks.confirm(epoch).await;
 
@@ -120,8 +120,6 @@ impl Shared {
                 let patches = documents.remove(&key).unwrap_or_default();
                 let Some(document) = document else { continue };
                 let work = document.bytes() * (1 + indexes[&index].schema.fields.len() / FIELDS_FOR_A_SCAN);
-                // At version 6, a partition knows only the rules that a restore has put in place, which ignore any field.
-                let can_defer = version >= ClusterVersion::V7 || !view.catalog.lacks_its_rules(&targets[&index]);
                 let replacement =
                     replacements.get(&key).into_iter().flatten().find(|(_, it)| applies_to(it, &document));
                 let mut may_be_edited = false;
@@ -135,7 +133,7 @@ impl Shared {
                     match in_proportion_to(work, || findings.read(index, &document, patch.update))? {
                         // Its partition may yet refuse it, and then the next patch meets this version too.
                         Some(Ok(())) => may_be_edited = true,
-                        Some(Err(_)) if can_defer && (may_be_edited || may_meet_another) => {}
+                        Some(Err(_)) if may_be_edited || may_meet_another => {}
                         Some(Err(error)) => _ = refusals.insert(patch.position, error),
                         None => {}
                     }

@@ -83,7 +83,7 @@ impl Patience {
         loop {
             sleep(std::mem::replace(&mut pause, LOOK_UP_AGAIN)).await;
             let Ok(view) = gateway.watermarks.good_enough().await else { continue };
-            if !gateway.can_look_keys_up() || !self.lasts(&gateway, view.time) {
+            if !self.lasts(&gateway, view.time) {
                 return;
             }
             let proposal = Proposal {

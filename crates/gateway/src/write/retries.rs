@@ -6,7 +6,6 @@
 use crate::admin::outcome_unknown;
 use crate::write::patience::{Keyed, too_late};
 use crate::{Shared, punctual};
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Decision, Intent, KeyUse, Limits, Outcome};
 use epochal_model::{Epoch, Error, IdempotencyKey, Partitioning, ReplicaSet, Write, WriteOutcome};
 use epochal_replica::messages::{ItemResult, Kept, ReadKeptResults};
@@ -43,17 +42,13 @@ impl Shared {
         if keyed.is_some_and(|it| !it.patience.lasts(self, time)) {
             return Err(too_late().into());
         }
-        let key = keyed.map(|it| it.key).filter(|_| self.can_look_keys_up());
+        let key = keyed.map(|it| it.key);
         let Decision { epoch: retried, outcome } =
             self.propose_at(time, intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), by).await?;
         match (outcome?, key) {
             (Outcome::Needless(first), Some(key)) => Err(Stop::Applied(Retry { key, first, retried })),
             _ => Ok(()),
         }
-    }
-
-    pub(super) fn can_look_keys_up(&self) -> bool {
-        self.coordinator.roster().cluster_version >= ClusterVersion::V7
     }
 
     /// The answer to a request that was stopped before it was sealed.

@@ -69,12 +69,9 @@ impl Shared {
         if keyed.is_none() {
             return refusal.into();
         }
-        if self.can_look_keys_up() {
-            match self.prepare(Intent::Refuse(refusal.clone()), keyed, by).await {
-                Err(Stop::Refused(Error { kind: ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, .. })) | Ok(()) => {
-                }
-                Err(stop) => return stop,
-            }
+        match self.prepare(Intent::Refuse(refusal.clone()), keyed, by).await {
+            Err(Stop::Refused(Error { kind: ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, .. })) | Ok(()) => {}
+            Err(stop) => return stop,
         }
         refusal.kind.because(format!("{refusal}. An earlier attempt with this key may have been applied")).into()
     }

@@ -1,6 +1,5 @@
 //! Has a batch's slices synced by their partitions.
 
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Incarnation, Roster, majority};
 use epochal_model::{NodeId, PartitionId, ReplicaSet};
 use epochal_platform::rpc::{Call, Peer, Request, Rpc};
@@ -47,7 +46,7 @@ type Upload = Shared<Call<Stage>>;
 impl Uploads {
     fn send(&self, rpc: &Rpc, roster: &Roster, node: NodeId, stage: &Stage) -> Upload {
         let call = send(rpc, roster.peer(node), stage.slice.len(), stage).shared();
-        if stage.slice.len() >= LARGE_SLICE_BYTES && roster.cluster_version >= ClusterVersion::V7 {
+        if stage.slice.len() >= LARGE_SLICE_BYTES {
             self.0.lock().insert((stage.partition, node), call.clone());
         }
         call
@@ -111,8 +110,7 @@ async fn stage_slice(
             let call = uploads.send(rpc, &coordinator.roster(), node, stage);
             let (asked, mut pause) = (Instant::now(), STAGE_AGAIN * attempt.min(8));
             match call.await {
-                // An older build answers for whichever node had its address.
-                Ok(Ok(stager)) if stager.node == node => {
+                Ok(Ok(stager)) => {
                     deferring.lock().remove(&node);
                     return stager;
                 }

@@ -12,7 +12,7 @@ use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
 use epochal_model::{
-    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding, Update, Write,
+    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Update, Write,
     check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
@@ -46,9 +46,6 @@ pub(crate) struct Targets {
     pub is_amplified: bool,
     /// What the coordinator must check of the refusals.
     pub grounds: Option<Grounds>,
-    /// The indexes in which an update must make a version even if it changes nothing, or a copy would replace its document.
-    /// From cluster version 7, the partitions see to that.
-    pub without_noops: BTreeSet<IndexId>,
     /// The refusals that hold however a mapping grows, and so need no grounds.
     lasting: BTreeSet<u32>,
 }
@@ -263,9 +260,7 @@ async fn survey(
         by_name.insert(target.name.clone(), (target, aliased));
     }
     let is_amplified = needs.is_empty() && is_amplified(writes, &amplifying, scratch);
-    let indexes = by_name.values().map(|(target, _)| target.index);
-    let without_noops = indexes.filter(|&id| version < ClusterVersion::V7 && catalog.is_being_replaced(id)).collect();
-    Ok((Targets { by_name, refusals, is_amplified, grounds: None, without_noops, lasting }, needs))
+    Ok((Targets { by_name, refusals, is_amplified, grounds: None, lasting }, needs))
 }
 
 /// Says yes to proposals until they have filled so many bytes, and so always to the first.

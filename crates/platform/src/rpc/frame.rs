@@ -1,5 +1,5 @@
-//! The bytes on a connection. Each side sends a hello, and then frames. If both support version 7, the first frame
-//! of the side that answers is its [`Introduction`].
+//! The bytes on a connection. Each side sends a hello, and then frames. The first frame of the side that answers
+//! is its [`Introduction`].
 //!
 //! ```text
 //! hello:  "EPOCHRPC" | newest cluster version: u16 | oldest: u16
@@ -32,17 +32,15 @@ const MAX_INTRODUCTION_BYTES: usize = 64 << 10;
 /// Buffers that grew past this for a large frame are given back.
 pub const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
-/// Opens a connection for calls. Gives the peer's introduction, unless either build is too old for that.
-pub async fn greet_as_caller(stream: &mut dyn Stream, ours: Supported) -> io::Result<Option<Introduction>> {
-    if !has_introduction(ours, greet(stream, ours).await?) {
-        return Ok(None);
-    }
+/// Opens a connection for calls. Gives the peer's introduction.
+pub async fn greet_as_caller(stream: &mut dyn Stream, ours: Supported) -> io::Result<Introduction> {
+    greet(stream, ours).await?;
     let mut frame = Vec::new();
     loop {
         let read = frame.len();
         match parse(&frame)? {
             Parsed::Frame { header, body, .. } if header.kind == Kind::Introduction => {
-                return body::decode(body).map(Some).map_err(damage);
+                return body::decode(body).map_err(damage);
             }
             Parsed::Missing(bytes) if bytes <= MAX_INTRODUCTION_BYTES => frame.resize(read + bytes, 0),
             _ => return Err(damage("the peer did not introduce itself")),
@@ -54,17 +52,10 @@ pub async fn greet_as_caller(stream: &mut dyn Stream, ours: Supported) -> io::Re
 /// Opens a connection for answering. Gives the caller's versions.
 pub async fn greet_as_server(stream: &mut dyn Stream, ours: Supported, own: &Introduction) -> io::Result<Supported> {
     let theirs = greet(stream, ours).await?;
-    if has_introduction(ours, theirs) {
-        let frame = encode(Header::new(Kind::Introduction, 0), own, |frame| frame.clone()).map_err(io::Error::other)?;
-        stream.write_all(&frame).await?;
-        stream.flush().await?;
-    }
+    let frame = encode(Header::new(Kind::Introduction, 0), own, |frame| frame.clone()).map_err(io::Error::other)?;
+    stream.write_all(&frame).await?;
+    stream.flush().await?;
     Ok(theirs)
-}
-
-/// It goes by the builds and not by the cluster version, so it guards each pair of nodes as soon as both are upgraded.
-fn has_introduction(ours: Supported, theirs: Supported) -> bool {
-    ours.newest.min(theirs.newest) >= ClusterVersion::V7
 }
 
 /// Exchanges hellos, which shows that the peer speaks our protocol and that its process, not only its kernel, is awake.

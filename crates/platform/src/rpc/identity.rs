@@ -3,8 +3,6 @@
 //! An address proves nothing: it may have passed to another node, or a name server may still give a former one. So
 //! whoever answers first introduces itself, and no request leaves unless it is the [`Peer`] that was meant. Whatever counts
 //! answers from different peers thus counts different processes, of one cluster.
-//!
-//! A build from before version 7 neither makes nor expects an introduction, and has to be taken on trust.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -32,13 +30,12 @@ pub struct Peer {
     address: Address,
     name: Option<Arc<str>>,
     seat: Option<usize>,
-    is_guess: bool,
 }
 
 impl Peer {
     /// Whichever process of this cluster is there. Its answers must not count towards a majority.
     pub fn anyone_at(address: &str) -> Peer {
-        Peer { address: address.into(), name: None, seat: None, is_guess: false }
+        Peer { address: address.into(), name: None, seat: None }
     }
 
     /// The node of this name.
@@ -54,11 +51,6 @@ impl Peer {
     /// The same, if it has this place among the seeds.
     pub fn in_seat(self, seat: Option<usize>) -> Peer {
         Peer { seat, ..self }
-    }
-
-    /// The same, at an address that may well be another's. Nobody is taken on trust there.
-    pub fn guessed(self) -> Peer {
-        Peer { is_guess: true, ..self }
     }
 
     /// Where it should be.
@@ -110,14 +102,8 @@ impl Identity {
     }
 
     /// Says why calls for `meant` must not go to the process that has answered, if they must not.
-    pub fn check(&mut self, meant: &Peer, met: Option<&Introduction>) -> Result<(), String> {
-        let Some(met @ Introduction { name, .. }) = met else {
-            if meant.is_guess {
-                return Err("an older build answers there, which does not say who it is".into());
-            }
-            self.named.extend(meant.seat.map(|seat| (seat, None)));
-            return Ok(());
-        };
+    pub fn check(&mut self, meant: &Peer, met: &Introduction) -> Result<(), String> {
+        let name = &met.name;
         if let Some(seat) = met.seat {
             let (theirs, ours) = (met.seats, self.own.seats);
             if theirs != ours {

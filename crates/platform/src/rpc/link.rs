@@ -172,12 +172,12 @@ impl Link {
     /// Gives no connection to any process but the one that is meant.
     async fn connect(&self, rpc: &Rpc) -> io::Result<Box<dyn Stream>> {
         let (stream, met) = self.meet(rpc).await?;
-        rpc.0.identity.write().check(&self.peer, met.as_ref()).map_err(|why| io::Error::new(WRONG_PEER, why))?;
+        rpc.0.identity.write().check(&self.peer, &met).map_err(|why| io::Error::new(WRONG_PEER, why))?;
         Ok(stream)
     }
 
     /// Connects to whoever is at the peer's address.
-    pub async fn meet(&self, rpc: &Rpc) -> io::Result<(Box<dyn Stream>, Option<Introduction>)> {
+    pub async fn meet(&self, rpc: &Rpc) -> io::Result<(Box<dyn Stream>, Introduction)> {
         let late = |cause| io::Error::new(io::ErrorKind::TimedOut, cause);
         let host = &rpc.0.host;
         let mut stream: Box<dyn Stream> = if self.peer.address() == rpc.address() {

@@ -239,9 +239,9 @@ impl Rpc {
         self.link(links, to).call(self.cluster(), request)
     }
 
-    /// Whether a node is running where it should be, as a connection of its own shows. An older build never is.
+    /// Whether a node is running where it should be, as a connection of its own shows.
     pub async fn finds_running(&self, node: &Peer) -> bool {
-        let Ok((_, Some(met))) = Link::new(node.clone()).meet(self).await else { return false };
+        let Ok((_, met)) = Link::new(node.clone()).meet(self).await else { return false };
         // The address may still lead to a node that has taken another.
         (Some(&*met.name), &*met.address, met.cluster) == (node.name(), node.address(), self.cluster())
     }

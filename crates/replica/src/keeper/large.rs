@@ -5,7 +5,6 @@
 
 use crate::context::Context;
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
 use epochal_model::ReplicaSet;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, oneshot};
@@ -46,11 +45,10 @@ impl Turn {
 }
 
 impl Context {
-    /// The largest of a set's records that needs no turn. The previous build would not know what an empty answer means.
+    /// The largest of a set's records that needs no turn.
     pub fn max_usual_record(&self, set: ReplicaSet) -> usize {
         let roster = self.coordinator.roster();
-        let grouping = roster.layout.as_ref().and_then(|layout| layout.grouping_of(set));
-        match grouping.filter(|_| roster.cluster_version >= ClusterVersion::V7) {
+        match roster.layout.as_ref().and_then(|layout| layout.grouping_of(set)) {
             Some(grouping) => self.host.memory() / PARTS_OF_MEMORY / usize::from(grouping.groups.count),
             None => usize::MAX,
         }

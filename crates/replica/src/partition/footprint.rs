@@ -69,8 +69,7 @@ impl Footprints {
         let (mut on_own, mut on_groups) = (COPIES_ON_DISK * bytes, COPIES_IN_GROUPS * bytes);
         let roster = context.coordinator.roster();
         let is_tight = own.left_for_writes().min(groups.left_for_writes()) < PLENTY + ALLOWANCE_PER_BYTE * bytes;
-        let can_rehearse = roster.cluster_version >= ClusterVersion::V7 && replica.ready().is_ok();
-        if is_tight && can_rehearse && on_own <= own.left_for_writes() {
+        if is_tight && replica.ready().is_ok() && on_own <= own.left_for_writes() {
             let Footprint { documents, feeds } = self.find(context, replica, stage).await?;
             // Any two replicas can have a slice sealed, so each gets up to half as much again as it has let in.
             let with_others = |bytes: u64| bytes * 3 / 2;

@@ -11,7 +11,7 @@ use super::{Destination, Job, Task};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::search::Scroll;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_gateway::{Bookmark, Pin, ReadOptions, Reader};
@@ -347,11 +347,8 @@ impl Run<'_> {
         }
         let name = &write.index;
         let options = ReadOptions { min_epoch: None, pin: None, timeout: self.request.deadline.left() };
-        let look_up = |reader: Reader| async move { Ok((reader.index(name)?, reader.cluster_version())) };
-        let (destination, version) = self.request.gateway.read(options, look_up).await?.value;
-        if version < ClusterVersion::V7 {
-            return Ok(false);
-        }
+        let look_up = |reader: Reader| async move { reader.index(name) };
+        let destination = self.request.gateway.read(options, look_up).await?.value;
         let shared = destination.schema.fields_shared_with(&source.schema);
         let extent = source.schema.extent_at(written).unwrap_or(source.schema.extent());
         let had = |name: &str| source.schema.find(name).is_some_and(|(id, _)| usize::from(id.0) < extent.fields);
