@@ -1,5 +1,7 @@
 # B7: `now` moved under a point in time
 
+[The last section](#the-contract-changed) replaces all that this says of ticks and of an epoch's time of day.
+
 **How it showed.** Pages under a pit skipped and repeated documents, with `now` in a range or a decay without an `origin`. Two equal searches in one
 `_msearch` got different scores: `testing/reproducers/now_moves_under_a_pit.py`.
 
@@ -100,3 +102,24 @@ So it is an open bug, and `a_read_of_now_does_not_wait_for_an_election` is expec
 
 No fix keeps all three promises. While no epoch becomes visible, two equal searches a second apart read the same one. If both follow the gateway's clock, their answers differ, which the contract forbids.
 If they agree, the second has a `now` that is a second old, and finds offers that have ended. Waiting is the only one of the three that gives no wrong answer.
+
+## The contract changed
+
+The three promises could not all hold, so one had to go.
+
+| Give up | What a user sees |
+| --- | --- |
+| Searches go on while writes wait (the ticks, above) | Every search with `now` is as slow and as fragile as a write: 0.42 s in an election, and 23 failures in 100 beside a large bulk. |
+| `now` follows the clock | Offers that have ended are found, for as long as writes are stalled. |
+| Equal requests at one epoch get equal answers, even with `now` | Nothing that OpenSearch does not do too. A point in time or a scroll still fixes `now`. |
+
+We chose the third: `now` is part of the request. It is the gateway's time when the request arrived. `gateway/read/clock.rs`, the second
+attempt of a read and the times of day in a gateway's views are gone.
+
+**What stays for now.** During an upgrade, gateways of `b2e1ba4` still ask for ticks, and the coordinator's log must be applied alike by both builds. So
+epochs of version 7 keep their time of day (`coordinator/server/time_of_day.rs`), and those of version 8 have none. An upgraded relay no longer passes the time on, so an old
+gateway behind it asks for a tick even for `now/d`.
+
+**The tests.** `a_read_of_now_does_not_wait_for_an_election` was expected to fail, and passes. The stories in `testing/sim/tests/now.rs` now demand the exact time of arrival, where they allowed any time until
+the answer, and hold each read to 100 ms through an election and while writes are stalled. The check of promises no longer compares searches without a point in time at one epoch. It now demands
+that `now` under a point in time be its `creation_time`, where any earlier time had passed.

@@ -3,7 +3,7 @@
 
 Promised: under a frozen node searches stop for at most 100 ms (68); searches go on beside a huge bulk (83, overload.md);
 while the watermark stands, "searches go on if a replica of each set is left" (troubleshooting.md). `de33e19` keeps all three.
-Cause: `by_now` in `gateway/read/mod.rs` has an epoch sealed for the search, and waits for the watermark to reach it.
+Cause: the gateway had an epoch sealed for the search, and waited for the watermark to reach it.
 Control: the same search with the date written out, sent at the same moments.
 """
 from concurrent.futures import ThreadPoolExecutor

@@ -166,7 +166,7 @@ pub enum Intent {
     RemapAll(Vec<(Target, MappingChange)>),
     /// Change nothing, but be given a verdict, as on a key. From version 7.
     Nothing,
-    /// Do nothing but have an epoch sealed whose time of day is this one, or a little later. From version 7.
+    /// Do nothing but have an epoch sealed whose time of day is this one, or a little later. Only at version 7.
     Tick(WallTime),
     /// Keep a text for as long as a client's pin is open, if there is room. A pin has only one. From version 7.
     Attach(Pin, Arc<str>),

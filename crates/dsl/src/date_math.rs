@@ -42,7 +42,7 @@ impl<'a> DateReader<'a> {
     pub fn read(&self, date: &Json, end: End) -> Result<i64> {
         let text = parse_keyword(date)?;
         let time = match (text.strip_prefix("now"), text.split_once("||")) {
-            (Some(steps), _) => self.meter.by_now(|now| self.follow(now, steps, end))?,
+            (Some(steps), _) => self.follow(self.meter.now(), steps, end),
             (None, Some((anchor, steps))) => self.follow(self.plain(anchor, End::First)?, steps, end),
             (None, None) => return self.plain(&text, end),
         };

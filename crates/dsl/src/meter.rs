@@ -49,12 +49,9 @@ impl<'a> Meter<'a> {
         Meter { account: part, ..self }
     }
 
-    /// What follows from `now`, in milliseconds since 1970. Asking may have the read start again, at a newer epoch.
-    pub fn by_now<T: PartialEq>(self, derive: impl Fn(i64) -> T) -> Result<T> {
-        match self.reader {
-            Some(reader) => Ok(reader.by_now(|now| derive(now.0))?),
-            None => Ok(derive(Timestamp::now().as_millisecond())),
-        }
+    /// What `now` means to the request, in milliseconds since 1970.
+    pub fn now(self) -> i64 {
+        self.reader.map_or_else(|| Timestamp::now().as_millisecond(), |reader| reader.now().0)
     }
 
     /// Asks leave to go on, and to take so many more bytes.

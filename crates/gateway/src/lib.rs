@@ -39,7 +39,6 @@ use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
 use epochal_search::Estimates;
 use parking_lot::Mutex;
-use read::clock::Ticks;
 use read::joint_fetch::JointFetches;
 use read::renewal::Renewal;
 use relay::Relay;
@@ -70,7 +69,6 @@ struct Shared {
     recorder: Arc<read::timeline::Recorder>,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, Renewal>>,
-    ticks: tokio::sync::watch::Sender<Ticks>,
     adding_patterns: tokio::sync::Mutex<()>,
     restoring: tokio::sync::Mutex<()>,
     statuses: Survey<epochal_model::Status>,
@@ -101,7 +99,6 @@ impl Gateway {
             pool: pool.clone(),
             recorder: Arc::default(),
             renewals: Mutex::default(),
-            ticks: Default::default(),
             adding_patterns: Default::default(),
             restoring: Default::default(),
             statuses: Survey::default(),

@@ -93,7 +93,7 @@ impl<'a> Client<'a> {
     /// Makes a read that only asks what `now` is, with a session token.
     pub async fn read_now(&mut self, gateway: usize) -> Result<Read<WallTime>, Error> {
         let options = ReadOptions { min_epoch: Some(Epoch(0)), pin: None, timeout: self.timeout };
-        let call = |gateway: Gateway| async move { gateway.read(options, |it| async move { it.now() }).await };
+        let call = |gateway: Gateway| async move { gateway.read(options, |it| async move { Ok(it.now()) }).await };
         self.simulation.cluster.run_on(gateway, call).expect("it serves").await.expect("it lives")
     }
 

@@ -1,15 +1,11 @@
-//! What `now` means to reads without a point in time.
+//! `now` is the gateway's time when a read arrived, or the time at which its point in time was opened. No read waits for it.
 
-use epochal_gateway::{Read, ReadOptions, Reader};
-use epochal_model::{Epoch, ErrorKind::Unavailable, WallTime};
+use epochal_gateway::{Gateway, PinUse, Read, ReadOptions, Reader};
+use epochal_model::{Schema, WallTime};
 use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork};
 use epochal_sim::{Client, Shape, Simulation};
 use futures::future::{join, join_all};
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const GATEWAYS: [usize; 3] = [0, 3, 6];
@@ -17,6 +13,8 @@ const MEMBERS: [usize; 3] = [1, 4, 7];
 const REPLICAS: [usize; 3] = [2, 5, 8];
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
+/// For how long the guarantees let a fault stop searches.
+const MAX_STOP: Duration = Duration::from_millis(100);
 
 fn play(story: impl AsyncFn(&Simulation)) {
     for seed in 0..4 {
@@ -25,30 +23,24 @@ fn play(story: impl AsyncFn(&Simulation)) {
     }
 }
 
-/// Asserts that the answer's `now` is from while the read ran, by a clock that is `lead` ahead.
+/// Asserts that the answer's `now` is the read's arrival, by a clock that is `lead` ahead.
 async fn read_now(simulation: &Simulation, client: &mut Client<'_>, gateway: usize, lead: Duration) -> Read<WallTime> {
-    let clock = || simulation.wall_time().0 + lead.as_millis() as i64;
-    let sent = clock();
+    let sent = simulation.wall_time().0 + lead.as_millis() as i64;
     let read = client.read_now(gateway).await.unwrap();
-    assert!((sent..=clock()).contains(&read.value.0), "{read:?}, sent at {sent}");
+    assert_eq!(read.value, WallTime(sent));
     read
 }
 
-/// Reads through every gateway for some seconds, and asserts that no epoch has two times.
-async fn assert_one_time_an_epoch(simulation: &Simulation, leads: [Duration; 3]) {
-    let times = &RefCell::new(BTreeMap::<Epoch, WallTime>::new());
-    let newest = &RefCell::new(Epoch(0));
+/// Reads through every gateway for some seconds.
+async fn keep_reading_now(simulation: &Simulation, leads: [Duration; 3]) {
     let end = Instant::now() + 3 * SECOND;
     let keep_reading = async |(gateway, lead)| {
         simulation.cluster.set_wall_clock_lead(gateway, lead);
         let mut client = simulation.client();
-        client.timeout = 10 * SECOND;
         while Instant::now() < end {
-            let seen = *newest.borrow();
-            let Read { epoch, value, .. } = read_now(simulation, &mut client, gateway, lead).await;
-            assert_eq!(*times.borrow_mut().entry(epoch).or_insert(value), value, "at epoch {epoch}");
-            assert!(epoch >= seen, "epoch {epoch} was read after {seen}");
-            newest.replace_with(|newest| epoch.max(*newest));
+            let began = Instant::now();
+            read_now(simulation, &mut client, gateway, lead).await;
+            assert!(began.elapsed() < MAX_STOP, "a read took {:?}", began.elapsed());
             sleep(Duration::from_millis(7)).await;
         }
     };
@@ -56,37 +48,20 @@ async fn assert_one_time_an_epoch(simulation: &Simulation, leads: [Duration; 3])
 }
 
 #[test]
-fn now_is_never_before_a_read_though_the_cluster_is_idle() {
+fn reads_of_now_have_no_epochs_sealed() {
     play(async |simulation| {
-        sleep(10 * SECOND).await;
-        assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
-    });
-}
-
-#[test]
-fn ticks_end_with_the_reads_that_need_them() {
-    play(async |simulation| {
-        assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
         let epoch = async || read_now(simulation, &mut simulation.client(), GATEWAYS[0], Duration::ZERO).await.epoch.0;
-        let first = epoch().await;
         sleep(10 * SECOND).await;
+        let first = epoch().await;
+        keep_reading_now(simulation, [Duration::ZERO; 3]).await;
         // An idle cluster seals one every second or so.
         let sealed = epoch().await - first;
-        assert!(sealed < 20, "{sealed} epochs");
+        assert!(sealed <= 4, "{sealed} epochs");
     });
 }
 
 #[test]
-fn reads_that_come_together_share_their_ticks() {
-    play(async |simulation| {
-        let read = async |_| read_now(simulation, &mut simulation.client(), GATEWAYS[0], Duration::ZERO).await.epoch;
-        let epochs = BTreeSet::from_iter(join_all((0..50).map(read)).await);
-        assert!(epochs.len() <= 3, "{epochs:?}");
-    });
-}
-
-#[test]
-fn an_epoch_has_one_time_beside_writes_and_through_an_election() {
+fn reads_of_now_go_on_beside_writes_and_through_an_election() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
         let disturb = async {
@@ -96,12 +71,12 @@ fn an_epoch_has_one_time_beside_writes_and_through_an_election() {
             }
             cluster.hold(&[leader], &[Frozen], 2 * SECOND).await;
         };
-        join(assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]), disturb).await;
+        join(keep_reading_now(simulation, [Duration::ZERO; 3]), disturb).await;
     });
 }
 
 #[test]
-fn an_epoch_has_one_time_and_each_gateway_its_own_though_clocks_disagree() {
+fn each_gateway_goes_by_its_own_clock() {
     for (of_members, of_gateways) in [(0, [0, 1, 2]), (1, [0, 0, 0]), (0, [1, 1, 1])] {
         play(async |simulation @ Simulation { cluster, .. }| {
             MEMBERS.iter().for_each(|&member| cluster.set_wall_clock_lead(member, of_members * HOUR));
@@ -111,9 +86,28 @@ fn an_epoch_has_one_time_and_each_gateway_its_own_though_clocks_disagree() {
                     client.write(GATEWAYS[0]).await.unwrap();
                 }
             };
-            join(assert_one_time_an_epoch(simulation, of_gateways.map(|hours| hours * HOUR)), write).await;
+            join(keep_reading_now(simulation, of_gateways.map(|hours| hours * HOUR)), write).await;
         });
     }
+}
+
+#[test]
+fn a_point_in_time_has_its_opening_for_now_at_every_gateway() {
+    play(async |Simulation { cluster, .. }| {
+        let opened = WallTime(7);
+        let open = async move |it: Gateway| {
+            it.create_index("shop", 1, Schema::default(), 5 * SECOND).await?;
+            it.open_pin("shop", opened, HOUR, 5 * SECOND).await
+        };
+        let pin = cluster.run_on(GATEWAYS[0], open).unwrap().await.unwrap().unwrap();
+        let options = ReadOptions { min_epoch: None, pin: Some(PinUse { pin, keep_alive: None }), timeout: SECOND };
+        for gateway in GATEWAYS {
+            sleep(5 * SECOND).await;
+            let read =
+                async move |it: Gateway| it.read(options, |reader: Reader| async move { Ok(reader.now()) }).await;
+            assert_eq!(cluster.run_on(gateway, read).unwrap().await.unwrap().unwrap().value, opened);
+        }
+    });
 }
 
 #[test]
@@ -134,32 +128,21 @@ fn a_read_is_answered_though_the_clock_was_set_back_after_its_arrival() {
         MEMBERS.iter().for_each(|&member| cluster.set_wall_clock_lead(member, HOUR));
         sleep(2 * SECOND).await;
         let options = ReadOptions { min_epoch: None, pin: None, timeout: SECOND };
-        let now = move |reader: Reader| async move { reader.asked_at(asked).now() };
+        let now = move |reader: Reader| async move { Ok(reader.asked_at(asked).now()) };
         let read = cluster.run_on(GATEWAYS[0], move |gateway| async move { gateway.read(options, now).await });
-        read.unwrap().await.unwrap().unwrap();
+        assert_eq!(read.unwrap().await.unwrap().unwrap().value, asked);
     });
 }
 
-/// A second answer at that epoch would have either another `now` or a false one.
 #[test]
-fn only_reads_of_now_are_refused_while_writes_are_stalled() {
+fn reads_of_now_go_on_while_writes_are_stalled() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let mut client = simulation.client();
         client.write(GATEWAYS[0]).await.unwrap();
         sleep(SECOND).await;
         let down = cluster.impose(&REPLICAS[1..], &[Down]);
         sleep(SECOND).await;
-        client.timeout = 10 * SECOND;
-        assert_eq!(client.read_now(GATEWAYS[0]).await.unwrap_err().kind, Unavailable);
-        let began = Instant::now();
-        assert_eq!(client.read_now(GATEWAYS[0]).await.unwrap_err().kind, Unavailable);
-        client.read(GATEWAYS[0]).await.unwrap();
-        let options = ReadOptions { min_epoch: None, pin: None, timeout: SECOND };
-        let today = |reader: Reader| async move { reader.by_now(|now| now.0 / 86_400_000) };
-        let read = cluster.run_on(GATEWAYS[0], move |gateway| async move { gateway.read(options, today).await });
-        assert_eq!(read.unwrap().await.unwrap().unwrap().value, 0);
-        assert!(began.elapsed() < SECOND / 10, "only the first waits for an epoch");
-
+        keep_reading_now(simulation, [Duration::ZERO; 3]).await;
         cluster.lift(down);
         client.write(GATEWAYS[0]).await.unwrap();
         sleep(SECOND / 2).await;
@@ -167,9 +150,7 @@ fn only_reads_of_now_are_refused_while_writes_are_stalled() {
     });
 }
 
-/// The guarantees let a search stop for 100 ms. See the journal of B7 for why one of `now` cannot keep to that.
 #[test]
-#[should_panic(expected = "it has waited out the election")]
 fn a_read_of_now_does_not_wait_for_an_election() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let mut client = simulation.client();
@@ -179,10 +160,10 @@ fn a_read_of_now_does_not_wait_for_an_election() {
         sleep(SECOND / 20).await;
         let began = Instant::now();
         client.read(GATEWAYS[0]).await.unwrap();
-        assert!(began.elapsed() < SECOND / 10, "the control has failed");
+        assert!(began.elapsed() < MAX_STOP, "the control has failed");
         let began = Instant::now();
         read_now(simulation, &mut client, GATEWAYS[0], Duration::ZERO).await;
-        assert!(began.elapsed() < SECOND / 10, "it has waited out the election");
+        assert!(began.elapsed() < MAX_STOP, "it has waited out the election");
     });
 }
 
@@ -191,13 +172,13 @@ fn now_is_not_ahead_of_the_gateways_clock_though_the_leaders_is() {
     for lead in [SECOND / 10, SECOND / 2] {
         play(async |simulation| {
             MEMBERS.iter().for_each(|&member| simulation.cluster.set_wall_clock_lead(member, lead));
-            assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
+            keep_reading_now(simulation, [Duration::ZERO; 3]).await;
         });
     }
 }
 
 #[test]
-fn the_minority_side_refuses_a_read_of_now_rather_than_give_it_an_old_one() {
+fn a_stale_answer_has_the_present_time_for_now() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let mut client = simulation.client();
         client.write(GATEWAYS[0]).await.unwrap();
@@ -206,8 +187,7 @@ fn the_minority_side_refuses_a_read_of_now_rather_than_give_it_an_old_one() {
         let _cut = cluster.impose(&zone, &Condition::apart_from(&cluster.shape.except(&zone)));
         sleep(SECOND / 2).await;
         for _ in 0..3 {
-            assert_eq!(client.read_now(GATEWAYS[0]).await.unwrap_err().kind, Unavailable);
-            assert!(client.read_in_session(GATEWAYS[0]).await.unwrap().stale);
+            assert!(read_now(simulation, &mut client, GATEWAYS[0], Duration::ZERO).await.stale);
         }
     });
 }
@@ -239,9 +219,8 @@ fn now_is_not_before_an_acknowledged_write_whatever_the_leaders_clock_says() {
     }
 }
 
-/// The leader takes a late tick for one from a clock that is behind.
 #[test]
-fn a_slow_tick_does_not_set_now_back_before_an_acknowledged_write() {
+fn a_slow_network_does_not_set_now_back_before_an_acknowledged_write() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let _slow = cluster.impose(&[GATEWAYS[1]], &[SlowNetwork(SECOND / 5)]);
         let [mut first, mut second] = [(); 2].map(|()| simulation.client());
@@ -252,93 +231,6 @@ fn a_slow_tick_does_not_set_now_back_before_an_acknowledged_write() {
                 write_and_read_now(simulation, &mut second, GATEWAYS[1], Duration::ZERO).await;
             };
             join(first.read_now(GATEWAYS[1]), write_and_read).await.0.unwrap();
-        }
-    });
-}
-
-#[test]
-fn no_gateway_starves_though_ticks_are_slow_and_others_write_by_clocks_that_are_a_little_ahead() {
-    for leads in [[0, 100, 200], [0, 140, 280], [900, 0, 450]] {
-        play(async |simulation @ Simulation { cluster, .. }| {
-            let _slow = cluster.impose(&MEMBERS, &[SlowNetwork(Duration::from_millis(15))]);
-            let use_gateway = async |(gateway, lead)| {
-                cluster.set_wall_clock_lead(gateway, Duration::from_millis(lead));
-                let [mut writer, mut reader] = [(); 2].map(|()| simulation.client());
-                reader.timeout = SECOND;
-                let end = Instant::now() + 3 * SECOND;
-                let write = async {
-                    while Instant::now() < end {
-                        writer.write(gateway).await.unwrap();
-                    }
-                };
-                let read = async {
-                    while Instant::now() < end {
-                        reader.read_now(gateway).await.unwrap();
-                    }
-                };
-                join(write, read).await;
-            };
-            join_all(GATEWAYS.into_iter().zip(leads).map(use_gateway)).await;
-        });
-    }
-}
-
-/// Dates a write by one gateway's clock, sends it through another, and asserts that the first's `now` is not earlier.
-async fn write_through(simulation: &Simulation, writer: usize, reader: usize, lead: Duration) {
-    let mut client = simulation.client();
-    client.timeout = 10 * SECOND;
-    let stamp = simulation.wall_time().0 + lead.as_millis() as i64;
-    client.write(writer).await.unwrap();
-    let now = client.read_now(reader).await.unwrap().value.0;
-    assert!(now >= stamp, "now is {} ms before a write that was acknowledged", stamp - now);
-}
-
-/// The first gateway's ticks cannot be moved past the writes of both of the others.
-#[test]
-fn now_is_not_before_a_write_of_a_gateway_whose_clock_lies_between_two_others() {
-    play(async |simulation @ Simulation { cluster, .. }| {
-        let leads = [0, 100, 200].map(Duration::from_millis);
-        MEMBERS.iter().for_each(|&member| cluster.set_wall_clock_lead(member, HOUR));
-        let keep_writing = async |(gateway, lead)| {
-            cluster.set_wall_clock_lead(gateway, lead);
-            for pause in 0..30 {
-                sleep(Duration::from_millis(pause)).await;
-                write_through(simulation, gateway, gateway, lead).await;
-            }
-        };
-        join_all(GATEWAYS.into_iter().zip(leads).cycle().take(6).map(keep_writing)).await;
-    });
-}
-
-/// A new leader has not seen the last writes arrive.
-#[test]
-fn now_is_not_before_a_write_that_an_earlier_leader_sealed() {
-    for lead in [100, 140, 400].map(Duration::from_millis) {
-        play(async |simulation @ Simulation { cluster, .. }| {
-            GATEWAYS.iter().for_each(|&gateway| cluster.set_wall_clock_lead(gateway, lead));
-            let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
-            let end = Instant::now() + 2 * SECOND;
-            let keep_writing = async |gateway| {
-                while Instant::now() < end {
-                    write_through(simulation, gateway, gateway, lead).await;
-                }
-            };
-            let depose = async {
-                sleep(SECOND / 2).await;
-                cluster.hold(&[leader], &[Down], SECOND).await;
-            };
-            join(join_all(GATEWAYS.map(keep_writing)), depose).await;
-        });
-    }
-}
-
-#[test]
-fn now_is_not_before_a_write_that_went_through_a_gateway_whose_clock_is_behind() {
-    play(async |simulation @ Simulation { cluster, .. }| {
-        let lead = Duration::from_millis(100);
-        cluster.set_wall_clock_lead(GATEWAYS[1], lead);
-        for _ in 0..8 {
-            write_through(simulation, GATEWAYS[0], GATEWAYS[1], lead).await;
         }
     });
 }

@@ -176,7 +176,7 @@ impl Sealer {
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
 
-            let time_of_day = Since((version >= ClusterVersion::V7).then_some(time_of_day));
+            let time_of_day = Since((version == ClusterVersion::V7).then_some(time_of_day));
             let seal = Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day, expiry: Since(expiry) };
 
             // The next epoch need not wait for this one's commit, so a task of its own sees it through.

@@ -1,7 +1,7 @@
-//! Chooses the time of day that is sealed with an epoch, and is its searches' `now`.
+//! Chooses the time of day that is sealed with an epoch of cluster version 7. No later epoch has one.
 //!
-//! It is the leader's, unless the first tick comes from a clock that disagrees. So a gateway's searches keep to its own
-//! clock, whoever else's is wrong.
+//! Only gateways of the last release use it, as their searches' `now`, and ask for *ticks*: epochs with a time that suits
+//! their clock. It is the leader's time, unless the first tick disagrees. Delete this when version 7 is no longer served.
 
 use crate::{Intent, MAX_LEAD_OF_TICK};
 use epochal_model::WallTime;

@@ -49,7 +49,7 @@ pub(crate) struct Seal {
     pub elapsed: Duration,
     pub horizon: Epoch,
     pub proposals: Vec<Proposal>,
-    /// By the leader's wall clock, or by that of a gateway which asked for a tick.
+    /// By the leader's wall clock, or by that of a gateway which asked for a tick. Only at version 7.
     pub time_of_day: Since<7, Option<WallTime>>,
     /// A majority of the members have confirmed that the pins whose deadline is before this may expire.
     pub expiry: Since<7, LogTime>,
@@ -79,7 +79,7 @@ pub(crate) struct State {
     repartitioning: Option<Repartitioning>,
     /// By idempotency key.
     receipts: Since<7, BTreeMap<u128, KeyReceipt>>,
-    /// What `now` means at each epoch from the horizon on.
+    /// Of the epochs of version 7 from the horizon on, for gateways of the last release.
     times_of_day: Since<7, BTreeMap<Epoch, WallTime>>,
     /// Only gateways read them. They are too large for the catalog, which every gateway gets at each change.
     attachments: Since<7, BTreeMap<Pin, Arc<str>>>,

@@ -107,20 +107,20 @@ fn now_stands_still_before_an_upgrade_is_finished_too() {
 }
 
 #[test]
-fn now_is_the_same_at_one_epoch_and_keeps_up_with_the_clock() {
+fn now_is_the_time_of_the_request_and_needs_no_new_epoch() {
     let server = Server::start();
     let client = server.client();
     load(&client, json!({"at": {"type": "date"}}), [json!({"at": 0})].into_iter());
     let clock = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as f64;
     let search = json!({"aggs": {"past": {"date_range": {"field": "at", "ranges": [{"to": "now"}]}}}});
     let mut times = std::collections::BTreeMap::new();
-    while times.len() < 5 {
+    crate::harness::wait_until("one epoch has been searched at two times", || {
         let sent = clock();
         let answer = client.post("/shop/_search?timeout=10m", search.clone()).ok();
         let now = answer["aggregations"]["past"]["buckets"][0]["to"].as_f64().unwrap();
         assert!((sent..=clock()).contains(&now), "{now} for a search that was sent at {sent}");
-        assert_eq!(*times.entry(answer["epoch"].as_u64().unwrap()).or_insert(now), now);
-    }
+        *times.entry(answer["epoch"].as_u64().unwrap()).or_insert(now) != now
+    });
 }
 
 fn check_that_now_stands_still(server: &Server) {

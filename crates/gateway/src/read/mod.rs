@@ -6,7 +6,6 @@
 //! An epoch is *collected* once the horizon has passed it, unless it is pinned. Replicas then refuse to answer at it.
 
 mod backup;
-pub mod clock;
 pub mod joint_fetch;
 mod metering;
 mod origin;
@@ -15,7 +14,6 @@ pub mod timeline;
 
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
-use crate::read::clock::Tick;
 use crate::read::metering::Replies;
 use crate::read::timeline::Timeline;
 use crate::relay::{FetchPage, READ_PATIENCE};
@@ -99,7 +97,7 @@ pub struct Reader {
     pub(crate) epoch: Epoch,
     catalog: Arc<Catalog>,
     kind: Kind,
-    asked: Option<WallTime>,
+    asked: WallTime,
     attempt: Arc<Attempt>,
 }
 
@@ -109,12 +107,8 @@ struct Attempt {
     account: Account,
     deadline: Deadline,
     timeline: Timeline,
-    /// Set when it has asked what `now` is, and the epoch's time of day will not do.
-    needs_tick: AtomicBool,
     /// Set when a replica says that the epoch has been collected.
     outlived: AtomicBool,
-    began: Instant,
-    time_of_day: Option<WallTime>,
 }
 
 /// What a read may spend, over all of its attempts.
@@ -122,6 +116,8 @@ struct Attempt {
 struct Resources<'a> {
     account: &'a Account,
     began: Instant,
+    /// The wall clock as it began.
+    now: WallTime,
     deadline: Instant,
 }
 
@@ -144,14 +140,6 @@ enum Kind {
 enum Void {
     Collected,
     WrongGuess,
-    NeedsTick,
-}
-
-/// What came of trying one epoch, for a read that has no point in time.
-enum Run<T> {
-    Done(Read<T>),
-    /// See [`clock`].
-    NeedsTickAfter(Epoch),
 }
 
 impl Gateway {
@@ -167,31 +155,18 @@ impl Gateway {
     /// Runs `body` at one epoch. The account is left charged for what was found.
     ///
     /// `body` must have no effect but its value. It may be dropped and run again: at a later epoch if the first was a
-    /// wrong guess or will not do for its `now`, or under a pin if it took so long that its epoch was collected.
+    /// wrong guess, or under a pin if it took so long that its epoch was collected.
     pub async fn read_for<T, F: Future<Output = Result<T, Error>> + Send>(
         &self,
         account: &Account,
         options: ReadOptions,
         body: impl Fn(Reader) -> F + Send + Sync,
     ) -> Result<Read<T>, Error> {
-        let deadline = deadline(options.timeout);
-        let resources = Resources { account, began: Instant::now(), deadline };
+        let resources @ Resources { deadline, .. } = self.resources(account, options.timeout);
         let read = async {
             match options.pin {
                 Some(pin) => self.read_pinned(pin, options.min_epoch, resources, &body).await,
-                None => {
-                    let mut run = self.read_newest(options.min_epoch, resources, &body).await?;
-                    loop {
-                        let tick = match run {
-                            Run::Done(read) => break Ok(read),
-                            Run::NeedsTickAfter(epoch) => self.0.tick(epoch, deadline).await?,
-                        };
-                        run = match tick.asked > resources.began {
-                            true => Box::pin(self.read_at(tick, resources, &body)).await?,
-                            false => Box::pin(self.read_newest(options.min_epoch, resources, &body)).await?,
-                        };
-                    }
-                }
+                None => self.read_newest(options.min_epoch, resources, &body).await,
             }
         };
         punctual::by(deadline, pin!(read)).await.unwrap_or_else(|| Err(self.no_answer(options)))
@@ -205,7 +180,7 @@ impl Gateway {
         timeout: Duration,
         body: impl Fn(Reader) -> F + Send + Sync,
     ) -> Result<Read<T>, Error> {
-        let resources = Resources { account, began: Instant::now(), deadline: deadline(timeout) };
+        let resources = self.resources(account, timeout);
         let read = async {
             let ticket = self.ticket()?;
             let view = self.0.watermarks.fresh().await?;
@@ -239,7 +214,7 @@ impl Gateway {
         min_epoch: Option<Epoch>,
         resources @ Resources { deadline, .. }: Resources<'_>,
         body: impl Fn(Reader) -> F,
-    ) -> Result<Run<T>, Error> {
+    ) -> Result<Read<T>, Error> {
         let watermarks = &self.0.watermarks;
         let mut ticket = self.ticket()?;
         let arrival = watermarks.arrive();
@@ -247,8 +222,7 @@ impl Gateway {
             watermarks.guess().filter(|guess| Some(guess.epoch) >= min_epoch && !ticket.is_in_backlog())
         {
             match self.run(ticket, resources, &guess, guess.epoch, Kind::Speculative(arrival), &body).await {
-                Ok(value) => return Ok(Run::Done(Read::fresh(guess.epoch, value?))),
-                Err(Void::NeedsTick) => return Ok(Run::NeedsTickAfter(guess.epoch)),
+                Ok(value) => return Ok(Read::fresh(guess.epoch, value?)),
                 Err(Void::Collected | Void::WrongGuess) => ticket = self.ticket()?,
             }
         }
@@ -264,33 +238,9 @@ impl Gateway {
             Ok(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
             Ok(value) => {
                 let expiry = stale.then(|| Expiry(view.expiry()));
-                Ok(Run::Done(Read { epoch: view.epoch, stale, expiry, value: value? }))
+                Ok(Read { epoch: view.epoch, stale, expiry, value: value? })
             }
-            Err(Void::NeedsTick) if stale => Err(crate::no_majority()),
-            Err(Void::NeedsTick) => Ok(Run::NeedsTickAfter(view.epoch)),
-            Err(Void::Collected | Void::WrongGuess) => self.read_under_own_pin(resources, body).await.map(Run::Done),
-        }
-    }
-
-    /// The tick must have been asked for after the read began. It is then as good as the newest epoch, which may have
-    /// its time of day from another clock.
-    async fn read_at<T, F: Future<Output = Result<T, Error>>>(
-        &self,
-        Tick { epoch, time_of_day, .. }: Tick,
-        resources: Resources<'_>,
-        body: impl Fn(Reader) -> F,
-    ) -> Result<Run<T>, Error> {
-        self.0.wait_until(time_of_day).await;
-        let ticket = self.ticket()?;
-        let mut view = self.0.watermarks.fresh().await?;
-        view.time_of_day = time_of_day;
-        if view.catalog.complete_from > epoch {
-            return Ok(Run::NeedsTickAfter(epoch));
-        }
-        match self.run(ticket, resources, &view, epoch, Kind::Newest { stale: false }, &body).await {
-            Ok(value) => Ok(Run::Done(Read::fresh(epoch, value?))),
-            Err(Void::NeedsTick) => Ok(Run::NeedsTickAfter(epoch)),
-            Err(Void::Collected | Void::WrongGuess) => self.read_under_own_pin(resources, body).await.map(Run::Done),
+            Err(Void::Collected | Void::WrongGuess) => self.read_under_own_pin(resources, body).await,
         }
     }
 
@@ -301,9 +251,7 @@ impl Gateway {
     ) -> Result<Read<T>, Error> {
         let pin = self.0.open_own_pin(deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
-        let mut view = self.0.watermarks.fresh().await?;
-        view.time_of_day = view.catalog.pin(pin).and_then(|info| info.opened.0);
-        self.0.wait_until(view.time_of_day).await;
+        let view = self.0.watermarks.fresh().await?;
         let run = self.run(self.ticket()?, resources, &view, pin.epoch, Kind::Newest { stale: false }, body);
         let value = run.await.map_err(|_| collected())??;
         Ok(Read::fresh(pin.epoch, value))
@@ -339,6 +287,10 @@ impl Gateway {
         Ok(Read::fresh(epoch, value))
     }
 
+    fn resources<'a>(&self, account: &'a Account, timeout: Duration) -> Resources<'a> {
+        Resources { account, began: Instant::now(), now: self.0.wall_time(), deadline: deadline(timeout) }
+    }
+
     fn ticket(&self) -> Result<Ticket, Error> {
         self.0.admission.enter(Work::Read)
     }
@@ -363,14 +315,11 @@ impl Gateway {
             account: resources.account.part(),
             deadline: Deadline::at(resources.deadline),
             timeline,
-            needs_tick: AtomicBool::new(false),
             outlived: AtomicBool::new(false),
-            began: resources.began,
-            time_of_day: view.time_of_day,
         });
         let gateway = self.0.clone();
         let catalog = view.catalog.clone();
-        let read = pin!(body(Reader { gateway, epoch, catalog, kind, asked: None, attempt: attempt.clone() }));
+        let read = pin!(body(Reader { gateway, epoch, catalog, kind, asked: resources.now, attempt: attempt.clone() }));
         let read = read.inspect(|_| attempt.turn.finish());
         let output = match kind {
             Kind::Speculative(arrival) => {
@@ -378,10 +327,7 @@ impl Gateway {
             }
             Kind::Newest { .. } | Kind::Pinned { .. } => read.await,
         };
-        if attempt.needs_tick.load(Relaxed) {
-            attempt.timeline.discard();
-            return Err(Void::NeedsTick);
-        } else if attempt.outlived.load(Relaxed) {
+        if attempt.outlived.load(Relaxed) {
             return Err(Void::Collected);
         }
         resources.account.absorb(&attempt.account);
@@ -429,35 +375,15 @@ impl Reader {
 
     /// The same, for a request that was made at this time.
     pub fn asked_at(self, time: WallTime) -> Reader {
-        Reader { asked: Some(time), ..self }
+        Reader { asked: time, ..self }
     }
 
-    /// What `now` means to it: when its point in time was opened, or else its epoch's time of day.
-    ///
-    /// It fails if that is from before the read was [asked](Self::asked_at), or has yet to come, and the read then starts
-    /// again at a new epoch. So call it only for a request that depends on it.
-    pub fn now(&self) -> Result<WallTime, Error> {
-        self.by_now(|now| now)
-    }
-
-    /// Something that follows from [`Self::now`]. If it is as coarse as `now/d`, an old epoch will mostly do.
-    pub fn by_now<T: PartialEq>(&self, derive: impl Fn(WallTime) -> T) -> Result<T, Error> {
-        let (began, present) = clock::then_and_now(self.attempt.began, || self.gateway.wall_time());
-        let asked = self.asked.unwrap_or(began);
-        match (self.kind, self.attempt.time_of_day) {
-            (Kind::Pinned { opened, .. }, _) => return Ok(derive(opened.unwrap_or(asked))),
-            (_, None) if self.cluster_version() < ClusterVersion::V7 => return Ok(derive(asked)),
-            (_, None) => {}
-            (_, Some(sealed)) => {
-                let derived = derive(sealed);
-                // If the clock has been set back, no tick could be as late as `asked`.
-                if (asked.0.min(began.0)..=present.0).contains(&sealed.0) || derived == derive(asked) {
-                    return Ok(derived);
-                }
-            }
+    /// What `now` means to it: when its point in time was opened, or else when it was [asked](Self::asked_at) for.
+    pub fn now(&self) -> WallTime {
+        match self.kind {
+            Kind::Pinned { opened: Some(opened), .. } => opened,
+            _ => self.asked,
         }
-        self.attempt.needs_tick.store(true, Relaxed);
-        Err(ErrorKind::Unavailable.because("the epoch is too old to tell the time"))
     }
 
     /// By whose rules it searches. A point in time from before an upgrade keeps the order of its pages.

@@ -4,7 +4,6 @@ use super::{FetchPage, ReadAllResults, ReadHeld, ReadView, StageAll};
 use crate::read::joint_fetch::{self, JointFetches};
 use crate::watermark::{View, Watermarks};
 use crate::write::staging::{Uploads, stage_all};
-use epochal_compat::Since;
 use epochal_coordinator::{Client, Incarnation, Watermark};
 use epochal_model::{Document, Epoch, Pool, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
@@ -72,7 +71,7 @@ impl Server {
     }
 
     async fn read_view(self: Arc<Self>, asker: ReadView) -> Option<Watermark> {
-        let View { epoch, sealed, time, time_of_day, catalog, .. } = self.watermarks().fresh().await.ok()?;
+        let View { epoch, sealed, time, catalog, .. } = self.watermarks().fresh().await.ok()?;
         Some(Watermark {
             epoch,
             sealed,
@@ -81,7 +80,7 @@ impl Server {
             catalog: Some(catalog).filter(|catalog| catalog.version > asker.catalog),
             announced: Default::default(),
             omitted: Default::default(),
-            times_of_day: Since(Vec::from_iter(time_of_day.map(|time| (epoch, time)))),
+            times_of_day: Default::default(),
             expired: self.watermarks().expired(),
         })
     }

@@ -18,7 +18,7 @@ use crate::{no_majority, status::ReadHealth, waves::Waves};
 use ages::Ages;
 use epochal_compat::Since;
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark};
-use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet, WallTime};
+use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
 use futures::future::{join, join_all};
@@ -85,8 +85,6 @@ struct Heard {
     /// The catalog and the roster cover every epoch up to this.
     sealed: Epoch,
     time: LogTime,
-    /// Those of the epochs from the last round's up to `sealed`.
-    times_of_day: BTreeMap<Epoch, WallTime>,
     catalog: Arc<Catalog>,
 }
 
@@ -101,7 +99,6 @@ impl Heard {
         newer.iter_mut().for_each(|catalog| Arc::make_mut(catalog).share_with(&known));
         let mut heard = heard.lock();
         heard.sealed = heard.sealed.max(watermark.sealed);
-        heard.times_of_day.extend(watermark.times_of_day.0.drain(..));
         if let Some(catalog) = newer.filter(|catalog| catalog.version > heard.catalog.version) {
             heard.catalog = catalog;
         }
@@ -122,8 +119,6 @@ enum Asker {
 pub(crate) struct View {
     pub epoch: Epoch,
     pub time: LogTime,
-    /// What `now` means at the epoch, unless that was sealed before version 7.
-    pub time_of_day: Option<WallTime>,
     pub catalog: Arc<Catalog>,
     /// The catalog has nothing from after this epoch.
     pub sealed: Epoch,
@@ -279,14 +274,13 @@ impl Watermarks {
                     self.latest.send_modify(|latest| latest.ticks += 1);
                 }
             };
-            let Heard { epoch, announced, sealed, time, times_of_day, catalog } = tokio::select! {
+            let Heard { epoch, announced, sealed, time, catalog } = tokio::select! {
                 biased;
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
             };
             self.ages.lock().confirmed.note(epoch, self.host.now());
-            self.heard.lock().times_of_day.retain(|&other, _| other >= epoch);
-            let view = View { epoch, time, time_of_day: times_of_day.get(&epoch).copied(), catalog, sealed, asked };
+            let view = View { epoch, time, catalog, sealed, asked };
             if recent.back().is_some_and(|last| last.epoch == epoch) {
                 recent.pop_back();
             }
@@ -301,8 +295,7 @@ impl Watermarks {
             self.observe_round(self.host.now() - asked);
             // The catalog covers what has been sealed, and no more.
             let guessed = epoch.max(announced.min(sealed));
-            let time_of_day = times_of_day.get(&guessed).copied();
-            let guess = (!self.wanted_notice().is_zero()).then(|| View { epoch: guessed, time_of_day, ..view.clone() });
+            let guess = (!self.wanted_notice().is_zero()).then(|| View { epoch: guessed, ..view.clone() });
             self.latest.send_replace(Latest { round, view: Some(view), guess, ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
 
