@@ -3,7 +3,7 @@
 
 Promised (23, 139): every result is the query on the whole collection at one epoch, and a cluster upgrades with its points in time.
 Cause: `Key::exists` (crates/dsl/src/query/flat.rs) has the new meaning whatever the cluster version.
-It shows only if PREVIOUS names a build of `de33e19`. CONTROL=1 names a key with a value.
+It shows only if PREVIOUS names the last release. CONTROL=1 names a key with a value.
 """
 from rig import *
 
