@@ -2,7 +2,9 @@
 
 use crate::cluster::{Cluster, Process};
 use crate::security::Credentials;
+use crate::status::Status;
 use anyhow::{Context, Result, anyhow, ensure};
+use epochal_compat::Supported;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -219,22 +221,14 @@ impl Gateways {
         self.clients.iter_mut().for_each(|client| client.is_restoring = true);
     }
 
-    /// Leaves out those of the last release, through which a restore would replace what clients have written.
-    pub fn keep_to_upgraded(&mut self) -> Result<()> {
-        // Any other misses the body of this request, and says so.
-        let is_outdated = |client: &Client| {
-            let client = Client { is_restoring: true, ..client.clone() };
-            let error = client.send::<IgnoredAny>("POST", "/_bulk?restoring", "").err()?;
-            error.downcast_ref().filter(|it: &&Refused| it.status == 400).map(Refused::is_of_outdated_gateway)
-        };
-        let answers = Vec::from_iter(self.clients.iter().map(is_outdated));
+    /// Fails for a cluster that is so old that a restore would replace what clients write meanwhile.
+    pub fn ensure_can_restore(&mut self) -> Result<()> {
+        let Status { cluster_version, .. } = self.ask("GET", "/_epochal/status", "")?;
         ensure!(
-            answers.contains(&Some(false)) || !answers.contains(&Some(true)),
-            "these gateways are of the last release, and would let this command replace what clients write meanwhile. \
-             Nothing was changed: give it an upgraded gateway, or use that release's own command"
+            cluster_version >= Supported::BUILD.oldest,
+            "the cluster is at version {cluster_version}, which this build does not serve. \
+             Nothing was changed: upgrade the cluster, or use its own release's command"
         );
-        let mut answers = answers.into_iter();
-        self.clients.retain(|_| answers.next() != Some(Some(true)));
         Ok(())
     }
 
@@ -273,7 +267,7 @@ impl Gateways {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            let is_final = |it: &Refused| !matches!(it.status, 421 | 429 | 502..=504) && !it.is_of_outdated_gateway();
+            let is_final = |it: &Refused| !matches!(it.status, 421 | 429 | 502..=504);
             if error.downcast_ref().is_some_and(is_final) {
                 return Err(error);
             }
@@ -320,11 +314,6 @@ pub fn segment(name: &str) -> String {
 }
 
 impl Refused {
-    /// It would ignore the header of a restore's bulk, so that has a parameter too.
-    fn is_of_outdated_gateway(&self) -> bool {
-        self.status == 400 && self.reason == "request contains unrecognized parameter: [restoring]"
-    }
-
     pub fn new(status: u16, answer: &[u8]) -> Refused {
         let json: serde_json::Value = serde_json::from_slice(answer).unwrap_or_default();
         let reason = json["error"]["reason"].as_str().map_or(String::from_utf8_lossy(answer), Into::into);

@@ -8,9 +8,7 @@
 
 use crate::client::{Gateways, Refused, new_key, segment};
 use anyhow::{Context, Result, ensure};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Alias, AliasChange};
-use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Map, Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,17 +17,12 @@ use std::time::{Duration, SystemTime};
 
 /// How much sooner than a deletion may be forgotten the last bulk must leave.
 const MARGIN: Duration = Duration::from_secs(60 * 60);
-/// Version 6 keeps a deletion for a minute more.
-const TIME_AT_VERSION_6: Duration = Duration::from_secs(10 * 60);
-/// A gateway may send writes on their way by a catalog that is so old.
-const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct FillOptions {
-    // Gains a restore or a copy of any length before the upgrade to cluster version 7 is finished, in one write for each
-    // document. Off, since it would undo clients' deletes. Give it when the index has no such clients. See
-    // journal/bugs/t-a-long-copy-undid-deletes.md.
-    /// Promise that no client deletes documents meanwhile. Only a cluster whose upgrade is unfinished needs this
+    // Gains a restore or a copy that takes longer than the week for which deletions are kept. Off, since that would undo
+    // clients' deletes. Give it when the index has no such clients. See journal/bugs/t-a-long-copy-undid-deletes.md.
+    /// Promise that no client deletes documents meanwhile, so that this may take more than a week
     #[arg(long)]
     no_deletes_meanwhile: bool,
 }
@@ -37,39 +30,21 @@ pub struct FillOptions {
 /// How a command keeps from bringing back what clients delete.
 #[derive(Clone, Copy)]
 pub struct Sparing {
-    /// Version 6 lets a document pass a deletion of a lower version. So it is created with the lowest, and given its own afterwards.
-    pub numbers_later: bool,
     /// Unlike an `Instant`, this counts the time for which the machine sleeps.
     until: Option<SystemTime>,
 }
 
 impl Sparing {
-    fn begin(cluster_version: ClusterVersion, options: &FillOptions) -> Result<Sparing> {
-        if options.no_deletes_meanwhile {
-            return Ok(Sparing { numbers_later: false, until: None });
-        }
-        let is_old = cluster_version < ClusterVersion::V7;
-        if is_old {
-            writeln!(
-                stderr(),
-                "Note: until the cluster's upgrade is finished, this stops after ten minutes, and leaves out any document that \
-                 was deleted there lately. If no client deletes meanwhile, add --no-deletes-meanwhile"
-            )?;
-        }
-        let time = if is_old { TIME_AT_VERSION_6 } else { Alias::DELETIONS_KEPT - MARGIN };
-        Ok(Sparing { numbers_later: is_old, until: Some(SystemTime::now() + time) })
+    fn begin(options: &FillOptions) -> Sparing {
+        Sparing { until: (!options.no_deletes_meanwhile).then(|| SystemTime::now() + Alias::DELETIONS_KEPT - MARGIN) }
     }
 
     /// Fails once the cluster may have forgotten a deletion from the time of the command.
     pub fn ensure_in_time(&self) -> Result<()> {
         ensure!(
             self.until.is_none_or(|until| SystemTime::now() < until),
-            "the cluster is about to forget what clients have deleted meanwhile, so no more is written. {}",
-            if self.numbers_later {
-                "Finish its upgrade, or add --no-deletes-meanwhile"
-            } else {
-                "Add --no-deletes-meanwhile"
-            }
+            "the cluster is about to forget what clients have deleted meanwhile, so no more is written. \
+             Add --no-deletes-meanwhile"
         );
         Ok(())
     }
@@ -107,7 +82,6 @@ pub struct Maker {
     randoms: Vec<u64>,
     made: u16,
     sparing: Sparing,
-    cluster_version: ClusterVersion,
 }
 
 impl Maker {
@@ -117,13 +91,7 @@ impl Maker {
         options: &FillOptions,
         job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>,
     ) -> Result<T> {
-        #[derive(Deserialize)]
-        struct Status {
-            cluster_version: ClusterVersion,
-        }
-        let Status { cluster_version } = gateways.ask("GET", "/_epochal/status", "")?;
-        let sparing = Sparing::begin(cluster_version, options)?;
-        let mut maker = Maker { randoms: Vec::new(), made: 0, sparing, cluster_version };
+        let mut maker = Maker { randoms: Vec::new(), made: 0, sparing: Sparing::begin(options) };
         job(gateways, &mut maker).inspect_err(|_| {
             for &random in &maker.randoms {
                 let path = format!("/*/_alias/{}*", Alias::prefix_of_restore(random));
@@ -161,13 +129,9 @@ impl Maker {
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
         match gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes()) {
-            // Cluster version 6 does not remember the key, so that may have been an earlier attempt.
             Err(error) if error.downcast_ref().is_some_and(is_taken) => {
-                if !gateways.has_index(&own.alias)? {
-                    let reason =
-                        format!("somebody else may have just made an index called {name}, so it is left alone");
-                    return Err(error.context(reason));
-                }
+                let reason = format!("somebody else may have just made an index called {name}, so it is left alone");
+                return Err(error.context(reason));
             }
             created => drop(created?),
         }
@@ -187,10 +151,6 @@ impl Maker {
         let alias = self.new_alias_marked(Rules::Own, true)?;
         let add = json!({"actions": [{"add": {"index": index, "alias": alias}}]});
         gateways.ask::<Value>("POST", "/_aliases", &add.to_string())?;
-        if self.cluster_version < ClusterVersion::V7 {
-            // It is then for the gateways to act on the alias, so each must have heard of it.
-            std::thread::sleep(MAX_STALENESS);
-        }
         let own = self.index(name, alias);
         let done = job(gateways, &own)?;
         match gateways.ask::<Value>("DELETE", &format!("/*/_alias/{}", own.alias), "") {
@@ -204,7 +164,7 @@ impl Maker {
     }
 
     /// Gives an index a new alias, so that no attempt at an earlier request can be applied any more. A key would not do
-    /// for that: it expires long before a large restore ends, and cluster version 6 keeps none for a change.
+    /// for that: it expires long before a large restore ends.
     pub fn fence(&mut self, gateways: &mut Gateways, own: &mut OwnIndex, rules: Rules) -> Result<()> {
         let alias = self.new_alias(rules)?;
         let actions =
@@ -269,7 +229,7 @@ pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Va
     let taken = BTreeSet::from_iter(present.into_keys().filter(|index| names.contains(index)));
     let mut portions = Vec::new();
     for &(index, aliases) in indexes {
-        // A gateway of the last release shows those of other restores.
+        // A backup from cluster version 6 may have those of other restores.
         let left = aliases.iter().filter(|(alias, _)| !Alias::is_of_a_restore(alias));
         let mut left = left.filter(|(alias, _)| !taken.contains(*alias)).peekable();
         loop {
@@ -324,7 +284,7 @@ impl TakenNames {
 fn add_aliases(gateways: &mut Gateways, portions: &[Portion]) -> Result<()> {
     let body = json!({"actions": Vec::from_iter(portions.iter().flat_map(|portion| &portion.actions))});
     match gateways.insist("POST", "/_aliases", Some(&new_key()?), body.to_string().as_bytes()) {
-        // At cluster version 6, a retry is not told that an earlier attempt has removed them.
+        // The refusal does not say which index is gone.
         Err(error) if is_not_found(&error) => portions.iter().try_for_each(|it| it.ensure_is_done(gateways)),
         added => added.map(drop),
     }
@@ -380,7 +340,7 @@ pub fn deleted(index: &str) -> String {
 
 #[test]
 fn nothing_is_sent_once_deletions_may_have_been_forgotten() {
-    let until = |time| Sparing { numbers_later: true, until: Some(time) };
+    let until = |time| Sparing { until: Some(time) };
     assert!(until(SystemTime::now() + MARGIN).ensure_in_time().is_ok());
     assert!(until(SystemTime::now() - MARGIN).ensure_in_time().is_err());
 }

@@ -46,7 +46,7 @@ pub fn run(Options { from, check, target, fill }: &Options) -> Result<()> {
         earlier_mappings.values_mut().chain([&mut definition["mappings"]]).for_each(mend_null_values);
     }
     let mut gateways = target.connect()?;
-    gateways.keep_to_upgraded()?;
+    gateways.ensure_can_restore()?;
     gateways.begin_restoring();
     ensure_epochs_grow(&mut gateways, &manifest)?;
     ensure_names_are_free(&mut gateways, &manifest)?;

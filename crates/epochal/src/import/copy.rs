@@ -79,7 +79,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     let mut gateways = options.target.connect()?;
     let style = ProgressStyle::with_template("Copying {wide_bar} {human_pos}/{human_len} documents, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
-    gateways.keep_to_upgraded()?;
+    gateways.ensure_can_restore()?;
     let exists = gateways.has_index(index)?;
     if exists {
         ensure_has_its_rules(&mut gateways, index)?;

@@ -72,17 +72,6 @@ impl Action {
         action
     }
 
-    /// The same, with a version that is above that of no deletion which a client did not number itself.
-    pub fn with_lowest_version(&self) -> Action {
-        let version = self.version.map(|version| version.min(1));
-        Action { version, version_type: version.and(Some("external")), ..self.clone() }
-    }
-
-    /// Whether [`Action::with_lowest_version`] leaves its version to be given.
-    pub fn has_higher_version(&self) -> bool {
-        self.version > Some(1)
-    }
-
     /// Has it replace a document whatever that one's version is. False if it would already.
     pub fn drop_version(&mut self) -> bool {
         self.version_type = None;

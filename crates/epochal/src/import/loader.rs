@@ -11,14 +11,14 @@ use super::line::{self, Action, Line, Reading};
 use super::records::{Place, Record, Records};
 use crate::client::{Gateways, Refused, new_key, segment};
 use crate::own_index::{OwnIndex, deleted, destination};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{Write, stderr, stdout};
-use std::mem::{replace, take};
+use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Mutex, MutexGuard};
@@ -67,16 +67,6 @@ struct Document {
     source: Vec<u8>,
     /// See [`KnownFields::news_in`].
     new_fields: Option<Vec<Field>>,
-    step: Step,
-}
-
-/// See [`Sparing::numbers_later`](crate::own_index::Sparing::numbers_later).
-#[derive(Clone, Copy, PartialEq)]
-enum Step {
-    First,
-    /// It has just been created with the lowest version, and has this `_seq_no`.
-    Unnumbered(u64),
-    Numbering,
 }
 
 #[derive(Deserialize)]
@@ -109,7 +99,6 @@ struct Item {
 struct Outcome {
     result: Option<String>,
     error: Option<Cause>,
-    _seq_no: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -284,13 +273,7 @@ impl<'a> Loader<'a> {
             match fault.map_or_else(parse, Err) {
                 Ok(Line::Document { action, source }) => {
                     let new_fields = news_in(&source);
-                    return Ok(Some(Document {
-                        place,
-                        action,
-                        source: source.into_owned(),
-                        new_fields,
-                        step: Step::First,
-                    }));
+                    return Ok(Some(Document { place, action, source: source.into_owned(), new_fields }));
                 }
                 Ok(Line::BulkAction) => bail!("{place} is an action of `_bulk`; post such a file to /_bulk"),
                 Ok(Line::Skipped) => {}
@@ -308,31 +291,18 @@ impl<'a> Loader<'a> {
         if !(self.is_of_backup && matches!(self.reading, Reading::Restore(_))) {
             self.refuse_twins(gateways, &mut documents)?;
         }
-        let mut unnumbered = self.deliver_all(gateways, documents)?;
-        for document in &mut unnumbered {
-            if let Step::Unnumbered(seq_no) = replace(&mut document.step, Step::Numbering) {
-                document.action = document.action.in_place_of(seq_no, 1);
-            }
-        }
-        self.deliver_all(gateways, unnumbered)?;
-        self.progress.set_message(format!(", {} documents in {}", HumanCount(self.loaded()), self.index));
-        Ok(())
-    }
-
-    /// Gives back those that are [`Step::Unnumbered`].
-    fn deliver_all(&self, gateways: &mut Gateways, mut documents: Vec<Document>) -> Result<Vec<Document>> {
-        let mut unnumbered = Vec::new();
         let mut at_once = documents.len();
         while !documents.is_empty() {
             let later = documents.split_off(at_once.min(documents.len()));
             let sent = documents.len();
-            documents = self.deliver(gateways, documents, &mut unnumbered)?;
+            documents = self.deliver(gateways, documents)?;
             if documents.len() == sent {
                 at_once = sent.div_ceil(2);
             }
             documents.extend(later);
         }
-        Ok(unnumbered)
+        self.progress.set_message(format!(", {} documents in {}", HumanCount(self.loaded()), self.index));
+        Ok(())
     }
 
     /// OpenSearch can hold two documents with one id, if their routings differ. The cluster refuses the second, unless
@@ -360,13 +330,8 @@ impl<'a> Loader<'a> {
     }
 
     /// Gives back those that are to be sent again, in their order. None is given back twice for going alone.
-    fn deliver(
-        &self,
-        gateways: &mut Gateways,
-        mut documents: Vec<Document>,
-        unnumbered: &mut Vec<Document>,
-    ) -> Result<Vec<Document>> {
-        let causes = self.send(gateways, &self.path_of_bulks(), &mut documents)?;
+    fn deliver(&self, gateways: &mut Gateways, documents: Vec<Document>) -> Result<Vec<Document>> {
+        let causes = self.send(gateways, &self.path_of_bulks(), &documents)?;
         let is_alone = documents.len() == 1;
         let mut again = Vec::new();
         // A later line with the id of one that goes again must still win, so it goes again too.
@@ -393,15 +358,12 @@ impl<'a> Loader<'a> {
                 }
                 // What a client has written first would conflict again, and these tries go one at a time.
                 Some(cause) if cause.may_be_of_bulk() || self.is_of_backup && !cause.is_conflict() => {
-                    // A gateway of an earlier release has no path for restoring, which says nothing of the document.
-                    self.try_alone(gateways, &mut document)?.map(|last| if last.is_of_request { cause } else { last })
+                    // A refusal of the whole request says less of the document.
+                    self.try_alone(gateways, &document)?.map(|last| if last.is_of_request { cause } else { last })
                 }
                 cause => cause,
             };
-            match document.step {
-                Step::Unnumbered(_) => unnumbered.push(document),
-                _ => self.settle(&document, cause),
-            }
+            self.settle(&document, cause);
         }
         Ok(again)
     }
@@ -419,11 +381,11 @@ impl<'a> Loader<'a> {
         }
     }
 
-    fn try_alone(&self, gateways: &mut Gateways, document: &mut Document) -> Result<Option<Cause>> {
+    fn try_alone(&self, gateways: &mut Gateways, document: &Document) -> Result<Option<Cause>> {
         let path =
             if self.is_of_backup { format!("/_epochal/restore/{}", segment(self.index)) } else { self.path_of_bulks() };
         let _turn = self.last_try.lock().expect("a lane does not panic");
-        Ok(self.send(gateways, &path, std::slice::from_mut(document))?.remove(0))
+        Ok(self.send(gateways, &path, std::slice::from_ref(document))?.remove(0))
     }
 
     fn only_creates(&self) -> bool {
@@ -431,32 +393,14 @@ impl<'a> Loader<'a> {
     }
 
     fn path_of_bulks(&self) -> String {
-        // A gateway of the last release would take a restore's actions for what they say, but refuses the parameter.
+        // With the parameter, a bulk that has lost its header on the way is refused, and replaces nothing.
         format!("/{}/_bulk{}", segment(self.index), if self.only_creates() { "?restoring" } else { "" })
     }
 
     /// Tells of each document why it failed, if it did.
-    fn send(&self, gateways: &mut Gateways, path: &str, documents: &mut [Document]) -> Result<Vec<Option<Cause>>> {
-        let is_lowered =
-            |it: &Document| it.step == Step::First && self.own.is_some_and(|own| own.sparing.numbers_later);
-        let action = |it: &Document| if is_lowered(it) { it.action.with_lowest_version() } else { it.action.clone() };
-        let items = Vec::from_iter(documents.iter().map(|it| (action(it), &it.source[..])));
-        let outcomes = self.post(gateways, path, &items)?;
-        let mut causes = Vec::new();
-        for (document, Outcome { mut error, _seq_no, .. }) in documents.iter_mut().zip(outcomes) {
-            match &mut error {
-                _ if !is_lowered(document) => {}
-                None if document.action.has_higher_version() => {
-                    document.step = Step::Unnumbered(_seq_no.context("a document was given no _seq_no")?);
-                }
-                // It would name a version that is not the document's.
-                Some(cause) if cause.is_conflict() && cause.reason.contains("the one provided") => {
-                    cause.reason = "version conflict, the document already exists, or was deleted lately".into();
-                }
-                _ => {}
-            }
-            causes.push(error);
-        }
+    fn send(&self, gateways: &mut Gateways, path: &str, documents: &[Document]) -> Result<Vec<Option<Cause>>> {
+        let items = Vec::from_iter(documents.iter().map(|it| (it.action.clone(), &it.source[..])));
+        let mut causes = Vec::from_iter(self.post(gateways, path, &items)?.into_iter().map(|outcome| outcome.error));
         let is_conflict = |cause: &Option<Cause>| cause.as_ref().is_some_and(Cause::is_conflict);
         let conflicts = Vec::from_iter(documents.iter().zip(&mut causes).filter(|(_, cause)| is_conflict(cause)));
         if let Some(last_epoch) = self.last_epoch.filter(|_| !conflicts.is_empty()) {
@@ -525,10 +469,7 @@ impl<'a> Loader<'a> {
             Err(error) => {
                 let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
                 let cause = || Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true };
-                return Ok(documents
-                    .iter()
-                    .map(|_| Outcome { result: None, error: Some(cause()), _seq_no: None })
-                    .collect());
+                return Ok(documents.iter().map(|_| Outcome { result: None, error: Some(cause()) }).collect());
             }
         };
         let Answer { items } = serde_json::from_slice(&answer)?;

@@ -33,7 +33,7 @@ fn listing(number: u64) -> Value {
 #[test]
 fn a_directory_of_each_version_is_searched_written_to_and_upgraded() {
     assert!(Supported::BUILD.oldest <= last_release(), "the last release cannot be upgraded from");
-    for version in (Supported::BUILD.oldest.0..=last_release().0).map(ClusterVersion) {
+    for version in (Supported::WHILE_RAISING.oldest.0..=last_release().0).map(ClusterVersion) {
         search_write_and_upgrade(&fixture(version), version);
     }
 }
@@ -48,7 +48,7 @@ fn search_write_and_upgrade(directory: &Path, version: ClusterVersion) {
     let mut server = Server::start_from(directory);
     let client = server.client();
     let cluster_version = || client.get("/_epochal/status").ok()["cluster_version"].take();
-    assert_eq!(cluster_version(), version.0);
+    assert_eq!(cluster_version(), version.max(Supported::BUILD.oldest).0);
     let red_prices = || {
         let search = json!({"query": {"match": {"title": "red"}}, "sort": ["price"], "size": 500});
         let found = client.post("/current/_search", search).ok();

@@ -300,11 +300,10 @@ fn a_copy_or_a_restore_that_lacks_a_document_fails_and_gives_no_aliases() {
 
 #[test]
 fn documents_alone_spare_one_that_a_client_updates_to_what_it_is() {
-    update_twice_during_a_copy(ClusterVersion::V6, ["updated", "updated"]);
-    update_twice_during_a_copy(ClusterVersion::V7, ["updated", "noop"]);
+    [ClusterVersion::V7, ClusterVersion::NEWEST].into_iter().for_each(update_twice_during_a_copy);
 }
 
-fn update_twice_during_a_copy(version: ClusterVersion, expected: [&str; 2]) {
+fn update_twice_during_a_copy(version: ClusterVersion) {
     let servers = [Server::start(), Server::start_at(version)];
     let [source, target] = servers.each_ref().map(Server::client);
     source.put("/shop/_doc/1", json!({"price": 2})).ok();
@@ -321,48 +320,9 @@ fn update_twice_during_a_copy(version: ClusterVersion, expected: [&str; 2]) {
     let output = through(&target, write, |url| copy(&source.url, &Client::new(url), &["shop", "--documents-only"]));
     assert_eq!(target.get("/shop/_source/1").ok(), json!({"price": 1}));
     assert!(complaint(output).contains("left out: 1"));
-    assert_eq!(results.into_inner().unwrap(), expected);
+    assert_eq!(results.into_inner().unwrap(), ["updated", "noop"]);
     assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
     assert_eq!(update(2), "noop");
-}
-
-#[test]
-#[should_panic(expected = "it has not kept its version")]
-fn before_an_upgrade_is_finished_a_document_gets_its_version_although_a_client_patches_it_as_it_arrives() {
-    let patch = |target: &Client| drop(target.post("/shop/_update/1", json!({"doc": {"price": 51}})).ok());
-    let (_server, target) = restore_at_version_6(patch);
-    let document = target.get("/shop/_doc/1").ok();
-    assert_eq!(document["_source"], json!({"price": 51, "size": 7}));
-    assert_eq!(document["_version"], 50, "it has not kept its version");
-}
-
-#[test]
-fn before_an_upgrade_is_finished_a_restore_gives_no_older_write_of_a_feed_its_own_version() {
-    let feed = |target: &Client, version: u32| {
-        target.put(&format!("/shop/_doc/1?version={version}&version_type=external"), json!({"price": version}))
-    };
-    let (_server, target) = restore_at_version_6(|target| drop(feed(target, 10)));
-    feed(&target, 50);
-    assert_eq!(target.get("/shop/_source/1").ok()["price"], 50);
-}
-
-/// Restores a document of version 50, which takes two bulks, and lets a client write between those.
-fn restore_at_version_6(write: impl Fn(&Client) + Sync) -> (Server, Client) {
-    let (original, server) = (Server::start(), Server::start_at(ClusterVersion::V6));
-    let (source, target) = (original.client(), server.client());
-    let dir = tempfile::tempdir().unwrap();
-    source.put("/shop/_doc/1?version=50&version_type=external", json!({"price": 50, "size": 7})).ok();
-    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
-    let bulks = AtomicUsize::new(0);
-    let between = |path: &str| {
-        if path.starts_with("/shop/_bulk") && bulks.fetch_add(1, Relaxed) == 1 {
-            write(&target);
-        }
-        Fate::Pass
-    };
-    let restore = |url: &str| epochal().arg("restore").arg(dir.path()).args(["--url", url]).output().unwrap();
-    stdout(through(&target, between, restore));
-    (server, target)
 }
 
 #[test]
@@ -389,19 +349,6 @@ fn documents_alone_go_to_no_index_that_takes_the_name_meanwhile() {
 
     assert!(complaint(copy_while(&|| drop(target.delete("/other").ok()))).contains("was deleted meanwhile"));
     assert_eq!(target.get("/live").status, 404);
-}
-
-#[test]
-fn before_an_upgrade_is_finished_a_copy_passes_an_earlier_deletion_only_if_told_that_there_is_no_later() {
-    let servers = [Server::start(), Server::start_at(ClusterVersion::V6)];
-    let [source, target] = servers.each_ref().map(Server::client);
-    source.put("/shop/_doc/1?version=5&version_type=external", json!({"price": 1})).ok();
-    target.put("/shop/_doc/1", json!({"price": 0})).ok();
-    target.delete("/shop/_doc/1").ok();
-    let complaint = complaint(copy(&source.url, &target, &["shop", "--documents-only"]));
-    assert!(complaint.contains("was deleted lately") && complaint.contains("--no-deletes-meanwhile"), "{complaint}");
-    stdout(copy(&source.url, &target, &["shop", "--documents-only", "--no-deletes-meanwhile"]));
-    assert_eq!(target.get("/shop/_doc/1").ok()["_version"], 5);
 }
 
 #[test]
@@ -723,7 +670,7 @@ fn a_copy_brings_back_what_was_deleted_before_it_began_and_nothing_that_was_dele
 
 #[test]
 fn documents_alone_replace_nothing_that_a_client_writes_meanwhile() {
-    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
         let servers = [Server::start(), Server::start_at(version)];
         let [source, target] = servers.each_ref().map(Server::client);
         let versioned = |id: &str, number: u64| format!("/shop/_doc/{id}?version={number}&version_type=external");

@@ -8,8 +8,6 @@ use std::sync::mpsc::Sender;
 
 pub enum Fate {
     Pass,
-    /// The gateway is like one of the last release, which knows nothing of restores.
-    PassAsBefore,
     /// The gateway never hears of the request.
     Refuse(u16),
     /// Likewise, but the command gets a 200 with this body.
@@ -52,15 +50,13 @@ fn relay(mut stream: TcpStream, gateway: &Client, decide: &impl Fn(&str) -> Fate
     let mut gateway = gateway.clone();
     let fate = decide(path);
     for name in ["idempotency-key", "epochal-restoring"] {
-        let is_known = !(matches!(fate, Fate::PassAsBefore) && name.starts_with("epochal"));
-        if let Some(value) = header(&format!("{name}: ")).filter(|_| is_known) {
+        if let Some(value) = header(&format!("{name}: ")) {
             gateway = gateway.with_header(name, value);
         }
     }
     let forward = || gateway.send(method, path, &body);
     let (status, text) = match fate {
-        Fate::PassAsBefore if path.starts_with("/_epochal/restore/") => (400, String::new()),
-        Fate::Pass | Fate::PassAsBefore => {
+        Fate::Pass => {
             let Reply { status, text, .. } = forward();
             (status, text)
         }

@@ -466,25 +466,6 @@ fn the_deepest_template_and_the_largest_null_value_are_restored() {
 }
 
 #[test]
-fn an_empty_number_of_version_6_is_restored_as_it_would_be_written_now() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V6);
-    let client = server.client();
-    client.put("/shop", json!({"mappings": {"properties": {"n": {"type": "long", "null_value": 7}}}})).ok();
-    client.put("/shop/_doc/1", json!({"n": ""})).ok();
-    server.upgrade();
-    let client = server.client();
-    let sevens = || client.get("/shop/_count?q=n:7").ok()["count"].take();
-    assert_eq!(sevens(), 0);
-
-    let dir = tempfile::tempdir().unwrap();
-    run("backup", dir.path(), &client);
-    delete_all(&client);
-    run("restore", dir.path(), &client);
-    let restored = client.get("/shop/_doc/1").ok();
-    assert_eq!((sevens(), &restored["_source"], &restored["_version"]), (json!(1), &json!({"n": ""}), &json!(1)));
-}
-
-#[test]
 fn a_null_value_that_an_earlier_release_rounded_out_of_its_range_is_restored() {
     let server = Server::start();
     let client = server.client();

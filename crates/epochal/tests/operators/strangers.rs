@@ -62,7 +62,7 @@ fn a_restore_replaces_nothing_that_a_client_writes_meanwhile() {
 
 #[test]
 fn a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile() {
-    [ClusterVersion::V6, ClusterVersion::V7].into_iter().for_each(delete_during_each_command);
+    [ClusterVersion::V7, ClusterVersion::NEWEST].into_iter().for_each(delete_during_each_command);
 }
 
 fn delete_during_each_command(version: ClusterVersion) {
@@ -350,7 +350,7 @@ fn a_restore_or_a_copy_changes_nothing_in_an_index_that_takes_the_name_of_its_ow
         }
         Fate::Pass
     };
-    before_each_request(ClusterVersion::V7, replace, |client, has_succeeded| {
+    before_each_request(ClusterVersion::NEWEST, replace, |client, has_succeeded| {
         assert_eq!(client.get("/shop").ok(), *theirs.lock().unwrap());
         assert_eq!((&client.get("/shop/_count").ok()["count"], has_succeeded), (&json!(0), false));
     });
@@ -358,7 +358,7 @@ fn a_restore_or_a_copy_changes_nothing_in_an_index_that_takes_the_name_of_its_ow
 
 #[test]
 fn a_new_field_that_a_client_writes_during_a_restore_or_a_copy_is_found_or_refused() {
-    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
         let is_taken = AtomicBool::new(false);
         let write = |client: &Client, is_due| {
             if is_due {
@@ -390,7 +390,7 @@ fn a_restore_or_a_copy_undoes_no_rule_that_a_client_sets_meanwhile() {
         }
         Fate::Pass
     };
-    before_each_request(ClusterVersion::V7, make_strict, |client, has_succeeded| {
+    before_each_request(ClusterVersion::NEWEST, make_strict, |client, has_succeeded| {
         let is_strict = client.get("/shop/_mapping").ok()["shop"]["mappings"]["dynamic"] == "strict";
         assert_eq!((is_strict, has_succeeded), (is_taken.load(Relaxed), true));
     });
@@ -434,7 +434,7 @@ fn a_restore_or_a_copy_lets_clients_write_what_needs_no_rule_of_the_index() {
 #[test]
 fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_finished() {
     let lose = |_: &Client, is_due| if is_due { Fate::HangUp } else { Fate::Pass };
-    before_each_request(ClusterVersion::V6, lose, |client, has_succeeded| {
+    before_each_request(ClusterVersion::V7, lose, |client, has_succeeded| {
         assert!(has_succeeded);
         assert_is_restored(client);
     });
@@ -444,7 +444,7 @@ fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_fini
 /// is held up until the template has been deleted.
 #[test]
 fn a_request_of_a_restore_that_arrives_after_its_retry_undoes_nothing() {
-    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
         let servers = [Server::start(), Server::start_at(version)];
         let [source, target] = servers.each_ref().map(Server::client);
         let dir = tempfile::tempdir().unwrap();
@@ -473,26 +473,23 @@ fn a_request_of_a_restore_that_arrives_after_its_retry_undoes_nothing() {
         assert_eq!(target.get("/shop/_mapping").ok(), source.get("/shop/_mapping").ok());
         assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
 
-        if version >= ClusterVersion::V7 {
-            target.delete("/_index_template/logs").ok();
-            template.1.try_recv().unwrap()().ok();
-            target.get("/_index_template/logs").expect(404);
-        }
+        target.delete("/_index_template/logs").ok();
+        template.1.try_recv().unwrap()().ok();
+        target.get("/_index_template/logs").expect(404);
     }
 }
 
 #[test]
-fn a_gateway_of_the_last_release_lets_no_restore_replace_a_clients_write() {
+fn a_restore_or_a_copy_replaces_no_write_of_a_client_at_any_moment() {
     // All of them, since the request that is due may be a bulk with any.
     let documents = ["1", "2?routing=r", "3"].map(|path| (path, AtomicBool::new(false)));
     let write = |client: &Client, is_due| {
         for (path, is_written) in documents.iter().filter(|_| is_due) {
             is_written.store(client.put(&format!("/shop/_doc/{path}"), json!({"price": 2})).status < 300, Relaxed);
         }
-        // One address may stand for several gateways.
-        if is_due { Fate::PassAsBefore } else { Fate::Pass }
+        Fate::Pass
     };
-    before_each_request(ClusterVersion::V6, write, |client, _| {
+    before_each_request(ClusterVersion::V7, write, |client, _| {
         for (path, is_written) in &documents {
             let price = if is_written.load(Relaxed) { 2 } else { 1 };
             assert_eq!(client.get(&format!("/shop/_source/{path}")).ok(), json!({"price": price}));
@@ -502,25 +499,21 @@ fn a_gateway_of_the_last_release_lets_no_restore_replace_a_clients_write() {
 }
 
 #[test]
-fn a_restore_or_a_copy_needs_an_upgraded_gateway_and_keeps_to_that() {
-    let servers = [Server::start(), Server::start_at(ClusterVersion::V6)];
+fn a_restore_or_a_copy_changes_nothing_in_a_cluster_of_version_6() {
+    let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
     let dir = tempfile::tempdir().unwrap();
-    source.put("/shop/_doc/1?version=5&version_type=external", json!({"price": 1})).ok();
+    source.put("/shop/_doc/1", json!({"price": 1})).ok();
     stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    let mut status = target.get("/_epochal/status").ok();
+    status["cluster_version"] = json!(6);
+    let as_old =
+        |path: &str| if path.starts_with("/_epochal/status") { Fate::Answer(status.to_string()) } else { Fate::Pass };
     let from = format!("{}/shop", source.url);
     for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
-        let bulks = AtomicUsize::new(0);
-        let count = |path: &str| {
-            bulks.fetch_add(path.starts_with("/shop/_bulk").into(), Relaxed);
-            Fate::PassAsBefore
-        };
-        let run = |urls: &str| epochal().args(command).args(["--url", urls]).output().unwrap();
-        assert!(complaint(through(&target, count, run)).contains("upgraded gateway"));
-        assert_eq!(target.get("/shop").status, 404);
-        stdout(through(&target, count, |old| run(&format!("{old},{}", target.url))));
-        assert_eq!((&target.get("/shop/_doc/1").ok()["_version"], bulks.into_inner()), (&json!(5), 0));
-        target.delete("/shop").ok();
+        let run = |url: &str| epochal().args(command).args(["--url", url]).output().unwrap();
+        assert!(complaint(through(&target, as_old, run)).contains("the cluster is at version 6"));
+        target.get("/shop").expect(404);
     }
 }
 
@@ -543,27 +536,6 @@ fn the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it() {
     assert_eq!(client.get("/_alias/~~~*").ok(), json!({"shop": {"aliases": {&alias: {}}}}));
 }
 
-/// A gateway of the last release tries patterns on it as on any alias.
-#[test]
-fn the_alias_of_a_restore_has_nothing_that_a_pattern_for_other_indexes_would_fit() {
-    let server = Server::start();
-    let client = server.client();
-    let dir = tempfile::tempdir().unwrap();
-    let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
-    client.put("/shop/_doc/1", json!({})).ok();
-    stdout(run("backup", &client.url));
-    client.delete("/shop").ok();
-
-    let counted = Mutex::new(Vec::new());
-    let note = |path: &str| {
-        counted.lock().unwrap().extend(path.split_once("/_count").map(|(alias, _)| alias.to_string()));
-        Fate::Pass
-    };
-    stdout(through(&client, note, |url| run("restore", url)));
-    let alias = counted.into_inner().unwrap().remove(0);
-    assert!(!alias.contains(|it: char| it.is_alphanumeric() || "-_.".contains(it)), "{alias}");
-}
-
 #[test]
 fn a_restore_or_a_copy_that_loses_its_alias_before_an_upgrade_is_finished_is_complete_or_fails() {
     let remove = |client: &Client, is_due| {
@@ -572,7 +544,7 @@ fn a_restore_or_a_copy_that_loses_its_alias_before_an_upgrade_is_finished_is_com
         }
         Fate::Pass
     };
-    before_each_request(ClusterVersion::V6, remove, |client, has_succeeded| {
+    before_each_request(ClusterVersion::V7, remove, |client, has_succeeded| {
         assert_eq!(client.get("/_alias/~~~*").ok(), json!({}));
         assert_eq!(client.get("/_cat/indices?h=index").text.trim(), "shop");
         if has_succeeded {
@@ -597,7 +569,7 @@ fn an_order_that_one_cluster_has_not_taken_is_not_given_to_another() {
 
 #[test]
 fn an_order_that_is_held_up_before_its_gateway_undoes_no_later_one() {
-    for version in [ClusterVersion::V6, ClusterVersion::V7] {
+    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
         let server = Server::start_at(version);
         let client = server.client();
         let set =
