@@ -40,6 +40,33 @@ fn log(cluster: &Cluster, name: &str) -> String {
     fs::read_to_string(cluster.dir.path().join(format!("logs/{name}.log"))).unwrap()
 }
 
+/// A scroll in a random order that has no seed, which gateways of both builds must agree on.
+struct Shuffle {
+    page: Value,
+    seen: Vec<u64>,
+}
+
+impl Shuffle {
+    const DOCUMENTS: u64 = 5 * 3 * NODES as u64;
+
+    fn begin(client: &Client) -> Shuffle {
+        let lines = (0..Shuffle::DOCUMENTS).flat_map(|number| [json!({"index": {}}), json!({"n": number})]);
+        assert_eq!(client.post_lines("/cards/_bulk", lines).ok()["errors"], false);
+        let search = json!({"query": {"function_score": {"random_score": {}}}, "size": 5});
+        Shuffle { page: client.post("/cards/_search?scroll=1h", search).ok(), seen: Vec::new() }
+    }
+
+    /// Takes a page from each gateway. That makes a third of the documents.
+    fn go_on(&mut self, clients: &[Client]) {
+        for client in clients {
+            let hits = self.page["hits"]["hits"].as_array().unwrap();
+            self.seen.extend(hits.iter().map(|hit| hit["_source"]["n"].as_u64().unwrap()));
+            self.page =
+                client.post("/_search/scroll", json!({"scroll": "1h", "scroll_id": self.page["_scroll_id"]})).ok();
+        }
+    }
+}
+
 #[test]
 fn a_cluster_is_upgraded_node_by_node_without_a_failed_request() {
     let cluster = Cluster::unstarted();
@@ -55,6 +82,7 @@ fn a_cluster_is_upgraded_node_by_node_without_a_failed_request() {
     let keyed = |client: &Client| client.with_header("Idempotency-Key", "once").post("/notes/_doc", json!({})).ok();
     let hits = pinned(&clients[0]);
     let note = keyed(&clients[0]);
+    let mut shuffle = Shuffle::begin(&clients[0]);
     assert_eq!(versions(&clients[0]), json!([OLD, null]));
 
     // Two of the three members have the new build, and then one of them goes back, onto what that has written.
@@ -63,9 +91,11 @@ fn a_cluster_is_upgraded_node_by_node_without_a_failed_request() {
     assert_eq!(versions(&clients[1]), json!([OLD, NEW]));
     assert!(stdout(cluster.run(&["status"])).contains("the old build is still on"));
     assert_refused(cluster.run(&["nodes", "finish-upgrade"]), "not every node supports");
+    shuffle.go_on(&clients);
 
     [4, 5, 0].into_iter().for_each(|node| install(epochal(), &cluster, &ledger, node));
     assert!(stdout(cluster.run(&["status"])).contains("every node is ready"));
+    shuffle.go_on(&clients);
     under_load(&ledger, &clients, || {
         assert_eq!(stdout(cluster.run(&["nodes", "finish-upgrade"])), format!("the cluster is at version {NEW}\n"));
         wait_until("every node knows", || clients.iter().all(|client| versions(client) == json!([NEW, null])));
@@ -77,6 +107,9 @@ fn a_cluster_is_upgraded_node_by_node_without_a_failed_request() {
         ledger.verify(client);
         assert_eq!((&pinned(client), &keyed(client)["_id"]), (&hits, &note["_id"]));
     }
+    shuffle.go_on(&clients);
+    shuffle.seen.sort();
+    assert_eq!(shuffle.seen, Vec::from_iter(0..Shuffle::DOCUMENTS));
     for node in cluster.nodes() {
         // A replica that had applied an epoch differently, or misread a file, would have been mended in silence.
         let log = log(&cluster, &node.name);
