@@ -9,9 +9,7 @@ mod line;
 mod loader;
 mod records;
 mod remote;
-mod rows;
 mod survey;
-mod table;
 
 pub use file::text_of;
 pub use line::Reading;
@@ -29,22 +27,13 @@ const TRIAL_RECORDS: u64 = 100;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The index to load into. If a file meets none, it is made, and its mapping guessed
+    /// The index to load into. If a file meets none, it is made, and its types chosen from the whole file
     #[arg(required_unless_present = "from")]
     index: Option<String>,
-    /// NDJSON, a JSON array or CSV, gzipped or not, or - for standard input. A document may have an _id, or be
+    /// NDJSON, a JSON array, CSV or TSV, gzipped or not, or - for standard input. A document may have an _id, or be
     /// wrapped as {"_id": ..., "_source": DOCUMENT}
     #[arg(required_unless_present = "from")]
     file: Option<PathBuf>,
-    /// [default: csv for a .csv or .tsv file, json if it begins with a bracket, and otherwise ndjson]
-    #[arg(long)]
-    format: Option<file::Format>,
-    /// What separates the cells of CSV [default: whichever of , ; | and tab the first row has most of]
-    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
-    delimiter: Option<u8>,
-    /// Take each document's id from this field of it [default: its _id, or else a new one]
-    #[arg(long, value_name = "FIELD")]
-    id_field: Option<String>,
     // Gains the good documents of a file that begins with bad ones. Off, since such a start mostly means a wrong format
     // or mapping. Give it when you know that it does not. There is no gain to measure. The entry on imports is
     // journal/operations/backups.md, which does not discuss this flag.
@@ -53,6 +42,8 @@ pub struct Options {
     keep_going: bool,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    reading: file::FileOptions,
     #[command(flatten)]
     copy: copy::CopyOptions,
 }
@@ -75,14 +66,6 @@ impl Options {
             "the first {TRIAL_RECORDS} documents all failed; --keep-going tries the others too"
         );
         loader.load(records)
-    }
-}
-
-fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
-    match text.as_bytes() {
-        br"\t" => Ok(b'\t'),
-        &[byte] => Ok(byte),
-        _ => Err(r"it must be one ASCII character, or \t"),
     }
 }
 

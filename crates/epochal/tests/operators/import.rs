@@ -418,8 +418,9 @@ fn a_cell_keeps_its_spelling_in_a_keyword_however_that_is_mapped() {
 fn a_fraction_is_not_cut_off_because_the_first_rows_had_none() {
     let server = Server::start();
     let csv = format!("price\n{}10.0\n9.99\n", "10\n".repeat(1000));
-    let complaint = complaint(import(&server.client().url, csv, &["--format", "csv"]));
-    assert!(complaint.starts_with("line 1003: its [price] has a fraction"), "{complaint}");
+    stdout(import(&server.client().url, csv, &["--format", "csv"]));
+    let count = |price| server.client().get(&format!("/shop/_count?q=price:{price}")).ok()["count"].take();
+    assert_eq!(["9", "9.99", "10"].map(count), [0, 1, 1001]);
 }
 
 #[test]
@@ -427,6 +428,7 @@ fn a_later_import_does_not_cut_off_the_fraction_that_the_first_refused() {
     let server = Server::start();
     let client = server.client();
     let all = format!("price\n{}9.99\n", "10\n".repeat(1000));
+    stdout(import(&client.url, "price\n10\n", &["--format", "csv"]));
     for csv in [&all, &all, "price\n9.99\n"] {
         assert!(complaint(import(&client.url, csv, &["--format", "csv"])).contains("its [price] has a fraction"));
     }
@@ -446,7 +448,8 @@ fn a_fraction_that_is_sent_as_a_string_is_not_cut_off_either() {
         (&by_template, "name,price\nlamp,9.99\nlamp,8\n", &["--id-field", "price"], 1),
         (&mapped, "name,price\nlamp,9007199254740993.5\nlamp,8\n", &[], 1),
         (&by_template, &late, &[], 1002),
-        (&by_template, "name,price\nlamp,n/a\nlamp,9.99\nlamp,8\n", &[], 1),
+        (&by_template, "name,price\nlamp,n/a\nlamp,9.99\nlamp,8\n", &[], 2),
+        (&by_template, "name,price\nlamp,ask\nlamp,9.99\nlamp,8\n", &[], 1),
     ] {
         client.put("/shop", json!({"mappings": mappings})).ok();
         let complaint = complaint(import(&client.url, csv, &[&["--format", "csv"], options].concat()));

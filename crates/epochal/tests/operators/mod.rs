@@ -3,6 +3,7 @@
 mod backup;
 mod formats;
 mod import;
+mod import_types;
 mod large_documents;
 mod lost_disks;
 mod observe;

@@ -1,0 +1,62 @@
+//! Writes a cell of a table as a value of JSON.
+
+use super::date::{self, DateOrder};
+use super::number::{DecimalMark, Number};
+use anyhow::{Context, Result, bail, ensure};
+use std::io::Write;
+
+/// How the cells of a column become values.
+#[derive(Clone)]
+pub enum Conversion {
+    /// Only here is a mark such as `n/a` a value too.
+    Text,
+    Boolean,
+    Number {
+        mark: DecimalMark,
+        /// The one unit or currency that a number may have, and loses.
+        unit: String,
+        must_be_whole: bool,
+        /// It is the id too.
+        keeps_spelling: bool,
+    },
+    Date(DateOrder),
+    /// A date, whose field says how it is spelled.
+    OwnFormat,
+}
+
+impl Conversion {
+    /// The error goes on from the column's name.
+    pub fn write(&self, cell: &str, json: &mut Vec<u8>) -> Result<()> {
+        let bare = cell.trim();
+        match self {
+            Conversion::Text | Conversion::OwnFormat => serde_json::to_writer(json, cell)?,
+            Conversion::Boolean => match &*bare.to_ascii_lowercase() {
+                "true" | "t" | "yes" | "y" | "1" => json.extend(b"true"),
+                "false" | "f" | "no" | "n" | "0" => json.extend(b"false"),
+                _ => bail!("is neither true nor false: {bare:.64}"),
+            },
+            Conversion::Number { mark, unit, must_be_whole, keeps_spelling } => {
+                let number = Number::parse(bare, *mark).filter(|it| it.unit.is_empty() || it.unit == unit);
+                let number = number.with_context(|| format!("is not a number: {bare:.64}"))?;
+                ensure!(
+                    !(*must_be_whole && number.has_fraction()),
+                    "has a fraction, which its field of whole numbers would cut off; create the index first, with a \
+                     float, or give --cut-fractions"
+                );
+                match must_be_whole.then(|| number.to_whole()).flatten() {
+                    _ if *keeps_spelling => serde_json::to_writer(json, cell)?,
+                    Some(whole) => write!(json, "{whole}")?,
+                    None => json.extend(number.to_json().as_bytes()),
+                }
+            }
+            Conversion::Date(_) if date::is_iso(bare) => serde_json::to_writer(json, bare)?,
+            Conversion::Date(order) => {
+                // The field would take it for milliseconds, and so for the first minutes of 1970.
+                let is_serial = date::may_be_serial(bare);
+                ensure!(!is_serial, "is a spreadsheet's number for a day, {bare}; format that column as dates");
+                serde_json::to_writer(json, date::parse(bare, *order).as_ref().map_or(bare, |it| &it.iso))?;
+            }
+        }
+        Ok(())
+    }
+}

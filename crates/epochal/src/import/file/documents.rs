@@ -1,0 +1,146 @@
+//! Profiles the fields of documents that are JSON already.
+
+use super::mapping::{Mapping, Slot};
+use super::profile::Profile;
+use super::types::Contents;
+use crate::import::line::{self, Line, Reading};
+use crate::import::records::{Place, Record, Records};
+use anyhow::{Result, bail};
+use memchr::memmem::Finder;
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use std::fmt;
+
+/// Far more than a mapping can have. A file may have any number of keys, and the further ones are not looked at.
+const MAX_FIELDS: usize = 10_000;
+const MAX_PATH_BYTES: usize = 1024;
+
+/// Bad documents are passed over. They are reported when they are loaded.
+pub fn profile(records: &mut dyn Records, mapping: &Mapping) -> Result<Contents> {
+    let mut fields = Fields { mapping, numbers: Default::default(), profiles: Vec::new(), path: String::new() };
+    let (mut text, mut is_first, wrapper) = (Vec::new(), true, Finder::new(r#""_source""#));
+    while let Some(Record { place, fault }) = records.next(&mut text)? {
+        let mut walk = |source: &[u8]| {
+            fields.path.clear();
+            let walk = Walk { fields: &mut fields, place: &place };
+            let _ = serde_json::Deserializer::from_slice(source).deserialize_map(walk);
+        };
+        // Most lines are bare documents, which are not worth parsing twice.
+        let may_be_more = std::mem::take(&mut is_first) || wrapper.find(&text).is_some();
+        match may_be_more.then(|| line::parse(text.trim_ascii(), Reading::Import(None), true)) {
+            _ if fault.is_some() => {}
+            None => walk(&text),
+            Some(Ok(Line::Document { source, .. })) => walk(&source),
+            Some(Ok(Line::BulkAction)) => bail!("{place} is an action of `_bulk`; post such a file to /_bulk"),
+            Some(_) => {}
+        }
+        text.clear();
+    }
+    Ok(Contents { fields: fields.profiles, delimiter: None })
+}
+
+struct Fields<'a> {
+    mapping: &'a Mapping,
+    /// Where each path's profile is.
+    numbers: foldhash::HashMap<String, usize>,
+    profiles: Vec<(String, Profile)>,
+    /// Of the value that is being read, with a dot before each key.
+    path: String,
+}
+
+impl Fields<'_> {
+    fn present(&mut self) -> Option<&mut Profile> {
+        let path = &self.path[1..];
+        if let Some(&number) = self.numbers.get(path) {
+            return Some(&mut self.profiles[number].1);
+        }
+        if self.profiles.len() == MAX_FIELDS || path.len() > MAX_PATH_BYTES || self.mapping.slot(path) == Slot::Closed {
+            return None;
+        }
+        self.numbers.insert(path.into(), self.profiles.len());
+        self.profiles.push((path.into(), Profile::default()));
+        self.profiles.last_mut().map(|(_, profile)| profile)
+    }
+}
+
+/// Visits the value at the present path.
+struct Walk<'a, 'b> {
+    fields: &'a mut Fields<'b>,
+    place: &'a Place,
+}
+
+impl Walk<'_, '_> {
+    fn add<E>(self, add: impl FnOnce(&mut Profile, &Place)) -> Result<(), E> {
+        if let Some(profile) = self.fields.present() {
+            add(profile, self.place);
+        }
+        Ok(())
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Walk<'_, '_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<(), D::Error> {
+        json.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Walk<'_, '_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("any JSON")
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<(), E> {
+        self.add(|_, _| {})
+    }
+
+    fn visit_bool<E: Error>(self, is_so: bool) -> Result<(), E> {
+        self.add(|profile, place| profile.add_text(if is_so { "true" } else { "false" }, place, &[]))
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<(), E> {
+        self.add(|profile, place| profile.add_number(&number.into(), place))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<(), E> {
+        self.add(|profile, place| profile.add_number(&number.into(), place))
+    }
+
+    fn visit_f64<E: Error>(self, number: f64) -> Result<(), E> {
+        let number = serde_json::Number::from_f64(number).ok_or_else(|| E::custom("it is not finite"))?;
+        self.add(|profile, place| profile.add_number(&number, place))
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
+        self.add(|profile, place| {
+            if text.is_empty() {
+                return profile.empty_strings.note_if(true, &text, place);
+            }
+            profile.strings.note_if(true, &text, place);
+            profile.add_text(text, place, &[]);
+        })
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
+        while items.next_element_seed(Walk { fields: self.fields, place: self.place })?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
+        #[derive(serde::Deserialize)]
+        struct Key<'a>(#[serde(borrow)] std::borrow::Cow<'a, str>);
+
+        let parent = self.fields.path.len();
+        while let Some(Key(key)) = members.next_key()? {
+            self.fields.path.extend([".", &key]);
+            match &*self.fields.path {
+                "._id" => _ = members.next_value::<IgnoredAny>()?,
+                _ => members.next_value_seed(Walk { fields: self.fields, place: self.place })?,
+            }
+            self.fields.path.truncate(parent);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Finds how a table is laid out, from its first rows: what separates its cells, and which row names its columns.
+
+use super::FileOptions;
+use super::date::{self, DateOrder};
+use super::number::{DecimalMark, Number, is_currency};
+use super::rows::{Dialect, Quoting, Row, Rows};
+use anyhow::{Context, Result, bail, ensure};
+use std::cmp::Reverse;
+use std::io::Read;
+
+const HEAD_BYTES: u64 = 4 << 20;
+const HEAD_ROWS: usize = 200;
+/// Where two fit alike, the later wins, since it is the rarer inside a cell.
+const DELIMITERS: [u8; 4] = *b"|,;\t";
+
+pub struct Layout {
+    pub dialect: Dialect,
+    /// Its line is 0 if there is none.
+    pub header: Row,
+    /// By place. Empty for a column that has none, and `None` for one that is to be left out.
+    pub names: Vec<Option<String>>,
+    /// How many rows stand above the header.
+    pub titles: usize,
+    /// What a row may have. They differ where the header or the other rows end in a separator.
+    widths: [usize; 3],
+}
+
+impl Layout {
+    pub fn find(text: impl Read, options: &FileOptions) -> Result<Layout> {
+        let mut head = Vec::new();
+        text.take(HEAD_BYTES).read_to_end(&mut head)?;
+        let announced = announced_delimiter(&head);
+        let first_line = options.header_line.unwrap_or(1 + u64::from(announced.is_some()));
+        let rows_by = |delimiter| {
+            // A doubt about quotes is raised later, when all rows are read.
+            let rows = |quoting| first_rows(&head, Dialect { delimiter, quoting }, first_line);
+            rows(options.quoting).or_else(|_| rows(Some(Quoting::None))).unwrap_or_default()
+        };
+        let likeliest = || DELIMITERS.into_iter().map(|it| (fitness(&rows_by(it)), it)).max_by_key(|it| it.0);
+        let likeliest = || likeliest().filter(|(fitness, _)| fitness.is_some()).map(|(_, delimiter)| delimiter);
+        let delimiter = options.delimiter.or(announced).or_else(likeliest).unwrap_or(b',');
+
+        let rows = rows_by(delimiter);
+        let titles = if options.header_line.is_some() { 0 } else { count_titles(&rows) };
+        let header = rows.get(titles).filter(|_| first_line > 0).cloned().unwrap_or_default();
+        if let Some(fault) = header.fault {
+            bail!("line {} should name the columns, but {fault}", header.line);
+        }
+        match (options.header_line, header.filled().find(|(_, cell)| is_value(cell))) {
+            (Some(line), _) => ensure!(header.line == line, "--header-line is {line}, but no row begins there"),
+            (None, Some((_, value))) => bail!(
+                "line {} should name the columns, but has {:?}. Give --header-line with the line that does, or \
+                 --header-line 0 and a --column NUMBER=NAME for each",
+                header.line,
+                String::from_utf8_lossy(value)
+            ),
+            (None, None) => {}
+        }
+        let usual_width = usual_width(rows.iter().filter(|row| row.line > header.line));
+        let width = if header.line == 0 { usual_width } else { header.width() };
+        let names = names(&header, width, options)?;
+        let named = names.iter().rposition(|name| name.as_deref() != Some("")).map_or(0, |last| last + 1);
+        let dialect = Dialect { delimiter, quoting: options.quoting };
+        Ok(Layout { dialect, header, names, titles, widths: [named, width, usual_width.max(named)] })
+    }
+
+    /// Why a row's cells cannot be given to the columns.
+    pub fn fault(&self, row: &Row) -> Option<String> {
+        let (width, expected) = (row.width(), self.names.len());
+        let fits = self.widths.contains(&width) && (expected..width).all(|place| row.cell(place).is_empty());
+        let misfit = || (!fits).then(|| format!("it has {width} cells, where the table has {expected} columns"));
+        row.fault.map(String::from).or_else(misfit)
+    }
+}
+
+pub fn decode(cell: &[u8], line: u64) -> Result<&str> {
+    str::from_utf8(cell).ok().with_context(|| {
+        format!("line {line} is not UTF-8. Save the file as UTF-8, or give its encoding, as in --encoding windows-1252")
+    })
+}
+
+fn names(header: &Row, width: usize, options: &FileOptions) -> Result<Vec<Option<String>>> {
+    let name = |place| Ok(Some(decode(header.cell(place), header.line)?.trim().to_owned()));
+    let mut names = (0..width).map(name).collect::<Result<Vec<_>>>()?;
+    for (number, name) in &options.column {
+        ensure!(number.get() <= width, "--column names column {number}, but there are only {width}");
+        names[number.get() - 1] = Some(name.clone()).filter(|name| !name.is_empty());
+    }
+    Ok(names)
+}
+
+/// A first line such as `sep=;` is meant for Excel.
+fn announced_delimiter(head: &[u8]) -> Option<u8> {
+    let line = head.split(|byte| b"\r\n".contains(byte)).next()?.to_ascii_lowercase();
+    line.strip_prefix(b"\"").unwrap_or(&line).strip_prefix(b"sep=")?.first().copied()
+}
+
+fn first_rows(head: &[u8], dialect: Dialect, first_line: u64) -> Result<Vec<Row>> {
+    let (mut rows, mut row, mut first) = (Rows::new(head, dialect), Row::default(), Vec::new());
+    while first.len() < HEAD_ROWS && rows.read(&mut row)? {
+        first.extend((row.line >= first_line).then(|| row.clone()));
+    }
+    Ok(first)
+}
+
+/// Of two that are as common, the greater, since titles are narrower than their table.
+fn usual_width<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> usize {
+    let widths = rows.map(Row::width).filter(|&width| width > 0);
+    widths.clone().max_by_key(|&width| (widths.clone().filter(|&it| it == width).count(), width)).unwrap_or(0)
+}
+
+/// How well a delimiter has cut some rows, if it gives the header several cells.
+fn fitness(rows: &[Row]) -> Option<(usize, Reverse<usize>, usize)> {
+    let titles = count_titles(rows);
+    let header = rows.get(titles).filter(|header| header.width() > 1)?;
+    let usual_width = usual_width(rows[titles..].iter()).max(header.width());
+    let fitting = rows[titles..].iter().filter(|row| [header.width(), usual_width].contains(&row.width()));
+    Some((fitting.count(), Reverse(titles), header.width()))
+}
+
+/// Counts the rows above the header, such as a title or the date of an export. They fill fewer cells than it does.
+fn count_titles(rows: &[Row]) -> usize {
+    let usual_width = usual_width(rows[rows.len() / 2..].iter());
+    let usual = rows.iter().filter(|row| row.width() == usual_width);
+    let fullest = usual.map(|row| row.filled().count()).max().unwrap_or(0);
+    let is_title = |(row, next): &(&Row, &Row)| {
+        let filled = row.filled().count();
+        let is_remark = row.cell(0).starts_with(b"#") || row.cell(0).ends_with(b":");
+        let stands_apart = next.line > row.line + 1 && row.width() < next.width();
+        let is_odd = 2 * filled <= fullest || is_remark || stands_apart || row.filled().any(|(_, it)| is_value(it));
+        row.fault.is_none() && filled < fullest && is_odd
+    };
+    let titles = rows.iter().zip(rows.iter().skip(1)).take_while(is_title).count();
+    // If data comes next, the last of them was a header with gaps.
+    let is_data = |row: &Row| row.width() == rows[titles - 1].width() && row.filled().any(|(_, it)| is_value(it));
+    titles - usize::from(titles > 0 && is_data(&rows[titles]))
+}
+
+/// Whether it is a number or a date. A year is neither, since it often names a column.
+pub fn is_value(cell: &[u8]) -> bool {
+    let text = str::from_utf8(cell).unwrap_or_default();
+    let is_number = |mark| Number::parse(text, mark).is_some_and(|it| it.unit.is_empty() || is_currency(it.unit));
+    let is_date = |order| date::parse(text, order).is_some();
+    !matches!(text.parse(), Ok(1990..2100))
+        && ([DecimalMark::Point, DecimalMark::Comma].into_iter().any(is_number)
+            || [DateOrder::Dmy, DateOrder::Mdy].into_iter().any(is_date))
+}

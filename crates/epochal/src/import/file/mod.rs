@@ -1,0 +1,133 @@
+//! Imports a file, which it reads twice.
+//!
+//! A field's type is fixed for good by the first write, so the first reading writes nothing: it makes a [`profile`] of
+//! each field, from which [`types`] chooses. If anything is in doubt, the import ends there. Otherwise the new fields are
+//! added to the [`mapping`], and the second reading sends the documents.
+
+mod cell;
+mod date;
+mod documents;
+mod input;
+mod layout;
+mod mapping;
+mod number;
+mod options;
+mod profile;
+mod rows;
+mod table;
+#[cfg(test)]
+mod tests;
+mod types;
+
+pub use input::text_of;
+pub use options::FileOptions;
+
+use super::loader::Loader;
+use super::records::{Items, Lines, Records};
+use super::{Options, Reading, progress_bar};
+use anyhow::{Context, Result};
+use indicatif::ProgressBar;
+use input::{Format, Input};
+use layout::Layout;
+use mapping::Mapping;
+use std::io::{BufRead, Write, stderr, stdout};
+use std::path::Path;
+use table::Table;
+use types::Choice;
+
+pub fn import(options: &Options, index: &str, path: &Path) -> Result<()> {
+    let reading = &options.reading;
+    let mut gateways = options.target.connect()?;
+    let input = Input::open(path, reading.encoding)?;
+    let mapping = Mapping::read(&mut gateways, index)?;
+    let is_of_backup = crate::backup::holds(path);
+    // An index that was made for a backup's files takes them as the original did.
+    let plan = match is_of_backup && mapping.exists {
+        true => Plan { format: Format::Ndjson, layout: None, choices: Vec::new() },
+        false => Plan::make(&input, path, &mapping, reading)
+            .with_context(|| format!("nothing was imported from {}", path.display()))?,
+    };
+    if reading.dry_run {
+        return plan.show(&mut stdout());
+    }
+    let new_fields = Vec::from_iter(plan.choices.iter().filter_map(|it| Some((it.name.as_str(), it.to_map?))));
+    mapping::add_fields(&mut gateways, index, &new_fields)?;
+
+    let progress = progress_bar("Importing", Some(input.bytes()?))?;
+    let loader = Loader::new(&gateways, index, Reading::Import(reading.id_field.as_deref()), &progress);
+    let loader = if is_of_backup { loader.of_backup() } else { loader };
+    let finished = options.load(&loader, &mut *plan.records(input.text(&progress)?, reading)?);
+    progress.finish_and_clear();
+    if finished.is_ok() {
+        plan.show(&mut stderr())?;
+    }
+    report(&loader, index, mapping.exists)?;
+    finished.with_context(|| format!("{} was not imported to its end", path.display()))?;
+    loader.ensure_none_refused()
+}
+
+/// The cluster tells which documents were new. To remember the ids here would take memory for each.
+fn report(loader: &Loader, index: &str, index_existed: bool) -> Result<()> {
+    let (created, replaced) = (loader.created(), loader.loaded().saturating_sub(loader.created()));
+    let (imported, note) = match index_existed {
+        true => (loader.loaded(), format!("{created} were new, and {replaced} replaced one with the same id.")),
+        false => {
+            (created, format!("{replaced} more were replaced, since the file repeats their ids and the last wins."))
+        }
+    };
+    writeln!(stdout(), "Imported {imported} documents into {index}.")?;
+    if replaced > 0 {
+        writeln!(stderr(), "{note}")?;
+    }
+    Ok(())
+}
+
+/// How a file is to be read.
+struct Plan {
+    format: Format,
+    /// Set for a table.
+    layout: Option<Layout>,
+    choices: Vec<Choice>,
+}
+
+impl Plan {
+    fn make(input: &Input, path: &Path, mapping: &Mapping, options: &FileOptions) -> Result<Plan> {
+        let format = options.format.map_or_else(|| input.guess_format(path), Ok)?;
+        let find_layout = || Layout::find(input.text(&ProgressBar::hidden())?, options);
+        let layout = (format == Format::Csv).then(find_layout).transpose()?;
+        let plan = Plan { format, layout, choices: Vec::new() };
+        let progress = progress_bar("Checking", Some(input.bytes()?))?;
+        let text = input.text(&progress)?;
+        let contents = match &plan.layout {
+            Some(layout) => table::profile(text, layout, options)?,
+            None => documents::profile(&mut *plan.records(text, options)?, mapping)?,
+        };
+        Ok(Plan { choices: types::choose(&contents, mapping, options)?, ..plan })
+    }
+
+    fn records<'a>(&'a self, text: impl BufRead + 'a, options: &'a FileOptions) -> Result<Box<dyn Records + 'a>> {
+        Ok(match &self.layout {
+            Some(layout) => Box::new(Table::new(text, layout, &self.choices, options)),
+            None if self.format == Format::Json => Box::new(Items::new(text)?),
+            None => Box::new(Lines::new(text)),
+        })
+    }
+
+    fn show(&self, out: &mut impl Write) -> Result<()> {
+        if let Some(layout) = self.layout.as_ref().filter(|layout| layout.titles > 0) {
+            let line = layout.header.line;
+            writeln!(
+                out,
+                "Line {line} names the columns, and what is above it is left out. --header-line changes that."
+            )?;
+        }
+        let fields = self.choices.iter().filter(|choice| choice.name != "_id");
+        let Some(width) = fields.clone().map(|choice| choice.name.chars().count()).max() else { return Ok(()) };
+        writeln!(out, "Fields:")?;
+        for Choice { name, type_name, remarks, .. } in fields {
+            let line = format!("  {name:0$}  {type_name:8} {1}", width.min(40), remarks.join("; "));
+            writeln!(out, "{}", line.trim_end())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,195 @@
+//! Reads the rows below a table's header: once to profile its columns, and again to make documents of them.
+//!
+//! An empty cell is a missing field. A name with dots makes objects, which an update can be merged with.
+
+use super::FileOptions;
+use super::cell::Conversion;
+use super::layout::{Layout, decode, is_value};
+use super::profile::{Profile, is_missing};
+use super::rows::{Row, Rows};
+use super::types::{Choice, Contents};
+use crate::import::records::{Place, Record, Records};
+use anyhow::{Result, anyhow, bail, ensure};
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::iter::repeat_n;
+
+/// Deeper than any mapping, and not too deep for a parser.
+const MAX_KEYS: usize = 32;
+const WORDS_FOR_TOTAL: [&str; 10] =
+    ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totale", "totaal", "合計"];
+
+/// The rows that hold data.
+struct Body<'a, R> {
+    rows: Rows<R>,
+    layout: &'a Layout,
+    options: &'a FileOptions,
+}
+
+pub struct Table<'a, R> {
+    body: Body<'a, R>,
+    row: Row,
+    /// Those of one object are next to each other.
+    columns: Vec<Column<'a>>,
+}
+
+struct Column<'a> {
+    name: &'a str,
+    keys: Vec<&'a str>,
+    /// Where its cell is in a row.
+    place: usize,
+    conversion: &'a Conversion,
+}
+
+impl<'a, R: Read> Body<'a, R> {
+    fn new(text: R, layout: &'a Layout, options: &'a FileOptions) -> Self {
+        Body { rows: Rows::new(text, layout.dialect), layout, options }
+    }
+
+    fn read(&mut self, row: &mut Row) -> Result<bool> {
+        let header = &self.layout.header;
+        while self.rows.read(row)? && self.options.last_line.is_none_or(|last| row.line <= last) {
+            // Files that were joined have their header again.
+            if row.line > header.line && !(header.width() > 1 && row.filled().eq(header.filled())) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Fails if it is in doubt which rows are data, or what a column is called.
+pub fn profile(text: impl Read, layout: &Layout, options: &FileOptions) -> Result<Contents> {
+    let mut profiles = Vec::from_iter(layout.names.iter().map(|_| Profile::default()));
+    let (mut body, mut row, mut last) = (Body::new(text, layout, options), Row::default(), Row::default());
+    let mut first_fault = None;
+    while body.read(&mut row)? {
+        if let Some(fault) = layout.fault(&row) {
+            first_fault.get_or_insert((row.line, fault));
+            continue;
+        }
+        for (place, cell) in row.filled().filter(|(place, _)| layout.names[*place].is_some()) {
+            profiles[place].add_text(decode(cell, row.line)?, &Place::Line(row.line), &options.missing);
+        }
+        std::mem::swap(&mut row, &mut last);
+    }
+    if let Some((line, fault)) = first_fault.filter(|_| last.line == 0) {
+        let header = layout.header.line;
+        bail!(
+            "no row fits the names in line {header}, so it may need --header-line or --delimiter; line {line}: {fault}"
+        );
+    }
+    ensure!(
+        options.last_line.is_some() || !is_total(&last),
+        "line {0} looks like a row of totals. Give --last-line {1} to leave it out, or --last-line {0} to import it",
+        last.line,
+        last.line - 1
+    );
+    let fields = name_columns(layout, profiles)?;
+    if let Some(id) = options.id_field.as_ref().filter(|id| last.line > 0 && fields.iter().all(|it| it.0 != **id)) {
+        let names = Vec::from_iter(fields.iter().map(|(name, _)| name));
+        bail!("--id-field names [{id}], but the columns in line {} are {names:?}", layout.header.line);
+    }
+    Ok(Contents { fields, delimiter: Some(layout.dialect.delimiter) })
+}
+
+/// A column needs a name of its own only if it has values.
+fn name_columns(layout: &Layout, profiles: Vec<Profile>) -> Result<Vec<(String, Profile)>> {
+    let (mut numbers, mut fields) = (BTreeMap::new(), Vec::new());
+    for ((name, profile), number) in layout.names.iter().zip(profiles).zip(1..) {
+        let Some(name) = name else { continue };
+        if profile.values > 0 || profile.missing.any() {
+            let line = layout.header.line;
+            let cure = format!(
+                "Give --column {number}=NAME to name it, --column {number}= to leave it out, or --header-line if \
+                 another line has the names"
+            );
+            ensure!(!name.is_empty(), "column {number} has values, but no name in line {line}. {cure}");
+            if let Some(first) = numbers.insert(name, number) {
+                bail!("column {number} is called [{name}] in line {line}, and so is column {first}. {cure}");
+            }
+        }
+        fields.push((name.clone(), profile));
+    }
+    Ok(fields)
+}
+
+/// A word such as Total, and beside it only numbers.
+fn is_total(row: &Row) -> bool {
+    let words = row.filled().filter(|(_, cell)| !is_value(cell) && !cell.iter().all(u8::is_ascii_digit));
+    let mut words = words.map(|(_, cell)| String::from_utf8_lossy(cell).to_lowercase());
+    words.next().is_some_and(|word| WORDS_FOR_TOTAL.contains(&word.trim_end_matches(':'))) && words.next().is_none()
+}
+
+impl<'a, R: Read> Table<'a, R> {
+    pub fn new(text: R, layout: &'a Layout, choices: &'a [Choice], options: &'a FileOptions) -> Self {
+        let conversions = BTreeMap::from_iter(choices.iter().map(|it| (it.name.as_str(), &it.conversion)));
+        let column = |(place, name): (usize, &'a Option<String>)| {
+            let name = name.as_deref()?;
+            let conversion = conversions.get(name).copied().unwrap_or(&Conversion::Text);
+            Some(Column { name, keys: keys(name), place, conversion })
+        };
+        let mut columns = Vec::from_iter(layout.names.iter().enumerate().filter_map(column));
+        gather_objects(&mut columns);
+        Table { body: Body::new(text, layout, options), row: Row::default(), columns }
+    }
+
+    fn write_row(&self, text: &mut Vec<u8>) -> Result<()> {
+        text.push(b'{');
+        // Of the last cell that was written. All but the last of them have their objects open.
+        let mut last: &[&str] = &[];
+        for Column { name, keys, place, conversion } in &self.columns {
+            let cell = decode(self.row.cell(*place), self.row.line)?;
+            let may_be_marked = !matches!(conversion, Conversion::Text);
+            if cell.is_empty() || may_be_marked && is_missing(cell.trim(), &self.body.options.missing) {
+                continue;
+            }
+            let shared = last.iter().zip(keys).take_while(|(last, key)| last == key).count();
+            if !last.is_empty() {
+                ensure!(shared < last.len(), "it has both [{}] and [{name}]", last.join("."));
+                text.extend(repeat_n(b'}', last.len() - 1 - shared).chain([b',']));
+            }
+            for (depth, key) in keys[shared..].iter().enumerate() {
+                text.extend((depth > 0).then_some(b'{'));
+                serde_json::to_writer(&mut *text, key)?;
+                text.push(b':');
+            }
+            last = keys;
+            conversion.write(cell, text).map_err(|fault| anyhow!("its [{name}] {fault}"))?;
+        }
+        text.extend(repeat_n(b'}', last.len().max(1)));
+        Ok(())
+    }
+}
+
+impl<R: Read> Records for Table<'_, R> {
+    fn next(&mut self, text: &mut Vec<u8>) -> Result<Option<Record>> {
+        if !self.body.read(&mut self.row)? {
+            return Ok(None);
+        }
+        let fault = self.body.layout.fault(&self.row).or_else(|| Some(self.write_row(text).err()?.to_string()));
+        Ok(Some(Record { place: Place::Line(self.row.line), fault }))
+    }
+
+    fn may_be_a_bulk(&self) -> bool {
+        false
+    }
+}
+
+/// The keys that lead to a field, from the outermost object on. A name such as `No.` has no object in it.
+pub fn keys(name: &str) -> Vec<&str> {
+    // An object of this name would pass for the whole document, and the other columns be dropped.
+    let is_one_key = name.split('.').any(str::is_empty) || name.starts_with("_source.");
+    if is_one_key { vec![name] } else { name.splitn(MAX_KEYS, '.').collect() }
+}
+
+/// Moves the columns of each object up to its first. One that has the object's own name comes before them.
+fn gather_objects(columns: &mut [Column]) {
+    let mut first_places = BTreeMap::new();
+    let mut ranks = BTreeMap::new();
+    for Column { keys, place, .. } in &*columns {
+        let first_place = |depth| *first_places.entry(keys[..depth].join(".")).or_insert(*place);
+        ranks.insert(*place, Vec::from_iter((1..=keys.len()).map(first_place)));
+    }
+    columns.sort_by_key(|column| &ranks[&column.place]);
+}

@@ -1,0 +1,204 @@
+//! Files as people save them, read without a cluster.
+
+use super::*;
+use serde_json::{Value, json};
+
+/// Each field's type, and each document or its fault.
+fn read_into(mappings: Value, text: impl AsRef<[u8]>, options: &str) -> Result<(String, Vec<String>)> {
+    #[derive(clap::Parser)]
+    struct Command {
+        #[command(flatten)]
+        options: Options,
+    }
+    let words = ["import", "shop", "-"].into_iter().chain(options.split_whitespace());
+    let options = <Command as clap::Parser>::try_parse_from(words)?.options.reading;
+    let mut file = tempfile::NamedTempFile::with_suffix(".txt")?;
+    file.write_all(text.as_ref())?;
+    let input = Input::open(file.path(), options.encoding)?;
+    let plan = Plan::make(&input, file.path(), &Mapping { json: mappings, exists: true }, &options)?;
+    let mut records = plan.records(input.text(&ProgressBar::hidden())?, &options)?;
+    let (mut documents, mut text) = (Vec::new(), Vec::new());
+    while let Some(record) = records.next(&mut text)? {
+        documents.push(record.fault.unwrap_or(String::from_utf8(std::mem::take(&mut text))?));
+    }
+    Ok((Vec::from_iter(plan.choices.iter().map(|it| it.type_name.as_str())).join(" "), documents))
+}
+
+fn read(text: impl AsRef<[u8]>, options: &str) -> Result<(String, Vec<String>)> {
+    read_into(Value::Null, text, options)
+}
+
+/// The type and the values of a column `v`, whose cells are given with bars between them.
+fn column_into(mappings: Value, cells: &str, options: &str) -> Result<String> {
+    let rows = String::from_iter(cells.split('|').map(|cell| format!("x,\"{cell}\"\n")));
+    let (types, documents) = read_into(mappings, format!("name,v\n{rows}"), options)?;
+    let value = |text: &String| serde_json::from_str(text).map_or("bad".into(), |it: Value| it["v"].to_string());
+    Ok(format!("{} {}", &types["text ".len()..], Vec::from_iter(documents.iter().map(value)).join(" ")))
+}
+
+fn column(cells: &str, options: &str) -> Result<String> {
+    column_into(Value::Null, cells, options)
+}
+
+#[test]
+fn a_table_gives_the_same_however_it_was_saved() {
+    let clean = "sku,title,price\n007,\"Café, oak\",1299.50\nNA,Mug,7.25\n";
+    let documents =
+        [r#"{"sku":"007","title":"Café, oak","price":1299.50}"#, r#"{"sku":"NA","title":"Mug","price":7.25}"#];
+    let expected = ("text text float".into(), documents.map(String::from).into());
+    for text in [
+        clean,
+        &clean.replace('\n', "\r"),
+        &clean.replace('\n', ",\r\n"),
+        &clean.replacen('\n', ",\n", 1),
+        &clean.replace('\n', "\n \n,,\n"),
+        &clean.replace("NA,", "sku,title,price\nNA,"),
+        &format!("\u{feff}Spring catalogue\n{clean}"),
+        &format!("Catalogue, spring\n\n{clean}"),
+        &format!("Catalogue,,\nExported,2024-01-31,\n,,\n{clean}"),
+        "sku,title,price\n007,\"Café, oak\",1299.50,\nNA,Mug,7.25,",
+        "sku, title, price\n007, \"Café, oak\", 1299.50\nNA, Mug , 7.25\n",
+        "sku,title,price\n007,\"Café, oak\",\"$1,299.50\",\nNA,Mug,$7.25,\n",
+        "sep=;\nsku;title;price\n007;Café, oak;1.299,50 €\nNA;Mug;7,25 €\n",
+        "Catalogue, spring\nsku;title;price\n007;Café, oak;1\u{a0}299,50\nNA;Mug;7,25\n",
+        "sku\ttitle\tprice\n007\tCafé, oak\t1299.50 USD\nNA\tMug\t7.25 USD\n",
+    ] {
+        assert_eq!(read(text, "").expect(text), expected, "{text}");
+    }
+    let utf16 = Vec::from_iter(format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes));
+    assert_eq!(read(utf16, "").unwrap(), expected);
+    let (western, ..) = encoding_rs::WINDOWS_1252.encode(clean);
+    assert!(read(&western, "").unwrap_err().to_string().contains("--encoding"));
+    assert_eq!(read(&western, "--encoding windows-1252").unwrap(), expected);
+}
+
+#[test]
+fn a_column_gets_the_type_that_holds_all_of_its_cells() {
+    for (cells, expected) in [
+        ("12|.5| 3", "float 12 0.5 3"),
+        ("12|n/a|NULL|-|#DIV/0!|7", "long 12 null null null null 7"),
+        ("1.234|2.500", "float 1.234 2.5"),
+        ("1,234|2.5", "float 1234 2.5"),
+        ("1,234|2,5", "float 1.234 2.5"),
+        ("1234567.89|1", "double 1234567.89 1"),
+        ("2000000111117|2000000111124.0|2.000000111131E+12", "long 2000000111117 2000000111124 2000000111131"),
+        ("TRUE|false|n/a", "boolean true false null"),
+        ("31/01/2024|01/02/2024", r#"date "2024-01-31" "2024-02-01""#),
+        ("1/31/2024|1/2/2024 2:05 PM", r#"date "2024-01-31" "2024-01-02T14:05""#),
+        ("2024-01-31 10:30:00|0000-00-00", r#"date "2024-01-31T10:30:00" null"#),
+    ] {
+        assert_eq!(column(cells, "").expect(cells), expected);
+    }
+}
+
+#[test]
+fn text_is_never_altered() {
+    for cells in [
+        "NA|Smith|n/a| padded ",
+        "NA|null",
+        "007|12|13",
+        "12|13|A14",
+        "12E4|13E2",
+        "+4930123456|+4930123457",
+        "12345678901234567890123|1",
+        "2024-01-31|Oak|Pine",
+        "1.2.10|1.3.0",
+        "16 GB|32 GB",
+        "yes|no",
+    ] {
+        let expected = String::from_iter(cells.split('|').map(|cell| format!(" {cell:?}")));
+        assert_eq!(column(cells, "").expect(cells), format!("text{expected}"));
+    }
+}
+
+#[test]
+fn a_column_in_doubt_is_named_with_an_option_that_settles_it() {
+    for (cells, option, value, expected) in [
+        ("1,234|12", "--decimal point", "", "long 1234 12"),
+        ("1,234|12", "--decimal comma", "", "float 1.234 12"),
+        ("1.5|2,5", "--type v=text", "", r#"text "1.5" "2,5""#),
+        ("9.99|12|POA", "--missing", "POA", "float 9.99 12 null"),
+        ("9|12|ca. 15", "--type v=long", "", "long 9 12 bad"),
+        ("2000000111117|2.10001E+12", "--type v=text", "", r#"text "2000000111117" "2.10001E+12""#),
+        ("0200000111117|2,1E+12", "--type v=text", "", r#"text "0200000111117" "2,1E+12""#),
+        ("$5|€6", "--type v=text", "", r#"text "$5" "€6""#),
+        ("1.5 kg|2 kg", "--type v=float", "", "float 1.5 2"),
+        ("9|12|10-15", "--type v=long", "", "long 9 12 bad"),
+        ("9|12 pcs", "--type v=long", "", "long 9 12"),
+        ("1.299 €|12 €", "--decimal comma", "", "long 1299 12"),
+        ("555 123 456", "--type v=long", "", "long 555123456"),
+        ("01/02/2024", "--date-order mdy", "", r#"date "2024-01-02""#),
+        ("31/01/24", "--date-order dmy", "", r#"date "2024-01-31""#),
+    ] {
+        let doubt = column(cells, "").expect_err(cells).to_string();
+        assert!(doubt.contains("[v]") && doubt.contains(" in line ") && doubt.contains(option), "{doubt}");
+        assert_eq!(column(cells, &format!("{option} {value}")).expect(cells), expected);
+    }
+}
+
+#[test]
+fn a_table_in_doubt_is_refused_with_an_option_that_settles_it() {
+    for (text, named, options, expected) in [
+        ("a;b\nx;1.234\n", "--decimal comma", "--decimal comma", r#"{"a":"x","b":1234}"#),
+        ("a,b\n1.5,\"12,15\"\n", "--type b=text", "--type b=text", r#"{"a":1.5,"b":"12,15"}"#),
+        (",a\n0,x\n", "--column 1= ", "--column 1=", r#"{"a":"x"}"#),
+        ("a,a\nx,y\n", "--column 2=NAME", "--column 2=b", r#"{"a":"x","b":"y"}"#),
+        ("x,5\n\n", "--header-line 0", "--header-line 0 --column 1=a --column 2=b", r#"{"a":"x","b":5}"#),
+        ("Item,,Sale\na,b,c\nx,y,5\n", "--header-line", "--header-line 2", r#"{"a":"x","b":"y","c":5}"#),
+        ("a,b\nx,5\nTotal,5\n", "--last-line 2", "--last-line 2", r#"{"a":"x","b":5}"#),
+    ] {
+        let doubt = read(text, "--format csv").expect_err(text).to_string();
+        assert!(doubt.contains(named), "{doubt}");
+        assert_eq!(read(text, &format!("--format csv {options}")).expect(text).1, [expected]);
+    }
+}
+
+#[test]
+fn a_stray_separator_shifts_no_cell_into_another_column() {
+    let (_, documents) = read("sku,title,note\na,Oak,\nb,Oak, large,\nc,Pine,\n", "").unwrap();
+    assert_eq!(documents[1], "it has 4 cells, where the table has 3 columns");
+}
+
+#[test]
+fn a_mapping_or_a_dynamic_template_comes_before_what_cells_look_like() {
+    let fractions = "8.0|9.99|9.0071992547409935e15|15E-1|.5|+1.5";
+    for (kind, cells, expected) in [
+        ("keyword", "7|7.50|n/a|big", r#""7" "7.50" "n/a" "big""#),
+        ("float", "7,5|n/a|big|007", "7.5 null bad 7"),
+        ("long", fractions, "8 bad bad bad bad bad"),
+        ("integer", fractions, "8 bad bad bad bad bad"),
+        ("boolean", "yes|0|big", "true false bad"),
+        ("date", "31.01.2024|45322", r#""2024-01-31" bad"#),
+    ] {
+        let template = json!({"dynamic_templates": [{"all": {"match": "v", "mapping": {"type": kind}}}]});
+        for mappings in [json!({"properties": {"v": {"type": kind}}}), template] {
+            assert_eq!(column_into(mappings, cells, "").expect(cells), format!("{kind} {expected}"));
+        }
+    }
+}
+
+#[test]
+fn json_gets_its_types_from_all_documents_and_is_sent_as_it_is() {
+    let lines = |values: &str| String::from_iter(values.split('|').map(|it| format!("{{\"a\": {{\"v\": {it}}}}}\n")));
+    for (values, expected) in [
+        ("1299|null|[7, 19.99]", "float"),
+        ("1|52.5200066", "double"),
+        ("2000000111117|2.10001E+12", "long"),
+        (r#"12|"19.99""#, "float"),
+        (r#""1299.00"|"19.99""#, "float"),
+        (r#""10115"|"80331""#, "text"),
+        (r#"12|13|"007""#, "text"),
+        (r#""2024-01-31"|"Oak"|"Pine""#, "text"),
+        (r#""2024-01-31"|"2024-02-01T10:30:00Z""#, "date"),
+        (r#""true"|"false""#, "text"),
+    ] {
+        let (types, documents) = read(lines(values), "").expect(values);
+        assert_eq!((&*types, documents.concat()), (expected, lines(values)));
+    }
+    for values in [r#"1.5|2|"n/a""#, r#""$5"|"$7""#, r#""19,99""#, r#""31/01/2024""#, r#""7"|"7.5""#] {
+        let doubt = read(lines(values), "").expect_err(values).to_string();
+        assert!(doubt.contains("--type a.v=text"), "{doubt}");
+        assert_eq!(read(lines(values), "--type a.v=text").unwrap().0, "text");
+    }
+    assert_eq!(read(r#"[{"_id": 1, "v": 1}, {"_id": 2, "_source": {"v": 1.5}}]"#, "").unwrap().0, "float");
+}

@@ -1,0 +1,339 @@
+//! Chooses each field's type, and how its values are read, or says what is in doubt.
+//!
+//! The index's mapping comes first, then `--type`, then a dynamic template, and last what the values look like.
+
+use super::FileOptions;
+use super::cell::Conversion;
+use super::date::DateOrder;
+use super::mapping::{Mapping, Slot, Type};
+use super::number::{DecimalMark, is_currency};
+use super::profile::{Dates, Numbers, Profile};
+use anyhow::{Result, bail, ensure};
+use serde_json::Value;
+
+/// What a file holds.
+#[derive(Default)]
+pub struct Contents {
+    pub fields: Vec<(String, Profile)>,
+    /// Set for a table. Documents of JSON are sent as they are, so their values cannot be respelled.
+    pub delimiter: Option<u8>,
+}
+
+pub struct Choice {
+    pub name: String,
+    /// As the mapping calls it.
+    pub type_name: String,
+    /// Set if the field must be mapped before any document comes.
+    pub to_map: Option<Type>,
+    pub conversion: Conversion,
+    /// What a person should know about how it is read.
+    pub remarks: Vec<String>,
+}
+
+/// Leaves out the fields that have no value at all. The error has a line for each field that is in doubt.
+pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> Result<Vec<Choice>> {
+    for (name, _) in &options.types {
+        ensure!(contents.fields.iter().any(|it| it.0 == *name), "--type names [{name}], which the file does not have");
+    }
+    let profiles = || contents.fields.iter().map(|(_, profile)| profile);
+    let proves_mark = |it: &Numbers| it.proof.any() && !it.others.any();
+    let proves_order = |it: &Dates| it.proof.any() && !it.others.any();
+    let marks = [0, 1].map(|reading| profiles().any(|it| proves_mark(&it.numbers[reading])));
+    let orders = [0, 1].map(|reading| profiles().any(|it| proves_order(&it.dates[reading])));
+
+    let (mut choices, mut doubts) = (Vec::new(), String::new());
+    for (name, profile) in contents.fields.iter().filter(|(_, it)| it.values > 0 || it.missing.any()) {
+        let field = Field::new(name, profile, contents.delimiter, marks, orders, options);
+        match field.choose(mapping) {
+            Ok(choice) => choices.push(choice),
+            Err(doubt) => doubts += &format!("\n  [{name}] {doubt}"),
+        }
+    }
+    ensure!(doubts.is_empty(), "these fields need a decision:{doubts}");
+    Ok(choices)
+}
+
+struct Field<'a> {
+    name: &'a str,
+    profile: &'a Profile,
+    options: &'a FileOptions,
+    is_json: bool,
+    is_id: bool,
+    /// By `--type`.
+    wanted: Option<Type>,
+    mark: DecimalMark,
+    /// By [`DecimalMark`], whether an option or any field of the file speaks for it.
+    marks: [bool; 2],
+    /// Spreadsheets separate cells by semicolons where a comma comes before decimals.
+    has_semicolons: bool,
+    numbers: &'a Numbers,
+    order: Option<DateOrder>,
+    dates: &'a Dates,
+}
+
+impl<'a> Field<'a> {
+    fn new(
+        name: &'a str,
+        profile: &'a Profile,
+        delimiter: Option<u8>,
+        marks: [bool; 2],
+        orders: [bool; 2],
+        options: &'a FileOptions,
+    ) -> Field<'a> {
+        let marks = options.decimal.map_or(marks, |mark| [mark == DecimalMark::Point, mark == DecimalMark::Comma]);
+        let own_marks = profile.numbers.each_ref().map(|it| it.fitting.count);
+        let mark = options.decimal.or(likelier([DecimalMark::Point, DecimalMark::Comma], own_marks, marks));
+        let mark = mark.unwrap_or(DecimalMark::Point);
+        let own_orders = profile.dates.each_ref().map(|it| it.count);
+        let order = options.date_order.or(likelier([DateOrder::Dmy, DateOrder::Mdy], own_orders, orders));
+        Field {
+            name,
+            profile,
+            options,
+            is_json: delimiter.is_none(),
+            is_id: name == "_id" || options.id_field.as_deref() == Some(name),
+            wanted: options.types.iter().rfind(|it| it.0 == name).map(|it| it.1),
+            mark,
+            marks,
+            has_semicolons: delimiter == Some(b';'),
+            numbers: &profile.numbers[mark as usize],
+            order,
+            dates: &profile.dates[order.map_or(0, |order| order as usize)],
+        }
+    }
+
+    fn choose(&self, mapping: &Mapping) -> Result<Choice> {
+        let guess = || self.wanted.map_or_else(|| self.guess(), Ok);
+        match mapping.slot(self.name) {
+            Slot::Mapped(definition) => self.as_defined(definition, None),
+            // Nothing searches it by a type of ours, so whatever is in doubt can stay as it is spelled.
+            Slot::Closed => {
+                let choice = guess().and_then(|kind| self.as_type(kind, false));
+                let choice = choice.unwrap_or_else(|_| self.choice(Type::Text, Conversion::Text));
+                Ok(Choice { type_name: "no field".into(), ..choice })
+            }
+            Slot::Open => {
+                let template = |kind| mapping.template_for(self.name, kind);
+                let is_settled = matches!(template(Type::Text), Slot::Mapped(_))
+                    && [Type::Float, Type::Long, Type::Date].iter().all(|&it| template(it) == template(Type::Text));
+                let kind =
+                    guess().or_else(|doubt| if is_settled || self.is_id { Ok(Type::Text) } else { Err(doubt) })?;
+                match template(kind) {
+                    Slot::Mapped(definition) => self.as_defined(definition, Some(kind.nearest_dynamic())),
+                    Slot::Closed => self.as_type(kind, false),
+                    // A cluster gives dates with slashes a format of their own.
+                    Slot::Open if self.is_json && kind == Type::Date && self.dates.slashed == self.profile.values => {
+                        Ok(self.choice(kind, Conversion::Text))
+                    }
+                    Slot::Open => Ok(Choice { to_map: Some(kind), ..self.as_type(kind, false)? }),
+                }
+            }
+        }
+    }
+
+    /// For a field that the mapping or a template defines.
+    fn as_defined(&self, definition: &Value, to_map: Option<Type>) -> Result<Choice> {
+        let type_name = definition["type"].as_str().unwrap_or("object");
+        let kind = Type::like(type_name);
+        ensure!(
+            self.wanted.is_none_or(|wanted| Some(wanted.nearest_dynamic()) == kind.map(Type::nearest_dynamic)),
+            "has the type {type_name} in the index, which --type cannot change"
+        );
+        let choice = match kind {
+            Some(Type::Date) if definition["format"].is_string() => self.choice(Type::Date, Conversion::OwnFormat),
+            Some(kind) => self.as_type(kind, true)?,
+            None => self.choice(Type::Text, Conversion::Text),
+        };
+        Ok(Choice { type_name: type_name.into(), to_map, ..choice })
+    }
+
+    /// The type that the values themselves suggest.
+    fn guess(&self) -> Result<Type> {
+        let Field { profile, numbers, dates, .. } = self;
+        let (kind, others) = match profile.values {
+            0 => return Ok(Type::Text),
+            _ if self.is_id && !self.is_json => return Ok(Type::Text),
+            all if 2 * dates.count > all || dates.proof.any() && 2 * dates.count == all => (Type::Date, &dates.others),
+            // Whoever wrote the JSON put these in quotes. Prices are often quoted too, but they have decimals.
+            all if profile.strings.count == all + profile.missing.count && !self.are_amounts() => {
+                return Ok(Type::Text);
+            }
+            all if 2 * profile.booleans > all => (Type::Boolean, &profile.not_booleans),
+            all if 2 * numbers.fitting.count + u64::from(self.are_amounts()) > all => match self.guess_number()? {
+                Type::Text => return Ok(Type::Text),
+                kind => (kind, &numbers.others),
+            },
+            _ => return Ok(Type::Text),
+        };
+        let (as_text, as_kind) = (self.option(Type::Text), self.option(kind));
+        // Of JSON, only an empty string in a field of numbers is missing as it stands.
+        let marks =
+            if kind == Type::Date && !profile.missing.any() { &profile.empty_strings } else { &profile.missing };
+        let others = if self.is_json && !others.any() { marks } else { others };
+        let as_missing = if self.is_json { "" } else { "--missing with a word that stands for no value, " };
+        ensure!(
+            !others.any(),
+            "looks like a {kind}, but has {others}. Give {as_missing}{as_kind} to leave out such documents, or {as_text}"
+        );
+        Ok(kind)
+    }
+
+    fn are_amounts(&self) -> bool {
+        self.numbers.decimals.any() || is_currency(&self.numbers.unit)
+    }
+
+    fn guess_number(&self) -> Result<Type> {
+        let numbers @ Numbers { codes, with_unit, spaced, .. } = self.numbers;
+        let has_measures = with_unit.any() && !is_currency(&numbers.unit);
+        let kind = match (numbers.beyond_float.any(), numbers.fractions.any()) {
+            (true, true) => Type::Double,
+            (false, _) if numbers.decimals.any() => Type::Float,
+            _ => Type::Long,
+        };
+        let (as_text, as_number) =
+            (self.option(Type::Text), self.option(if codes.any() { Type::Double } else { kind }));
+        let has_skus = numbers.others.any() && !numbers.words.any();
+        // Such as `16 GB` in every cell, or the house number `12a` in some.
+        let has_labels = has_measures && (with_unit.count == numbers.fitting.count || numbers.unit.len() == 1);
+        if !self.are_amounts() && (codes.any() || has_skus || has_labels) {
+            return Ok(Type::Text);
+        }
+        ensure!(!codes.any(), "has amounts, but {codes} looks like a code. Give {as_number} or {as_text}");
+        ensure!(!has_measures, "has a unit: {with_unit}. Give {as_number} to drop it, or {as_text}");
+        ensure!(
+            !spaced.any() || self.are_amounts(),
+            "has {spaced}, which may be a code. Give {as_number} or {as_text}"
+        );
+        ensure!(
+            !(self.mark == DecimalMark::Comma && numbers.proof.any() && self.marks[0]),
+            "has {}, but other fields have decimal points, so it may be a list. Give {as_number} or {as_text}",
+            numbers.proof
+        );
+        // Such as the sizes or the versions "7" and "7.10".
+        let Profile { strings, values, .. } = self.profile;
+        ensure!(
+            strings.count < *values || numbers.decimals.count == *values,
+            "has numbers in quotes, such as {strings}. Give {as_number} or {as_text}"
+        );
+        Ok(kind)
+    }
+
+    /// Fails if the values could be read in two ways as this type, or would lose by it.
+    fn as_type(&self, kind: Type, is_defined: bool) -> Result<Choice> {
+        let is_guessed = !is_defined && self.wanted.is_none();
+        let takes_any_size = is_defined && matches!(kind, Type::Float | Type::Double);
+        let rounded = self.profile.numbers.iter().map(|it| &it.rounded).find(|it| it.any());
+        if let Some(rounded) = rounded.filter(|_| self.wanted.is_none() && !takes_any_size && !self.is_json) {
+            bail!(
+                "has {rounded}, which is what a spreadsheet leaves of a long code. Export that column as text, or give \
+                 {} to take it as it is",
+                self.option(if is_defined { kind } else { Type::Text })
+            );
+        }
+        let mut remarks = Vec::new();
+        let conversion = match kind {
+            Type::Text | Type::Keyword => {
+                let Numbers { fitting, codes, .. } = self.numbers;
+                if is_guessed && !self.is_id && 4 * fitting.count > self.profile.values {
+                    remarks.push(match codes.any() {
+                        true => format!("{codes} is a code, not a number"),
+                        false => format!("even {fitting}; {} would read numbers", self.option(Type::Float)),
+                    });
+                }
+                Conversion::Text
+            }
+            Type::Boolean => Conversion::Boolean,
+            Type::Date => self.as_date(is_guessed, &mut remarks)?,
+            Type::Long | Type::Float | Type::Double => self.as_number(kind, is_guessed, &mut remarks)?,
+        };
+        let missing = &self.profile.missing;
+        if missing.any() && !self.is_json && !matches!(conversion, Conversion::Text) {
+            remarks.push(format!("{} missing, such as {missing}", missing.count));
+        }
+        Ok(Choice { remarks, ..self.choice(kind, conversion) })
+    }
+
+    fn as_number(&self, kind: Type, is_guessed: bool, remarks: &mut Vec<String>) -> Result<Conversion> {
+        let numbers @ Numbers { fractions, grouped, with_unit, with_other_unit, .. } = self.numbers;
+        let as_text = self.option(Type::Text);
+        let must_be_whole = kind == Type::Long && !self.options.cut_fractions;
+        if self.is_json {
+            let with_comma = &self.profile.numbers[DecimalMark::Comma as usize].proof;
+            if let Some(odd) = [with_unit, grouped, with_comma].into_iter().find(|it| it.any() && is_guessed) {
+                bail!("has {odd}, and JSON is stored as it is. Write plain numbers, or give {as_text} for a new field");
+            }
+            ensure!(
+                !(must_be_whole && fractions.any()),
+                "has a fraction, {fractions}, which its field of whole numbers would cut off. Create the index first, \
+                 with a float, or give --cut-fractions"
+            );
+            return Ok(Conversion::Text);
+        }
+        let is_proven = numbers.proof.any() || self.marks[self.mark as usize] && !self.marks[1 - self.mark as usize];
+        let may_have_commas =
+            self.has_semicolons || is_currency(&numbers.unit) || self.marks[DecimalMark::Comma as usize];
+        let if_commas = &self.profile.numbers[DecimalMark::Comma as usize].grouped;
+        let twofold = if grouped.any() || !may_have_commas { grouped } else { if_commas };
+        ensure!(
+            is_proven || !twofold.any(),
+            "has {twofold}, which may have decimals or thousands. Give --decimal point or --decimal comma, or {as_text}"
+        );
+        ensure!(
+            !(is_currency(&numbers.unit) || self.wanted.is_some()) || !with_other_unit.any(),
+            "has both {with_unit} and {with_other_unit}. Give the unit a column of its own, or give {as_text}"
+        );
+        let unit = if is_currency(&numbers.unit) || self.wanted.is_some() { &numbers.unit } else { "" };
+        remarks.extend((self.mark == DecimalMark::Comma && numbers.decimals.any()).then(|| "decimal comma".into()));
+        if is_guessed && numbers.serials == numbers.fitting.count && unit.is_empty() {
+            remarks.push("if these are a spreadsheet's numbers for days, export them as dates".into());
+        }
+        remarks.extend(grouped.any().then(|| format!("{grouped} has thousands")));
+        remarks.extend((!unit.is_empty()).then(|| format!("without its {unit}")));
+        Ok(Conversion::Number { mark: self.mark, unit: unit.into(), must_be_whole, keeps_spelling: self.is_id })
+    }
+
+    fn as_date(&self, is_guessed: bool, remarks: &mut Vec<String>) -> Result<Conversion> {
+        let Dates { respelled, ambiguous, short_years, .. } = self.dates;
+        let as_text = self.option(Type::Text);
+        if self.is_json {
+            ensure!(
+                !(is_guessed && respelled.any()),
+                "has {respelled}, and JSON is stored as it is. Write dates as 2024-01-31T10:30, create the index first \
+                 with their format, or give {as_text}"
+            );
+            return Ok(Conversion::Text);
+        }
+        if self.options.date_order.is_none() {
+            let cure = format!("Give --date-order dmy or --date-order mdy, or {as_text}");
+            let [day_first, month_first] = self.profile.dates.each_ref().map(|it| &it.proof);
+            ensure!(!(day_first.any() && month_first.any()), "has both {day_first} and {month_first}. {cure}");
+            ensure!(!short_years.any(), "has {short_years}, which may be a date with a short year. {cure}");
+            ensure!(
+                self.order.is_some() || !ambiguous.any(),
+                "has {ambiguous}, which may be either of two days. {cure}"
+            );
+        }
+        let order = self.order.unwrap_or(DateOrder::Dmy);
+        remarks
+            .extend(ambiguous.any().then(|| if order == DateOrder::Dmy { "day first" } else { "month first" }.into()));
+        Ok(Conversion::Date(order))
+    }
+
+    fn choice(&self, kind: Type, conversion: Conversion) -> Choice {
+        Choice { name: self.name.into(), type_name: kind.to_string(), to_map: None, conversion, remarks: Vec::new() }
+    }
+
+    /// As it is typed in a shell.
+    fn option(&self, kind: Type) -> String {
+        match self.name.chars().all(|it| it.is_alphanumeric() || "._-".contains(it)) {
+            true => format!("--type {}={kind}", self.name),
+            false => format!("--type '{}={kind}'", self.name.replace('\'', r"'\''")),
+        }
+    }
+}
+
+/// The reading that fits more of a field's own values, or else the only one that the file's other fields prove.
+fn likelier<T: Copy>(readings: [T; 2], fitting: [u64; 2], proven: [bool; 2]) -> Option<T> {
+    let [first, second] = [0, 1].map(|reading| (fitting[reading], proven[reading]));
+    (first != second).then(|| readings[usize::from(second > first)])
+}

@@ -1,0 +1,99 @@
+//! What an import of a file leaves in the index. The many spellings of files are tested beside the code that reads them.
+
+use super::complaint;
+use crate::harness::{Client, Server, epochal, stdout};
+use flate2::{Compression, write::GzEncoder};
+use serde_json::{Value, json};
+use std::io::Write;
+use std::process::{Output, Stdio};
+
+/// Through a pipe and gzipped, since that is the hardest to read twice.
+fn import(client: &Client, text: &str, options: &[&str]) -> Output {
+    let mut command = epochal();
+    command.args(["import", "shop", "-", "--url", &client.url]).args(options);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut gzip = GzEncoder::new(child.stdin.take().unwrap(), Compression::fast());
+    gzip.write_all(text.as_bytes()).unwrap();
+    drop(gzip.finish().unwrap());
+    child.wait_with_output().unwrap()
+}
+
+fn count(client: &Client, query: Value) -> Value {
+    client.post("/shop/_count", json!({"query": query})).ok()["count"].take()
+}
+
+#[test]
+fn the_last_of_many_documents_still_decides_a_type_which_is_printed() {
+    let server = Server::start();
+    let client = server.client();
+    let (whole, last) =
+        (r#"{"price": 10, "sum": 1234567, "code": 7}"#, r#"{"price": 9.99, "sum": 1234567.01, "code": "007"}"#);
+    let texts = [
+        format!("price\tsum\tcode\n{}9.99\t1234567.01\t007\n", "10\t1234567\t7\n".repeat(20_000)),
+        format!("{whole}\n").repeat(20_000) + last,
+        format!("[{}{last}]", format!("{whole},").repeat(20_000)),
+    ];
+    for (text, place) in texts.into_iter().zip(["line 20002", "line 20001", "item 20001"]) {
+        let remark = format!(r#""007" in {place} is a code, not a number"#);
+        let types = format!("Fields:\n  price  float\n  sum    double\n  code   text     {remark}\n");
+        assert_eq!(stdout(import(&client, &text, &["--dry-run"])), types);
+        client.get("/shop").expect(404);
+        let output = import(&client, &text, &[]);
+        assert_eq!(String::from_utf8_lossy(&output.stderr), types);
+        assert_eq!(stdout(output), "Imported 20001 documents into shop.\n");
+        for term in [json!({"price": 9.99}), json!({"sum": 1234567.01}), json!({"code.keyword": "007"})] {
+            assert_eq!(count(&client, json!({"term": term})), 1, "{term}");
+        }
+        client.delete("/shop").ok();
+    }
+}
+
+#[test]
+fn a_doubt_leaves_no_index_behind_so_that_an_option_can_settle_it() {
+    let server = Server::start();
+    let client = server.client();
+    let csv = "barcode,listed\n2000000111117,01/02/2024\n2000000111124,\n2.10001E+12,\n";
+    let complaint = complaint(import(&client, csv, &[]));
+    assert!(complaint.contains("[barcode]") && complaint.contains("[listed]"), "{complaint}");
+    client.get("/shop").expect(404);
+    stdout(import(&client, csv, &["--type", "barcode=keyword", "--date-order", "dmy"]));
+    assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"]["barcode"]["type"], "keyword");
+    assert_eq!(count(&client, json!({"term": {"barcode": "2000000111117"}})), 1);
+    assert_eq!(count(&client, json!({"term": {"listed": "2024-02-01"}})), 1);
+}
+
+#[test]
+fn rows_that_replace_others_are_counted() {
+    let server = Server::start();
+    let client = server.client();
+    for (csv, imported, note) in [
+        ("sku,size\nhat,S\nhat,M\nhat,L\npin,\npin,\ntote,\nmug,\n", 4, "3 more were replaced"),
+        ("sku,size\nhat,S\npin,\nrug,\n", 3, "1 were new, and 2 replaced"),
+    ] {
+        let output = import(&client, csv, &["--id-field", "sku"]);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(note), "{output:?}");
+        assert_eq!(stdout(output), format!("Imported {imported} documents into shop.\n"));
+    }
+    assert_eq!(client.get("/shop/_count").ok()["count"], 5);
+}
+
+#[test]
+fn no_kind_of_template_has_an_integer_cut_a_fraction_off_unasked() {
+    let rule = json!({"match_mapping_type": "double", "mapping": {"type": "integer"}});
+    let mappings = json!({"dynamic_templates": [{"numbers": rule}]});
+    for (path, body) in [
+        ("/shop", json!({"mappings": mappings})),
+        ("/_template/shop", json!({"index_patterns": ["sh*"], "mappings": mappings})),
+        ("/_index_template/shop", json!({"index_patterns": ["sh*"], "template": {"mappings": mappings}})),
+    ] {
+        let server = Server::start();
+        let client = server.client();
+        client.put(path, body).ok();
+        assert!(complaint(import(&client, r#"{"price": 9.99}"#, &[])).contains("--cut-fractions"));
+        let complaint = complaint(import(&client, "sku,price\na,8\nb,9.99\n", &[]));
+        assert!(complaint.starts_with("line 3: its [price] has a fraction"), "{complaint}");
+        assert_eq!(client.get("/shop/_count").ok()["count"], 1);
+        stdout(import(&client, r#"{"price": 9.99}"#, &["--cut-fractions"]));
+        assert_eq!(count(&client, json!({"term": {"price": 9}})), 1);
+    }
+}
