@@ -200,7 +200,7 @@ pub struct ReadWatermark {
     pub notice: Since<6, Duration>,
     /// Whether a newer catalog may lack what the asker's has too.
     pub may_omit: Since<7, bool>,
-    /// The newest epoch that the asker knows to have been confirmed for longer than a key lasts.
+    /// Unused. Builds of version 7 end idempotency keys sooner by it.
     pub expired: Since<7, Epoch>,
 }
 
@@ -226,7 +226,7 @@ pub struct Watermark {
     pub omitted: Since<7, Omitted>,
     /// What `now` means at each epoch that the asker may read on this answer's word, up to `sealed`.
     pub times_of_day: Since<7, Vec<(Epoch, WallTime)>>,
-    /// The newest that any asker has called [expired](ReadWatermark::expired).
+    /// Unused, like [`ReadWatermark::expired`].
     pub expired: Since<7, Epoch>,
 }
 

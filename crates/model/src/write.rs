@@ -211,8 +211,8 @@ pub struct IdempotencyKey {
 /// For how long an [`IdempotencyKey`] is remembered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyLife {
-    /// For some ten minutes of log time. That stands still in an outage, so the request's gateway names the newest epoch
-    /// that it knows to be older. Only later uses count.
+    /// For some ten minutes of log time, which stands still in an outage. Only uses after this epoch count. This build
+    /// always sends 0, but the log may hold other epochs from gateways of version 7.
     After(Epoch),
     /// For as long as the bookmark of a request by a query stays at one step. It cannot be used at any other time.
     OfStep {

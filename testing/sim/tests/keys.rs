@@ -136,21 +136,14 @@ async fn write_anywhere(gateway: Gateway) -> Result<u64, Error> {
 }
 
 #[test]
-fn a_key_lasts_for_ten_minutes_and_not_for_eleven_though_no_epoch_is_sealed_for_five() {
+fn a_key_lasts_through_an_outage_and_is_as_good_as_new_after_eleven_minutes_of_sealing() {
     after_an_outage_of(|shape| shape.having(|roles| roles.documents));
     after_an_outage_of(|shape| shape.having(|roles| roles.coordinator));
 }
 
-/// The retries go to others, which have not seen the key's first use.
 #[test]
-fn a_key_lasts_for_ten_minutes_and_not_for_eleven_though_only_one_gateway_stays_up() {
+fn a_key_lasts_as_long_at_gateways_that_have_not_seen_its_first_use() {
     after_an_outage_of(|shape| shape.except(&shape.gateways()[..1]));
-}
-
-/// No clock has run through the outage but the wall's, which may have jumped.
-#[test]
-#[should_panic(expected = "the key has outlived its eleven minutes")]
-fn a_key_lasts_for_less_than_eleven_minutes_though_every_node_is_down_for_five() {
     after_an_outage_of(|shape| shape.except(&[]));
 }
 
@@ -172,8 +165,8 @@ fn after_an_outage_of(victims: impl Fn(&Shape) -> Vec<usize>) {
         sleep(298 * SECOND).await;
         assert_eq!(write(cluster, 1).await, Ok(1));
         assert_eq!(cluster.run_on(other, create).unwrap().await.unwrap(), Ok(()));
-        sleep(60 * SECOND).await;
-        assert_eq!(write(cluster, 1).await, Ok(2), "the key has outlived its eleven minutes");
+        sleep((60 + 300) * SECOND).await;
+        assert_eq!(write(cluster, 1).await, Ok(2), "the key has outlived eleven minutes and the outage");
         assert_eq!(write(cluster, 2).await, Ok(2));
         assert_eq!(cluster.run_on(other, create).unwrap().await.unwrap().unwrap_err().kind, ErrorKind::IndexExists);
     });

@@ -68,8 +68,6 @@ pub struct Coordinator {
     quorum: Mutex<QuorumTracker>,
     notice: Arc<Notice>,
     abridger: Mutex<Abridger>,
-    /// It is only passed on, to the gateways whose own clocks cannot tell.
-    expired: Mutex<Epoch>,
     standstill: Mutex<Standstill>,
     renewals: Renewals,
     headrooms: Headrooms,
@@ -101,7 +99,6 @@ impl Coordinator {
             quorum: Default::default(),
             notice: Arc::default(),
             abridger: Mutex::default(),
-            expired: Mutex::default(),
             standstill: Mutex::default(),
             failure_detector: Default::default(),
             renewals: Default::default(),
@@ -315,7 +312,6 @@ impl Coordinator {
         // A gateway writes the higher of two answers back, so that a majority holds whatever a client is shown.
         self.ledger.raise_watermark(asked.known);
         self.notice.ask_for(asked.notice.0);
-        self.note_expired(asked.expired.0);
         self.ledger.wait_until(|progress| progress.remembers_all() && progress.watermark >= asked.wait_for).await?;
         // A member that cannot hear the leader falls behind with the log, and may still be all that makes a majority.
         let state = self.ledger.state.lock();
@@ -339,13 +335,8 @@ impl Coordinator {
             catalog,
             omitted,
             times_of_day: Since(state.times_of_day(first)),
-            expired: Since(*self.expired.lock()),
+            expired: Since::default(),
         })
-    }
-
-    fn note_expired(&self, epoch: Epoch) {
-        let mut expired = self.expired.lock();
-        *expired = epoch.max(*expired);
     }
 
     /// Until it has applied its own registration, a member may have only an old snapshot, with addresses that are long dead.

@@ -81,7 +81,7 @@ impl Server {
             announced: Default::default(),
             omitted: Default::default(),
             times_of_day: Default::default(),
-            expired: self.watermarks().expired(),
+            expired: Default::default(),
         })
     }
 

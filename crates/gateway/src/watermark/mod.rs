@@ -8,14 +8,12 @@
 //!
 //! One such *round* serves all the reads that arrived before it began. They need not wait for it to [start](speculation).
 
-mod ages;
 pub mod speculation;
 #[cfg(test)]
 mod tests;
 
 use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
-use ages::Ages;
 use epochal_compat::Since;
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
@@ -59,7 +57,6 @@ pub(crate) struct Watermarks {
     /// The node that makes this gateway's rounds for it, while it can. `None` if these are a relay's own rounds.
     relay: Option<Arc<Relay>>,
     heard: Arc<Mutex<Heard>>,
-    ages: Mutex<Ages>,
     /// For each member, whether a call is under way that may bring the catalog.
     is_fetching: Arc<[AtomicBool]>,
     /// A member, and until when.
@@ -162,7 +159,6 @@ impl Watermarks {
             routes: routes.clone(),
             relay,
             heard: Default::default(),
-            ages: Default::default(),
             shunned: Default::default(),
             rounds_begun: Default::default(),
             waves: Waves::new(host.has_own_cores()),
@@ -239,21 +235,10 @@ impl Watermarks {
         self.heard.lock().time
     }
 
-    /// The newest epoch whose keys this gateway knew to have expired, at some time of its host's clock.
-    pub fn expired_by(&self, time: Duration) -> Epoch {
-        self.ages.lock().expired_by(time)
-    }
-
-    /// What it can tell others of that.
-    pub fn expired(&self) -> Since<7, Epoch> {
-        Since(self.expired_by(self.host.now()))
-    }
-
     /// Waits until an epoch is confirmed.
     pub async fn confirm(&self, epoch: Epoch) {
         if self.latest.borrow().view.as_ref().is_none_or(|view| view.epoch < epoch) {
             self.wait_for_majority(epoch, HEDGE_WHEN_WAITING, Asker::Waiter).await;
-            self.ages.lock().confirmed.note(epoch, self.host.now());
         }
     }
 
@@ -279,7 +264,6 @@ impl Watermarks {
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
             };
-            self.ages.lock().confirmed.note(epoch, self.host.now());
             let view = View { epoch, time, catalog, sealed, asked };
             if recent.back().is_some_and(|last| last.epoch == epoch) {
                 recent.pop_back();
@@ -467,7 +451,6 @@ impl Watermarks {
     fn request(&self, known: Epoch, wait_for: Epoch, asker: Asker) -> ReadWatermark {
         let roster = self.coordinator.roster().version;
         let notice = Since(if asker == Asker::Round { self.wanted_notice() } else { Duration::ZERO });
-        let expired = self.expired();
         let heard = self.heard.lock();
         let catalog = if asker == Asker::Round { heard.catalog.version } else { NO_CATALOG };
         ReadWatermark {
@@ -477,12 +460,11 @@ impl Watermarks {
             catalog,
             notice,
             may_omit: Since(false),
-            expired,
+            expired: Since::default(),
         }
     }
 
-    fn hear(&self, Watermark { epoch, time, roster, announced, expired, .. }: Watermark) {
-        self.ages.lock().expired_elsewhere.note(expired.0, self.host.now());
+    fn hear(&self, Watermark { epoch, time, roster, announced, .. }: Watermark) {
         self.coordinator.learn_roster(roster);
         let mut heard = self.heard.lock();
         heard.epoch = heard.epoch.max(epoch);

@@ -58,8 +58,6 @@ impl Patience {
         let arrived = arrived.unwrap_or(now);
         let age = now.saturating_sub(arrived);
         let until = Arc::new(Mutex::new(LogTime((time + SOON).0.saturating_sub(age.as_millis() as u64))));
-        let expired = gateway.watermarks.expired_by(arrived);
-        let key = IdempotencyKey { life: Since(KeyLife::After(expired)), ..key };
         let look_up = || {
             let patience = Patience { key, arrived, until: until.clone(), _looking_up: None };
             gateway.host.spawn(patience.look_up(gateway.clone(), LOOK_UP_AFTER.saturating_sub(age)))

@@ -16,8 +16,7 @@ use std::{collections::VecDeque, time::Duration};
 pub const RETRY_TIME: Duration = Duration::from_secs(10 * 60);
 /// How much longer a retry may be on its way.
 pub const KEY_SLACK: Duration = Duration::from_secs(45);
-/// How long an idempotency key is remembered at least. It must be gone after eleven minutes, though log time runs a little
-/// slow.
+/// How long an idempotency key is remembered at least, in log time.
 pub const KEY_TTL: Duration = RETRY_TIME.saturating_add(KEY_SLACK);
 /// The same before version 7.
 pub const LONGEST_KEY_TTL: Duration = Duration::from_secs(11 * 60);
