@@ -8,7 +8,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
 use epochal_gateway::{Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
-use epochal_model::{Account, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
+use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
 use std::sync::OnceLock;
@@ -40,6 +40,8 @@ pub struct Request<'a> {
     pub line: (&'a Method, &'a Uri),
     /// Stands for its API key.
     pub owner: u64,
+    /// The one that its API key names.
+    pub application: Application,
     /// The URL's parameters that have not been taken yet.
     pub params: Params<'a>,
     /// Its body, decompressed.
@@ -127,7 +129,7 @@ impl<'a> Request<'a> {
         match (keys.next(), keys.next()) {
             (None, _) => Ok(None),
             (Some(key), None) if !key.is_empty() => {
-                Ok(Some(IdempotencyKey::new(key.as_bytes(), meaning).of(self.owner)))
+                Ok(Some(IdempotencyKey::new(key.as_bytes(), meaning).of(self.owner).of_application(self.application)))
             }
             _ => Err(Failure::illegal("the header [Idempotency-Key] must have one value that is not empty")),
         }

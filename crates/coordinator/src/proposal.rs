@@ -3,7 +3,7 @@
 use crate::{Grounds, Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
-    Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate, KeyLife,
+    Alias, AliasChange, Application, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate, KeyLife,
     LogTime, MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, SettingsChange,
     Sharding, Size, TemplateKind, Term, WallTime, WordHash,
 };
@@ -77,7 +77,7 @@ impl Bookmark {
     /// Makes a key fit for a write that follows this bookmark of a request.
     pub fn bind(&self, request: IdempotencyKey, key: IdempotencyKey) -> IdempotencyKey {
         let life = KeyLife::OfStep { request: request.with_body(), began: self.began, step: self.step };
-        IdempotencyKey { life: Since(life), ..key }
+        IdempotencyKey { life: Since(life), application: request.application, ..key }
     }
 }
 
@@ -281,8 +281,8 @@ pub enum Outcome {
     Closed(Vec<bool>),
     /// The index in which the next [`Stride`] is wanted, if one is now, with the seqs from its cursor to its newest.
     Untransferred(Option<(IndexId, Range<Seq>)>),
-    /// Nothing was done, as the key was claimed by a write in this epoch.
-    Needless(Epoch),
+    /// Nothing was done, as the key was claimed by a write in this epoch, for this application.
+    Needless(Epoch, Since<8, Application>),
     /// The latest bookmark under the key.
     Bookmarked(Bookmark),
     /// The epoch's time of day.
@@ -292,8 +292,8 @@ pub enum Outcome {
 /// Why a request with an idempotency key was left out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Repeat {
-    /// The same request was applied in this epoch.
-    Of(Epoch),
+    /// The same request was applied in this epoch, and its results are kept for this application.
+    Of(Epoch, Since<8, Application>),
     /// The key cannot be used.
     Refused(Error),
 }

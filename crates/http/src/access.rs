@@ -3,11 +3,15 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_api::route::{segments, split_index};
 use epochal_dsl::failure::{Failure, Result};
+use epochal_model::Application;
 use hyper::header::AUTHORIZATION;
 use hyper::{HeaderMap, Method};
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
 use std::collections::HashMap;
+
+/// The application of the keys that name none, in a list where others do.
+const DEFAULT_APPLICATION: &str = "default";
 
 /// What a key allows. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,13 +86,15 @@ impl KeyId {
 pub struct Caller {
     pub key: KeyId,
     pub right: Right,
-    /// Of its idempotency keys. Unlike a [`KeyId`] it is the same at every gateway.
+    /// Stands for its API key. Unlike a [`KeyId`] it is the same at every gateway.
     pub owner: u64,
+    /// Whose idempotency keys it uses.
+    pub application: Application,
 }
 
 impl Caller {
     /// Any client of a gateway that has no keys.
-    pub const ANYONE: Caller = Caller { key: KeyId::ANYONE, right: Right::Admin, owner: 0 };
+    pub const ANYONE: Caller = Caller { key: KeyId::ANYONE, right: Right::Admin, owner: 0, application: Application::UNKNOWN };
 
     /// Refuses a request whose key is not enough for it.
     pub fn check(self, needed: Right) -> Result<()> {
@@ -105,25 +111,40 @@ impl Caller {
 pub struct Keys(HashMap<[u8; 32], Caller>);
 
 impl Keys {
-    /// A key's line in the list that [`Keys::parse`] reads: its right, and its SHA-256 in hexadecimal.
-    pub fn line(right: Right, key: &str) -> String {
-        format!("{} {}\n", right.name(), hex::encode(Sha256::digest(key)))
+    /// A key's line in the list that [`Keys::parse`] reads: its right, its SHA-256 in hexadecimal, and its application.
+    pub fn line(right: Right, key: &str, application: Option<&str>) -> String {
+        let application = application.map(|name| format!(" {name}")).unwrap_or_default();
+        format!("{} {}{application}\n", right.name(), hex::encode(Sha256::digest(key)))
+    }
+
+    /// Whether an application may have this name.
+    pub fn is_application_name(name: &str) -> bool {
+        !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
     }
 
     /// A complaint names the line and never quotes it, as somebody may have put a key there.
     pub fn parse(list: &str) -> std::result::Result<Keys, String> {
-        let entry = |line: &str| {
-            let (right, digest) = line.trim().split_once(' ')?;
-            Some((hex::FromHex::from_hex(digest).ok()?, Right::ALL.into_iter().find(|it| it.name() == right)?))
-        };
-        let lines = list.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
-        let complaint = |number| format!("line {number} is not `read`, `write` or `admin`, a space and a SHA-256");
+        let mut entries = Vec::new();
+        for (line, number) in list.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()) {
+            let form = "`read`, `write` or `admin`, a space and a SHA-256, and perhaps a space and an application";
+            entries.push((number, Entry::parse(line).ok_or_else(|| format!("line {number} is not {form}"))?));
+        }
+        let default = entries.iter().any(|(_, entry)| entry.application.is_some()).then_some(DEFAULT_APPLICATION);
         let mut keys = HashMap::new();
-        for (line, number) in lines {
-            let (digest, right) = entry(line).ok_or_else(|| complaint(number))?;
+        let mut names = HashMap::new();
+        for (number, Entry { right, digest, application }) in entries {
+            let name = application.or(default);
+            let application = name.map_or(Application::UNKNOWN, Application::named);
+            if *names.entry(application).or_insert(name) != name {
+                return Err(format!("the application of line {number} has the same hash as another; rename it"));
+            }
             let key = KeyId(keys.len());
             let owner = u64::from_le_bytes(*Sha256::digest(digest).first_chunk().expect("a digest has 32 bytes"));
-            keys.entry(digest).or_insert(Caller { key, right, owner }).right = right;
+            let caller = keys.entry(digest).or_insert(Caller { key, right, owner, application });
+            if caller.application != application {
+                return Err(format!("the key of line {number} is also listed for another application"));
+            }
+            caller.right = right;
         }
         Ok(Keys(keys))
     }
@@ -140,6 +161,23 @@ impl Keys {
         let shown = headers.get(AUTHORIZATION).ok_or_else(|| refusal(missing))?;
         let digest = shown.to_str().ok().and_then(digest_of_key);
         digest.and_then(|digest| self.0.get(&digest).copied()).ok_or_else(|| refusal("the API key is not known"))
+    }
+}
+
+/// One line of a list of keys.
+struct Entry<'a> {
+    right: Right,
+    digest: [u8; 32],
+    application: Option<&'a str>,
+}
+
+impl Entry<'_> {
+    fn parse(line: &str) -> Option<Entry<'_>> {
+        let mut words = line.trim().splitn(3, ' ');
+        let (right, digest, application) = (words.next()?, words.next()?, words.next());
+        let right = Right::ALL.into_iter().find(|it| it.name() == right)?;
+        let entry = Entry { right, digest: hex::FromHex::from_hex(digest).ok()?, application };
+        application.is_none_or(Keys::is_application_name).then_some(entry)
     }
 }
 
@@ -184,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_key_comes_as_a_password_or_a_token() {
-        let line = Keys::line(Right::Write, "sesame");
+        let line = Keys::line(Right::Write, "sesame", None);
         let keys = Keys::parse(&line).unwrap();
         let identify =
             |value: &str| keys.identify(&HeaderMap::from_iter([(AUTHORIZATION, value.parse().unwrap())])).ok();
@@ -196,6 +234,26 @@ mod tests {
         for wrong in [&basic("sesame"), &basic("sesame:"), "Basic sesame", "Bearer ", "sesame", "", digest.trim()] {
             assert!(identify(wrong).is_none(), "{wrong}");
         }
+    }
+
+    #[test]
+    fn keys_that_name_no_application_are_one_of_their_own_once_any_other_does() {
+        let applications = |names: &[Option<&str>]| {
+            let lines = names.iter().zip(0..).map(|(&name, key)| Keys::line(Right::Write, &format!("{key}"), name));
+            let mut callers = Vec::from_iter(Keys::parse(&lines.collect::<String>()).unwrap().0.into_values());
+            callers.sort_by_key(|caller| caller.key.0);
+            Vec::from_iter(callers.iter().map(|caller| caller.application))
+        };
+        assert_eq!(applications(&[None, None]), [Application::UNKNOWN; 2]);
+        let named = ["default", "shop", "shop"].map(Application::named);
+        assert_eq!(applications(&[None, Some("shop"), Some("shop")]), named);
+    }
+
+    #[test]
+    fn a_key_of_two_applications_and_a_bad_name_are_refused() {
+        let line = |name| Keys::line(Right::Write, "sesame", Some(name));
+        assert!(Keys::parse(&(line("shop") + &line("feed"))).err().unwrap().contains("line 2"));
+        assert!(Keys::parse(&line("my shop")).err().unwrap().contains("line 1"));
     }
 
     #[test]

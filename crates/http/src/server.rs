@@ -226,7 +226,7 @@ impl Server {
         let (head, body) = request.into_parts();
         let upload = Upload::new(&head.headers, body);
         let work = work(&head.method, head.uri.path());
-        let Caller { key, owner, .. } = self.let_in(&head, &upload, visit, work)?;
+        let Caller { key, owner, application, .. } = self.let_in(&head, &upload, visit, work)?;
         self.check_cluster(&head)?;
         work.map_or(Ok(()), |work| self.gateway.admit(work))?;
         let mut params = Params::parse(head.uri.query().unwrap_or_default())?;
@@ -258,6 +258,7 @@ impl Server {
             gateway: keyed.as_ref().unwrap_or(&self.gateway),
             headers: &head.headers,
             owner,
+            application,
             line: (&head.method, &head.uri),
             params,
             body,

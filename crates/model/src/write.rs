@@ -202,10 +202,32 @@ pub struct IdempotencyKey {
     /// A hash of what the request asks for.
     pub body: u64,
     /// Stands for the API key that it came with, or is 0 without one. `None` before version 7.
-    /// It says whose room a receipt takes up, and no more: a key means the same under any API key.
+    /// It says whose room a receipt takes up, and no more.
     pub owner: Since<7, Option<u64>>,
     /// Which of its earlier uses count.
     pub life: Since<7, KeyLife>,
+    /// Whose key it is.
+    pub application: Since<8, Application>,
+}
+
+/// Stands for the name that some API keys share. Each application has idempotency keys of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Application(pub u32);
+
+impl Application {
+    /// That of a request before version 8, or at a gateway whose API keys name no application.
+    pub const UNKNOWN: Application = Application(0);
+
+    /// It is the same at every gateway.
+    pub fn named(name: &str) -> Application {
+        Application((xxh3_128(name.as_bytes()) as u32).max(1))
+    }
+
+    /// An unknown application may be any other. So a retry finds its first attempt, though the cluster has been upgraded
+    /// in between, or only one of their two gateways has been told of applications.
+    pub fn may_be(self, other: Application) -> bool {
+        self == other || self == Application::UNKNOWN || other == Application::UNKNOWN
+    }
 }
 
 /// For how long an [`IdempotencyKey`] is remembered.
@@ -239,12 +261,27 @@ impl IdempotencyKey {
             body.update(&(part.len() as u64).to_le_bytes());
             body.update(part);
         }
-        IdempotencyKey { key: xxh3_128(key), body: body.digest(), owner: Since(Some(0)), life: Since::default() }
+        let (life, application) = Default::default();
+        IdempotencyKey { key: xxh3_128(key), body: body.digest(), owner: Since(Some(0)), life, application }
     }
 
     /// The same, sent with some API key.
     pub fn of(self, owner: u64) -> IdempotencyKey {
         IdempotencyKey { owner: Since(Some(owner)), ..self }
+    }
+
+    /// The same, sent by some application.
+    pub fn of_application(self, application: Application) -> IdempotencyKey {
+        IdempotencyKey { application: Since(application), ..self }
+    }
+
+    /// What the partitions keep its results under. Two applications may use one key in the same epoch.
+    pub fn of_results(self) -> u128 {
+        // The key of a step is made of its pin, which no other request has.
+        if self.application.0 == Application::UNKNOWN || matches!(self.life.0, KeyLife::OfStep { .. }) {
+            return self.key;
+        }
+        xxh3_128([self.application.0.0.into(), self.key].map(u128::to_le_bytes).as_flattened())
     }
 
     /// For a write that is sent again by its gateway, since this key has the failure of the first try for its result.
@@ -259,10 +296,7 @@ impl IdempotencyKey {
 
     /// As a cluster at this version knows it.
     pub fn at(self, version: ClusterVersion) -> IdempotencyKey {
-        if version >= ClusterVersion::V7 {
-            return self;
-        }
-        IdempotencyKey { owner: Since(None), life: Since::default(), ..self }
+        if version >= ClusterVersion::V8 { self } else { self.of_application(Application::UNKNOWN) }
     }
 
     /// Whether a use in this epoch is known to have expired.

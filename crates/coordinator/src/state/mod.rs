@@ -22,7 +22,7 @@ use crate::roster::{Change, Roster};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_events::{Event, emit};
-use epochal_model::{AliasChange, Epoch, EpochHead, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime};
+use epochal_model::{AliasChange, Application, Epoch, EpochHead, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime};
 use keys::Keys;
 use receipts::KeyReceipt;
 use repartitioning::Repartitioning;
@@ -77,7 +77,7 @@ pub(crate) struct State {
     /// The set that is short of space, and until when.
     pin_refusal: Option<(ReplicaSet, LogTime)>,
     repartitioning: Option<Repartitioning>,
-    /// By idempotency key.
+    /// By idempotency key, where the application is unknown.
     receipts: Since<7, BTreeMap<u128, KeyReceipt>>,
     /// Of the epochs of version 7 from the horizon on, for gateways of the last release.
     times_of_day: Since<7, BTreeMap<Epoch, WallTime>>,
@@ -85,6 +85,8 @@ pub(crate) struct State {
     attachments: Since<7, BTreeMap<Pin, Arc<str>>>,
     /// By alias. See [`copies`].
     copy_deadlines: Since<7, BTreeMap<String, LogTime>>,
+    /// The other receipts.
+    receipts_of_applications: Since<8, BTreeMap<Application, BTreeMap<u128, KeyReceipt>>>,
 }
 
 /// The epoch being sealed.
@@ -305,7 +307,7 @@ impl State {
             (intent, Some(KeyUse::Claim(key))) => self.carry_out_once(key, intent, limits, draft),
             (intent, Some(KeyUse::UnlessClaimed(key))) => match self.find_key(key) {
                 None => self.carry_out(intent, limits, draft),
-                Some(Repeat::Of(first)) => Ok(Outcome::Needless(first)),
+                Some(Repeat::Of(first, application)) => Ok(Outcome::Needless(first, application)),
                 Some(Repeat::Refused(error)) => Err(error),
             },
         };

@@ -8,11 +8,12 @@ use super::keys::{KEY_TTL, reused};
 use super::{Draft, State};
 use crate::catalog::{Limits, Pin};
 use crate::proposal::{Bookmark, Intent, Outcome, Repeat};
-use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
+use epochal_compat::Since;
+use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// One API key has room for some 16,000 changes to the catalog, or 8,000 requests by a query, in half of this.
+/// One application has room for some 16,000 changes to the catalog, or 8,000 requests by a query, in half of this.
 const MAX_BYTES: usize = 8 << 20;
 const BYTES_FOR_EACH: usize = 256;
 const BYTES_FOR_A_BATCH: usize = 64;
@@ -47,15 +48,25 @@ impl KeyReceipt {
     }
 }
 
+/// Where a receipt is kept.
+#[derive(Clone, Copy)]
+struct Place {
+    application: Application,
+    /// The hash of its key with its request.
+    request: u128,
+}
+
 impl State {
     /// What a request is told if its key is taken, or cannot be used.
     pub(super) fn find_key(&self, key: IdempotencyKey) -> Option<Repeat> {
         let KeyLife::OfStep { request, began, step } = key.life.0 else {
             // A receipt may be younger than its key.
-            return self.receipt_of(key).map(|receipt| Repeat::Of(receipt.changed)).or_else(|| self.keys.find(key));
+            let application = Since(self.place_of(key.with_body(), key).application);
+            let repeat = self.receipt_of(key).map(|receipt| Repeat::Of(receipt.changed, application));
+            return repeat.or_else(|| self.keys.find(key));
         };
         let stands = |receipt: &&KeyReceipt| receipt.bookmark().is_some_and(|it| (it.began, it.step) == (began, step));
-        let Some(receipt) = self.receipt(request).filter(stands) else {
+        let Some(receipt) = self.receipt(self.place_of(request, key)).filter(stands) else {
             let reason = "another copy of this request has gone further, or its key has expired";
             return Some(Repeat::Refused(ErrorKind::VersionConflict.because(reason)));
         };
@@ -65,7 +76,7 @@ impl State {
             return Some(Repeat::Refused(ErrorKind::PinMissing.because("the request's point in time has expired")));
         }
         let &(body, first) = receipt.batches.get(&key.key)?;
-        Some(if body == key.body { Repeat::Of(first) } else { Repeat::Refused(reused()) })
+        Some(if body == key.body { Repeat::Of(first, key.application) } else { Repeat::Refused(reused()) })
     }
 
     /// Claims a write's key for the present epoch, unless it is taken.
@@ -73,26 +84,61 @@ impl State {
         let now = self.time();
         let KeyLife::OfStep { request, .. } = key.life.0 else { return self.keys.claim(key, self.sealed, now) };
         let repeat = self.find_key(key);
-        if let Some(receipt) = self.receipts.0.get_mut(&request).filter(|_| repeat.is_none()) {
-            receipt.batches.insert(key.key, (key.body, self.sealed));
-            (receipt.changed, receipt.expires) = (self.sealed, now + KEY_TTL);
-            if let Some(pin) = self.pin_of(request) {
+        let (place, sealed) = (self.place_of(request, key), self.sealed);
+        if repeat.is_none()
+            && let Some(receipt) = self.receipts_mut(place.application).get_mut(&request)
+        {
+            receipt.batches.insert(key.key, (key.body, sealed));
+            (receipt.changed, receipt.expires) = (sealed, now + KEY_TTL);
+            if let Some(pin) = self.pin_of(place) {
                 self.prolong_pin(pin, KEY_TTL);
             }
         }
         repeat
     }
 
-    fn pin_of(&self, request: u128) -> Option<Pin> {
-        self.receipt(request)?.bookmark()?.pin
+    fn pin_of(&self, place: Place) -> Option<Pin> {
+        self.receipt(place)?.bookmark()?.pin
     }
 
-    fn receipt(&self, request: u128) -> Option<&KeyReceipt> {
-        self.receipts.0.get(&request).filter(|receipt| self.time() <= receipt.expires)
+    /// Where an earlier copy of a request has left its receipt, or else where the one with this key will.
+    fn place_of(&self, request: u128, key: IdempotencyKey) -> Place {
+        let own = key.application.0;
+        let mut places = self.all_receipts().map(|(application, _)| Place { application, request });
+        let earlier = places.find(|&place| place.application.may_be(own) && self.receipt(place).is_some());
+        earlier.unwrap_or(Place { application: own, request })
+    }
+
+    fn receipt(&self, Place { application, request }: Place) -> Option<&KeyReceipt> {
+        let receipts = match application {
+            Application::UNKNOWN => &self.receipts.0,
+            _ => self.receipts_of_applications.0.get(&application)?,
+        };
+        receipts.get(&request).filter(|receipt| self.time() <= receipt.expires)
     }
 
     fn receipt_of(&self, key: IdempotencyKey) -> Option<&KeyReceipt> {
-        self.receipt(key.with_body()).filter(|receipt| !key.has_outlived(receipt.changed))
+        self.receipt(self.place_of(key.with_body(), key)).filter(|receipt| !key.has_outlived(receipt.changed))
+    }
+
+    fn all_receipts(&self) -> impl Iterator<Item = (Application, &BTreeMap<u128, KeyReceipt>)> {
+        let named = self.receipts_of_applications.0.iter().map(|(&application, receipts)| (application, receipts));
+        named.chain([(Application::UNKNOWN, &self.receipts.0)])
+    }
+
+    fn receipts_mut(&mut self, application: Application) -> &mut BTreeMap<u128, KeyReceipt> {
+        match application {
+            Application::UNKNOWN => &mut self.receipts.0,
+            _ => self.receipts_of_applications.0.entry(application).or_default(),
+        }
+    }
+
+    fn forget_expired_receipts(&mut self) {
+        let now = self.time();
+        for receipts in self.receipts_of_applications.0.values_mut().chain([&mut self.receipts.0]) {
+            receipts.retain(|_, receipt| now <= receipt.expires);
+        }
+        self.receipts_of_applications.0.retain(|_, receipts| !receipts.is_empty());
     }
 
     /// Also sees to the pins of bookmarks, since a gateway that runs out of time cannot know which one stands.
@@ -104,14 +150,15 @@ impl State {
         draft: &mut Draft,
     ) -> Result<Outcome, Error> {
         let offered = if let Intent::Bookmark(new) = &intent { new.pin } else { None };
-        let former = self.pin_of(key.with_body());
+        let place = self.place_of(key.with_body(), key);
+        let former = self.pin_of(place);
         let outcome = self.recall_or_carry_out(key, intent, limits, draft);
-        let standing = self.pin_of(key.with_body());
+        let standing = self.pin_of(place);
         for pin in [former, offered].into_iter().flatten().filter(|&pin| Some(pin) != standing) {
             self.close_point_in_time(pin);
         }
         // A further step at the same pin follows a batch.
-        let is_new = self.receipt(key.with_body()).is_some_and(|receipt| receipt.changed == self.sealed);
+        let is_new = self.receipt(place).is_some_and(|receipt| receipt.changed == self.sealed);
         if let Some(pin) = standing.filter(|_| is_new && standing == former) {
             self.prolong_pin(pin, KEY_TTL);
         }
@@ -127,7 +174,8 @@ impl State {
         draft: &mut Draft,
     ) -> Result<Outcome, Error> {
         let now = self.time();
-        self.receipts.0.retain(|_, receipt| now <= receipt.expires);
+        self.forget_expired_receipts();
+        let place = self.place_of(key.with_body(), key);
         let owner = key.owner.0.unwrap_or_default();
         let mut check = Ok(());
         if let Intent::Bookmark(new) = &mut intent {
@@ -143,12 +191,12 @@ impl State {
             Some(receipt) if receipt.is_overtaken_by(&intent) => {}
             Some(receipt) => return receipt.outcome.clone().map(|it| it.map_or(Outcome::Done, Outcome::Bookmarked)),
             None => {
-                self.check_room_for_receipt(owner)?;
+                self.check_room_for_receipt(owner, place.application)?;
                 // Writes of documents draw on the same keys.
                 match self.keys.claim(key, self.sealed, now) {
                     Some(Repeat::Refused(error)) => return Err(error),
                     // Its first copy may have come at version 6, which keeps no receipts.
-                    Some(Repeat::Of(first)) => check = self.catalog.check_deletes_nothing_newer(&intent, first),
+                    Some(Repeat::Of(first, _)) => check = self.catalog.check_deletes_nothing_newer(&intent, first),
                     None => {}
                 }
             }
@@ -163,14 +211,20 @@ impl State {
         };
         let receipt =
             KeyReceipt { owner, changed: self.sealed, expires: now + KEY_TTL, outcome: kept, batches: BTreeMap::new() };
-        self.receipts.0.insert(key.with_body(), receipt);
+        self.receipts_mut(place.application).insert(place.request, receipt);
         outcome
     }
 
-    /// An API key may hold only as much as is still free, so that it always leaves room for others.
-    fn check_room_for_receipt(&self, owner: u64) -> Result<(), Error> {
-        let weight = |receipt: &KeyReceipt| receipt.bytes() * if receipt.owner == owner { 2 } else { 1 };
-        if self.receipts.0.values().map(weight).sum::<usize>() >= MAX_BYTES {
+    /// An application may hold only as much as is still free, so that it always leaves room for others. Where it is
+    /// unknown, that goes for each API key.
+    fn check_room_for_receipt(&self, owner: u64, own: Application) -> Result<(), Error> {
+        let weights = self.all_receipts().flat_map(|(application, receipts)| {
+            receipts.values().map(move |receipt| {
+                let is_own = application == own && (own != Application::UNKNOWN || receipt.owner == owner);
+                receipt.bytes() * if is_own { 2 } else { 1 }
+            })
+        });
+        if weights.sum::<usize>() >= MAX_BYTES {
             let reason = "too many idempotency keys are in use for requests other than writes of documents";
             return Err(ErrorKind::Overloaded.because(reason));
         }

@@ -4,13 +4,14 @@
 //! authority.key                    signs certificates; no node needs it
 //! ca.pem                           what clients trust
 //! keys/{read,write,admin}.key      and any further RIGHT-NAME.key
+//! applications/NAME/               the same, for the keys of one application
 //! hosts/HOST/                      all that the nodes of one host need
 //! ```
 //!
 //! Run again, it keeps the authority and the keys that are there, and renews the folders of the hosts that are named.
 
 use super::{API_KEYS, AUTHORITY, CERTIFICATE, HOSTS, PRIVATE_KEY};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use epochal_http::{Keys, Right};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
@@ -40,15 +41,19 @@ pub struct Options {
     /// Further names of these hosts, such as a load balancer's, or *.DOMAIN for all that share a certificate
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     also: Vec<String>,
+    /// Applications that get a read key and a write key, and whose idempotency keys no other can use
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    applications: Vec<String>,
 }
 
-pub fn run(Options { dir, hosts, also }: &Options) -> Result<()> {
+pub fn run(Options { dir, hosts, also, applications }: &Options) -> Result<()> {
     let domains = also.iter().map(|name| name.strip_prefix("*.").unwrap_or(name));
     for name in hosts.iter().map(String::as_str).chain(domains) {
         ensure!(rustls::pki_types::ServerName::try_from(name).is_ok(), "{name} is not a host's name or address");
     }
+    applications.iter().try_for_each(|name| check_application(name))?;
     let issuer = authority(dir)?;
-    let api_keys = api_keys(&dir.join("keys"))?;
+    let api_keys = api_keys(dir, applications)?;
     let authority = read(&dir.join(AUTHORITY))?;
     for host in hosts {
         let names = [host.as_str(), "localhost", "127.0.0.1"].into_iter().chain(also.iter().map(String::as_str));
@@ -97,15 +102,45 @@ fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams> {
     Ok(params)
 }
 
-/// Makes each right's key if it is missing, and lists all that are there.
-fn api_keys(dir: &Path) -> Result<String> {
-    for name in Right::ALL.map(|right| format!("{}.key", right.name())) {
+fn check_application(name: &str) -> Result<()> {
+    ensure!(Keys::is_application_name(name), "{name:?} cannot name an application: use letters, digits, - and _");
+    Ok(())
+}
+
+/// Makes the keys that are missing, and lists all that are there.
+fn api_keys(dir: &Path, applications: &[String]) -> Result<String> {
+    let (common, folders) = (dir.join("keys"), dir.join("applications"));
+    make_missing_keys(&common, &Right::ALL)?;
+    for name in applications {
+        make_missing_keys(&folders.join(name), &[Right::Read, Right::Write])?;
+    }
+    let mut lines = list_keys(&common, None)?;
+    for entry in folders.exists().then(|| fs::read_dir(&folders)).transpose()?.into_iter().flatten() {
+        let entry = entry?;
+        if entry.path().is_dir() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            check_application(&name).with_context(|| format!("reading {}", entry.path().display()))?;
+            lines.extend(list_keys(&entry.path(), Some(&name))?);
+        }
+    }
+    lines.sort();
+    let list = lines.concat();
+    Keys::parse(&list).map_err(|complaint| anyhow!("nodes would refuse {API_KEYS}: {complaint}"))?;
+    Ok(list)
+}
+
+fn make_missing_keys(dir: &Path, rights: &[Right]) -> Result<()> {
+    for name in rights.iter().map(|right| format!("{}.key", right.name())) {
         if !dir.join(&name).exists() {
             let mut random = [0; 32];
             getrandom::fill(&mut random)?;
             write(dir, &name, &format!("{KEY_PREFIX}{}\n", hex::encode(random)))?;
         }
     }
+    Ok(())
+}
+
+fn list_keys(dir: &Path, application: Option<&str>) -> Result<Vec<String>> {
     let mut lines = Vec::new();
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
@@ -114,10 +149,9 @@ fn api_keys(dir: &Path) -> Result<String> {
         let right = right.with_context(|| format!("{} is not named for read, write or admin", path.display()))?;
         let key = read(&path)?;
         ensure!(key.trim().len() >= MIN_KEY_BYTES, "{} has under {MIN_KEY_BYTES} characters", path.display());
-        lines.push(Keys::line(right, key.trim()));
+        lines.push(Keys::line(right, key.trim(), application));
     }
-    lines.sort();
-    Ok(lines.concat())
+    Ok(lines)
 }
 
 fn read(path: &Path) -> Result<String> {

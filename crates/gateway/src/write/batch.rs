@@ -256,7 +256,7 @@ impl BatchTask {
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
         let mut allowance = 0;
         for (request, number) in self.requests.iter().zip(0..) {
-            let keep = request.key().map(|key| Keep { key: key.key, id_seed: request.id_seed });
+            let keep = request.key().map(|key| Keep { key: key.at(version).of_results(), id_seed: request.id_seed });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
                 let item = request.item(write, position);
@@ -423,8 +423,8 @@ impl BatchTask {
             async move {
                 let (epoch, kept) = match repeat {
                     None => (epoch, Kept { id_seed: request.id_seed, results }),
-                    Some(Repeat::Of(first)) => {
-                        let retry = Retry { key: request.key()?, first, retried: epoch };
+                    Some(Repeat::Of(first, Since(application))) => {
+                        let retry = Retry { key: request.key()?.of_application(application), first, retried: epoch };
                         (first, gateway.kept_results(retry, partitions).await?)
                     }
                     Some(Repeat::Refused(error)) => return request.reply.send(Err(error)).ok(),

@@ -85,7 +85,7 @@ impl Patience {
                 return;
             }
             let proposal = Proposal {
-                key: Since(Some(Box::new(KeyUse::UnlessClaimed(self.key)))),
+                key: Since(Some(Box::new(KeyUse::UnlessClaimed(gateway.as_known(self.key))))),
                 ..Proposal::new(gateway.new_id(), proposal_deadline(view.time), Intent::Nothing)
             };
             match gateway.coordinator.propose(proposal, Instant::now() + PROPOSAL_TTL).await {

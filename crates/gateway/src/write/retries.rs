@@ -29,6 +29,7 @@ impl From<Error> for Stop {
 /// A request whose first attempt was applied.
 #[derive(Clone, Copy)]
 pub(crate) struct Retry {
+    /// With the application of the first attempt.
     pub key: IdempotencyKey,
     pub first: Epoch,
     /// The epoch in which that was found out.
@@ -42,13 +43,18 @@ impl Shared {
         if keyed.is_some_and(|it| !it.patience.lasts(self, time)) {
             return Err(too_late().into());
         }
-        let key = keyed.map(|it| it.key);
+        let key = keyed.map(|it| self.as_known(it.key));
         let Decision { epoch: retried, outcome } =
             self.propose_at(time, intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), by).await?;
         match (outcome?, key) {
-            (Outcome::Needless(first), Some(key)) => Err(Stop::Applied(Retry { key, first, retried })),
+            (Outcome::Needless(first, application), Some(key)) => Err(Stop::Applied(Retry { key: key.of_application(application.0), first, retried })),
             _ => Ok(()),
         }
+    }
+
+    /// A key as the cluster's present version knows it.
+    pub(crate) fn as_known(&self, key: IdempotencyKey) -> IdempotencyKey {
+        key.at(self.coordinator.roster().cluster_version)
     }
 
     /// The answer to a request that was stopped before it was sealed.
@@ -79,7 +85,7 @@ impl Shared {
     /// Every partition is asked, which saves working out where the request had writes.
     async fn kept_of_try(&self, Retry { key, first, retried }: Retry, partitions: Partitioning) -> Option<Kept> {
         let results = partitions.ids().map(|partition| async move {
-            let request = ReadKeptResults { partition, epoch: first, retried, key: key.key };
+            let request = ReadKeptResults { partition, epoch: first, retried, key: key.of_results() };
             self.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
         });
         let mut all: Kept = Kept::default();

@@ -4,13 +4,16 @@
 //! changes, so a snapshot shares the others, and a chunk expires whole. To be found, each record points back to the
 //! last one before it in the same *bucket*, and a table has each bucket's newest. Nothing is ever unlinked: a chain
 //! ends where the chunks do.
+//!
+//! All applications' uses of one key are in the same chain, so that a request of an unknown application finds them.
 
 use crate::proposal::Repeat;
 use bytes::{Bytes, BytesMut};
-use epochal_compat::ClusterVersion;
-use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, LogTime};
+use epochal_compat::{ClusterVersion, Since};
+use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, LogTime};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// For how long clients may send retries.
 pub const RETRY_TIME: Duration = Duration::from_secs(10 * 60);
@@ -26,6 +29,7 @@ const CHUNK_TIME: Duration = Duration::from_secs(1);
 const MAX_KEYS: u64 = 8_000_000;
 const BUCKETS: usize = 1 << 20;
 /// Chance gives a bucket 8 at most on average, and never this many. Only keys that were chosen to collide do.
+/// Each application has this many places in a bucket.
 const MAX_CHAIN: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -37,6 +41,9 @@ pub(super) struct Keys {
     /// The number of each bucket's newest key, or 0. It is empty until there is a key.
     #[serde(skip)]
     heads: Vec<u64>,
+    /// How many keys each application holds, if it holds any.
+    #[serde(skip)]
+    held: BTreeMap<Application, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +55,23 @@ struct Chunk {
     time: LogTime,
     #[serde(skip)]
     records: Bytes,
+    /// Whether its records end with their applications.
+    has_applications: Since<8, bool>,
+}
+
+impl Chunk {
+    fn record_bytes(&self) -> usize {
+        Record::BYTES + if self.has_applications.0 { size_of::<Application>() } else { 0 }
+    }
+
+    fn record(&self, number: u64) -> Record {
+        let bytes = self.record_bytes();
+        Record::read(&self.records[(number - self.first) as usize * bytes..][..bytes])
+    }
+
+    fn records(&self) -> impl Iterator<Item = Record> {
+        self.records.chunks_exact(self.record_bytes()).map(Record::read)
+    }
 }
 
 /// The request that first used a key.
@@ -59,23 +83,30 @@ struct Record {
     back: u32,
     /// How many epochs after its chunk's it was sealed.
     epochs: u16,
+    application: Application,
 }
 
 impl Record {
+    /// Without its application.
     const BYTES: usize = 22;
 
-    fn read(bytes: &[u8; Record::BYTES]) -> Record {
+    fn read(bytes: &[u8]) -> Record {
+        let application = bytes[Record::BYTES..].first_chunk().map(|&bytes| Application(u32::from_le_bytes(bytes)));
         Record {
             key: prefix(bytes),
             body: prefix(&bytes[10..]),
             back: u32::from_le_bytes(prefix(&bytes[16..])),
             epochs: u16::from_le_bytes(prefix(&bytes[20..])),
+            application: application.unwrap_or(Application::UNKNOWN),
         }
     }
 
-    fn write(&self, out: &mut BytesMut) {
+    fn write(&self, with_application: bool, out: &mut BytesMut) {
         for field in [&self.key[..], &self.body, &self.back.to_le_bytes(), &self.epochs.to_le_bytes()] {
             out.extend_from_slice(field);
+        }
+        if with_application {
+            out.extend_from_slice(&self.application.0.to_le_bytes());
         }
     }
 }
@@ -100,16 +131,25 @@ impl Keys {
             return self.find_try(wanted);
         }
         // A second try may have applied the write minutes after this key came, and the promised time counts from then.
-        let second_try = || self.find_try(wanted.for_second_try()).filter(|it| matches!(it, Repeat::Of(_)));
+        let second_try = || self.find_try(wanted.for_second_try()).filter(|it| matches!(it, Repeat::Of(..)));
         self.find_try(wanted).or_else(second_try)
     }
 
     fn find_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {
         let key = prefix(&wanted.key.to_le_bytes());
-        let (record, first_use) = self.chain(self.head(&key)).find(|(record, _)| record.key == key)?;
-        let is_copy = record.body == prefix(&wanted.body.to_le_bytes());
-        (!wanted.has_outlived(first_use))
-            .then(|| if is_copy { Repeat::Of(first_use) } else { Repeat::Refused(reused()) })
+        let body = prefix(&wanted.body.to_le_bytes());
+        let is_use = |(record, _): &(Record, Epoch)| record.key == key && record.application.may_be(wanted.application.0);
+        let mut uses = self.chain(self.head(&key)).filter(is_use);
+        let mut found = uses.next()?;
+        // A request of an unknown application may be the retry of any of those that have used the key.
+        if found.0.body != body && found.0.application != Application::UNKNOWN {
+            found = uses.find(|(record, _)| record.body == body).unwrap_or(found);
+        }
+        let (record, first_use) = found;
+        (!wanted.has_outlived(first_use)).then(|| match record.body == body {
+            true => Repeat::Of(first_use, Since(record.application)),
+            false => Repeat::Refused(reused()),
+        })
     }
 
     /// Claims a key for the present epoch, unless it is taken.
@@ -118,31 +158,41 @@ impl Keys {
             return Some(repeat);
         }
         let key = prefix(&wanted.key.to_le_bytes());
-        if self.len() >= MAX_KEYS || self.chain(self.head(&key)).count() >= MAX_CHAIN {
+        if !self.has_room_for(&key, wanted.application.0) {
             let reason = format!("too many idempotency keys are in use, of {MAX_KEYS} at most; send larger bulks");
             return Some(Repeat::Refused(ErrorKind::Overloaded.because(reason)));
         }
-        self.add(key, prefix(&wanted.body.to_le_bytes()), epoch, now);
+        self.add(key, prefix(&wanted.body.to_le_bytes()), wanted.application.0, epoch, now);
         None
     }
 
-    fn add(&mut self, key: [u8; 10], body: [u8; 6], epoch: Epoch, now: LogTime) {
+    /// No application can crowd out another: one that holds less than an equal share goes on, though the table is full.
+    fn has_room_for(&self, key: &[u8; 10], application: Application) -> bool {
+        let has_its_share = self.held.get(&application).is_some_and(|held| held * self.held.len() as u64 >= MAX_KEYS);
+        let neighbours = self.chain(self.head(key)).filter(|(record, _)| record.application == application);
+        (self.len() < MAX_KEYS || !has_its_share) && neighbours.count() < MAX_CHAIN
+    }
+
+    fn add(&mut self, key: [u8; 10], body: [u8; 6], application: Application, epoch: Epoch, now: LogTime) {
         let head = self.head(&key);
         let has_chain = self.chain(head).next().is_some();
         self.newest += 1;
         let back = if has_chain { (self.newest - head) as u32 } else { 0 };
         self.set_head(&key, self.newest);
-        let chunk = self.chunk_for_newest(epoch, now);
+        *self.held.entry(application).or_default() += 1;
+        let chunk = self.chunk_for_newest(application != Application::UNKNOWN, epoch, now);
         // This copies nothing, unless a snapshot shares the chunk.
         let mut records = BytesMut::from(std::mem::take(&mut chunk.records));
-        Record { key, body, back, epochs: (epoch.0 - chunk.epoch.0) as u16 }.write(&mut records);
+        let record = Record { key, body, back, epochs: (epoch.0 - chunk.epoch.0) as u16, application };
+        record.write(chunk.has_applications.0, &mut records);
         chunk.records = records.freeze();
     }
 
     pub fn forget_expired(&mut self, now: LogTime, version: ClusterVersion) {
         let ttl = if version >= ClusterVersion::V7 { KEY_TTL } else { LONGEST_KEY_TTL };
-        while self.chunks.front().is_some_and(|chunk| chunk.time + CHUNK_TIME + ttl < now) {
-            self.chunks.pop_front();
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.time + CHUNK_TIME + ttl < now) {
+            chunk.records().for_each(|record| *self.held.entry(record.application).or_default() -= 1);
+            self.held.retain(|_, held| *held > 0);
         }
     }
 
@@ -153,17 +203,19 @@ impl Keys {
 
     /// Gives the [`records`](Keys::records) back to keys that have been deserialized. `None` if they are not theirs.
     pub fn restore(&mut self, records: &[Bytes]) -> Option<()> {
-        let count = records.iter().map(Bytes::len).sum::<usize>() / Record::BYTES;
-        if records.len() != self.chunks.len() || count as u64 != self.len() {
+        if records.len() != self.chunks.len() {
             return None;
         }
-        for (place, records) in records.iter().enumerate() {
-            self.chunks[place].records = records.clone();
-            for (bytes, number) in records.as_chunks().0.iter().zip(self.chunks[place].first..) {
-                self.set_head(&Record::read(bytes).key, number);
+        let mut chunks = std::mem::take(&mut self.chunks);
+        for (chunk, records) in chunks.iter_mut().zip(records) {
+            chunk.records = records.clone();
+            for (record, number) in chunk.records().zip(chunk.first..) {
+                self.set_head(&record.key, number);
+                *self.held.entry(record.application).or_default() += 1;
             }
         }
-        Some(())
+        self.chunks = chunks;
+        (self.held.values().sum::<u64>() == self.len()).then_some(())
     }
 
     fn len(&self) -> u64 {
@@ -176,7 +228,7 @@ impl Keys {
         std::iter::from_fn(move || {
             let number = next?;
             let chunk = &self.chunks[self.chunks.partition_point(|chunk| chunk.first <= number).checked_sub(1)?];
-            let record = Record::read(&chunk.records.as_chunks().0[(number - chunk.first) as usize]);
+            let record = chunk.record(number);
             next = (record.back > 0).then(|| number - u64::from(record.back));
             let epoch = Epoch(chunk.epoch.0 + u64::from(record.epochs));
             Some((record, epoch))
@@ -194,14 +246,15 @@ impl Keys {
         self.heads[bucket_of(key)] = number;
     }
 
-    fn chunk_for_newest(&mut self, epoch: Epoch, now: LogTime) -> &mut Chunk {
+    fn chunk_for_newest(&mut self, has_application: bool, epoch: Epoch, now: LogTime) -> &mut Chunk {
         let is_open = |chunk: &Chunk| now <= chunk.time + CHUNK_TIME && u16::try_from(epoch.0 - chunk.epoch.0).is_ok();
-        if !self.chunks.back().is_some_and(is_open) {
+        if !self.chunks.back().is_some_and(|chunk| is_open(chunk) && (chunk.has_applications.0 || !has_application)) {
             if let Some(full) = self.chunks.back_mut() {
                 // Gives back the room that it had to grow in.
                 full.records = Bytes::copy_from_slice(&full.records);
             }
-            self.chunks.push_back(Chunk { first: self.newest, epoch, time: now, records: Bytes::new() });
+            let (records, has_applications) = (Bytes::new(), Since(has_application));
+            self.chunks.push_back(Chunk { first: self.newest, epoch, time: now, records, has_applications });
         }
         self.chunks.back_mut().expect("there is one by now")
     }
