@@ -105,8 +105,8 @@ impl Failure {
 
     /// Whether it is no fault of the part of the request that met it.
     pub fn is_of_whole_request(&self) -> bool {
-        use ErrorKind::{OverBudget, Overloaded, PinMissing, Unavailable};
-        matches!(self.kind, Some(Unavailable | Overloaded | OverBudget | PinMissing))
+        use ErrorKind::{OverBudget, Overloaded, PinMissing, TimedOut, Unavailable};
+        matches!(self.kind, Some(Unavailable | Overloaded | TimedOut | OverBudget | PinMissing))
     }
 
     /// Whether the request cost more than it may.
@@ -185,7 +185,7 @@ impl From<Error> for Failure {
             ErrorKind::VersionConflict => (409, "version_conflict_engine_exception"),
             ErrorKind::KeyReused => (422, "idempotency_key_reused_exception"),
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
-            ErrorKind::Overloaded => (429, "rejected_execution_exception"),
+            ErrorKind::Overloaded | ErrorKind::TimedOut => (429, "rejected_execution_exception"),
             ErrorKind::DisksFull => (429, "cluster_block_exception"),
             ErrorKind::Unavailable => (503, "unavailable_exception"),
             ErrorKind::OutcomeUnknown => (504, "outcome_unknown_exception"),

@@ -3,7 +3,7 @@
 use crate::failure::Result;
 use epochal_compat::ClusterVersion;
 use epochal_gateway::Reader;
-use epochal_model::{Account, Epoch, ErrorKind};
+use epochal_model::{Account, Epoch, Error, ErrorKind};
 use epochal_platform::{Deadline, in_turn};
 use jiff::Timestamp;
 
@@ -71,8 +71,7 @@ impl<'a> Meter<'a> {
     /// Fails once the deadline has passed.
     pub fn check_time(self) -> Result<()> {
         if self.deadline.has_passed() {
-            let reason = "the request's [timeout] ran out while this gateway was working on it, and it had no effect";
-            return Err(ErrorKind::Unavailable.because(reason).into());
+            return Err(Error::timed_out().into());
         }
         Ok(())
     }

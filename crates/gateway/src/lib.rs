@@ -67,6 +67,7 @@ struct Shared {
     joint_fetches: Arc<JointFetches>,
     pool: Arc<Pool>,
     recorder: Arc<read::timeline::Recorder>,
+    health: Mutex<read::overdue::Health>,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, Renewal>>,
     adding_patterns: tokio::sync::Mutex<()>,
@@ -98,6 +99,7 @@ impl Gateway {
             joint_fetches: JointFetches::new(host, routes),
             pool: pool.clone(),
             recorder: Arc::default(),
+            health: Mutex::default(),
             renewals: Mutex::default(),
             adding_patterns: Default::default(),
             restoring: Default::default(),

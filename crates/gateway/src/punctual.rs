@@ -12,13 +12,26 @@ const MAX_LAG: Duration = Duration::from_millis(500);
 const LAST_STRETCH: Duration = Duration::from_millis(50);
 
 /// `None` if the work is not done by the deadline.
-pub(crate) async fn by<T>(deadline: Instant, mut work: Pin<&mut impl Future<Output = T>>) -> Option<T> {
+pub(crate) async fn by<T>(deadline: Instant, work: Pin<&mut impl Future<Output = T>>) -> Option<T> {
+    by_with_warning(deadline, work, || ()).await
+}
+
+/// The same, and calls `warn` once two thirds of the time have gone.
+pub(crate) async fn by_with_warning<T>(
+    deadline: Instant,
+    mut work: Pin<&mut impl Future<Output = T>>,
+    warn: impl FnOnce(),
+) -> Option<T> {
+    let mut warn = Some(warn);
     let mut now = Instant::now();
     let mut end = deadline;
     loop {
-        let look = if end - now > LAST_STRETCH { now + (end - now) * 2 / 3 } else { end };
+        let look = if warn.is_some() || end - now > LAST_STRETCH { now + (end - now) * 2 / 3 } else { end };
         if let Ok(done) = timeout_at(look, work.as_mut()).await {
             return Some(done);
+        }
+        if let Some(warn) = warn.take() {
+            warn();
         }
         now = Instant::now();
         end = end.min(deadline - MAX_LAG.min(now - look));

@@ -163,7 +163,7 @@ fn is_gzip(headers: &HeaderMap) -> Result<bool> {
 /// nothing and takes as long. So the work is cut up by the input and by the clock.
 async fn gunzip(compressed: &[u8], charge: &mut Charge<'_>, aside: &Aside, deadline: &Deadline) -> Result<Vec<u8>> {
     let broken = |error| Failure::illegal(format!("the request's body is not valid gzip: {error}"));
-    let late = || ErrorKind::Unavailable.because("the request's body was not decompressed within its [timeout]");
+    let late = || ErrorKind::TimedOut.because("the request's body was not decompressed within its [timeout]");
     let mut decoder = MultiGzDecoder::new(Vec::new());
     let mut slices = compressed.chunks(GZIP_SLICE_BYTES);
     let mut body = Vec::new();

@@ -49,6 +49,8 @@ pub enum ErrorKind {
     OutcomeUnknown,
     /// The request would take more memory than one may have, so trying again is of no use.
     OverBudget,
+    /// The request's own work outlasted its timeout. A gateway finds this out, and never sends it to another node.
+    TimedOut,
 }
 
 impl ErrorKind {
@@ -59,6 +61,13 @@ impl ErrorKind {
 }
 
 impl Error {
+    /// The error for a request whose own work outlasted its timeout.
+    pub fn timed_out() -> Error {
+        ErrorKind::TimedOut.because(
+            "this request's own work outlasted its [timeout], and it had no effect; ask for less, or allow it more time",
+        )
+    }
+
     /// The error for an index name that means nothing.
     pub fn no_such_index(name: &str) -> Error {
         ErrorKind::IndexNotFound.because(format!("no such index [{name}]"))

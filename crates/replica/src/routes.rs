@@ -1,5 +1,6 @@
 //! Gets an answer from a replica set, whichever of its replicas is dead, frozen, behind or busy.
 
+mod health;
 mod patience;
 mod steps;
 

@@ -25,6 +25,11 @@ pub struct Step(pub(crate) Request);
 pub struct Answer(pub(crate) Reply);
 
 impl Step {
+    /// One that asks for nothing. A replica answers it only if it could answer any other.
+    pub fn empty() -> Step {
+        Step(Request::Measure { lists: Vec::new(), fields: Vec::new() })
+    }
+
     /// A rough guess at how many milliseconds it takes. The guess grows faster than the work for each term, column and
     /// hit does, so as to tell an expensive search early.
     pub fn effort(&self) -> u32 {

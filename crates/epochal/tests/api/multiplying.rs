@@ -119,7 +119,7 @@ fn checking_a_long_phrase_stops_at_the_timeout() {
     // To check them all takes four thousand million comparisons.
     let search = json!({"_source": false, "query": {"match_phrase": {"title": "a ".repeat(1000)}}});
     let began = Instant::now();
-    refused(client.post("/shop/_search?timeout=1s", search), 503, "unavailable_exception", "");
+    refused(client.post("/shop/_search?timeout=1s", search), 429, "rejected_execution_exception", "own work");
     assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
 }
 
@@ -139,7 +139,7 @@ fn a_step_over_huge_arrays_stops_at_the_timeout_and_a_cheaper_one_is_exact() {
     // run on a replica, so if they went on, the last count would not get its turn.
     std::thread::scope(|scope| {
         for _ in 0..12 {
-            scope.spawn(|| refused(count_where(1000, "500ms"), 503, "unavailable_exception", ""));
+            scope.spawn(|| refused(count_where(1000, "500ms"), 429, "rejected_execution_exception", "own work"));
         }
     });
     // This one is sent as a short step, is abandoned, and is sent again as a long one.
@@ -208,7 +208,7 @@ fn highlighting_ends_at_the_timeout_and_holds_nobody_up() {
             assert_still_serves(&client);
         }
         let (status, time) = slow.join().unwrap();
-        assert!(status == 503 && time < Duration::from_secs(5), "{status} after {time:?}");
+        assert!(status == 429 && time < Duration::from_secs(5), "{status} after {time:?}");
     });
 }
 

@@ -136,7 +136,7 @@ fn the_retry_of_a_refused_request_by_a_query_finds_what_was_written_in_between()
         let keyed = client.with_header("Idempotency-Key", &timeout_ms.to_string());
         let path = "/shop/_update_by_query?scroll_size=10000&conflicts=proceed";
         let send = |timeout_ms: u64| keyed.post(&format!("{path}&timeout={timeout_ms}ms"), json!({}));
-        if send(timeout_ms).status == 503 {
+        if matches!(send(timeout_ms).status, 429 | 503) {
             client.post("/shop/_doc?timeout=60s", json!({"state": "new"})).expect(201);
             documents += 1;
             assert_eq!(send(120_000).ok()["total"], documents, "after {timeout_ms} ms");

@@ -159,7 +159,7 @@ fn gzip_that_inflates_to_nothing_stops_at_the_timeout() {
     let hollow =
         [&b"\x1f\x8b\x08\0\0\0\0\0\0\x03"[..], &four_empty_blocks.repeat(8 << 20), b"\x03\0", &[0; 8]].concat();
     let reply = client.with_header("Content-Encoding", "gzip").send("POST", "/shop/_count?timeout=2s", hollow);
-    assert!(reply.status == 503 && reply.text.contains("[timeout]"), "{}", reply.text);
+    assert!(reply.status == 429 && reply.text.contains("[timeout]"), "{}", reply.text);
     assert_still_serves(&client);
 }
 

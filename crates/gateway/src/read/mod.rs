@@ -9,16 +9,18 @@ mod backup;
 pub mod joint_fetch;
 mod metering;
 mod origin;
+pub mod overdue;
 pub mod renewal;
 pub mod timeline;
 
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
 use crate::read::metering::Replies;
+use crate::read::overdue::{Activity, Progress};
 use crate::read::timeline::Timeline;
 use crate::relay::{FetchPage, READ_PATIENCE};
 use crate::watermark::{Arrival, View};
-use crate::{Gateway, Pin, Shared, deadline, punctual};
+use crate::{Gateway, Pin, Shared, deadline};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, Intent};
@@ -119,6 +121,7 @@ struct Resources<'a> {
     /// The wall clock as it began.
     now: WallTime,
     deadline: Instant,
+    progress: &'a Mutex<Progress>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -162,14 +165,15 @@ impl Gateway {
         options: ReadOptions,
         body: impl Fn(Reader) -> F + Send + Sync,
     ) -> Result<Read<T>, Error> {
-        let resources @ Resources { deadline, .. } = self.resources(account, options.timeout);
+        let progress = &Mutex::new(Progress::new());
+        let resources = self.resources(account, progress, options.timeout);
         let read = async {
             match options.pin {
                 Some(pin) => self.read_pinned(pin, options.min_epoch, resources, &body).await,
                 None => self.read_newest(options.min_epoch, resources, &body).await,
             }
         };
-        punctual::by(deadline, pin!(read)).await.unwrap_or_else(|| Err(self.no_answer(options)))
+        self.in_time(options, resources, pin!(read)).await
     }
 
     /// Like a read under a pin, at a confirmed epoch that has none. Once that is collected, the pin is said to be missing.
@@ -180,7 +184,8 @@ impl Gateway {
         timeout: Duration,
         body: impl Fn(Reader) -> F + Send + Sync,
     ) -> Result<Read<T>, Error> {
-        let resources = self.resources(account, timeout);
+        let progress = &Mutex::new(Progress::new());
+        let resources = self.resources(account, progress, timeout);
         let read = async {
             let ticket = self.ticket()?;
             let view = self.0.watermarks.fresh().await?;
@@ -192,16 +197,7 @@ impl Gateway {
             Ok(Read::fresh(epoch, value))
         };
         let options = ReadOptions { min_epoch: None, pin: None, timeout };
-        punctual::by(resources.deadline, pin!(read)).await.unwrap_or_else(|| Err(self.no_answer(options)))
-    }
-
-    fn no_answer(&self, options: ReadOptions) -> Error {
-        let goal = options.min_epoch.map(|epoch| format!(" at epoch {epoch} or later")).unwrap_or_default();
-        let cause = match self.is_connected() {
-            true => "a replica set may be out of reach or busy, or the epoch not yet visible",
-            false => "no majority of the coordinator is in reach",
-        };
-        ErrorKind::Unavailable.because(format!("no answer{goal} within {:?}: {cause}", options.timeout))
+        self.in_time(options, resources, pin!(read)).await
     }
 
     /// For how much longer a stale answer may be sent, or else the refusal to send in its place.
@@ -287,8 +283,8 @@ impl Gateway {
         Ok(Read::fresh(epoch, value))
     }
 
-    fn resources<'a>(&self, account: &'a Account, timeout: Duration) -> Resources<'a> {
-        Resources { account, began: Instant::now(), now: self.0.wall_time(), deadline: deadline(timeout) }
+    fn resources<'a>(&self, account: &'a Account, progress: &'a Mutex<Progress>, timeout: Duration) -> Resources<'a> {
+        Resources { account, progress, began: Instant::now(), now: self.0.wall_time(), deadline: deadline(timeout) }
     }
 
     fn ticket(&self) -> Result<Ticket, Error> {
@@ -306,10 +302,12 @@ impl Gateway {
         body: impl Fn(Reader) -> F,
     ) -> Result<F::Output, Void> {
         let timeline = Timeline::new(&self.0.recorder, epoch, resources.began);
+        resources.progress.lock().begin_attempt(epoch);
         let turn = match timeline.during(Phase::GatewayQueue, self.0.turns.take(ticket)).await {
             Ok(turn) => turn,
             Err(overloaded) => return Ok(Err(overloaded)),
         };
+        resources.progress.lock().turn_to(Activity::Working);
         let attempt = Arc::new(Attempt {
             turn,
             account: resources.account.part(),
@@ -320,7 +318,10 @@ impl Gateway {
         let gateway = self.0.clone();
         let catalog = view.catalog.clone();
         let read = pin!(body(Reader { gateway, epoch, catalog, kind, asked: resources.now, attempt: attempt.clone() }));
-        let read = read.inspect(|_| attempt.turn.finish());
+        let read = read.inspect(|_| {
+            attempt.turn.finish();
+            resources.progress.lock().turn_to(Activity::Waiting);
+        });
         let output = match kind {
             Kind::Speculative(arrival) => {
                 self.validate_meanwhile(read, arrival, epoch, &attempt.timeline).await.ok_or(Void::WrongGuess)?

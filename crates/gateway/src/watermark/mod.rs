@@ -230,6 +230,11 @@ impl Watermarks {
         }
     }
 
+    /// The highest watermark that any member has told of.
+    pub fn last_epoch(&self) -> Epoch {
+        self.heard.lock().epoch
+    }
+
     /// The latest log time that any member has told of.
     pub fn last_time(&self) -> LogTime {
         self.heard.lock().time

@@ -3,7 +3,7 @@
 use super::evaluate::{each_with_path, score, sort_value, values_of};
 use crate::order;
 use epochal_model::{
-    Error, ErrorKind, Found, Hit, Nested, Query, Search, Slot, SortBy, SortKey, SortMode, Total, Value,
+    Error, Found, Hit, Nested, Query, Search, Slot, SortBy, SortKey, SortMode, Total, Value,
 };
 use epochal_source::{NestedObject, Objects};
 use epochal_store::read_within;
@@ -40,7 +40,7 @@ pub fn matches_object(query: &Query, object: NestedObject, time: Duration) -> Re
 }
 
 fn in_time<T>(time: Duration, work: impl FnOnce() -> T) -> Result<T, Error> {
-    read_within(time, work).map_err(|_| ErrorKind::Unavailable.because("the [timeout] ran out among the inner hits"))
+    read_within(time, work).map_err(|_| Error::timed_out())
 }
 
 fn value(key: &SortKey, object: NestedObject, score: f64) -> Option<Value> {
