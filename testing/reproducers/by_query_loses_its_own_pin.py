@@ -28,7 +28,7 @@ def body(c):
     status, answer = c.ask("POST", "/_reindex", {"source": {"index": "src"}, "dest": {"index": "dst"}}, headers=headers, timeout=620)
     took, copied = time.time() - began, c.must("GET", "/dst/_count")["count"]
     say(f"{status} after {took:.0f} s, {copied} of {DOCUMENTS} copied: {str(answer)[:300]}")
-    if status == 504 and "point in time" in str(answer):
+    if status in (500, 504) and "point in time" in str(answer):
         return f"the reindex lost its own point in time after {took:.0f} s of its 600, with no fault"
     assert status == 200 and copied == DOCUMENTS
     assert took > 70, "its first page was too quick to tell"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While one bulk of tens of megabytes is applied, another client's small write with a `timeout` of 2 s gets a 504.
+"""While one bulk of tens of megabytes is applied, another client's small write with a `timeout` of 2 s times out.
 
 Promised (contract, Failures): no request, however costly, stops other clients' writes.
 Cause: all items of a bulk share an epoch, epochs are applied in order, and each replica applies on one thread. So a write
@@ -29,7 +29,7 @@ def body(c):
             time.sleep(0.25)
     longest = max(it.result()[1] for it in patient)
     say(f"a bulk of {len(bulk) >> 20} MB got {theirs.result()[0]}, and a write beside it took up to {longest:.1f} s")
-    if failed := sum(it.result()[0] in (503, 504) for it in hasty):
+    if failed := sum(it.result()[0] in (500, 503, 504) for it in hasty):
         return f"{failed} of a bystander's {len(hasty)} writes timed out"
 
 

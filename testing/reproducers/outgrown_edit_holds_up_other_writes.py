@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While one patch of a document with ten million postings is applied, another client's small write with a `timeout` of 2 s gets a 504.
+"""While one patch of a document with ten million postings is applied, another client's small write with a `timeout` of 2 s times out.
 
 Promised (contract, Failures): no request, however costly, stops other clients' writes.
 Cause: all postings of a version are made in one epoch, and a write that is sealed after it waits for the whole of that.

@@ -23,7 +23,7 @@ def body(c):
     statuses = [attempt(f"{millis}ms") for millis in (1, 2, 3, 5, 8, 13, 21, 34, 55, 89) * 3]
     time.sleep(3)
     if not until(lambda: not pits(), 15, 1):
-        return f"{statuses.count(503)} openings got a 503 and {statuses.count(504)} a 504, and {len(pits())} points in time stay open for a day"
+        return f"{statuses.count(503)} openings got a 503 and {statuses.count(500)} a 500, and {len(pits())} points in time stay open for a day"
 
 
 Cluster(25700, "--memory", "1G").attack(body)

@@ -117,6 +117,10 @@ pub fn outcomes(response: Result<Response, Failure>, count: usize, peer: bool) -
     let shared = match response {
         Err(Failure::Connect) => Outcome::Refused(Failure::Connect),
         Err(failure) => Outcome::Unknown(failure),
+        // Any other 500 is a bug, and must not pass for the status that the contract gives an unknown outcome.
+        Ok(Response { status: 500, body, .. }) if !peer && !says_outcome_unknown(&body) => {
+            Outcome::Unknown(Failure::Malformed)
+        }
         Ok(Response { status, body, .. }) if count == 1 || status != 200 => {
             outcome(status, serde_json::from_slice::<WriteResult>(&body).ok().and_then(|result| result.epoch))
         }
@@ -128,6 +132,11 @@ pub fn outcomes(response: Result<Response, Failure>, count: usize, peer: bool) -
         },
     };
     vec![shared; count]
+}
+
+fn says_outcome_unknown(body: &[u8]) -> bool {
+    let answer: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+    answer["error"]["type"] == "outcome_unknown_exception"
 }
 
 /// The clauses of a `bool` for all that a search asks besides its words.

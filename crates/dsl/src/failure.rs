@@ -103,6 +103,12 @@ impl Failure {
         Failure { index: Some(index.to_owned()), ..self }
     }
 
+    /// Clients send a request again after a 504 unasked, which is safe only if it has an `Idempotency-Key`.
+    pub fn for_request(self, has_key: bool) -> Failure {
+        let may_be_resent = has_key && self.kind == Some(ErrorKind::OutcomeUnknown);
+        Failure { status: if may_be_resent { 504 } else { self.status }, ..self }
+    }
+
     /// Whether it is no fault of the part of the request that met it.
     pub fn is_of_whole_request(&self) -> bool {
         use ErrorKind::{OverBudget, Overloaded, PinMissing, TimedOut, Unavailable};
@@ -188,7 +194,7 @@ impl From<Error> for Failure {
             ErrorKind::Overloaded | ErrorKind::TimedOut => (429, "rejected_execution_exception"),
             ErrorKind::DisksFull => (429, "cluster_block_exception"),
             ErrorKind::Unavailable => (503, "unavailable_exception"),
-            ErrorKind::OutcomeUnknown => (504, "outcome_unknown_exception"),
+            ErrorKind::OutcomeUnknown => (500, "outcome_unknown_exception"),
         };
         Failure { kind: Some(kind), ..Failure::new(status, name, reason) }
     }

@@ -267,7 +267,7 @@ impl Gateways {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            let is_final = |it: &Refused| !matches!(it.status, 421 | 429 | 502..=504);
+            let is_final = |it: &Refused| !it.is_transient();
             if error.downcast_ref().is_some_and(is_final) {
                 return Err(error);
             }
@@ -314,6 +314,11 @@ pub fn segment(name: &str) -> String {
 }
 
 impl Refused {
+    /// Whether another attempt may succeed. A 500 that is no unknown outcome is a bug, which would only be hit again.
+    fn is_transient(&self) -> bool {
+        matches!(self.status, 421 | 429 | 502..=504) || self.kind == "outcome_unknown_exception"
+    }
+
     pub fn new(status: u16, answer: &[u8]) -> Refused {
         let json: serde_json::Value = serde_json::from_slice(answer).unwrap_or_default();
         let reason = json["error"]["reason"].as_str().map_or(String::from_utf8_lossy(answer), Into::into);
@@ -328,3 +333,10 @@ impl fmt::Display for Refused {
 }
 
 impl std::error::Error for Refused {}
+
+#[test]
+fn a_500_is_worth_another_attempt_only_if_it_is_an_unknown_outcome() {
+    let is_transient = |status, kind| Refused { status, kind: String::from(kind), reason: String::new() }.is_transient();
+    assert!(is_transient(500, "outcome_unknown_exception") && is_transient(504, "outcome_unknown_exception"));
+    assert!(!is_transient(500, "internal_server_error") && !is_transient(400, "illegal_argument_exception"));
+}

@@ -181,6 +181,7 @@ impl Server {
         let mut pretty = false;
         let may_compress = accepts_gzip(request.headers());
         let needs_bare_errors = needs_bare_errors(request.headers());
+        let has_key = request.headers().contains_key("idempotency-key");
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
         let work = work(request.method(), request.uri().path());
@@ -195,7 +196,7 @@ impl Server {
                 Err(refusal?)
             }
         };
-        let reply = outcome.unwrap_or_else(Reply::from);
+        let reply = outcome.unwrap_or_else(|failure| failure.for_request(has_key).into());
         let reply = if needs_bare_errors { reply.with_bare_error() } else { reply };
         let expiry = reply.expiry;
         let meter = self.meter_for(&reply, &deadline, &account);

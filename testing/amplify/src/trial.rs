@@ -158,8 +158,11 @@ impl Trial<'_> {
         let status = response.status;
         let bytes = response.body.len();
         let reason = if status < 400 { String::new() } else { format!(" ({})", reason(response)) };
-        if status == 500 {
+        if status == 500 && (shot.kind.only_reads || cause(response)["type"] != "outcome_unknown_exception") {
             return Err(format!("an internal error{reason}"));
+        }
+        if status == 504 && shot.request.idempotency_key.is_none() {
+            return Err(format!("a 504 without an Idempotency-Key{reason}"));
         }
         if bytes as u64 > self.limits.answer_bytes {
             return Err(format!("an answer of {} MB", bytes >> 20));
@@ -236,9 +239,13 @@ fn scroll_id(response: &Response) -> Option<String> {
     serde_json::from_slice(&response.body).ok().map(|page: Page| page._scroll_id)
 }
 
-fn reason(response: &Response) -> String {
+fn cause(response: &Response) -> serde_json::Value {
     let body: serde_json::Value = serde_json::from_slice(&response.body).unwrap_or_default();
-    abridged(body["error"]["root_cause"][0]["reason"].as_str().unwrap_or_default())
+    body["error"]["root_cause"][0].clone()
+}
+
+fn reason(response: &Response) -> String {
+    abridged(cause(response)["reason"].as_str().unwrap_or_default())
 }
 
 fn abridged(text: &str) -> String {

@@ -34,7 +34,7 @@ pub struct Span {
 pub enum Promise {
     /// No request fails, and neither searches nor acknowledgements stop for long.
     CarryOn,
-    /// No search fails. A write that does gets 503 or 504 in time.
+    /// No search fails. A write that does gets 503, or the 500 of an unknown outcome without a key, in time.
     SearchesOnly,
     Nothing,
 }
@@ -80,7 +80,7 @@ impl Attempt {
         let in_time = self.trip.done - self.trip.sent <= REFUSAL;
         match (span.promise, self.kind, self.failure) {
             (Promise::Nothing, ..) => true,
-            (Promise::SearchesOnly, Kind::Edit, Some(Failure::Status(503 | 504))) => in_time,
+            (Promise::SearchesOnly, Kind::Edit, Some(Failure::Status(500 | 503))) => in_time,
             // Writes that wait for their timeout hold all of the referee's clients.
             (Promise::SearchesOnly, Kind::Edit, Some(Failure::Backlog)) => true,
             _ => false,
@@ -227,7 +227,9 @@ mod tests {
 
     #[test]
     fn without_a_majority_writes_are_refused_properly_and_in_time() {
-        assert_eq!(judge(Promise::SearchesOnly, false, fail(0, 2, Failure::Status(504))), "");
+        assert_eq!(judge(Promise::SearchesOnly, false, fail(0, 2, Failure::Status(500))), "");
+        assert!(judge(Promise::SearchesOnly, false, fail(0, 2, Failure::Status(504))).contains("status 504"));
+        assert_ne!(judge(Promise::SearchesOnly, false, fail(0, 2, Failure::Malformed)), "");
         assert!(judge(Promise::SearchesOnly, false, fail(0, 2, Failure::Timeout)).contains("timeout"));
         let late =
             |kind, trip: &mut Trip| fail(0, 2, Failure::Status(503))(kind, trip).inspect(|_| trip.done += 5500 * MS);

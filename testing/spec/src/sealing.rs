@@ -87,7 +87,7 @@ enum Gateway {
     Decided,
     /// It said 503, or began again under a new id.
     Refused,
-    /// It said 504.
+    /// It said that the outcome is unknown.
     Unknown,
 }
 

@@ -112,7 +112,7 @@ impl Server {
             let (apply, status) = match (quirk, dice) {
                 _ if cut_off && quirk != Quirk::MinorityWrites => (false, 503),
                 (Quirk::Flaky, 0..=5) => {
-                    [(false, 429), (false, 503), (false, 504), (true, 504), (false, 0), (true, 0)][dice as usize]
+                    [(false, 429), (false, 503), (false, 500), (true, 500), (false, 0), (true, 0)][dice as usize]
                 }
                 (Quirk::Backlog, 0..=3) => {
                     self.backlog.lock().unwrap().push(body.to_vec());
@@ -131,6 +131,7 @@ impl Server {
                 0 => None,
                 200 if path == ["_bulk"] => Some((200, json!({ "items": items }))),
                 200 => Some((200, items[0][writes[0].0].clone())),
+                500 => Some((500, json!({"error": {"type": "outcome_unknown_exception"}}))),
                 _ => Some((status, json!({}))),
             };
         }

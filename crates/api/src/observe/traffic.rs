@@ -61,7 +61,7 @@ impl Traffic {
         registry.register(Box::new(in_flight.clone()))?;
         registry.register(Box::new(failures.clone()))?;
         // A series that begins with its first failure shows no increase, and these are the ones to alert on.
-        for status in ["429", "503", "504"] {
+        for status in ["429", "500", "503", "504"] {
             NAMES.into_iter().for_each(|name| drop(failures.with_label_values(&[name, status])));
         }
         let meters = NAMES.map(|name| (durations.with_label_values(&[name]), in_flight.with_label_values(&[name])));

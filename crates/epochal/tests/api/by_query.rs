@@ -243,8 +243,11 @@ fn a_copy_that_meets_an_unfit_document_is_a_400_only_if_it_has_copied_nothing() 
     let copy = || client.post("/_reindex", json!({"source": {"index": "from"}, "dest": {"index": "shop"}}));
     assert_eq!(copy().expect(400)["failures"][0]["id"], "unfit");
     client.put("/from/_doc/fit", json!({"price": "7"})).ok();
-    let half_done = refused(copy(), 504, "outcome_unknown_exception", "[price]");
+    let half_done = refused(copy(), 500, "outcome_unknown_exception", "[price]");
     assert_eq!((&half_done["failures"][0]["id"], &half_done["created"]), (&json!("unfit"), &json!(1)));
+    let keyed = client.with_header("Idempotency-Key", "copy");
+    let again = keyed.post("/_reindex", json!({"source": {"index": "from"}, "dest": {"index": "shop"}}));
+    refused(again, 504, "outcome_unknown_exception", "[price]");
 }
 
 #[test]

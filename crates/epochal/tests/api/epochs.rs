@@ -120,5 +120,40 @@ fn every_gateway_gives_the_same_answers() {
     cluster.kill(2);
     crate::harness::wait_until("the gateway is alone", || a.get("/_cluster/health").json["status"] == "red");
     refused(a.get("/shop/_count?timeout=300ms"), 503, "unavailable_exception", "");
-    assert!(matches!(a.put("/shop/_doc/2?timeout=300ms", json!({})).status, 503 | 504));
+    assert!(matches!(a.put("/shop/_doc/2?timeout=300ms", json!({})).status, 500 | 503));
+}
+
+#[test]
+fn an_unknown_outcome_is_a_504_only_with_a_key_and_a_set_out_of_reach_is_a_503() {
+    let cluster = Cluster::start(6);
+    let client = cluster.client(0);
+    create_shop(&client);
+    client.put("/shop/_doc/1?timeout=30s", json!({"price": 1})).ok();
+    // The coordinator and the partitions go on, so each change is sealed, and none becomes visible.
+    let nodes = cluster.nodes();
+    (0..nodes.len()).filter(|&node| nodes[node].url.is_none()).for_each(|node| cluster.freeze(node));
+    let changes = [
+        ("POST", "/shop/_doc", "{}"),
+        ("POST", "/shop/_update/1", r#"{"doc": {"price": 2}}"#),
+        ("DELETE", "/shop/_doc/2", ""),
+        ("POST", "/shop/_bulk", "{\"index\": {}}\n{}\n"),
+        ("PUT", "/other", ""),
+        ("DELETE", "/missing", ""),
+        ("PUT", "/shop/_alias/live", ""),
+        ("PUT", "/_index_template/logs", r#"{"index_patterns": ["logs-*"]}"#),
+    ];
+    // The writes of documents come first, since they would wait for a change of their index.
+    for changes in changes.chunks(4) {
+        std::thread::scope(|scope| {
+            for (method, path, body) in changes {
+                for (client, status) in [(client.clone(), 500), (client.with_header("Idempotency-Key", path), 504)] {
+                    scope.spawn(move || {
+                        let reply = client.send(method, &format!("{path}?timeout=2s"), body);
+                        refused(reply, status, "outcome_unknown_exception", "");
+                    });
+                }
+            }
+        });
+    }
+    refused(client.get("/shop/_search?q=title:oak&timeout=2s"), 503, "unavailable_exception", "group-");
 }

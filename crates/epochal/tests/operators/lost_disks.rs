@@ -50,7 +50,7 @@ fn lose_disks(cluster: &Cluster, lagging: &str, wiped: [&str; 2], meanwhile: imp
 #[track_caller]
 fn assert_halted(client: &Client) {
     assert_eq!(client.get("/_cluster/health").ok()["status"], "red");
-    assert!(matches!(client.put("/shop/_doc/new?timeout=1s", json!({})).status, 503 | 504));
+    assert!(matches!(client.put("/shop/_doc/new?timeout=1s", json!({})).status, 500 | 503));
     client
         .post("/shop/_mget?timeout=1s", json!({"ids": Vec::from_iter((0..250).map(|id| id.to_string()))}))
         .expect(503);

@@ -12,7 +12,7 @@ pub enum Fate {
     Refuse(u16),
     /// Likewise, but the command gets a 200 with this body.
     Answer(String),
-    /// The gateway carries it out, but the command gets a 504.
+    /// The gateway carries it out, but the command is told that the outcome is unknown.
     TimeOut,
     /// The gateway carries it out, but the connection breaks.
     HangUp,
@@ -62,7 +62,11 @@ fn relay(mut stream: TcpStream, gateway: &Client, decide: &impl Fn(&str) -> Fate
         }
         Fate::Refuse(status) => (status, String::new()),
         Fate::Answer(text) => (200, text),
-        Fate::TimeOut => (504, forward().text),
+        Fate::TimeOut => {
+            forward();
+            let status = if header("idempotency-key: ").is_some() { 504 } else { 500 };
+            (status, r#"{"error": {"type": "outcome_unknown_exception", "reason": "not confirmed in time"}}"#.into())
+        }
         Fate::HangUp => {
             forward();
             return Ok(());

@@ -32,8 +32,12 @@ pub fn parts<'a>(read: &Read, body: &'a Value) -> &'a [Value] {
 }
 
 fn expected_status(call: &Call, status: u16) -> bool {
-    let may_be_unknown = !matches!(call.op, Op::Read { .. });
-    if matches!(status, 429 | 503) || (status == 504 && may_be_unknown) {
+    let unknown_outcome = match &call.op {
+        Op::Read { .. } => None,
+        Op::Write(write) | Op::ReuseKey(write) if write.key.is_some() => Some(504),
+        _ => Some(500),
+    };
+    if matches!(status, 429 | 503) || Some(status) == unknown_outcome {
         return true;
     }
     match &call.op {
@@ -60,7 +64,7 @@ fn error_body(reply: &Reply, body: &Value) -> Result<()> {
         422 => &["idempotency_key_reused_exception"],
         429 => &["rejected_execution_exception"],
         503 => &["unavailable_exception"],
-        504 => &["outcome_unknown_exception"],
+        500 | 504 => &["outcome_unknown_exception"],
         _ => return Ok(()),
     };
     ensure!(types.iter().any(|&name| error["type"] == name), "wrong type: {body}");

@@ -32,7 +32,7 @@ impl Story {
         let delete = Action { if_seq_no: Some(0), ..Action::new(Verb::Delete, "shop", "a".into(), Value::Null) };
         self.add("swap", Op::Write(keyed("2", vec![delete])), 200, result("a", 2, 2, 2, "deleted"));
         self.add("recreate", Op::Write(keyed("3", vec![index("a")])), 201, result("a", 3, 3, 3, "created"));
-        for (name, status, kind) in [("unknown", 504, "outcome_unknown"), ("refused", 429, "rejected_execution")] {
+        for (name, status, kind) in [("unknown", 500, "outcome_unknown"), ("refused", 429, "rejected_execution")] {
             let actions = vec![index("b"), Action::new(Verb::Index, "ledger", name.into(), json!({}))];
             self.add(name, Op::Write(Write { key: None, bulk: true, actions }), status, error(status, kind));
         }
@@ -225,6 +225,9 @@ fn spoiled_pins_are_caught() {
 #[test]
 fn spoiled_service_is_caught() {
     caught_by("expected status", |s| s.answer("search", 500, error(500, "internal")));
+    caught_by("expected status", |s| s.answer("unknown", 504, error(504, "outcome_unknown")));
+    caught_by("expected status", |s| s.answer("cut off", 500, error(500, "outcome_unknown")));
+    caught_by("error body", |s| s.answer("unknown", 500, error(500, "internal")));
     caught_by("error body", |s| s.reply("refused").retry_after = None);
     caught_by("error body", |s| s.answer("cut off", 503, error(503, "other")));
     caught_by("answers within its timeout", |s| s.call("cut off").ended += 6 * SECOND);

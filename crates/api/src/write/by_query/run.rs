@@ -161,12 +161,13 @@ impl Run<'_> {
         }
     }
 
-    /// Any status but a 504 would tell the client that nothing was done.
+    /// Any other kind of failure would tell the client that nothing was done.
     fn truthful(&self, failure: Failure) -> Failure {
         if !self.has_effect {
             return failure;
         }
-        ErrorKind::OutcomeUnknown.because(format!("stopped part of the way through: {}", failure.reason)).into()
+        let reason = format!("stopped part of the way through: {}", failure.reason);
+        Failure::from(ErrorKind::OutcomeUnknown.because(reason)).for_request(self.key.is_some())
     }
 
     async fn begin(&mut self) -> Result<Stage> {
