@@ -18,12 +18,16 @@ def body(c):
     c.must("POST", "/shop/_bulk", [{"index": {}}, {"n": 1}] * 20)
     names = list(c.nodes())
 
+    def post(url, request, via):
+        status, answer = c.ask("POST", url, request, via=via)
+        return "timed out" if status == 429 and "[timeout]" in str(answer) else status, answer
+
     def client(number, url):
         via = names[number % len(names)]
-        status, answer = c.ask("POST", url, SEARCH, via=via)
+        status, answer = post(url, SEARCH, via)
         if status != 200 or "_scroll_id" not in answer:
             return (status,)
-        return status, c.ask("POST", "/_search/scroll", {"scroll_id": answer["_scroll_id"]}, via=via)[0]
+        return status, post("/_search/scroll", {"scroll_id": answer["_scroll_id"]}, via)[0]
 
     def burst(url):
         with ThreadPoolExecutor(CLIENTS) as pool:

@@ -26,7 +26,7 @@ def body(c):
         for thread in threads:
             thread.start()
         end = time.time() + 15
-        while threads[0].is_alive() and time.time() < end and 503 not in statuses:
+        while threads[0].is_alive() and time.time() < end and not {429, 503} & set(statuses):
             statuses.append(c.ask("POST", path + "timeout=1s", via="c1")[0])
         is_over.set()
         for thread in threads:

@@ -29,20 +29,20 @@ def body(c):
         for millis in [*range(6, 60, 2)] * 3:
             fill()
             c.must("DELETE", "/_search/point_in_time/_all")
-            if send(name, key := str(time.time()), f"{millis}ms")[0] != 503:
+            if send(name, key := str(time.time()), f"{millis}ms")[0] not in (429, 503):
                 continue
             c.must("PUT", f"/shop/_doc/{key}", {"n": -1})
             if send(name, key if keeps_key else key + "-new", "30s")[0] == 200:
                 refused += 1
                 missed += c.ask("GET", f"/{'copy' if name == '_reindex' else 'shop'}/_doc/{key}")[0] == (404 if name == "_reindex" else 200)
-        say(f"{name}, retried with {'the same' if keeps_key else 'a new'} key: of {refused} that got a 503 and then a 200, {missed} missed a write in between")
+        say(f"{name}, retried with {'the same' if keeps_key else 'a new'} key: of {refused} that were refused and then got a 200, {missed} missed a write in between")
         assert refused, "no attempt was refused"
         return missed
 
     c.must("PUT", "/copy?timeout=30s", {"mappings": {"properties": {"n": {"type": "long"}}}})
     assert not any(ever_misses(name, False) for name in REQUESTS), "the control failed"
     if wrong := [name for name in REQUESTS if ever_misses(name, True)]:
-        return f"after a 503, the retry of {' and '.join(wrong)} said 200 and missed a write that was acknowledged before it was sent"
+        return f"after a refusal, the retry of {' and '.join(wrong)} said 200 and missed a write that was acknowledged before it was sent"
 
 
 Cluster(24490, "--memory", "2G").attack(body)

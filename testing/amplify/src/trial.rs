@@ -112,7 +112,8 @@ impl Trial<'_> {
         for answer in &answers {
             summary.note_answer(shot.kind.name, answer.status, answer.bytes);
         }
-        let has_timed_out = shot.kind.only_reads && answers.iter().any(|answer| answer.status == 503);
+        let is_timeout = |it: &Answer| it.status == 503 || (it.status == 429 && it.reason.contains("[timeout]"));
+        let has_timed_out = shot.kind.only_reads && answers.iter().any(is_timeout);
         // The wait stays in any case, so that the next request meets the same cluster.
         if has_timed_out && !self.comes_to_rest() && !self.cli.allow_busy {
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));

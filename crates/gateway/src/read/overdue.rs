@@ -6,7 +6,7 @@
 
 use crate::read::{ReadOptions, Resources};
 use crate::{Gateway, Shared, punctual};
-use epochal_model::{Epoch, Error, ErrorKind, ReplicaSet};
+use epochal_model::{Epoch, Error, ErrorKind, Layout, ReplicaSet};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, pin::Pin, sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -23,6 +23,14 @@ const ORDINARY_WAIT: Duration = Duration::from_millis(50);
 pub(crate) struct Health {
     checked: Option<Instant>,
     out_of_reach: BTreeSet<ReplicaSet>,
+}
+
+impl Health {
+    /// What was found before a read began says nothing of it.
+    fn set_out_of_reach(&self, began: Instant) -> Option<ReplicaSet> {
+        self.checked.filter(|&at| at + MIN_CHECK_INTERVAL >= began)?;
+        self.out_of_reach.first().copied()
+    }
 }
 
 /// What a read is doing.
@@ -82,19 +90,19 @@ impl Gateway {
         };
         match punctual::by_with_warning(deadline, read, check_health).await {
             // A loop that finds the deadline passed does not know where the time has gone.
-            None | Some(Err(Error { kind: ErrorKind::TimedOut, .. })) => Err(self.no_answer(options, progress)),
+            None | Some(Err(Error { kind: ErrorKind::TimedOut, .. })) => Err(self.no_answer(options, began, progress)),
             Some(outcome) => outcome,
         }
     }
 
-    fn no_answer(&self, ReadOptions { min_epoch, timeout, .. }: ReadOptions, progress: &Mutex<Progress>) -> Error {
+    fn no_answer(&self, ReadOptions { min_epoch, timeout, .. }: ReadOptions, began: Instant, progress: &Mutex<Progress>) -> Error {
         let unavailable = |cause: &str| {
             let goal = min_epoch.map(|epoch| format!(" at epoch {epoch} or later")).unwrap_or_default();
             ErrorKind::Unavailable.because(format!("no answer{goal} within {timeout:?}: {cause}"))
         };
         let mut progress = progress.lock();
         let lacks_epoch = progress.epoch.is_none() && min_epoch > Some(self.0.watermarks.last_epoch());
-        match (progress.main_activity(), self.0.health.lock().out_of_reach.first()) {
+        match (progress.main_activity(), self.0.health.lock().set_out_of_reach(began)) {
             (Activity::Waiting, _) if !self.is_connected() => unavailable("no majority of the coordinator is in reach"),
             (Activity::Waiting, _) if timeout <= ORDINARY_WAIT && !lacks_epoch => Error::timed_out(),
             (Activity::Waiting, _) => unavailable("the epoch is not yet visible, or the coordinator is slow to answer"),
@@ -115,10 +123,10 @@ impl Shared {
         if health.checked.is_some_and(will_do) {
             return;
         }
-        health.checked = Some(Instant::now());
+        let was_recent = health.checked.replace(Instant::now()).is_some_and(|at| at.elapsed() < 2 * MAX_CHECK_AGE);
         let roster = self.coordinator.roster();
-        let sets = BTreeSet::from_iter(roster.layout.iter().flat_map(|layout| layout.sets_at(epoch)));
-        health.out_of_reach.retain(|set| sets.contains(set));
+        let sets = BTreeSet::from_iter(roster.layout.iter().flat_map(|layout| sets_at(layout, epoch)));
+        health.out_of_reach.retain(|set| was_recent && sets.contains(set));
         for set in sets {
             let gateway = self.clone();
             let check = async move {
@@ -131,4 +139,11 @@ impl Shared {
             self.host.spawn(check).detach();
         }
     }
+}
+
+/// Those that a read of an epoch may need.
+fn sets_at(layout: &Layout, epoch: Epoch) -> impl Iterator<Item = ReplicaSet> {
+    let partitions = layout.partitions_at(epoch).into_iter().flat_map(|partitions| partitions.ids());
+    let groups = layout.groupings.iter().filter(move |it| it.origin < epoch).flat_map(|it| it.groups.ids());
+    partitions.map(ReplicaSet::Partition).chain(groups.map(ReplicaSet::Group))
 }

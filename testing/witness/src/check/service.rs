@@ -81,7 +81,9 @@ impl<'a> Circumstances<'a> {
     }
 
     fn is_shed(&self, call: &Call) -> bool {
-        self.overloaded && call.status() == Some(429)
+        // A request that was let in, and then ran out of time, has not been shed.
+        let has_timed_out = || call.json()["error"]["reason"].as_str().is_some_and(|it| it.contains("[timeout]"));
+        self.overloaded && call.status() == Some(429) && !has_timed_out()
     }
 
     /// A lower bound on when the gateway finished its answer.

@@ -277,6 +277,12 @@ fn overload_excuses_no_other_failure_than_a_429() {
         s.answer("count", status, error(status, kind));
     };
     caught_by("available with one replica out", |s| fail(s, 503, "unavailable"));
+    caught_by("available with one replica out", |s| {
+        fail(s, 429, "rejected_execution");
+        let mut timed_out = error(429, "rejected_execution");
+        timed_out["error"]["reason"] = "its own work outlasted its [timeout]".into();
+        s.answer("count", 429, timed_out);
+    });
     let mut story = Story::good();
     fail(&mut story, 429, "rejected_execution");
     assert_eq!(story.report().broken(), [""; 0]);

@@ -1,0 +1,70 @@
+//! What a read that runs out of time is told.
+
+use epochal_gateway::{Gateway, ReadOptions, Reader};
+use epochal_model::{Error, ErrorKind, Query, Schema, Search, SourceFilter};
+use epochal_sim::{Cluster, Condition, Shape, Simulation};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+const GATEWAY: usize = 0;
+
+fn play(story: impl AsyncFn(&Cluster)) {
+    Simulation::run(0, Shape::new(["gc d t"; 3]).with_sets(2), async |Simulation { cluster, .. }| {
+        let create = async |gateway: Gateway| gateway.create_index("shop", 2, Schema::default(), 60 * SECOND).await;
+        cluster.run_on(GATEWAY, create).unwrap().await.unwrap().unwrap();
+        story(cluster).await;
+    });
+}
+
+/// Searches the groups, and then asks a partition.
+async fn read(cluster: &Cluster, timeout: Duration) -> Result<(), Error> {
+    let read = |reader: Reader| async move {
+        let index = reader.index("shop")?;
+        reader.search(&index, &Search { query: Query::All, size: 10, ..Search::default() }).await?;
+        reader.get(&index, &["1".into()], &SourceFilter::All).await.map(drop)
+    };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout };
+    let send = move |gateway: Gateway| async move { gateway.read(options, read).await.map(drop) };
+    cluster.run_on(GATEWAY, send).unwrap().await.unwrap()
+}
+
+#[test]
+fn a_set_that_is_out_of_reach_is_named() {
+    play(async |cluster| {
+        let groups = cluster.shape.having(|roles| roles.terms);
+        let partitions = cluster.shape.having(|roles| roles.documents);
+        for condition in [Condition::Frozen, Condition::Mute(vec![GATEWAY]), Condition::Down] {
+            for (nodes, name) in [(&groups, "group-"), (&partitions, "partition-")] {
+                let fault = cluster.impose(nodes, std::slice::from_ref(&condition));
+                for timeout in [SECOND / 3, 5 * SECOND] {
+                    let error = read(cluster, timeout).await.unwrap_err();
+                    assert!(error.kind == ErrorKind::Unavailable && error.reason.contains(name), "{error}");
+                }
+                cluster.lift(fault);
+                cluster.await_serving().await;
+                read(cluster, 5 * SECOND).await.unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn too_much_work_is_the_reads_own_fault_beside_a_dead_zone_and_after_an_outage() {
+    play(async |cluster| {
+        let groups = cluster.shape.having(|roles| roles.terms);
+        let outage = cluster.impose(&groups, &[Condition::Frozen]);
+        assert_eq!(read(cluster, SECOND).await.unwrap_err().kind, ErrorKind::Unavailable);
+        cluster.lift(outage);
+        sleep(SECOND).await;
+
+        let down = cluster.impose(&groups[..1], &[Condition::Down]);
+        let slow = cluster.impose(&groups[1..], &[Condition::SlowSteps(3 * SECOND)]);
+        for timeout in [SECOND / 1000, SECOND / 5, 2 * SECOND] {
+            assert_eq!(read(cluster, timeout).await, Err(Error::timed_out()));
+        }
+        read(cluster, 60 * SECOND).await.unwrap();
+        cluster.lift(slow);
+        cluster.lift(down);
+    });
+}
