@@ -1,5 +1,7 @@
 # C9: idempotency keys outlived their eleven minutes
 
+The upper bound through an outage has been [given up](#the-promise-is-now-a-lower-bound), with all that served it.
+
 **How it showed.** The documents say that a key is as good as new after 11 minutes. The review saw one expire after 11 min 15 s.
 
 **The cause.** The coordinator kept keys for at least 11 minutes of log time, which runs a little slow, and forgot them a second's worth at a time.
@@ -44,3 +46,14 @@ Members' own clocks are not used. A member may hold a watermark long before a se
 **The tests.** `a_key_lasts_for_ten_minutes_and_not_for_eleven_though_only_one_gateway_stays_up` failed first. `a_request_is_not_judged_by_what_was_heard_after_its_arrival` is for the other direction.
 
 **What it cost.** A field in each round's question and answer, from version 7, and up to 100 KB in a gateway. One gateway whose monotonic clock ran 7% fast, where the contract allows 1%, would now shorten keys at the others too.
+
+## The promise is now a lower bound
+
+The bound of eleven minutes could not be kept after every node had been down, and the attempt made the stronger promise depend on every gateway's clock: one that ran fast shortened all keys.
+A key that lasts too long costs a client that reuses it a 422 or an old answer. One that ends too soon applies a write twice.
+
+So the contract now says that time in which nothing is sealed need not count. `ages.rs` and the members' passing on of expired epochs are deleted. The two fields stay in the messages, at their
+defaults. The coordinator still honours an epoch that a gateway of version 7 has put in a key, since all members must judge the log alike.
+
+`a_key_lasts_through_an_outage_and_is_as_good_as_new_after_eleven_minutes_of_sealing` and its sibling replace the three tests above. They run the same four outages, still demand the first answer at 599 s,
+and demand a new one at 659 s plus the outage. That a reused key [harms nothing](made-up-ids.md) is tested as before.

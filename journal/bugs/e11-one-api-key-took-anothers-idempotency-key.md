@@ -1,6 +1,6 @@
-# E11: One API key could take another's `Idempotency-Key` (open)
+# E11: One API key could take another's `Idempotency-Key`
 
-The fix below has been [undone](#undone).
+The first fix, below, was [undone](#undone). The one that stands gives keys to [applications](#applications).
 
 **How it showed.** By reading, and then in the test below: whoever sent a key first had it, and any other client that chose it got a 422.
 
@@ -47,3 +47,33 @@ A key's owner now says only whose room its receipt takes up, so that fix stays.
 `no_api_key_can_take_the_idempotency_key_of_another` is expected to fail.
 
 **What it cost.** Two applications that both count their keys from 1 get each other's 422s, as on `de33e19`. A rule of version 7 has changed, and no format.
+
+## Applications
+
+Nothing told a second client from the first with a new API key. Now the operator does: an API key names its application, and the contract's 422 holds within one.
+
+| Who names it | Why not |
+| --- | --- |
+| The client, in a header | Any client could name another's. |
+| The key's file name, as `write-shop.key` | The manual also has `write-old.key`, for a replacement. Existing files would change their meaning, and a wrong guess applies a retry twice. |
+| A folder under `keys/` | Such folders were ignored, so revoked keys that somebody had put in one would work again. |
+| **A folder under `applications/`** (chosen) | Until one is made, all keys are one application, as before. |
+
+The hard part is changing over. The upgrade to version 8 falls between two attempts, or gateways restart one by one with the new list of keys, and the attempts meet them in either order.
+
+| Option | Why not |
+| --- | --- |
+| The gateway hashes the application into the key | Either change applies a retry twice. |
+| The same, and also look for the old hash | That mends one direction. A gateway with the old list cannot know the new hash. |
+| Claim both hashes | Half as many keys fit, as in the first fix. |
+| **Keep the application beside the key, and let an unknown one match all** (chosen) | 26 bytes for a named application's key, and not 22. |
+
+So nothing has to be turned away at the upgrade, and a cluster without applications stores what it did. The partitions keep results under a hash of both, since two applications may use one key in the
+same epoch, and the coordinator tells a retry whose results to read.
+
+An application could also block another by filling the table, a bucket or the room for receipts. A bucket now has 64 places for each. One that holds less than an equal share of the 8,000,000 goes on
+when the table is full, so with n applications at the limit the table can reach 1 + 1/2 + ... + 1/n times that. The share of receipts is an application's.
+
+**The tests.** `no_application_can_take_the_idempotency_key_of_another_and_each_may_replace_its_api_key` replaces the test that was expected to fail. `sim/tests/keys.rs` has the upgrade, and one key in one epoch.
+
+**What is left.** A key that was claimed for an unknown application stands in everybody's way until it expires. A client that is moved between two named applications loses its keys.

@@ -173,7 +173,7 @@ fn a_request_needs_a_key_with_its_right_and_no_key_is_ever_written_down() {
 }
 
 #[test]
-fn an_idempotency_key_with_another_body_is_refused_under_any_api_key() {
+fn an_idempotency_key_with_another_body_is_refused_under_any_api_key_of_its_application() {
     let secrets = Secrets::new();
     let cluster = secrets.cluster();
     let keyed = |right, key| secrets.client(&cluster, right).with_header("Idempotency-Key", key);
@@ -187,15 +187,31 @@ fn an_idempotency_key_with_another_body_is_refused_under_any_api_key() {
     assert_eq!(secrets.client(&cluster, "read").get("/orders/_count").ok()["count"], 1);
 }
 
-/// The contract's 422, in the test above, rules this out. See the journal of E11.
 #[test]
-#[should_panic(expected = "another API key has taken it")]
-fn no_api_key_can_take_the_idempotency_key_of_another() {
+fn no_application_can_take_the_idempotency_key_of_another_and_each_may_replace_its_api_key() {
     let secrets = Secrets::new();
+    let issue = |names| epochal().args(["secrets", "--hosts", HOSTS[0], "--applications", names, "--dir"]).arg(secrets.0.path()).output().unwrap();
+    assert!(complaint(issue("../shop")).contains("cannot name an application"));
+    stdout(issue("shop,feed"));
+    let file = |name| secrets.path(&format!("applications/{name}.key"));
+    fs::rename(file("shop/write"), file("shop/write-old")).unwrap();
+    stdout(issue("shop"));
     let cluster = secrets.cluster();
-    let [writer, admin] = ["write", "admin"].map(|it| secrets.client(&cluster, it).with_header("Idempotency-Key", "k"));
-    writer.post("/orders/_doc", json!({"item": "oak"})).ok();
-    assert_ne!(admin.post("/orders/_doc", json!({"item": "pine"})).status, 422, "another API key has taken it");
+    let client = |name| with_password(&secrets.stranger(&cluster), fs::read_to_string(file(name)).unwrap().trim());
+    let [old, new, feed] = ["shop/write-old", "shop/write", "feed/write"].map(client);
+    let common = secrets.client(&cluster, "write");
+
+    let order = |client: &Client, item| client.with_header("Idempotency-Key", "k").post("/orders/_doc", json!({"item": item}));
+    order(&common, "pine").expect(201);
+    let (of_feed, of_shop) = (order(&feed, "oak").expect(201), order(&old, "oak").expect(201));
+    assert_eq!((order(&feed, "oak").ok(), order(&new, "oak").ok()), (of_feed, of_shop));
+    order(&new, "pine").expect(422);
+
+    let purge = |client: &Client| client.with_header("Idempotency-Key", "purge").send("POST", "/orders/_delete_by_query?q=*", "").ok();
+    let first = purge(&old);
+    common.put("/orders/_doc/later", json!({})).ok();
+    assert_eq!((&first["deleted"], &purge(&new)), (&json!(3), &first));
+    assert_eq!(purge(&feed)["deleted"], 1);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Idempotency keys, over more time than a test of real processes could wait for.
 
+use epochal_compat::Supported;
 use epochal_gateway::{Bookmark, Gateway, Terms};
-use epochal_model::{Action, Error, ErrorKind, Expect, IdempotencyKey, Schema, Sharding, Write};
+use epochal_model::{Action, Application, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Schema, Sharding, Write};
 use epochal_sim::{Cluster, Condition, Landmark, Shape, Simulation};
 use futures::future::join;
 use std::{cell::Cell, time::Duration};
@@ -190,5 +191,59 @@ fn a_retry_is_judged_by_when_it_arrived_and_not_by_when_its_gateway_came_to_it()
         for outcome in cluster.run_on(node, retry).unwrap().await.unwrap() {
             assert!(outcome.is_err_and(|error| error.reason.contains("forgotten")));
         }
+    });
+}
+
+/// Adds a document under a key, and gives the id and the epoch that it is told.
+async fn add(cluster: &Cluster, node: usize, key: &[u8], application: Application) -> (String, Epoch) {
+    let action = Action::Index("{}".into());
+    let write = Write { expect: Expect::Nothing, id: None, action, ..Write::reissue("orders", String::new()) };
+    let key = Some(IdempotencyKey::new(key, &[]).of_application(application));
+    let send = move |gateway: Gateway| async move { gateway.write(vec![write], key, HOUR).await };
+    let outcome = cluster.run_on(node, send).unwrap().await.unwrap().unwrap().remove(0);
+    assert_eq!(outcome.result.unwrap().version, 1);
+    (outcome.id, outcome.epoch)
+}
+
+#[test]
+fn two_applications_that_use_one_key_in_one_epoch_each_get_their_own_results() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]).with_sets(1), async |Simulation { cluster, .. }| {
+        let [shop, feed] = ["shop", "feed"].map(Application::named);
+        add(cluster, 0, b"makes the index", shop).await;
+        let first = join(add(cluster, 0, b"k", shop), add(cluster, 0, b"k", feed)).await;
+        assert!(first.0.0 != first.1.0 && first.0.1 == first.1.1, "{first:?}");
+        assert_eq!(join(add(cluster, 1, b"k", shop), add(cluster, 2, b"k", feed)).await, first);
+    });
+}
+
+#[test]
+fn a_retry_is_applied_once_across_the_upgrade_and_at_a_gateway_that_knows_no_applications() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]).of_previous_build(), async |Simulation { cluster, .. }| {
+        let [shop, feed] = ["shop", "feed"].map(Application::named);
+        let create = async |name: &'static str, application| {
+            let key = Some(IdempotencyKey::new(name.as_bytes(), &[]).of_application(application));
+            let (terms, sharding) = (Terms { key, ..Terms::default() }, Sharding { shards: 1, ..Sharding::default() });
+            let send = move |gateway: Gateway| async move {
+                gateway.create_aliased_index(name, sharding, Schema::default(), Vec::new(), terms, HOUR).await
+            };
+            cluster.run_on(1, send).unwrap().await.unwrap().map_err(|error| error.kind)
+        };
+        let before = add(cluster, 0, b"before", shop).await;
+        assert_eq!(create("old", shop).await, Ok(()));
+        for node in 0..3 {
+            cluster.install(node, Supported::BUILD);
+            cluster.await_serving().await;
+        }
+        cluster.finish_upgrade(0).await.unwrap().unwrap();
+        for node in [1, 2, 0] {
+            assert_eq!(add(cluster, node, b"before", shop).await, before);
+        }
+        assert_eq!(create("old", shop).await, Ok(()));
+
+        let after = add(cluster, 0, b"after", shop).await;
+        assert_eq!(add(cluster, 1, b"after", Application::UNKNOWN).await, after);
+        assert_ne!(add(cluster, 1, b"after", feed).await, after);
+        assert_eq!([create("new", shop).await, create("new", Application::UNKNOWN).await], [Ok(()); 2]);
+        assert_eq!(create("new", feed).await, Err(ErrorKind::IndexExists));
     });
 }

@@ -145,7 +145,7 @@ fn trap_5_a_key_has_one_owner_until_log_time_expires_it() {
     };
     assert!(repeat(&mut state, 1, 1).is_none());
     pass(&mut state, Duration::from_secs(600));
-    assert!(matches!(repeat(&mut state, 2, 1), Some(Repeat::Of(Epoch(2)))));
+    assert!(matches!(repeat(&mut state, 2, 1), Some(Repeat::Of(Epoch(2), _))));
     assert!(matches!(repeat(&mut state, 3, 2), Some(Repeat::Refused(Error { kind: ErrorKind::KeyReused, .. }))));
     pass(&mut state, KEY_TTL);
     assert!(repeat(&mut state, 4, 2).is_none());
@@ -183,7 +183,7 @@ fn a_key_lasts_as_long_as_that_of_the_second_try_which_applied_its_write() {
     assert!(repeat(&mut state, 2, key.for_second_try()).is_none());
     let applied = state.sealed;
     pass(&mut state, Duration::from_secs(600));
-    assert!(matches!(repeat(&mut state, 3, key), Some(Repeat::Of(epoch)) if epoch == applied));
+    assert!(matches!(repeat(&mut state, 3, key), Some(Repeat::Of(epoch, _)) if epoch == applied));
     pass(&mut state, KEY_TTL);
     assert!(repeat(&mut state, 4, key).is_none());
 }
@@ -191,7 +191,7 @@ fn a_key_lasts_as_long_as_that_of_the_second_try_which_applied_its_write() {
 #[test]
 fn a_key_of_version_6_is_not_taken_for_that_of_a_second_try() {
     let mut state = cluster();
-    let key = IdempotencyKey::new(b"k", &[b"oak"]).at(ClusterVersion::V6);
+    let key = IdempotencyKey { owner: Since(None), ..IdempotencyKey::new(b"k", &[b"oak"]) };
     state.keys.claim(key.for_second_try(), Epoch(1), state.time());
     assert!(state.keys.find(key).is_none(), "a member of the last release would apply this write");
 }
@@ -203,11 +203,11 @@ fn a_key_from_before_owners_still_answers_its_retry_and_refuses_another_body() {
     let send = |state: &mut State, number, key| {
         decide(state, number, Intent::Write(Batch { keys: vec![(0, key)], ..batch() })).outcome.unwrap()
     };
-    let ownerless = key(b"oak").at(ClusterVersion::V6);
+    let ownerless = IdempotencyKey { owner: Since(None), ..key(b"oak") };
     state.keys.claim(ownerless, Epoch(1), state.time());
     assert!(matches!(send(&mut state, 1, ownerless), Outcome::Outdated));
     assert!(
-        matches!(send(&mut state, 2, key(b"oak")), Outcome::Written(it) if matches!(it[..], [(0, Repeat::Of(Epoch(1)))]))
+        matches!(send(&mut state, 2, key(b"oak")), Outcome::Written(it) if matches!(it[..], [(0, Repeat::Of(Epoch(1), _))]))
     );
     assert!(
         matches!(send(&mut state, 3, key(b"pine")), Outcome::Written(it) if matches!(it[..], [(0, Repeat::Refused(_))]))
@@ -238,7 +238,7 @@ fn a_key_is_known_for_as_long_as_its_receipt_is_kept() {
     pass(&mut state, RETRY_TIME / 2);
     assert!(matches!(decide_with(&mut state, KeyUse::Claim(key), remap(0)), Ok(Outcome::Done)));
     pass(&mut state, RETRY_TIME);
-    assert!(matches!(decide_with(&mut state, KeyUse::UnlessClaimed(key), Intent::Nothing), Ok(Outcome::Needless(_))));
+    assert!(matches!(decide_with(&mut state, KeyUse::UnlessClaimed(key), Intent::Nothing), Ok(Outcome::Needless(..))));
 }
 
 /// A request by a query, as its copies show it to the coordinator.
@@ -392,6 +392,18 @@ fn one_api_key_leaves_room_for_the_receipts_of_others() {
     };
     assert_eq!((0..1000).find_map(|number| keep(number, 1)), Some(ErrorKind::Overloaded));
     assert_eq!(keep(1000, 2), None);
+}
+
+#[test]
+fn an_application_with_many_api_keys_leaves_room_for_the_receipts_of_others() {
+    let mut state = cluster();
+    let mut keep = |number: u64, name| {
+        let key = IdempotencyKey::new(&number.to_le_bytes(), &[]).of(number).of_application(Application::named(name));
+        let intent = Intent::Bookmark(Bookmark { state: vec![0; 64 << 10], ..Bookmark::default() });
+        state.carry_out_once(key, intent, Limits::Enforced, &mut Draft::default()).map_err(|error| error.kind).err()
+    };
+    assert_eq!((0..1000).find_map(|number| keep(number, "shop")), Some(ErrorKind::Overloaded));
+    assert_eq!(keep(1000, "feed"), None);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 use super::*;
 use proptest::prelude::*;
-use std::collections::BTreeMap;
+
+const SHOP: Application = Application(1);
+const FEED: Application = Application(2);
 
 fn key(number: u64, body: u64) -> IdempotencyKey {
     IdempotencyKey { body, ..IdempotencyKey::new(&number.to_le_bytes(), &[]) }
@@ -10,7 +12,7 @@ fn key(number: u64, body: u64) -> IdempotencyKey {
 fn claim(keys: &mut Keys, key: IdempotencyKey, epoch: u64, now: LogTime) -> Result<Option<u64>, ErrorKind> {
     match keys.claim(key, Epoch(epoch), now) {
         None => Ok(None),
-        Some(Repeat::Of(first)) => Ok(Some(first.0)),
+        Some(Repeat::Of(first, _)) => Ok(Some(first.0)),
         Some(Repeat::Refused(error)) => Err(error.kind),
     }
 }
@@ -47,7 +49,7 @@ proptest! {
             if is_restored {
                 restored = by_way_of_a_snapshot(&restored);
             }
-            let key = IdempotencyKey { key: (number << 64) | (number % 3), body, owner: Default::default(), life: Default::default() };
+            let key = IdempotencyKey { key: (number << 64) | (number % 3), ..key(0, body) };
             let [told, told_after_restoring] = [&mut keys, &mut restored].map(|keys| {
                 keys.forget_expired(now, ClusterVersion::NEWEST);
                 claim(keys, key, epoch, now)
@@ -92,6 +94,8 @@ fn twelve_thousand_keys_a_second_fit_in_22_bytes_each_and_a_snapshot_copies_none
     let refusal = (EPOCHS * EACH_EPOCH..).take(100_000).find_map(|number| ask(number).err());
     assert_eq!(refusal, Some(ErrorKind::Overloaded));
     assert_eq!(ask(0), Ok(Some(EPOCHS)), "a retry needs no room");
+    let of_another = key(u64::MAX, 0).of_application(FEED);
+    assert_eq!(claim(&mut keys, of_another, EPOCHS, time_of(EPOCHS)), Ok(None), "another application has its share");
 }
 
 #[test]
@@ -107,11 +111,29 @@ fn keys_that_were_chosen_to_collide_are_refused_and_others_are_not() {
     let mut ask = |key| {
         claim(
             &mut keys,
-            IdempotencyKey { key, body: 0, owner: Default::default(), life: Default::default() },
+            IdempotencyKey { key, ..self::key(0, 0) },
             1,
             LogTime(0),
         )
     };
     assert_eq!((0..1000).filter(|number| ask(number << 32).is_ok()).count(), MAX_CHAIN);
     assert_eq!(ask(1), Ok(None));
+    let of_another = IdempotencyKey { key: 1000 << 32, ..key(0, 0) }.of_application(FEED);
+    assert_eq!(claim(&mut keys, of_another, 1, LogTime(0)), Ok(None));
+}
+
+#[test]
+fn applications_have_keys_of_their_own_and_an_unknown_one_shares_everybodys() {
+    let mut keys = Keys::default();
+    let mut epoch = 0;
+    let mut ask = |application, number, body| {
+        epoch += 1;
+        keys = by_way_of_a_snapshot(&keys);
+        claim(&mut keys, key(number, body).of_application(application), epoch, LogTime(0))
+    };
+    assert_eq!(ask(Application::UNKNOWN, 9, 0), Ok(None));
+    assert_eq!([ask(SHOP, 1, 0), ask(FEED, 1, 1), ask(Application(3), 1, 1)], [Ok(None); 3]);
+    assert_eq!([ask(SHOP, 1, 0), ask(FEED, 1, 1), ask(SHOP, 1, 1)], [Ok(Some(2)), Ok(Some(3)), Err(ErrorKind::KeyReused)]);
+    assert_eq!([0, 2].map(|body| ask(Application::UNKNOWN, 1, body)), [Ok(Some(2)), Err(ErrorKind::KeyReused)]);
+    assert_eq!([0, 1].map(|body| ask(SHOP, 9, body)), [Ok(Some(1)), Err(ErrorKind::KeyReused)]);
 }
