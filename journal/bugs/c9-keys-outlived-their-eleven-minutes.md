@@ -56,4 +56,4 @@ So the contract now says that time in which nothing is sealed need not count. `a
 defaults. The coordinator still honours an epoch that a gateway of version 7 has put in a key, since all members must judge the log alike.
 
 `a_key_lasts_through_an_outage_and_is_as_good_as_new_after_eleven_minutes_of_sealing` and its sibling replace the three tests above. They run the same four outages, still demand the first answer at 599 s,
-and demand a new one at 659 s plus the outage. That a reused key [harms nothing](made-up-ids.md) is tested as before.
+and demand a new one at 659 s plus the outage. That a reused key [harms nothing](../writes/made-up-ids.md) is tested as before.

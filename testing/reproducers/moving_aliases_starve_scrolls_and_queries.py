@@ -43,8 +43,8 @@ def body(c):
     c.must("POST", "/_aliases?timeout=30s", {"actions": [alias("add", 0, name) for name in ["shop", *names]]})
     replacements = ([alias("add", n + 1, "shop"), {"remove_index": {"index": f"shop-{n}"}}] for n in range(INDEXES - 1))
     cases = {"a scroll": (map(moves, names), "/live-*/_search?scroll=1s&"), "an update by a query": ([replacements], "/shop/_update_by_query?")}
-    failed = [name for name, case in cases.items() if 503 in beside(*case)]
-    return failed and f"a 503 for {' and for '.join(failed)}"
+    failed = [name for name, case in cases.items() if {429, 503} & set(beside(*case))]
+    return failed and f"a timeout for {' and for '.join(failed)}"
 
 
 Cluster(25800, "--memory", "1G").attack(body)

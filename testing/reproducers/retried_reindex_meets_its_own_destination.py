@@ -19,7 +19,7 @@ def body(c):
             c.must("PUT", f"/{name}-1/_doc/1", {"n": 1})
             request = {"source": {"index": f"{name}-*"}, "dest": {"index": dest}}
             first, _ = c.ask("POST", f"/_reindex?timeout={millis}ms", request, headers={"Idempotency-Key": name})
-            if first in (503, 504):
+            if first in (429, 503, 504):
                 time.sleep(0.1)
                 interrupted += 1
                 status, answer = c.ask("POST", "/_reindex?timeout=20s", request, via="b1", headers={"Idempotency-Key": name})

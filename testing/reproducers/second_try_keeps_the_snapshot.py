@@ -16,7 +16,7 @@ def body(c):
         return c.ask("POST", f"/shop/_update_by_query?timeout={timeout}", request, headers={"Idempotency-Key": key}, timeout=200)
 
     def misses(name, keeps_key):
-        # Another client's costly patches hold the one turn for second tries. A 503 comes from before the first try.
+        # Another client's costly patches hold the one turn for second tries. A 503, or a 429 for its own work, comes from before the first try.
         for attempt in range(5):
             key = f"{name}{attempt}"
             with ThreadPoolExecutor(3) as pool:
@@ -24,9 +24,9 @@ def body(c):
                 next(as_completed([pool.submit(patch, n) for n in range(3)]))
                 status, answer = send(key, "3s")
             say(status, str(answer)[:160])
-            if status in (429, 504):
+            if is_held_up := status == 504 or (status == 429 and "own work" not in str(answer)):
                 break
-        assert status in (429, 504), "it was not held up"
+        assert is_held_up, "it was not held up"
         # After a 504, a copy may go on with the same matches.
         is_refused = status == 429
         c.must("PUT", "/shop/_doc/between?timeout=60s", {"kind": "old"})

@@ -3,9 +3,9 @@
 use crate::{Grounds, Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
-    Alias, AliasChange, Application, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate, KeyLife,
-    LogTime, MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, SettingsChange,
-    Sharding, Size, TemplateKind, Term, WallTime, WordHash,
+    Alias, AliasChange, Application, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate,
+    KeyLife, LogTime, MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq,
+    SettingsChange, Sharding, Size, TemplateKind, Term, WallTime, WordHash,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

@@ -336,7 +336,8 @@ impl std::error::Error for Refused {}
 
 #[test]
 fn a_500_is_worth_another_attempt_only_if_it_is_an_unknown_outcome() {
-    let is_transient = |status, kind| Refused { status, kind: String::from(kind), reason: String::new() }.is_transient();
+    let is_transient =
+        |status, kind| Refused { status, kind: String::from(kind), reason: String::new() }.is_transient();
     assert!(is_transient(500, "outcome_unknown_exception") && is_transient(504, "outcome_unknown_exception"));
     assert!(!is_transient(500, "internal_server_error") && !is_transient(400, "illegal_argument_exception"));
 }

@@ -190,7 +190,13 @@ fn an_idempotency_key_with_another_body_is_refused_under_any_api_key_of_its_appl
 #[test]
 fn no_application_can_take_the_idempotency_key_of_another_and_each_may_replace_its_api_key() {
     let secrets = Secrets::new();
-    let issue = |names| epochal().args(["secrets", "--hosts", HOSTS[0], "--applications", names, "--dir"]).arg(secrets.0.path()).output().unwrap();
+    let issue = |names| {
+        epochal()
+            .args(["secrets", "--hosts", HOSTS[0], "--applications", names, "--dir"])
+            .arg(secrets.0.path())
+            .output()
+            .unwrap()
+    };
     assert!(complaint(issue("../shop")).contains("cannot name an application"));
     stdout(issue("shop,feed"));
     let file = |name| secrets.path(&format!("applications/{name}.key"));
@@ -201,13 +207,16 @@ fn no_application_can_take_the_idempotency_key_of_another_and_each_may_replace_i
     let [old, new, feed] = ["shop/write-old", "shop/write", "feed/write"].map(client);
     let common = secrets.client(&cluster, "write");
 
-    let order = |client: &Client, item| client.with_header("Idempotency-Key", "k").post("/orders/_doc", json!({"item": item}));
+    let order =
+        |client: &Client, item| client.with_header("Idempotency-Key", "k").post("/orders/_doc", json!({"item": item}));
     order(&common, "pine").expect(201);
     let (of_feed, of_shop) = (order(&feed, "oak").expect(201), order(&old, "oak").expect(201));
     assert_eq!((order(&feed, "oak").ok(), order(&new, "oak").ok()), (of_feed, of_shop));
     order(&new, "pine").expect(422);
 
-    let purge = |client: &Client| client.with_header("Idempotency-Key", "purge").send("POST", "/orders/_delete_by_query?q=*", "").ok();
+    let purge = |client: &Client| {
+        client.with_header("Idempotency-Key", "purge").send("POST", "/orders/_delete_by_query?q=*", "").ok()
+    };
     let first = purge(&old);
     common.put("/orders/_doc/later", json!({})).ok();
     assert_eq!((&first["deleted"], &purge(&new)), (&json!(3), &first));

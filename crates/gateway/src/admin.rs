@@ -394,7 +394,9 @@ impl Shared {
                 if key.is_some() && due.patience.as_ref().is_some_and(|it| !it.lasts(self, time)) {
                     return Err(too_late());
                 }
-                self.propose_at(time, intent, limits, key.map(|key| KeyUse::Claim(self.as_known(key))), by).await?.outcome
+                self.propose_at(time, intent, limits, key.map(|key| KeyUse::Claim(self.as_known(key))), by)
+                    .await?
+                    .outcome
             }
         }
     }

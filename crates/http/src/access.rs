@@ -94,7 +94,8 @@ pub struct Caller {
 
 impl Caller {
     /// Any client of a gateway that has no keys.
-    pub const ANYONE: Caller = Caller { key: KeyId::ANYONE, right: Right::Admin, owner: 0, application: Application::UNKNOWN };
+    pub const ANYONE: Caller =
+        Caller { key: KeyId::ANYONE, right: Right::Admin, owner: 0, application: Application::UNKNOWN };
 
     /// Refuses a request whose key is not enough for it.
     pub fn check(self, needed: Right) -> Result<()> {

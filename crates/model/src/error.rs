@@ -49,7 +49,7 @@ pub enum ErrorKind {
     OutcomeUnknown,
     /// The request would take more memory than one may have, so trying again is of no use.
     OverBudget,
-    /// The request's own work outlasted its timeout. A gateway finds this out, and never sends it to another node.
+    /// The request outlasted its timeout, though all that it needed was in reach. No node sends this to another.
     TimedOut,
 }
 

@@ -81,6 +81,6 @@ pub use template::{IndexTemplate, TemplateKind};
 pub use term::Term;
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
-    Action, Application, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, KeyLife, Provenance, Update, Write,
-    WriteOutcome, Written,
+    Action, Application, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, KeyLife, Provenance,
+    Update, Write, WriteOutcome, Written,
 };

@@ -211,7 +211,7 @@ pub struct IdempotencyKey {
 }
 
 /// Stands for the name that some API keys share. Each application has idempotency keys of its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Application(pub u32);
 
 impl Application {

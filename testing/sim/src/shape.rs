@@ -113,7 +113,12 @@ impl Shape {
 
     /// The cluster is founded by nodes that pass for the previous build.
     pub fn of_previous_build(self) -> Shape {
-        Shape { versions: PREVIOUS_BUILD, ..self }
+        self.of_build(PREVIOUS_BUILD)
+    }
+
+    /// Has every node begin with a build that supports these versions.
+    pub fn of_build(self, versions: Supported) -> Shape {
+        Shape { versions, ..self }
     }
 
     pub(crate) fn regroups(&self) -> bool {

@@ -193,14 +193,16 @@ impl<'a> Workload<'a> {
     }
 }
 
+/// Whether only a fault, or too short a timeout, can explain an error.
+pub(crate) fn is_failure(error: &Error) -> bool {
+    use ErrorKind::{DisksFull, OutcomeUnknown, TimedOut, Unavailable};
+    matches!(error.kind, Unavailable | TimedOut | OutcomeUnknown | DisksFull)
+}
+
 /// Sets apart the errors that faults can explain.
 pub(crate) fn unless_unreachable<T>(result: Result<T, Error>) -> Result<Result<T, ErrorKind>, Error> {
     match result {
-        Err(error)
-            if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::DisksFull) =>
-        {
-            Err(error)
-        }
+        Err(error) if is_failure(&error) => Err(error),
         result => Ok(result.map_err(|error| error.kind)),
     }
 }

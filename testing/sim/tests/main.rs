@@ -23,6 +23,7 @@ mod seeds;
 mod sick_nodes;
 mod speculation;
 mod splits;
+mod timeouts;
 mod traps;
 mod upgrades;
 mod waves;

@@ -1,7 +1,7 @@
 //! What a read that runs out of time is told.
 
 use epochal_gateway::{Gateway, ReadOptions, Reader};
-use epochal_model::{Error, ErrorKind, Query, Schema, Search, SourceFilter};
+use epochal_model::{Error, ErrorKind, Query, Schema, Search, SortBy, SortKey, SourceFilter};
 use epochal_sim::{Cluster, Condition, Shape, Simulation};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -21,7 +21,9 @@ fn play(story: impl AsyncFn(&Cluster)) {
 async fn read(cluster: &Cluster, timeout: Duration) -> Result<(), Error> {
     let read = |reader: Reader| async move {
         let index = reader.index("shop")?;
-        reader.search(&index, &Search { query: Query::All, size: 10, ..Search::default() }).await?;
+        let (sort, aggregations) = (vec![SortKey::new(SortBy::Seq, false)], Vec::new());
+        let search = Search { query: Query::All, sort, after: None, from: 0, size: 10, count_up_to: 0, aggregations };
+        reader.search(&index, &search).await?;
         reader.get(&index, &["1".into()], &SourceFilter::All).await.map(drop)
     };
     let options = ReadOptions { min_epoch: None, pin: None, timeout };

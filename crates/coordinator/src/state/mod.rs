@@ -22,7 +22,9 @@ use crate::roster::{Change, Roster};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_events::{Event, emit};
-use epochal_model::{AliasChange, Application, Epoch, EpochHead, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime};
+use epochal_model::{
+    AliasChange, Application, Epoch, EpochHead, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime,
+};
 use keys::Keys;
 use receipts::KeyReceipt;
 use repartitioning::Repartitioning;

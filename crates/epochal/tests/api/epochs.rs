@@ -125,13 +125,13 @@ fn every_gateway_gives_the_same_answers() {
 
 #[test]
 fn an_unknown_outcome_is_a_504_only_with_a_key_and_a_set_out_of_reach_is_a_503() {
-    let cluster = Cluster::start(6);
+    let cluster = Cluster::start_with(&["--nodes", "6", "--partitions", "1", "--groups", "2"]);
     let client = cluster.client(0);
-    create_shop(&client);
     client.put("/shop/_doc/1?timeout=30s", json!({"price": 1})).ok();
-    // The coordinator and the partitions go on, so each change is sealed, and none becomes visible.
+    // The nodes outside the coordinator hold just one group, so each change is sealed, and none becomes visible.
     let nodes = cluster.nodes();
-    (0..nodes.len()).filter(|&node| nodes[node].url.is_none()).for_each(|node| cluster.freeze(node));
+    let is_outside = |&node: &usize| nodes[node].roles.iter().all(|role| role != "coordinator");
+    (0..nodes.len()).filter(is_outside).for_each(|node| cluster.freeze(node));
     let changes = [
         ("POST", "/shop/_doc", "{}"),
         ("POST", "/shop/_update/1", r#"{"doc": {"price": 2}}"#),
@@ -155,5 +155,5 @@ fn an_unknown_outcome_is_a_504_only_with_a_key_and_a_set_out_of_reach_is_a_503()
             }
         });
     }
-    refused(client.get("/shop/_search?q=title:oak&timeout=2s"), 503, "unavailable_exception", "group-");
+    refused(client.get("/shop/_search?timeout=2s"), 503, "unavailable_exception", "group-");
 }

@@ -179,7 +179,8 @@ fn openings_of_a_point_in_time_that_time_out_leave_none() {
     for micros in [100, 200, 500, 1000, 2000, 5000].repeat(5) {
         let reply =
             client.post(&format!("/shop/_search/point_in_time?keep_alive=1h&timeout={micros}micros"), json!({}));
-        assert!(matches!(reply.status, 200 | 503), "{}", reply.text);
+        let has_timed_out = reply.status == 429 && reply.text.contains("own work");
+        assert!(matches!(reply.status, 200 | 503) || has_timed_out, "{}", reply.text);
         if reply.status == 200 {
             let id = reply.ok()["pit_id"].take();
             client.send("DELETE", "/_search/point_in_time?timeout=30s", json!({"pit_id": [id]}).to_string()).ok();

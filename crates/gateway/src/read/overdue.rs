@@ -95,7 +95,12 @@ impl Gateway {
         }
     }
 
-    fn no_answer(&self, ReadOptions { min_epoch, timeout, .. }: ReadOptions, began: Instant, progress: &Mutex<Progress>) -> Error {
+    fn no_answer(
+        &self,
+        ReadOptions { min_epoch, timeout, .. }: ReadOptions,
+        began: Instant,
+        progress: &Mutex<Progress>,
+    ) -> Error {
         let unavailable = |cause: &str| {
             let goal = min_epoch.map(|epoch| format!(" at epoch {epoch} or later")).unwrap_or_default();
             ErrorKind::Unavailable.because(format!("no answer{goal} within {timeout:?}: {cause}"))
@@ -108,7 +113,7 @@ impl Gateway {
             (Activity::Waiting, _) => unavailable("the epoch is not yet visible, or the coordinator is slow to answer"),
             (_, Some(set)) => unavailable(&format!("no replica of {set} that holds the snapshot is in reach")),
             (Activity::Queuing, None) => {
-                ErrorKind::Overloaded.because("this gateway is overloaded: the [timeout] ran out behind other reads")
+                ErrorKind::TimedOut.because("this gateway is overloaded: the [timeout] ran out behind other reads")
             }
             (Activity::Working, None) => Error::timed_out(),
         }

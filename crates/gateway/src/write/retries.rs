@@ -47,7 +47,9 @@ impl Shared {
         let Decision { epoch: retried, outcome } =
             self.propose_at(time, intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), by).await?;
         match (outcome?, key) {
-            (Outcome::Needless(first, application), Some(key)) => Err(Stop::Applied(Retry { key: key.of_application(application.0), first, retried })),
+            (Outcome::Needless(first, application), Some(key)) => {
+                Err(Stop::Applied(Retry { key: key.of_application(application.0), first, retried }))
+            }
             _ => Ok(()),
         }
     }

@@ -2,9 +2,7 @@
 
 use super::evaluate::{each_with_path, score, sort_value, values_of};
 use crate::order;
-use epochal_model::{
-    Error, Found, Hit, Nested, Query, Search, Slot, SortBy, SortKey, SortMode, Total, Value,
-};
+use epochal_model::{Error, Found, Hit, Nested, Query, Search, Slot, SortBy, SortKey, SortMode, Total, Value};
 use epochal_source::{NestedObject, Objects};
 use epochal_store::read_within;
 use std::time::Duration;

@@ -6,6 +6,7 @@ use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Call, History, Question};
 use crate::listing::MAIN_INDEX;
 use crate::timeline::{Timeline, Trouble};
+use crate::workload::is_failure;
 use epochal_model::{Error, ErrorKind, Term};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -72,10 +73,6 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
 fn is_spared(cluster: &Cluster, gateway: usize, out: &BTreeSet<usize>) -> bool {
     let zone = out.first().map(|&node| cluster.shape.zone_of(node)).unwrap_or_default();
     !out.contains(&gateway) && out.iter().all(|node| zone.contains(node))
-}
-
-fn is_failure(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::DisksFull)
 }
 
 /// New pins are refused while the open ones press on any one replica's space, and for a while in log time, which any

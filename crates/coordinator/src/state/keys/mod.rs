@@ -138,7 +138,8 @@ impl Keys {
     fn find_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {
         let key = prefix(&wanted.key.to_le_bytes());
         let body = prefix(&wanted.body.to_le_bytes());
-        let is_use = |(record, _): &(Record, Epoch)| record.key == key && record.application.may_be(wanted.application.0);
+        let is_use =
+            |(record, _): &(Record, Epoch)| record.key == key && record.application.may_be(wanted.application.0);
         let mut uses = self.chain(self.head(&key)).filter(is_use);
         let mut found = uses.next()?;
         // A request of an unknown application may be the retry of any of those that have used the key.
@@ -190,7 +191,8 @@ impl Keys {
 
     pub fn forget_expired(&mut self, now: LogTime, version: ClusterVersion) {
         let ttl = if version >= ClusterVersion::V7 { KEY_TTL } else { LONGEST_KEY_TTL };
-        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.time + CHUNK_TIME + ttl < now) {
+        let expired = self.chunks.iter().take_while(|chunk| chunk.time + CHUNK_TIME + ttl < now).count();
+        for chunk in self.chunks.drain(..expired) {
             chunk.records().for_each(|record| *self.held.entry(record.application).or_default() -= 1);
             self.held.retain(|_, held| *held > 0);
         }

@@ -108,14 +108,7 @@ fn a_key_that_comes_with_an_api_key_takes_one_place() {
 #[test]
 fn keys_that_were_chosen_to_collide_are_refused_and_others_are_not() {
     let mut keys = Keys::default();
-    let mut ask = |key| {
-        claim(
-            &mut keys,
-            IdempotencyKey { key, ..self::key(0, 0) },
-            1,
-            LogTime(0),
-        )
-    };
+    let mut ask = |key| claim(&mut keys, IdempotencyKey { key, ..self::key(0, 0) }, 1, LogTime(0));
     assert_eq!((0..1000).filter(|number| ask(number << 32).is_ok()).count(), MAX_CHAIN);
     assert_eq!(ask(1), Ok(None));
     let of_another = IdempotencyKey { key: 1000 << 32, ..key(0, 0) }.of_application(FEED);
@@ -133,7 +126,10 @@ fn applications_have_keys_of_their_own_and_an_unknown_one_shares_everybodys() {
     };
     assert_eq!(ask(Application::UNKNOWN, 9, 0), Ok(None));
     assert_eq!([ask(SHOP, 1, 0), ask(FEED, 1, 1), ask(Application(3), 1, 1)], [Ok(None); 3]);
-    assert_eq!([ask(SHOP, 1, 0), ask(FEED, 1, 1), ask(SHOP, 1, 1)], [Ok(Some(2)), Ok(Some(3)), Err(ErrorKind::KeyReused)]);
+    assert_eq!(
+        [ask(SHOP, 1, 0), ask(FEED, 1, 1), ask(SHOP, 1, 1)],
+        [Ok(Some(2)), Ok(Some(3)), Err(ErrorKind::KeyReused)]
+    );
     assert_eq!([0, 2].map(|body| ask(Application::UNKNOWN, 1, body)), [Ok(Some(2)), Err(ErrorKind::KeyReused)]);
     assert_eq!([0, 1].map(|body| ask(SHOP, 9, body)), [Ok(Some(1)), Err(ErrorKind::KeyReused)]);
 }

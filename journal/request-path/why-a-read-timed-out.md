@@ -26,4 +26,4 @@ The read also keeps how long it waited for its epoch, for its turn, and for its 
 - It is made from the gateway. If two groups cannot reach each other in any zone, while the gateway reaches both, the search gets a 429.
 - With a `timeout` of some tens of milliseconds, a frozen set may not be found out in time.
 
-**The tests.** `crates/sim/tests/timeouts.rs` has dead, frozen and muted sets, and slow steps beside a dead zone. Costly searches on real processes are in `api/multiplying.rs`.
+**The tests.** `testing/sim/tests/timeouts.rs` has dead, frozen and muted sets, and slow steps beside a dead zone. Costly searches on real processes are in `api/multiplying.rs`.
