@@ -3,7 +3,7 @@
 use crate::PRIMARY_TERM;
 use crate::manage::indexes;
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use crate::write::VersionType;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
@@ -53,7 +53,7 @@ struct Found {
 impl Lookup {
     async fn run(&self, reader: &Reader) -> Result<Found> {
         let Wishes { source, stored_fields, routing, version } = &self.wishes;
-        let meter = Meter::of(reader);
+        let meter = meter_of(reader);
         meter.check_time()?;
         let index = indexes::find(reader, &self.index)?;
         let hides_source = stored_fields.as_ref().is_some_and(|names| !names.iter().any(|name| name == "_source"));

@@ -30,6 +30,17 @@ const MAY_DIFFER_IN_A_RETRY: &[&str] = &[
     "wait_for_active_shards",
 ];
 
+/// The meter for work inside a read, whose charges are refunded if it has to start again.
+pub(crate) fn meter_of(reader: &Reader) -> Meter<'_> {
+    Meter {
+        account: reader.account(),
+        deadline: reader.deadline(),
+        now: Some(reader.now()),
+        epoch: reader.epoch(),
+        cluster_version: reader.cluster_version(),
+    }
+}
+
 /// What an endpoint is given.
 pub struct Request<'a> {
     /// The gateway that carries it through the cluster.

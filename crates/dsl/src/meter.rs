@@ -2,8 +2,7 @@
 
 use crate::failure::Result;
 use epochal_compat::ClusterVersion;
-use epochal_gateway::Reader;
-use epochal_model::{Account, Epoch, Error, ErrorKind};
+use epochal_model::{Account, Epoch, Error, ErrorKind, WallTime};
 use epochal_platform::{Deadline, in_turn};
 use jiff::Timestamp;
 
@@ -14,8 +13,8 @@ pub struct Meter<'a> {
     pub account: &'a Account,
     /// When the work must stop.
     pub deadline: Deadline,
-    /// It says what `now` means in a search, so that all of its parts and pages agree.
-    reader: Option<&'a Reader>,
+    /// What `now` means inside a read, so that all parts and pages of a search agree.
+    pub now: Option<WallTime>,
     /// That of the read, if it is inside one.
     pub epoch: Epoch,
     /// The version whose rules the read goes by. Outside a read nothing is sent to another node, so it is the newest.
@@ -25,17 +24,7 @@ pub struct Meter<'a> {
 impl<'a> Meter<'a> {
     /// For work outside a read.
     pub fn new(account: &'a Account, deadline: Deadline) -> Meter<'a> {
-        Meter { account, deadline, reader: None, epoch: Epoch(0), cluster_version: ClusterVersion::NEWEST }
-    }
-
-    /// For work inside a read, whose charges are refunded if it has to start again.
-    pub fn of(reader: &'a Reader) -> Meter<'a> {
-        Meter {
-            reader: Some(reader),
-            epoch: reader.epoch(),
-            cluster_version: reader.cluster_version(),
-            ..Meter::new(reader.account(), reader.deadline())
-        }
+        Meter { account, deadline, now: None, epoch: Epoch(0), cluster_version: ClusterVersion::NEWEST }
     }
 
     /// A meter without limits, for tests.
@@ -51,7 +40,7 @@ impl<'a> Meter<'a> {
 
     /// What `now` means to the request, in milliseconds since 1970.
     pub fn now(self) -> i64 {
-        self.reader.map_or_else(|| Timestamp::now().as_millisecond(), |reader| reader.now().0)
+        self.now.map_or_else(|| Timestamp::now().as_millisecond(), |now| now.0)
     }
 
     /// Asks leave to go on, and to take so many more bytes.

@@ -25,7 +25,7 @@ pub use admin::{Remapped, Terms};
 pub use admission::Work;
 pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, Pin, PinInfo};
 pub use epochal_replica::{Phase, Timing};
-pub use epochal_search::{Profile, Speller, Spelling, matches_object, occurrences, of_value, rank_objects, windows};
+pub use epochal_search::{Profile, Speller, Spelling, matches_object, occurrences, rank_objects, windows};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;

@@ -3,10 +3,9 @@
 use super::indexes;
 use super::selection::work_of_matching;
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_dsl::meter::Meter;
 use epochal_gateway::Reader;
 use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
 use serde::{Deserialize, de::IgnoredAny};
@@ -79,7 +78,7 @@ fn first_missing<'a>(names: &'a str, listing: &[u8]) -> Option<&'a str> {
 
 /// By index, the aliases that fit any of some patterns, and no later one that begins with `-`.
 pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, Vec<&'a Alias>>> {
-    let meter = Meter::of(reader);
+    let meter = meter_of(reader);
     meter.in_turn(work_of_matching(names, reader.aliases().map(|(alias, _)| alias.name.as_str())), || {
         let parse = |part: &str| Pattern::new(part.strip_prefix('-').unwrap_or(part));
         let patterns = Vec::from_iter(indexes::patterns(names).map(|part| (parse(part), part)));

@@ -2,7 +2,7 @@
 
 use super::indexes;
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_dsl::meter::Meter;
@@ -26,7 +26,7 @@ pub async fn analyze(mut request: Request<'_>, name: Option<&str>) -> Result<Rep
     request.params.finish()?;
     let read = |reader: Reader| {
         std::future::ready(Ok(
-            indexes::find(&reader, name).and_then(|index| answer(Some(&index.schema), Meter::of(&reader)))
+            indexes::find(&reader, name).and_then(|index| answer(Some(&index.schema), meter_of(&reader)))
         ))
     };
     Ok(Reply::of_read(request.read(options, read).await?, |tokens, _| Reply::ok(&tokens)))

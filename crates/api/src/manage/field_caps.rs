@@ -2,7 +2,7 @@
 
 use super::selection::Selection;
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::meter::Meter;
 use epochal_gateway::Reader;
@@ -48,7 +48,7 @@ pub async fn describe(mut request: Request<'_>, expression: Option<&str>) -> Res
             indexes.sort_by(|a, b| a.name.cmp(&b.name));
             let fields: usize = indexes.iter().map(|index| index.schema.fields.len()).sum();
             let work = WORK_FOR_A_FIELD * fields * (1 + patterns.len());
-            let meter = Meter::of(&reader);
+            let meter = meter_of(&reader);
             meter.in_turn(work, || render(&indexes, &patterns, shows_unmapped, meter))?
         });
         std::future::ready(own_fault(described))

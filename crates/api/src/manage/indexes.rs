@@ -4,10 +4,9 @@ use super::definition::{self, Definition, Draft};
 use super::selection::Selection;
 use super::{aliases, idle_options, settings, templates};
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
-use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{Read, Reader, Remapped};
 use epochal_model::{Alias, ErrorKind, IdempotencyKey, Index, Schema, check_index_name};
@@ -184,7 +183,7 @@ pub async fn descriptions(
     let options = request.read_options(None)?;
     request.finish_without_body()?;
     let write_all = |reader: &Reader| {
-        let (indexes, meter) = (selection.select(reader, expression.unwrap_or("*"))?, Meter::of(reader));
+        let (indexes, meter) = (selection.select(reader, expression.unwrap_or("*"))?, meter_of(reader));
         let aliases = alias_names.map(|names| aliases::choose(reader, names)).transpose()?.unwrap_or_default();
         let aliases_of = |index: &Index| aliases.get(&index.id).map_or(&[][..], Vec::as_slice);
         let work = indexes.iter().map(|index| work_of_describing(&index.schema, aliases_of(index).len())).sum();

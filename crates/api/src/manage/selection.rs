@@ -1,9 +1,9 @@
 //! Which indexes an expression such as `shop,old-*,-old-7` stands for.
 
 use super::indexes::{find, patterns};
+use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
 use epochal_gateway::Reader;
 use epochal_model::{Error, Index, Pattern};
@@ -56,7 +56,7 @@ impl Selection {
         if patterns(expression).count() > MAX_PATTERNS {
             return Err(Failure::illegal(format!("a list of indexes has at most {MAX_PATTERNS} parts")));
         }
-        let (indexes, meter) = (reader.indexes(), Meter::of(reader));
+        let (indexes, meter) = (reader.indexes(), meter_of(reader));
         let aliases = reader.aliases().map(|(alias, _)| alias.name.as_str());
         let work = work_of_matching(expression, indexes.iter().map(|index| index.name.as_str()).chain(aliases));
         meter.in_turn(work, || self.select_among(indexes, reader, expression))?
@@ -67,7 +67,7 @@ impl Selection {
         let mut chosen = BTreeSet::new();
         let mut has_met_wildcard = false;
         for part in patterns(expression) {
-            Meter::of(reader).check_time()?;
+            meter_of(reader).check_time()?;
             let excluded = part.strip_prefix('-').filter(|_| has_met_wildcard);
             let is_wildcard = part.contains('*');
             has_met_wildcard |= is_wildcard;

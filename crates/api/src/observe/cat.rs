@@ -4,9 +4,8 @@ use super::cluster::{Health, describe_health};
 use super::{Census, role_names, state_name};
 use crate::manage::{aliases, indexes, selection::Selection};
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result, own_fault};
-use epochal_dsl::meter::Meter;
 use epochal_gateway::{Read, Reader, ReplicaUsage};
 use epochal_model::{Index, NodeState, NodeStatus, ReplicaSet, TableUsage};
 use futures::future::join;
@@ -132,7 +131,7 @@ pub async fn aliases(mut request: Request<'_>, names: Option<&str>) -> Result<Re
     request.finish_without_body()?;
     let lay_out = |reader: &Reader| {
         let (indexes, chosen) = (selection.select(reader, "*")?, aliases::choose(reader, names)?);
-        let (bytes, meter) = (ROW_BYTES * chosen.values().map(Vec::len).sum::<usize>(), Meter::of(reader));
+        let (bytes, meter) = (ROW_BYTES * chosen.values().map(Vec::len).sum::<usize>(), meter_of(reader));
         meter.spend(bytes)?;
         meter.in_turn(bytes, || {
             let mut table = table.clone();

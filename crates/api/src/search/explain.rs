@@ -7,9 +7,8 @@ use super::body::SearchBody;
 use super::profile::Searcher;
 use super::rescore::{Rescorer, score_of, scores_among};
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result, own_fault};
-use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
 use epochal_dsl::{sort, url_query};
 use epochal_gateway::Reader;
@@ -71,7 +70,7 @@ pub async fn document(mut request: Request<'_>, index: &str, id: &str) -> Result
 async fn of_document(reader: &Reader, body: &SearchBody, index: &str, id: &str) -> Result<(u16, Vec<u8>)> {
     let index = reader.index(index)?;
     let searcher = Searcher { reader, index: &index, profile: None, total_as_number: false };
-    let search = body.plan(&index.schema, Meter::of(reader))?.search;
+    let search = body.plan(&index.schema, meter_of(reader))?.search;
     let by_id =
         Search { query: Query::Ids(vec![id.into()]), sort: vec![sort::NEWEST_FIRST], size: 1, ..search.clone() };
     let hits = searcher.search(&by_id).await?.hits;
@@ -136,7 +135,7 @@ impl Explainer<'_> {
             boost = (boost * factor).min(f32::MAX);
             query = *inner;
         }
-        let meter = Meter::of(self.searcher.reader);
+        let meter = meter_of(self.searcher.reader);
         meter.check_time()?;
         let mut description = describe(&self.searcher.index.schema, &query);
         if boost != 1.0 && !description.ends_with(':') {

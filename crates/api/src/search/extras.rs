@@ -3,8 +3,8 @@
 use super::body::SearchBody;
 use super::profile::Searcher;
 use super::{fetch, inner_hits};
+use crate::request::meter_of;
 use epochal_dsl::failure::Result;
-use epochal_dsl::meter::Meter;
 use epochal_dsl::query::Parts;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
 use epochal_dsl::sort;
@@ -22,7 +22,7 @@ pub async fn of_hits(
     found: &Found,
     documents: &[Document],
 ) -> Result<Vec<Vec<u8>>> {
-    let meter = Meter::of(searcher.reader);
+    let meter = meter_of(searcher.reader);
     let mut extras = vec![Vec::new(); documents.len()];
     let fields = body.fields.resolve(&searcher.index.schema, None, meter)?;
     let must_fetch = body.source != SourceFilter::All && (fields.is_some() || !inner_hits.is_empty());

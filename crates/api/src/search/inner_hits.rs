@@ -7,10 +7,10 @@ use super::body::{Plan, SearchBody};
 use super::fields::Fields;
 use super::highlight::Highlighter;
 use super::profile::Searcher;
+use crate::request::meter_of;
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_dsl::meter::Meter;
 use epochal_dsl::query::nested::AskedHits;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
 use epochal_gateway::{matches_object, rank_objects};
@@ -67,7 +67,7 @@ pub async fn write(
     documents: &[Document],
     outs: &mut [Vec<u8>],
 ) -> Result<()> {
-    let meter = Meter::of(searcher.reader);
+    let meter = meter_of(searcher.reader);
     let schema = &searcher.index.schema;
     let lists = InnerHits::parse_all(schema, asked)?;
     let lists = prepare(searcher, &lists).await?;
@@ -121,7 +121,7 @@ fn prepare<'a>(searcher: &'a Searcher<'a>, lists: &'a [InnerHits]) -> BoxFuture<
 
 impl<'a> List<'a> {
     async fn new(searcher: &'a Searcher<'a>, asked: &'a InnerHits) -> Result<List<'a>> {
-        let meter = Meter::of(searcher.reader);
+        let meter = meter_of(searcher.reader);
         let schema = &searcher.index.schema;
         let body = &asked.body;
         let mut plan = body.plan(schema, meter)?;
@@ -182,7 +182,7 @@ impl Listing<'_> {
         let write_all = async move {
             for (place, list) in lists.iter().enumerate() {
                 let InnerHits { name, body, .. } = list.asked;
-                Meter::of(self.searcher.reader).spend(2 * (LIST_BYTES + escaped_len(name)))?;
+                meter_of(self.searcher.reader).spend(2 * (LIST_BYTES + escaped_len(name)))?;
                 emit!(out, if place == 0 { r#","inner_hits":{"# } else { "," }, Quoted(name), ":{");
                 self.answer(list, objects).await?.write_hits(out, body);
                 emit!(out, if place + 1 == lists.len() { "}}" } else { "}" });
@@ -194,7 +194,7 @@ impl Listing<'_> {
 
     async fn answer(&self, list: &List<'_>, objects: Objects<'_>) -> Result<Answer> {
         let reader = self.searcher.reader;
-        let meter = Meter::of(reader);
+        let meter = meter_of(reader);
         let work = objects.0.len().saturating_mul(list.scans);
         let rank = || rank_objects(&list.nested, &list.plan.search, objects, meter.deadline.left());
         let (found, page) = meter.in_turn(work, rank)??;
@@ -237,7 +237,7 @@ impl Listing<'_> {
     }
 
     async fn extras(&self, list: &List<'_>, object: NestedObject<'_>, source: &[u8]) -> Result<Vec<u8>> {
-        let meter = Meter::of(self.searcher.reader);
+        let meter = meter_of(self.searcher.reader);
         let mut out = Vec::new();
         self.write_identity(object.number, &mut out);
         if let Some(fields) = list.fields.as_ref().map(|fields| fields.of(source, meter)).transpose()?.flatten() {

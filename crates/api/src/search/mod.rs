@@ -26,7 +26,7 @@ pub mod validate;
 
 use crate::manage::selection::Selection;
 use crate::reply::{Reply, needs_bare_errors};
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use answer::Answer;
 use body::{Outer, Plan};
 use collapse::Collapse;
@@ -265,7 +265,7 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
 /// Answers a search of one index. An ordinary one takes just `body.plan`, `searcher.search` and [`fetch`], and the rest
 /// is for its options. It may be run more than once for a request, so it must have no effect but its result.
 async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
-    let meter = Meter::of(reader);
+    let meter = meter_of(reader);
     let plan_account = meter.account.part();
     let for_plan = meter.on(&plan_account);
     let Plan { search, post_filter, order, mut aggregations, mut parts } = body.plan(&index.schema, for_plan)?;

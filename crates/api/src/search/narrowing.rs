@@ -4,6 +4,7 @@ use super::answer::Answer;
 use super::body::{Outer, SearchBody};
 use super::profile::Searcher;
 use super::run_on;
+use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::sort;
@@ -132,7 +133,7 @@ impl<'a> Narrower<'a> {
     }
 
     pub fn meter(&self) -> Meter<'a> {
-        Meter::of(self.searcher.reader)
+        meter_of(self.searcher.reader)
     }
 
     /// How many documents or objects are in a scope, and the result of each aggregation. An empty scope may have no results.

@@ -9,11 +9,10 @@ use super::{Target, run_on, several, take_common_params};
 use crate::manage::selection::Selection;
 use crate::pins;
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
-use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{Pin, PinUse, Read, ReadOptions, Reader};
@@ -290,7 +289,7 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
             break;
         }
         let index = all.iter().find(|index| index.id.0 == number).ok_or_else(ended)?;
-        Meter::of(reader).check_time()?;
+        meter_of(reader).check_time()?;
         let room = body.size() - taken;
         let of_part = body.for_scroll(cursor.after.take(), room, cursor.total.is_none());
         let part = run_on(reader, &of_part, index.clone()).await?;

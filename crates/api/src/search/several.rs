@@ -3,8 +3,8 @@
 use super::answer::Answer;
 use super::body::SearchBody;
 use super::run_on;
+use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_dsl::meter::Meter;
 use epochal_dsl::sort::Order;
 use epochal_gateway::Reader;
 use epochal_model::{Found, Index, Schema, Total};
@@ -35,7 +35,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     }
 
     // No sort is allowed here, so the order needs no mapping.
-    let order = Order::parse(&Schema::default(), None, Vec::new(), false, Meter::of(reader))?;
+    let order = Order::parse(&Schema::default(), None, Vec::new(), false, meter_of(reader))?;
     let limit = of_each.count_up_to.unwrap_or(0);
     let score = |hit| order.score(hit).unwrap_or_default();
     let mut ranked = Vec::from_iter(rows.iter().map(|(hit, ..)| score(hit)).zip(0..));

@@ -3,9 +3,9 @@
 //! The rules are those of Lucene's spell checker. The frequencies are exact, at the search's epoch.
 
 use super::profile::Searcher;
+use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
 use epochal_dsl::sort;
 use epochal_gateway::Spelling;
@@ -73,7 +73,7 @@ struct Suggester {
 
 impl Suggestions {
     pub async fn find(searcher: &Searcher<'_>, all: Json) -> Result<Suggestions> {
-        let meter = Meter::of(searcher.reader);
+        let meter = meter_of(searcher.reader);
         let schema = &searcher.index.schema;
         let mut all = json::members("suggest", all)?;
         let shared_text = all.shift_remove("text");
@@ -235,7 +235,7 @@ impl Suggester {
         };
         let spellings = searcher.reader.spellings(searcher.index, &fuzzy).await?;
         entry.options = self.choose(word, spellings, documents);
-        Meter::of(searcher.reader).spend(entry.options.iter().map(|option| room_for(&option.word)).sum())?;
+        meter_of(searcher.reader).spend(entry.options.iter().map(|option| room_for(&option.word)).sum())?;
         Ok(entry)
     }
 

@@ -3,7 +3,7 @@
 use super::body::SearchBody;
 use crate::manage::selection::Selection;
 use crate::reply::Reply;
-use crate::request::Request;
+use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Result, own_fault};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::escaped_len;
@@ -45,7 +45,7 @@ pub async fn validate(mut request: Request<'_>, index: Option<&str>) -> Result<R
 }
 
 fn verdicts(reader: &Reader, body: &SearchBody) -> Result<Vec<Json>> {
-    let meter = Meter::of(reader);
+    let meter = meter_of(reader);
     let indexes = body.indexes(reader)?;
     let work = indexes.len() * (WORK_FOR_AN_INDEX + WORK_FOR_A_BYTE * body.bytes);
     meter.in_turn(work, || judge(&indexes, body, meter))?

@@ -164,7 +164,7 @@ impl Compiler<'_> {
         };
         options.finish()?;
         match self.schema.find(&name).filter(|_| self.is_in_scope(&name)) {
-            None if factor.missing.is_some() => Ok(Function::Constant(epochal_gateway::of_value(&factor, None))),
+            None if factor.missing.is_some() => Ok(Function::Constant(epochal_search::of_value(&factor, None))),
             Some((field, mapped)) if kind_with_doc_values(mapped)? != FieldKind::Keyword => {
                 Ok(Function::Value(field, factor))
             }

@@ -2,6 +2,7 @@
 
 mod fragments;
 
+use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
@@ -89,7 +90,7 @@ impl<'a> Highlighter<'a> {
         for document in documents {
             let source = document.source.as_deref().unwrap_or_default();
             let work = source.len().saturating_mul(self.cost);
-            let meter = Meter::of(reader);
+            let meter = meter_of(reader);
             highlights.push(meter.in_turn(work, || self.apply(source, meter))??);
             work_done += work;
             if work_done > MILLISECONDS_AT_A_STRETCH * WORK_IN_A_MILLISECOND {
