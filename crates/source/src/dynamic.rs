@@ -5,7 +5,7 @@
 
 use crate::document::{bad, check_path};
 use crate::json::{Cursor, Scalar, Shape};
-use crate::mapping::{add_properties, prefer_default_search, show};
+use crate::mapping::{add_properties, prefer_default_search};
 use crate::templates::Templates;
 use crate::{Analysis, date, excerpt};
 use epochal_compat::ClusterVersion;
@@ -64,8 +64,7 @@ impl<'a> Discovery<'a> {
     /// Tells whether stored documents may already hold the fields that it adds. Then a source gets its fields whatever they
     /// cost, since only its partition knows whether it is an edit, against which they are not held.
     pub fn with_precedents(self, has_precedents: bool) -> Discovery<'a> {
-        // Before version 7 they are held against it, and the document could never be edited again.
-        Discovery { has_precedents: has_precedents && self.version >= ClusterVersion::V7, ..self }
+        Discovery { has_precedents, ..self }
     }
 
     /// Tells whether a restore has put other rules in place of the index's own. Then a source with an unknown field is
@@ -116,18 +115,17 @@ impl<'a> Discovery<'a> {
             ));
         }
 
-        let has_present_rules = self.version >= ClusterVersion::V7;
         let schema = self.grown.get_or_insert_with(|| {
             self.weight = self.known.weight();
             let mut schema = self.known.clone();
             // The first epoch after an upgrade gives them, and this write may be what makes that epoch.
-            schema.fields.iter_mut().filter(|_| has_present_rules).for_each(Field::give_present_rules);
+            schema.fields.iter_mut().for_each(Field::give_present_rules);
             schema
         });
         let before = schema.extent();
         let templates = Templates::of(schema)?;
         let (whole, fractional) = Default::default();
-        let mut growth = Growth { schema, templates: &templates, has_present_rules, yielder, whole, fractional };
+        let mut growth = Growth { schema, templates: &templates, yielder, whole, fractional };
         let mut outcome = growth.members("", &mut start.clone());
         // As a `long`, a field would lose the fractions of its very first document, and of every later one.
         if outcome.is_ok() && !growth.fractional.is_empty() {
@@ -282,7 +280,6 @@ fn glance(
 struct Growth<'a> {
     schema: &'a mut Schema,
     templates: &'a Templates,
-    has_present_rules: bool,
     yielder: Yielder<'a>,
     /// The new fields whose first value is a whole number, and whose type would hold no other.
     whole: BTreeSet<String>,
@@ -355,9 +352,7 @@ impl Growth<'_> {
                     excerpt(parent)
                 )));
             }
-            // An older node would refuse the key if its object were disabled. This way too, nothing of it is indexed.
-            let stands_in = !self.has_present_rules && disables(&definition);
-            self.add(parent, if stands_in { json!({"type": "object", "dynamic": false}) } else { definition })?;
+            self.add(parent, definition)?;
             if !self.may_map(path) {
                 return Ok(false);
             }
@@ -370,7 +365,7 @@ impl Growth<'_> {
         let before = self.schema.fields.len();
         add_properties(self.schema, "", &json!({path: definition}))?;
         self.schema.fields[before..].iter_mut().for_each(|field| prefer_default_search(&self.schema.analyzers, field));
-        self.schema.fields[before..].iter_mut().filter(|_| self.has_present_rules).for_each(Field::give_present_rules);
+        self.schema.fields[before..].iter_mut().for_each(Field::give_present_rules);
         Ok(())
     }
 
@@ -398,10 +393,6 @@ fn has_fraction(value: Scalar) -> bool {
         Scalar::Null | Scalar::Boolean(_) => return false,
     };
     number.is_ok_and(|number| number.fract() != 0.0)
-}
-
-fn disables(definition: &Json) -> bool {
-    definition["type"] == "object" && show(&definition["enabled"]) == "false"
 }
 
 struct Detected {
