@@ -95,7 +95,7 @@ def send(url, method, path, body):
     try:
         return json.load(urllib.request.urlopen(request))
     except urllib.error.HTTPError as error:
-        return {"error": error.read().decode()[:200]}
+        return {"error": error.read().decode()}
 
 
 def analyze(url, request):

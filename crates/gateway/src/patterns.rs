@@ -3,14 +3,33 @@
 //! The coordinator cannot build an automaton while it seals, so this is the gateways' work. Each lets one definition
 //! with patterns through at a time. Nodes keep twice the limit, for when several gateways do so at once.
 
-use crate::{Shared, no_majority};
+use crate::{Gateway, Shared, deadline, no_majority};
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::Catalog;
-use epochal_model::{Analyzers, Error, ErrorKind};
+use epochal_model::{AnalysisRules, Analyzers, Error, ErrorKind};
 use epochal_platform::off_the_workers;
 use epochal_source::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, timeout_at};
+
+impl Gateway {
+    /// The rules for analyzers that are defined now.
+    pub async fn analysis_rules(&self, timeout: Duration) -> Result<AnalysisRules, Error> {
+        if self.known_analysis_rules() < AnalysisRules::V8 {
+            // The upgrade may just have been finished through another gateway.
+            timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        }
+        Ok(self.known_analysis_rules())
+    }
+
+    /// The same without a majority, so they may lag just after an upgrade.
+    pub fn known_analysis_rules(&self) -> AnalysisRules {
+        let is_at_8 = self.0.coordinator.roster().cluster_version >= ClusterVersion::V8;
+        if is_at_8 { AnalysisRules::V8 } else { AnalysisRules::V7 }
+    }
+}
 
 impl Shared {
     /// Refuses analyzers whose patterns there is no room for. The guard is to be held until they are in the catalog.
@@ -34,7 +53,7 @@ fn check_room(catalog: &Catalog, new: &Analyzers) -> Result<(), Error> {
     let mut patterns = BTreeSet::from_iter(schemas.flat_map(|schema| schema.analyzers.patterns()));
     let known = patterns.len();
     patterns.extend(new.patterns());
-    let add = |sum, pattern: &&str| Some(sum + automaton_bytes(pattern)).filter(|&sum| sum <= MAX_BYTES_OF_AUTOMATA);
+    let add = |sum, &pattern| Some(sum + automaton_bytes(pattern)).filter(|&sum| sum <= MAX_BYTES_OF_AUTOMATA);
     if patterns.len() > known && patterns.iter().try_fold(0, add).is_none() {
         return Err(ErrorKind::IllegalArgument.because(format!(
             "the patterns of all indexes and templates are limited to {} MB of automata; use simpler ones, or the same \

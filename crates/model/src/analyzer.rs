@@ -1,5 +1,6 @@
 //! How an index turns text into words, where that is not the standard way.
 
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +18,13 @@ impl Analyzers {
         self.by_name.values().flat_map(|named| named.analyzer.iter().chain(&named.normalizer))
     }
 
+    /// The rules that they were all defined under, if there are any of them.
+    pub fn rules(&self) -> Option<AnalysisRules> {
+        self.pipelines().next().map(|pipeline| pipeline.rules.0)
+    }
+
     /// Their regular expressions.
-    pub fn patterns(&self) -> impl Iterator<Item = &str> {
+    pub fn patterns(&self) -> impl Iterator<Item = (AnalysisRules, &str)> {
         self.pipelines().flat_map(Pipeline::patterns)
     }
 
@@ -30,10 +36,11 @@ impl Analyzers {
             other => other.clone(),
         };
         let by_name = self.by_name.iter().map(|(name, Namesakes { analyzer, normalizer })| {
-            let analyzer = analyzer.as_ref().map(|Pipeline { char_filters, tokenizer, filters }| Pipeline {
+            let analyzer = analyzer.as_ref().map(|Pipeline { char_filters, tokenizer, filters, rules }| Pipeline {
                 char_filters: char_filters.clone(),
                 tokenizer: tokenizer.clone(),
                 filters: filters.iter().map(emptied).collect(),
+                rules: *rules,
             });
             (name.clone(), Namesakes { analyzer, normalizer: normalizer.clone() })
         });
@@ -59,11 +66,24 @@ pub struct Pipeline {
     pub tokenizer: Tokenizer,
     /// They change, drop and add words.
     pub filters: Vec<WordFilter>,
+    /// What those stages mean.
+    pub rules: Since<8, AnalysisRules>,
+}
+
+/// The meaning of an analyzer's stages, named for the cluster version that brought it. An index keeps the rules that it
+/// was made under, because a document's postings are removed by analyzing it again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AnalysisRules {
+    /// Patterns are kept in the syntax of the `regex` crate, and mean what they do there.
+    #[default]
+    V7,
+    /// Patterns are kept in Java's syntax, and [`Delimiting`] classifies characters and parts as Lucene does.
+    V8,
 }
 
 impl Pipeline {
-    /// Its regular expressions.
-    pub fn patterns(&self) -> impl Iterator<Item = &str> {
+    /// Its regular expressions, each with the rules that give it its meaning.
+    pub fn patterns(&self) -> impl Iterator<Item = (AnalysisRules, &str)> {
         let in_char_filters = self.char_filters.iter().filter_map(|filter| match filter {
             CharFilter::Replace(replacement) => Some(&replacement.pattern),
             _ => None,
@@ -78,7 +98,7 @@ impl Pipeline {
             }
             _ => None,
         });
-        in_char_filters.chain(in_tokenizer).chain(in_filters).map(String::as_str)
+        in_char_filters.chain(in_tokenizer).chain(in_filters).map(|pattern| (self.rules.0, pattern.as_str()))
     }
 }
 
@@ -96,7 +116,7 @@ pub enum CharFilter {
 /// What to put in place of a regular expression's matches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
-    /// In the syntax of the `regex` crate.
+    /// In the syntax of its pipeline's [`AnalysisRules`].
     pub pattern: String,
     /// Pieces of text, each followed by what a group matched, if it has that group's number.
     pub pieces: Vec<(String, Option<u8>)>,

@@ -39,8 +39,8 @@ mod write;
 pub use account::{Account, Holder, MAX_HELD_FOR_EACH_FREE, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{
-    Analyzers, CharFilter, CharacterClass, Characters, Delimiting, Grams, Namesakes, PartClass, Pipeline, Reading,
-    Replacement, Shingles, Stemmer, Stretch, Tokenizer, WordEdit, WordFilter, WordSet,
+    AnalysisRules, Analyzers, CharFilter, CharacterClass, Characters, Delimiting, Grams, Namesakes, PartClass,
+    Pipeline, Reading, Replacement, Shingles, Stemmer, Stretch, Tokenizer, WordEdit, WordFilter, WordSet,
 };
 pub use automaton::Automaton;
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};

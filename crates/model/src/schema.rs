@@ -253,11 +253,13 @@ impl Schema {
 
     /// The fields that make of a value just what those of their names do in another schema.
     pub fn fields_shared_with(&self, other: &Schema) -> Vec<FieldId> {
+        let analyzes_alike = self.analyzers.definition == other.analyzers.definition
+            && self.analyzers.rules() == other.analyzers.rules();
         let is_shared = |field: &Field| {
             let is_analyzed = field.kind == FieldKind::Text || field.analyzer.is_some();
             let is_nested = |schema: &Schema| schema.nested_around(&field.path).is_some();
             other.find(&field.name).is_some_and(|(_, theirs)| theirs.is_defined_as(field))
-                && (!is_analyzed || self.analyzers.definition == other.analyzers.definition)
+                && (!is_analyzed || analyzes_alike)
                 && is_nested(self) == is_nested(other)
         };
         self.iter().filter(|(_, field)| is_shared(field)).map(|(id, _)| id).collect()

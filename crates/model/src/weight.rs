@@ -78,7 +78,7 @@ fn of_field(field: &Field) -> usize {
     of_strings([&field.name, &field.path].into_iter().chain(&field.analyzer).chain(texts))
 }
 
-fn of_pipeline(Pipeline { char_filters, tokenizer, filters }: &Pipeline) -> usize {
+fn of_pipeline(Pipeline { char_filters, tokenizer, filters, .. }: &Pipeline) -> usize {
     let of_char_filter = |filter: &CharFilter| match filter {
         CharFilter::StripHtml(tags) => of_strings(tags),
         CharFilter::Mapping(pairs) => of_strings(pairs.keys().chain(pairs.values())),

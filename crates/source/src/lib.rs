@@ -43,7 +43,7 @@ mod words;
 
 pub use analysis::{Analysis, Covered};
 pub use analyzer::{
-    Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Token, automaton_bytes, inspect_analysis, normalized,
+    Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Purpose, Token, automaton_bytes, inspect_analysis, normalized,
     parse_analyzers, parse_restored_analyzers,
 };
 pub use date::{Date, Round};

@@ -1,9 +1,10 @@
 //! Every tokenizer, filter and analyzer gives the tokens that OpenSearch gives, and none can be made to panic or run away.
 //!
 //! `analyzers.jsonl` has requests to `_analyze`, each with OpenSearch's tokens. `testing/differential/analyzers.py` records it.
+//! `stages.jsonl` has the same for generated patterns and `word_delimiter` filters, from `stages.py`.
 
 use epochal_model::cost::CostMeter;
-use epochal_model::{ErrorKind, FieldId, Schema, length};
+use epochal_model::{AnalysisRules, ErrorKind, FieldId, Schema, length};
 use epochal_source::{Analysis, Covered, inspect_analysis, parse_analyzers, parse_mapping_with};
 use proptest::prelude::*;
 use serde_json::{Value as Json, json};
@@ -13,13 +14,14 @@ fn cases() -> impl Iterator<Item = (Json, Vec<String>)> {
 }
 
 fn tokens(request: &Json) -> Vec<Json> {
-    let answer = inspect_analysis(None, request).unwrap_or_else(|error| panic!("{request}: {error}"));
+    let answer =
+        inspect_analysis(None, request, AnalysisRules::V8).unwrap_or_else(|error| panic!("{request}: {error}"));
     answer["tokens"].as_array().unwrap().clone()
 }
 
 /// With one text, `title`.
 fn schema_with(analyzer: Json) -> Schema {
-    let analyzers = parse_analyzers(&json!({"analyzer": {"mine": analyzer}})).unwrap();
+    let analyzers = parse_analyzers(&json!({"analyzer": {"mine": analyzer}}), AnalysisRules::V8).unwrap();
     parse_mapping_with(analyzers, &json!({"properties": {"title": {"type": "text", "analyzer": "mine"}}})).unwrap()
 }
 
@@ -30,12 +32,35 @@ fn tokens_are_those_of_opensearch() {
         let length = token["positionLength"].as_u64().unwrap_or(1);
         format!("{word}|{}+{length}|{}-{}|{kind}", token["position"], token["start_offset"], token["end_offset"])
     };
-    let differences = cases().filter_map(|(request, expected)| {
+    let generated = include_str!("stages.jsonl").lines().map(|line| serde_json::from_str(line).unwrap());
+    let differences = cases().chain(generated).filter_map(|(request, expected)| {
         let found = Vec::from_iter(tokens(&request).iter().map(shown));
         (found != expected).then(|| format!("{request}\n  OpenSearch {expected:?}\n  Epochal    {found:?}\n"))
     });
     let differences = String::from_iter(differences);
     assert!(differences.is_empty(), "{differences}");
+}
+
+#[test]
+fn patterns_mean_what_they_do_in_java_or_are_refused() {
+    let without = |pattern: &str, text: &str| {
+        let filter = json!({"type": "pattern_replace", "pattern": pattern});
+        json!({"tokenizer": "keyword", "char_filter": [filter], "text": text})
+    };
+    for (pattern, text, left) in [
+        ("[^A-Z0-9--]", "KT-40/B", "KT-40B"),
+        (r"(?U)\W", "Tür 80", "Tür80"),
+        (r"\.0+$", "12.00\n", "12\n"),
+        ("(?i)ü|t", "TÜR", "ÜR"),
+        (r"(\s*-?)+", "KT - 40", "KT40"),
+        (&format!("(?i){}", r"\p{all}".repeat(40)), "oak", "oak"),
+    ] {
+        assert_eq!(tokens(&without(pattern, text))[0]["token"], left, "{pattern}");
+    }
+    for (pattern, fault) in [("a++a", "possessive"), ("a(?=b)", "look-around"), ("(|a)+", "empty first")] {
+        let reason = inspect_analysis(None, &without(pattern, "aa"), AnalysisRules::V8).unwrap_err().reason;
+        assert!(reason.contains(fault), "{reason}");
+    }
 }
 
 #[test]
@@ -65,6 +90,7 @@ fn whatever_multiplies_a_text_stops_at_what_the_write_can_pay() {
         (json!({"tokenizer": "standard", "filter": vec![doubling; 16]}), "a".into()),
         (json!({"tokenizer": "path_hierarchy"}), "/".repeat(10_000)),
         (json!({"tokenizer": quadratic}), "a".repeat(10_000)),
+        (json!({"tokenizer": {"type": "pattern", "pattern": r"(a|aa)+\b\B"}}), "a".repeat(10_000)),
     ] {
         let meter = CostMeter::new(LIMIT);
         let source = json!({"title": text}).to_string();

@@ -3,14 +3,15 @@
 //! `code_points.json` has checksums of OpenSearch's words. `testing/differential/code_points.py` records them, and says where
 //! the difference is if this fails. A new compiler can cause that too, as lower case is the standard library's.
 
-use epochal_model::Schema;
+use epochal_model::{AnalysisRules, Schema};
 use epochal_source::{Analyzer, parse_analyzers};
 use serde_json::Value;
 
 #[test]
 fn every_code_point_is_analyzed_as_opensearch_does() {
     let record: Value = include_str!("code_points.json").parse().unwrap();
-    let schema = Schema { analyzers: parse_analyzers(&record["analysis"]).unwrap(), ..Schema::default() };
+    let schema =
+        Schema { analyzers: parse_analyzers(&record["analysis"], AnalysisRules::V8).unwrap(), ..Schema::default() };
     for case in record["cases"].as_array().unwrap() {
         let analyzer = Analyzer::named(&schema, case["analyzer"].as_str().unwrap()).unwrap();
         let mut checksum = crc32fast::Hasher::new();

@@ -10,7 +10,8 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{PinUse, Reader};
 use epochal_model::{
-    Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, Schema, Seq, TemplateKind, UnknownFields,
+    Alias, AnalysisRules, Document, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, Schema, Seq, TemplateKind,
+    UnknownFields,
 };
 use epochal_platform::in_proportion_to;
 use serde_json::{Map, Value as Json, json};
@@ -121,6 +122,10 @@ pub fn definition<'a>(index: &Index, aliases: impl Iterator<Item = (&'a Alias, I
     let mut definition = indexes::description(&own, index, copies, Part::All);
     if let Some(settings) = definition["settings"]["index"].as_object_mut() {
         settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
+        match index.schema.analyzers.rules() {
+            None | Some(AnalysisRules::V7) => {}
+            Some(AnalysisRules::V8) => drop(settings.insert(super::settings::ANALYSIS_RULES.into(), "8".into())),
+        }
     }
     definition
 }

@@ -5,7 +5,9 @@ use super::{aliases, common_filters, idle_options};
 use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_model::{Alias, Error, ErrorKind, Field, Schema, Sharding, TemplateKind, Term, check_alias_name};
+use epochal_model::{
+    Alias, AnalysisRules, Error, ErrorKind, Field, Schema, Sharding, TemplateKind, Term, check_alias_name,
+};
 use serde_json::{Map, Value as Json, json};
 use std::collections::BTreeSet;
 
@@ -57,7 +59,7 @@ impl Draft {
         Ok(())
     }
 
-    pub fn finish(self, copies: usize, warnings: &Warnings) -> Result<Definition> {
+    pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
         let Draft { mut settings, mappings, aliases, is_restored } = self;
         let mut sharding = Sharding::default();
         if let Some(shards) = settings.remove("number_of_shards") {
@@ -68,8 +70,11 @@ impl Draft {
         }
         let filters =
             settings.remove("common_filters").map_or(Ok(Vec::new()), |it| json::strings("common_filters", it))?;
+        if is_restored {
+            rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
+        }
         let Changes { kept, analysis } = Changes::parse(settings, copies, warnings)?;
-        let analyzers = settings::analyzers(analysis, is_restored)?;
+        let analyzers = settings::analyzers(analysis, is_restored, rules)?;
 
         let mut mappings = mappings.unwrap_or_else(|| json!({}));
         idle_options::remove(&mut mappings, warnings);
@@ -105,7 +110,7 @@ pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
     let warnings = Warnings::default();
     let read = || {
         let mut body = Object::new("create index", body)?;
-        let Definition { aliases, .. } = Draft::take(&mut body)?.finish(COPIES, &warnings)?;
+        let Definition { aliases, .. } = Draft::take(&mut body)?.finish(COPIES, AnalysisRules::V8, &warnings)?;
         aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
         body.finish()
     };
@@ -238,7 +243,7 @@ fn fill(own: &mut Json, template: Json) {
 fn settings_are_nested_or_dotted() {
     let shards = |settings: Json| {
         let draft = Draft::take(&mut Object::new("create index", json!({"settings": settings}))?)?;
-        draft.finish(3, &Warnings::default()).map(|definition| definition.sharding.shards)
+        draft.finish(3, AnalysisRules::V8, &Warnings::default()).map(|definition| definition.sharding.shards)
     };
     assert_eq!(shards(json!({})).unwrap(), 240);
     assert_eq!(shards(json!({"index": {"number_of_shards": "8", "translog": {"durability": "async"}}})).unwrap(), 8);

@@ -62,12 +62,13 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
+    let rules = request.analysis_rules().await?;
     let Request { gateway, deadline, .. } = request;
     let definition = async {
         if !ignores_templates && let Some((kind, template)) = templates::draft_for(&request, name).await? {
             draft.fill_from(template, kind)?;
         }
-        draft.finish(gateway.copies(), request.warnings)
+        draft.finish(gateway.copies(), rules, request.warnings)
     };
     match definition.await {
         Ok(Definition { sharding, schema, aliases, common_filters }) => {

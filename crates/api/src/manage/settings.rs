@@ -7,7 +7,7 @@ use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::Remapped;
-use epochal_model::{Analyzers, ErrorKind, Index, MappingChange, Pattern, Schema, SettingsChange};
+use epochal_model::{AnalysisRules, Analyzers, ErrorKind, Index, MappingChange, Pattern, Schema, SettingsChange};
 use serde_json::{Map, Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -148,18 +148,37 @@ impl Changes {
     }
 }
 
+/// The setting in which a backup records an index's [`AnalysisRules`], by their version. It leaves out those of version 7.
+pub const ANALYSIS_RULES: &str = "analysis_rules";
+
+/// The rules that a restored index had, so that it finds what it found. `newest` are the newest that the cluster knows.
+pub fn restored_rules(saved: Option<Json>, newest: AnalysisRules) -> Result<AnalysisRules> {
+    match saved.map(|version| json::count(ANALYSIS_RULES, version)).transpose()? {
+        None => Ok(AnalysisRules::V7),
+        Some(8) if newest >= AnalysisRules::V8 => Ok(AnalysisRules::V8),
+        Some(version) => Err(Failure::illegal(format!(
+            "the index's analyzers need cluster version {version}: finish the cluster's upgrade first"
+        ))),
+    }
+}
+
 /// Reads all of an index's `analysis` settings. One that is null is as good as left out.
-pub fn analyzers(analysis: Flat, is_restored: bool) -> Result<Analyzers> {
+pub fn analyzers(analysis: Flat, is_restored: bool, rules: AnalysisRules) -> Result<Analyzers> {
     let mut nested = Json::Null;
     for (name, value) in analysis.into_iter().filter(|(_, value)| !value.is_null()) {
         nest(&mut nested, &name, value)?;
     }
     let parse = if is_restored { epochal_source::parse_restored_analyzers } else { epochal_source::parse_analyzers };
-    Ok(nested.get("analysis").map(parse).transpose()?.unwrap_or_default())
+    Ok(nested.get("analysis").map(|analysis| parse(analysis, rules)).transpose()?.unwrap_or_default())
 }
 
 /// An index's analyzers, once these settings have been added to those that defined them.
-fn analyzers_with(present: &Analyzers, added: &Flat, preserves_existing: bool) -> Result<Analyzers> {
+fn analyzers_with(
+    present: &Analyzers,
+    added: &Flat,
+    preserves_existing: bool,
+    rules: AnalysisRules,
+) -> Result<Analyzers> {
     let definition = present.definition.parse().unwrap_or_else(|_| json!({}));
     let mut analysis = flatten("settings", json!({"analysis": definition}))?;
     let mut has_changed = false;
@@ -169,7 +188,7 @@ fn analyzers_with(present: &Analyzers, added: &Flat, preserves_existing: bool) -
         }
     }
     // An older index's definition would not be read in the same way today.
-    if has_changed { analyzers(analysis, false) } else { Ok(present.clone()) }
+    if has_changed { analyzers(analysis, false, rules) } else { Ok(present.clone()) }
 }
 
 /// The most that `from` and `size` may add up to.
@@ -200,8 +219,9 @@ pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Resul
         chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
     });
     let change = SettingsChange { settings: kept, preserves_existing };
+    let rules = request.analysis_rules().await?;
     let with_analysis = |schema: &Schema| {
-        let analyzers = analyzers_with(&schema.analyzers, &analysis, preserves_existing);
+        let analyzers = analyzers_with(&schema.analyzers, &analysis, preserves_existing, rules);
         let analyzers = analyzers.map_err(|failure| ErrorKind::IllegalArgument.because(failure.reason))?;
         Ok(MappingChange { analyzers: Some(analyzers), ..change.of(schema) })
     };

@@ -45,11 +45,12 @@ pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Re
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
+    let rules = request.analysis_rules().await?;
     // A template is shown as it was sent, so only a refusal can tell that it is from an older build.
     draft.is_restored =
-        request.is_restoring() && draft.clone().finish(request.gateway.copies(), &Warnings::default()).is_err();
+        request.is_restoring() && draft.clone().finish(request.gateway.copies(), rules, &Warnings::default()).is_err();
     let Definition { sharding, schema, aliases, common_filters } =
-        draft.finish(request.gateway.copies(), request.warnings)?;
+        draft.finish(request.gateway.copies(), rules, request.warnings)?;
     aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
     if !common_filters.is_empty() || aliases.iter().any(|alias| alias.name.contains("{index}")) {
         return Err(Failure::illegal("[common_filters], and [{index}] in an alias, are not supported in a template"));

@@ -656,7 +656,8 @@ fn epochs_carry_no_synonyms_from_version_7_on() {
     let mut state = cluster();
     let rules = (0..1000).map(|word| (vec![word.to_string()], [vec!["any".to_owned()]].into())).collect();
     let filters = vec![WordFilter::Synonyms(rules)];
-    let analyzer = Some(Pipeline { char_filters: Vec::new(), tokenizer: Tokenizer::Standard, filters });
+    let analyzer =
+        Some(Pipeline { char_filters: Vec::new(), tokenizer: Tokenizer::Standard, filters, rules: Default::default() });
     let by_name = [("asked".into(), Namesakes { analyzer, normalizer: None })].into();
     let analyzers = Some(Analyzers { by_name, definition: "as given".into() });
     remap(&mut state, MappingChange { analyzers, ..MappingChange::default() });

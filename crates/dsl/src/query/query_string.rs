@@ -8,6 +8,7 @@ use super::tokens::{self, Token, malformed, unescaped};
 use super::{Compiler, boost, require_optional, with_boost};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, Query, Symbol};
 
 impl Compiler<'_> {
@@ -92,6 +93,8 @@ impl<'a> Parser<'a, '_> {
         let mut is_first = true;
         // If the first clause has no sign and stays alone, Lucene takes it as it is, with no `bool` around it.
         let mut starts_bare = false;
+        // But if it is a run of words that were one clause together, as synonyms are, it keeps the `bool` of that run.
+        let mut starts_with_bool = false;
         while is_first || !matches!(self.tokens, [] | [Token::Close, ..]) {
             self.compiler.meter.check_time()?;
             let may_be_joined = !std::mem::take(&mut is_first);
@@ -103,6 +106,8 @@ impl<'a> Parser<'a, '_> {
                 } else {
                     match self.compiler.plain_words(self.settings, &place.fields, &text)? {
                         Some(Query::Bool(words)) => {
+                            starts_with_bool |=
+                                !may_be_joined && self.compiler.meter.cluster_version >= ClusterVersion::V8;
                             clauses.extend(words.must.into_iter().chain(words.should).map(|word| (usual, word)));
                         }
                         query => clauses.extend(query.map(|query| (usual, query))),
@@ -129,7 +134,7 @@ impl<'a> Parser<'a, '_> {
             clauses.extend(self.clause(place, depth)?.map(|query| (occur, query)));
             starts_bare |= !may_be_joined && !has_sign && !clauses.is_empty();
         }
-        if clauses.is_empty() || clauses.len() == 1 && starts_bare {
+        if clauses.is_empty() || clauses.len() == 1 && starts_bare && !starts_with_bool {
             return Ok(clauses.pop().map(|(_, query)| query));
         }
         let mut all = Bool::default();

@@ -4,9 +4,10 @@ use super::leaves::Searched;
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Schema, Stretch, Symbol};
-use epochal_source::{Analyzer, MAX_SEARCH_COST};
+use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
 use serde_json::Value as Json;
 use std::ops::Bound;
 
@@ -160,14 +161,14 @@ impl Compiler<'_> {
             return Ok(false);
         };
         let analyzer = wanted.analyzer_for(self.schema, field)?;
-        let stretches = self.analyze(|cost| analyzer.stretches_within(text, MAX_WORDS, cost))?;
+        let stretches = self.stretches(analyzer, text, wanted)?;
         Ok(stretches.is_some_and(|stretches| stretches.iter().all(is_gap)))
     }
 
     /// The field is not looked at if an analyzer is named, and there is no fuzziness.
     pub(super) fn in_text(&mut self, field: FieldId, text: String, wanted: &Wanted) -> Result<Query> {
         let analyzer = wanted.analyzer_for(self.schema, field)?;
-        let stretches = self.analyze(|cost| analyzer.stretches_within(&text, MAX_WORDS, cost))?;
+        let stretches = self.stretches(analyzer, &text, wanted)?;
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
         // A filter can make words far longer than the text, and each is copied as a keyword is.
@@ -208,6 +209,17 @@ impl Compiler<'_> {
         }
     }
 
+    /// `None` if the text has too many words, or is too costly to analyze.
+    fn stretches(&self, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Option<Vec<Stretch>>> {
+        let purpose = match wanted.manner {
+            _ if self.meter.cluster_version < ClusterVersion::V8 => Purpose::Version7,
+            Manner::Words | Manner::AsTyped => Purpose::Words,
+            Manner::Phrase | Manner::PhraseAsTyped if wanted.slop > 0 => Purpose::SloppyPhrase,
+            Manner::Phrase | Manner::PhraseAsTyped => Purpose::Phrase,
+        };
+        self.analyze(|cost| analyzer.stretches_within(text, MAX_WORDS, purpose, cost))
+    }
+
     /// Whether the last word of a text is a prefix.
     fn is_unfinished(&self, analyzer: Analyzer, text: &str, stretches: &[Stretch], wanted: &Wanted) -> Result<bool> {
         Ok(wanted.is_prefix
@@ -219,7 +231,7 @@ impl Compiler<'_> {
     /// In a field that is no text, each word that an analyzer makes is looked for as a whole value.
     fn words_as_values(&mut self, name: &str, text: &str, wanted: &Wanted) -> Result<Query> {
         let analyzer = analyzer_named(self.schema, wanted.analyzer.as_deref().unwrap_or_default())?;
-        let stretches = self.analyze(|cost| analyzer.stretches_within(text, MAX_WORDS, cost))?;
+        let stretches = self.stretches(analyzer, text, wanted)?;
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
         let is_unfinished = self.is_unfinished(analyzer, text, &stretches, wanted)?;

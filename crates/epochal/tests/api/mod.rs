@@ -2,6 +2,7 @@
 
 mod aliases;
 mod analysis;
+mod analysis_rules;
 mod analytics;
 mod bad_input;
 mod browsers;
@@ -21,6 +22,7 @@ mod options;
 mod overload;
 mod paging;
 mod pins;
+mod readings;
 mod retries;
 mod scoring;
 mod scrolls;

@@ -236,9 +236,11 @@ fn what_an_analyzer_makes_of_the_prefixes_in_a_query_string_is_charged_for() {
     }
 }
 
+/// Only the rules of version 7 take so long. Java's classes need no folding.
 #[test]
 fn patterns_whose_case_would_take_seconds_to_ignore_are_refused() {
-    let (_server, client) = shop();
+    let server = Server::start_at(epochal_compat::ClusterVersion::V7);
+    let client = server.client();
     let analyze = |patterns: Vec<String>| {
         let filters = patterns.into_iter().map(|pattern| json!({"type": "pattern_replace", "pattern": pattern}));
         let body = json!({"text": "a", "tokenizer": "keyword", "filter": Vec::from_iter(filters)});
@@ -256,7 +258,8 @@ fn patterns_whose_case_would_take_seconds_to_ignore_are_refused() {
 
 #[test]
 fn the_limit_on_ignoring_case_spares_cheap_classes_and_backups() {
-    let (_server, client) = shop();
+    let server = Server::start_at(epochal_compat::ClusterVersion::V7);
+    let client = server.client();
     let with = |pattern: String| {
         let filter = json!({"type": "pattern_replace", "pattern": pattern});
         json!({"settings": {"analysis": {"filter": {"mine": filter}}}})

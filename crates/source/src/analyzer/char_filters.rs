@@ -2,7 +2,7 @@
 
 use super::{html, pattern};
 use epochal_model::cost::CostMeter;
-use epochal_model::{CharFilter, Error};
+use epochal_model::{AnalysisRules, CharFilter, Error};
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
@@ -31,10 +31,15 @@ struct Change {
 }
 
 impl<'a> Filtered<'a> {
-    pub fn new(filters: &[CharFilter], original: &'a str, meter: &CostMeter) -> Result<Filtered<'a>, Error> {
+    pub fn new(
+        rules: AnalysisRules,
+        filters: &[CharFilter],
+        original: &'a str,
+        meter: &CostMeter,
+    ) -> Result<Filtered<'a>, Error> {
         let mut filtered = Filtered { original, versions: Vec::new() };
         for filter in filters {
-            let version = Version::new(filter, filtered.text(), meter)?;
+            let version = Version::new(rules, filter, filtered.text(), meter)?;
             filtered.versions.push(version);
         }
         Ok(filtered)
@@ -59,7 +64,7 @@ impl<'a> Filtered<'a> {
 }
 
 impl Version {
-    fn new(filter: &CharFilter, old_text: &str, meter: &CostMeter) -> Result<Version, Error> {
+    fn new(rules: AnalysisRules, filter: &CharFilter, old_text: &str, meter: &CostMeter) -> Result<Version, Error> {
         meter.charge(COPIED_BYTE_COST * old_text.len())?;
         let mut text = String::new();
         let mut changes = Vec::new();
@@ -74,8 +79,8 @@ impl Version {
         };
         match filter {
             CharFilter::StripHtml(kept_tags) => html::markup(kept_tags, old_text, meter, change)?,
-            CharFilter::Mapping(rules) => mapped(rules, old_text, meter, change)?,
-            CharFilter::Replace(replacement) => pattern::replacements(replacement, old_text, meter, change)?,
+            CharFilter::Mapping(mappings) => mapped(mappings, old_text, meter, change)?,
+            CharFilter::Replace(replacement) => pattern::replacements(rules, replacement, old_text, meter, change)?,
         }
         text.push_str(&old_text[copied..]);
         Ok(Version { text, changes })

@@ -5,12 +5,16 @@ use epochal_model::{CharacterClass, Characters};
 use regex_syntax::hir::{self, ClassUnicodeRange, HirKind};
 use std::sync::LazyLock;
 
+pub(super) const JAVA_WHITESPACE: &str = r"\p{Z}\t-\r\x1c-\x1f--[\u00a0\u2007\u202f]";
+
 static LETTERS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{L}"));
 static DIGITS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Nd}"));
-static WHITESPACE: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Z}\t-\r\x1c-\x1f--[\u00a0\u2007\u202f]"));
+static WHITESPACE: LazyLock<Class> = LazyLock::new(|| Class::new(JAVA_WHITESPACE));
 static PUNCTUATION: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{P}"));
 static SYMBOLS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{S}"));
 static MARKS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{M}"));
+static NONSPACING_MARKS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Mn}"));
+static CASELESS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Lt}\p{Lm}\p{Lo}\p{M}"));
 static NUMBERS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{N}"));
 
 static HAN: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Han}"));
@@ -56,6 +60,15 @@ pub(super) fn is_in(class: CharacterClass, character: char) -> bool {
 
 pub(super) fn is_mark(character: char) -> bool {
     MARKS.has(character)
+}
+
+pub(super) fn is_nonspacing_mark(character: char) -> bool {
+    NONSPACING_MARKS.has(character)
+}
+
+/// Whether it is a mark, or a letter whose general category is neither small nor capital.
+pub(super) fn is_caseless(character: char) -> bool {
+    CASELESS.has(character)
 }
 
 pub(super) fn is_number(character: char) -> bool {

@@ -4,7 +4,7 @@ use super::classes::is_in;
 use super::{Token, folding, light, pattern, porter, snowball};
 use crate::words::lower_case_into;
 use epochal_model::cost::CostMeter;
-use epochal_model::{CharacterClass, Error, Stemmer, WordEdit, WordSet};
+use epochal_model::{AnalysisRules, CharacterClass, Error, Stemmer, WordEdit, WordSet};
 use unicode_normalization::char::{compose, decompose_compatible};
 
 /// No language has a longer word, and some stemmers take time that is quadratic in the length.
@@ -16,6 +16,7 @@ const FOLDED_BYTE_COST: usize = 8;
 
 /// The word as edited, which may be in the buffer, unless it is dropped.
 pub(super) fn apply<'a>(
+    rules: AnalysisRules,
     edit: &'a WordEdit,
     mut token: Token<'a>,
     buffer: &'a mut String,
@@ -68,7 +69,7 @@ pub(super) fn apply<'a>(
         }
         WordEdit::Replace(replacement) => {
             let mut copied = 0;
-            pattern::replacements(replacement, word, meter, |old, new| {
+            pattern::replacements(rules, replacement, word, meter, |old, new| {
                 buffer.extend([&word[std::mem::replace(&mut copied, old.end)..old.start], new]);
                 Ok(())
             })?;

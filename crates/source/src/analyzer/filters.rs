@@ -4,7 +4,7 @@ use super::token::Numbering;
 use super::tokenizers::{ADDED_WORD_COST, grams};
 use super::{Sink, Source, Token, TokenType, delimiter, edits, synonyms};
 use epochal_model::cost::CostMeter;
-use epochal_model::{Error, Grams, Shingles, WordEdit, WordFilter};
+use epochal_model::{AnalysisRules, Error, Grams, Shingles, WordEdit, WordFilter};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -17,6 +17,7 @@ const KEPT_WORD_COST: usize = 100;
 pub(super) struct Run<'a> {
     pub text: &'a str,
     pub meter: &'a CostMeter,
+    pub rules: AnalysisRules,
 }
 
 impl Run<'_> {
@@ -41,7 +42,7 @@ impl Run<'_> {
                 sink(Token { is_protected: true, ..token.clone() })?;
                 sink(Token { is_protected: false, ..token })
             }),
-            WordFilter::Delimit(rules) => delimiter::delimit(rules, self.text, self.meter, source, sink),
+            WordFilter::Delimit(options) => delimiter::delimit(options, self, source, sink),
             WordFilter::Unique { within_position } => self.unique(*within_position, source, sink),
         }
     }
@@ -53,7 +54,7 @@ impl Run<'_> {
 
     fn edit(&self, edit: &WordEdit, keeps_original: bool, source: Source, sink: Sink) -> Result<u32, Error> {
         let mut buffer = String::new();
-        source(&mut |token| match edits::apply(edit, token.clone(), &mut buffer, self.meter)? {
+        source(&mut |token| match edits::apply(self.rules, edit, token.clone(), &mut buffer, self.meter)? {
             Some(edited) if keeps_original && edited.word != token.word => {
                 self.meter.charge(ADDED_WORD_COST)?;
                 sink(edited)?;

@@ -6,6 +6,20 @@ use epochal_model::{Reading, Stretch};
 /// A word, and how many positions it covers. `None` is the gap of a stop word.
 pub(super) type Edge = (Option<String>, usize);
 
+/// What a search's text is read for. It decides what becomes of a *remnant*: a reading from which a filter has
+/// dropped a word. A remnant fits more than was asked for, as the parts `70 25` of `70-25-3` also fit `70-25-4`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// Each stretch is looked for by itself.
+    Words,
+    /// The stretches must follow each other exactly.
+    Phrase,
+    /// They must be near each other.
+    SloppyPhrase,
+    /// Any query before cluster version 8, where every remnant counts as a reading.
+    Version7,
+}
+
 /// Cuts the graph wherever no word spans the cut, and lists the ways through each part. Every position must have an
 /// edge. `None` if those ways have more than `most` words, or cost too much.
 pub(super) fn stretches(mut edges: Vec<Vec<Edge>>, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
@@ -54,4 +68,59 @@ fn readings(edges: &[Vec<Edge>], most: usize, meter: &CostMeter) -> Option<Vec<R
         }
     }
     Some(readings)
+}
+
+/// Where a filter has dropped the first part of a word, lets the whole word lead to the other parts. A phrase needs those,
+/// since they say how far off the next word is.
+pub(super) fn replace_dropped_first_parts(edges: &mut [Vec<Edge>]) {
+    let last = edges.iter().rposition(|edges| edges[0].0.is_some()).unwrap_or(0);
+    for (position, edges) in edges.iter_mut().enumerate() {
+        if edges.iter().all(|&(_, length)| length > 1 && position + length <= last) {
+            edges.push((edges[0].0.clone(), 1));
+        }
+    }
+}
+
+/// Leaves out the remnants of the text's last word, as Lucene does.
+///
+/// In an exact phrase, Lucene misplaces every gap among the parts of a word, and may so miss the very text. Here such parts
+/// count only together with the whole word. They are still needed, since they say how far off the next word is.
+pub(super) fn without_remnants(
+    mut stretches: Vec<Stretch>,
+    purpose: Purpose,
+    mut most: usize,
+    meter: &CostMeter,
+) -> Option<Vec<Stretch>> {
+    let last = stretches.iter().rposition(|stretch| stretch.iter().any(has_words));
+    let Some(last) = last.filter(|_| purpose != Purpose::Version7) else { return Some(stretches) };
+    prefer(&mut stretches[last], ends_in_a_word);
+    for (place, stretch) in stretches.iter_mut().enumerate().filter(|_| purpose == Purpose::Phrase) {
+        let wholes = Vec::from_iter(stretch.iter().filter(|reading| matches!(reading[..], [Some(_)])).cloned());
+        let remnants = stretch.extract_if(.., |reading| !wholes.is_empty() && reading.contains(&None));
+        let remnants = Vec::from_iter(remnants.filter(|_| place < last));
+        for (remnant, whole) in remnants.iter().flat_map(|remnant| wholes.iter().map(move |whole| (remnant, whole))) {
+            let tied = [whole, &remnant[1..]].concat();
+            most = most.checked_sub(tied.len())?;
+            meter.charge(tied.iter().flatten().map(String::len).sum()).ok()?;
+            stretch.push(tied);
+        }
+        stretch.sort_unstable();
+        stretch.dedup();
+    }
+    Some(stretches)
+}
+
+/// Keeps only the readings that are good, unless none is.
+pub(super) fn prefer<T>(readings: &mut Vec<T>, is_good: impl Fn(&T) -> bool) {
+    if readings.iter().any(&is_good) {
+        readings.retain(is_good);
+    }
+}
+
+pub(super) fn has_words(reading: &Reading) -> bool {
+    reading.iter().any(Option::is_some)
+}
+
+pub(super) fn ends_in_a_word(reading: &Reading) -> bool {
+    matches!(reading[..], [.., Some(_)])
 }

@@ -6,7 +6,7 @@ use super::{Analyzer, MAX_SEARCH_COST, Token};
 use crate::excerpt;
 use crate::mapping::{as_object, invalid};
 use epochal_model::cost::CostMeter;
-use epochal_model::{Error, FieldKind, Pipeline, Schema};
+use epochal_model::{AnalysisRules, Error, FieldKind, Pipeline, Schema};
 use serde_json::{Value as Json, json};
 
 const MAX_TOKENS: usize = 10_000;
@@ -15,8 +15,8 @@ const MAX_TEXT_BYTES: usize = 1 << 20;
 const POSITION_GAP: u32 = 100;
 
 /// Answers the body of an `_analyze` request, about an index if it has a schema. That takes a few milliseconds and
-/// megabytes at most, beside reading the definitions in the request.
-pub fn inspect_analysis(schema: Option<&Schema>, request: &Json) -> Result<Json, Error> {
+/// megabytes at most, beside reading the definitions in the request. Those follow `rules`, unless the index has its own.
+pub fn inspect_analysis(schema: Option<&Schema>, request: &Json, rules: AnalysisRules) -> Result<Json, Error> {
     let options = Options::new("_analyze", as_object(request, "_analyze")?);
     let texts = options.strings("text")?.filter(|texts| !texts.is_empty());
     let texts = texts.ok_or_else(|| invalid("[text] is missing".into()))?;
@@ -29,7 +29,7 @@ pub fn inspect_analysis(schema: Option<&Schema>, request: &Json) -> Result<Json,
     let no_index = Schema::default();
     let has_index = schema.is_some();
     let schema = schema.unwrap_or(&no_index);
-    let unnamed = parse_unnamed(&schema.analyzers, &options)?;
+    let unnamed = parse_unnamed(&schema.analyzers, &options, rules)?;
     let _automata = Vec::from_iter(unnamed.iter().flat_map(Pipeline::patterns).map(Regex::lend));
     let names = (options.text("analyzer")?, options.text("normalizer")?, options.text("field")?);
     options.finish()?;

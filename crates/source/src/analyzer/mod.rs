@@ -6,7 +6,6 @@
 //! the filters before the next is cut, and is charged for at each. So stages that multiply their input hold little
 //! memory, and stop as soon as the write cannot pay.
 
-mod case_cost;
 mod char_filters;
 mod classes;
 mod delimiter;
@@ -27,7 +26,10 @@ mod tokenizers;
 
 use char_filters::Filtered;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
-use epochal_model::{CharFilter, Error, Field, Pipeline, Schema, Stretch, Tokenizer, WordEdit, WordFilter};
+use epochal_model::{
+    AnalysisRules, CharFilter, Error, Field, Pipeline, Schema, Stretch, Tokenizer, WordEdit, WordFilter,
+};
+pub use graph::Purpose;
 pub use inspection::inspect_analysis;
 pub use pattern::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
 pub use settings::{parse_analyzers, parse_restored_analyzers};
@@ -38,17 +40,21 @@ use token::{Sink, Source, TokenType};
 /// The most that analyzing what a client asks about may cost. It is as much memory, and as many nanoseconds.
 pub const MAX_SEARCH_COST: u64 = 16_000_000;
 
+/// All indexes share the analyzers that are built in. Their words are the same under any rules, and their costs must stay so.
+const BUILT_IN_RULES: AnalysisRules = AnalysisRules::V7;
+
 /// A way to turn text into words.
 #[derive(Clone, Copy)]
 pub struct Analyzer<'a> {
     char_filters: &'a [CharFilter],
     tokenizer: &'a Tokenizer,
     filters: &'a [WordFilter],
+    rules: AnalysisRules,
 }
 
 impl<'a> From<&'a Pipeline> for Analyzer<'a> {
-    fn from(Pipeline { char_filters, tokenizer, filters }: &'a Pipeline) -> Analyzer<'a> {
-        Analyzer { char_filters, tokenizer, filters }
+    fn from(Pipeline { char_filters, tokenizer, filters, rules }: &'a Pipeline) -> Analyzer<'a> {
+        Analyzer { char_filters, tokenizer, filters, rules: rules.0 }
     }
 }
 
@@ -58,9 +64,11 @@ impl<'a> Analyzer<'a> {
         char_filters: &[],
         tokenizer: &Tokenizer::Standard,
         filters: &[WordFilter::Edit(WordEdit::Lowercase)],
+        rules: BUILT_IN_RULES,
     };
 
-    const KEYWORD: Analyzer<'static> = Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &[] };
+    const KEYWORD: Analyzer<'static> =
+        Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &[], rules: BUILT_IN_RULES };
 
     /// One that the index defines, or one that is built in.
     #[inline]
@@ -134,13 +142,13 @@ impl<'a> Analyzer<'a> {
 
     /// Gives each word to the sink, and tells how many positions the text has, with any gap at its end.
     pub(crate) fn run(self, text: &str, meter: &CostMeter, sink: Sink) -> Result<u32, Error> {
-        let filtered = Filtered::new(self.char_filters, text, meter)?;
+        let filtered = Filtered::new(self.rules, self.char_filters, text, meter)?;
         let words = |sink: Sink| {
-            tokenizers::cut(self.tokenizer, filtered.text(), meter, &mut |token| {
+            tokenizers::cut(self.rules, self.tokenizer, filtered.text(), meter, &mut |token| {
                 sink(Token { span: filtered.original(&token.span), ..token })
             })
         };
-        filters::Run { text, meter }.through(self.filters, &words, sink)
+        filters::Run { text, meter, rules: self.rules }.through(self.filters, &words, sink)
     }
 
     /// The one word that a normalizer makes.
@@ -155,21 +163,29 @@ impl<'a> Analyzer<'a> {
 
     /// The words of a search's text, with their synonyms. `None` if the text has more than `most`, or is too costly.
     pub fn stretches(self, text: &str, most: usize) -> Option<Vec<Stretch>> {
-        self.stretches_within(text, most, &CostMeter::new(MAX_SEARCH_COST))
+        self.stretches_within(text, most, Purpose::Words, &CostMeter::new(MAX_SEARCH_COST))
     }
 
-    /// The same, with a meter to say what is too costly.
-    pub fn stretches_within(self, text: &str, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
+    /// The same, for any kind of query, with a meter to say what is too costly.
+    pub fn stretches_within(
+        self,
+        text: &str,
+        most: usize,
+        purpose: Purpose,
+        meter: &CostMeter,
+    ) -> Option<Vec<Stretch>> {
         let synonyms = self.filters.iter().enumerate().find_map(|(place, filter)| match filter {
             WordFilter::Synonyms(rules) => Some((place, rules)),
             _ => None,
         });
-        let Some((place, rules)) = synonyms else { return self.by_position(text, most, meter) };
+        let Some((place, rules)) = synonyms else {
+            return graph::without_remnants(self.by_position(text, most, purpose, meter)?, purpose, most, meter);
+        };
 
-        let words = Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, meter)?;
-        let mut stretches = synonyms::replace(rules, words);
+        let words = Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, purpose, meter)?;
+        let mut replaced = synonyms::replace(rules, words);
         let later = Analyzer { filters: &self.filters[place + 1..], ..Analyzer::KEYWORD };
-        for slot in stretches.iter_mut().flatten().flatten() {
+        for slot in replaced.iter_mut().flatten().flat_map(|it| &mut it.words) {
             let Some(word) = slot.take() else { continue };
             let mut keep = |token: Token| {
                 *slot = Some(token.word.to_owned());
@@ -177,11 +193,11 @@ impl<'a> Analyzer<'a> {
             };
             later.run(&word, meter, &mut keep).ok()?;
         }
-        Some(stretches.into_iter().flat_map(synonyms::tidied).collect())
+        Some(synonyms::tidied(replaced, purpose))
     }
 
     /// The stretches that its tokens make, each with its distinct readings.
-    fn by_position(self, text: &str, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
+    fn by_position(self, text: &str, most: usize, purpose: Purpose, meter: &CostMeter) -> Option<Vec<Stretch>> {
         // Shingles and bigrams cover several positions too, but OpenSearch takes them for synonyms of their first words.
         let has = |is_meant: fn(&WordFilter) -> bool| self.filters.iter().any(is_meant);
         let is_graph = has(|filter| matches!(filter, WordFilter::Delimit(_)))
@@ -206,6 +222,9 @@ impl<'a> Analyzer<'a> {
         };
         let positions = self.run(text, meter, &mut add).ok().filter(|&positions| positions as usize <= most)?;
         edges.resize_with(edges.len().max(positions as usize), gap);
+        if is_graph && purpose == Purpose::Phrase {
+            graph::replace_dropped_first_parts(&mut edges);
+        }
         graph::stretches(edges, most, meter)
     }
 }
@@ -229,13 +248,16 @@ mod tests {
 
     fn schema() -> Schema {
         let rules = ["sofa, couch", "tv, flat screen", "flat screen tv => television", "Chaise Longue => daybed"];
-        let analyzers = parse_analyzers(&json!({
-            "filter": {"furniture": {"type": "synonym_graph", "synonyms": rules}},
-            "analyzer": {
-                "folding": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding"]},
-                "asking": {"tokenizer": "standard", "filter": ["lowercase", "furniture", "stop", "porter_stem"]},
-            },
-        }));
+        let analyzers = parse_analyzers(
+            &json!({
+                "filter": {"furniture": {"type": "synonym_graph", "synonyms": rules}},
+                "analyzer": {
+                    "folding": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding"]},
+                    "asking": {"tokenizer": "standard", "filter": ["lowercase", "furniture", "stop", "porter_stem"]},
+                },
+            }),
+            AnalysisRules::V8,
+        );
         Schema { analyzers: analyzers.unwrap(), ..Schema::default() }
     }
 

@@ -1,20 +1,33 @@
 //! Synonyms, which give a part of a search's text several readings.
 
+use super::graph::{Purpose, ends_in_a_word, has_words, prefer};
 use super::{Sink, Source, Token, TokenType};
-use epochal_model::{Error, Stretch};
+use epochal_model::{Error, Reading, Stretch};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) type Rules = BTreeMap<Vec<String>, BTreeSet<Vec<String>>>;
 
+/// One way to read a part of a text.
+pub(super) struct Synonym {
+    pub words: Reading,
+    /// Whether these are the text's own words.
+    is_original: bool,
+}
+
 /// Each stretch must be a single word or a gap.
-pub(super) fn replace(rules: &Rules, stretches: Vec<Stretch>) -> Vec<Stretch> {
+pub(super) fn replace(rules: &Rules, stretches: Vec<Stretch>) -> Vec<Vec<Synonym>> {
     let mut replaced = Vec::new();
     let mut rest = &stretches[..];
     while !rest.is_empty() {
         let rule = longest_rule(rules, rest.iter().map_while(|stretch| stretch[0][0].as_ref()));
         replaced.push(match rule {
-            Some((_, to)) => to.iter().map(|words| words.iter().cloned().map(Some).collect()).collect(),
-            None => rest[0].clone(),
+            Some((from, to)) => {
+                Vec::from_iter(to.iter().map(|words| Synonym {
+                    words: words.iter().cloned().map(Some).collect(),
+                    is_original: words == from,
+                }))
+            }
+            None => vec![Synonym { words: rest[0][0].clone(), is_original: true }],
         });
         rest = &rest[rule.map_or(1, |(from, _)| from.len())..];
     }
@@ -38,13 +51,35 @@ fn longest_rule<'a, 'w>(
     longest
 }
 
-/// Later filters may have made readings alike, or left gaps at their ends. A lone reading is a stretch for each word.
-pub(super) fn tidied(mut stretch: Stretch) -> Vec<Stretch> {
-    for reading in &mut stretch {
-        while reading.pop_if(|word| word.is_none()).is_some() {}
-        reading.drain(..reading.iter().take_while(|word| word.is_none()).count());
+/// The stretches that are left once later filters have changed and dropped words.
+///
+/// As in Lucene, a synonym does not count without its first word, nor at the end of the text without its last. The text's
+/// own words always count, so that it finds itself.
+pub(super) fn tidied(replaced: Vec<Vec<Synonym>>, purpose: Purpose) -> Vec<Stretch> {
+    let is_no_gap = |synonyms: &Vec<Synonym>| synonyms.iter().any(|it| has_words(&it.words));
+    let (first, last) = (replaced.iter().position(is_no_gap), replaced.iter().rposition(is_no_gap));
+    let is_phrase = matches!(purpose, Purpose::Phrase | Purpose::SloppyPhrase);
+    let mut stretches = Vec::new();
+    for (place, mut synonyms) in replaced.into_iter().enumerate() {
+        let (is_first, is_last) = (first == Some(place), last == Some(place));
+        synonyms.retain(|it| has_words(&it.words));
+        if purpose != Purpose::Version7 {
+            prefer(&mut synonyms, |it| {
+                it.is_original || it.words[0].is_some() && (!is_last || ends_in_a_word(&it.words))
+            });
+        }
+        // A gap matters only inside a phrase.
+        for Synonym { words, .. } in &mut synonyms {
+            while words.pop_if(|word| word.is_none() && (is_last || !is_phrase)).is_some() {}
+            words.drain(..words.iter().take_while(|word| word.is_none() && (is_first || !is_phrase)).count());
+        }
+        stretches.extend(distinct(synonyms.into_iter().map(|it| it.words).collect()));
     }
-    stretch.retain(|reading| !reading.is_empty());
+    stretches
+}
+
+/// Later filters may have made readings alike. A lone reading is a stretch for each word.
+fn distinct(mut stretch: Stretch) -> Vec<Stretch> {
     stretch.sort_unstable();
     stretch.dedup();
     match stretch.len() {

@@ -5,7 +5,7 @@ use super::pattern::Regex;
 use super::{Sink, Token, TokenType};
 use crate::words::spans;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Error, Grams, Tokenizer};
+use epochal_model::{AnalysisRules, Error, Grams, Tokenizer};
 use std::ops::Range;
 
 /// Making one more word than the text had, and looking it up among the document's terms.
@@ -16,7 +16,13 @@ const CLASSIFIED_BYTE_COST: usize = 2;
 const MAX_RUN_UNITS: usize = 255;
 
 /// Tells how many positions the words take.
-pub(super) fn cut(tokenizer: &Tokenizer, text: &str, meter: &CostMeter, sink: Sink) -> Result<u32, Error> {
+pub(super) fn cut(
+    rules: AnalysisRules,
+    tokenizer: &Tokenizer,
+    text: &str,
+    meter: &CostMeter,
+    sink: Sink,
+) -> Result<u32, Error> {
     let mut positions = 0;
     let mut emit = |span: Range<usize>| {
         let word = &text[span.clone()];
@@ -49,11 +55,11 @@ pub(super) fn cut(tokenizer: &Tokenizer, text: &str, meter: &CostMeter, sink: Si
                 let word = std::mem::replace(&mut start, found.end)..found.start;
                 if word.is_empty() { Ok(()) } else { emit(word) }
             };
-            Regex::of(pattern).matches(text, meter).try_for_each(|found| emit_up_to(found?))?;
+            Regex::of(rules, pattern).matches(text, meter).try_for_each(|found| emit_up_to(found?))?;
             emit_up_to(text.len()..text.len())?;
         }
         Tokenizer::Matches(pattern, group) => {
-            let regex = Regex::of(pattern);
+            let regex = Regex::of(rules, pattern);
             for found in regex.matches(text, meter) {
                 let word = regex.group(text, found?, *group, meter)?;
                 word.filter(|word| !word.is_empty()).map_or(Ok(()), &mut emit)?;

@@ -1,7 +1,8 @@
 //! The types of analyzer other than `custom`. Each is also an analyzer of that name, with no options.
 
 use super::filters::{FRENCH_ARTICLES, language, snowball_stemmer, stemmer, stop_words};
-use super::{Options, Reader, with_tokenizer};
+use super::{Options, Reader};
+use crate::analyzer::BUILT_IN_RULES;
 use crate::excerpt;
 use epochal_model::{Error, Pipeline, Tokenizer, WordEdit, WordFilter};
 use serde_json::{Map, Value as Json};
@@ -22,8 +23,11 @@ const DUTCH_STEMS: [(&str, &str); 4] =
 pub fn built_in(name: &str) -> Option<&'static Pipeline> {
     static PIPELINES: [OnceLock<Pipeline>; NAMES.len()] = [const { OnceLock::new() }; _];
     let place = NAMES.iter().position(|other| *other == name)?;
-    let make =
-        || Reader::new(&Json::Null).of_type(name, &Options::new(name, &Map::new())).expect("it needs no options");
+    let make = || {
+        Reader::new(&Json::Null, BUILT_IN_RULES)
+            .of_type(name, &Options::new(name, &Map::new()))
+            .expect("it needs no options")
+    };
     Some(PIPELINES[place].get_or_init(make))
 }
 
@@ -32,7 +36,7 @@ impl Reader<'_> {
         let mut pipeline = match kind {
             "simple" | "stop" => self.tokenizer_of_type("letter", options)?,
             "standard" | "keyword" | "whitespace" | "pattern" => self.tokenizer_of_type(kind, options)?,
-            _ => NAMES.contains(&kind).then(|| with_tokenizer(Tokenizer::Standard)),
+            _ => NAMES.contains(&kind).then(|| self.with_tokenizer(Tokenizer::Standard)),
         }
         .ok_or_else(|| options.bad(&format!("has the type [{}], which is not supported", excerpt(kind))))?;
 

@@ -1,8 +1,9 @@
 //! The definitions of character filters.
 
 use super::{Options, Reader};
+use crate::analyzer::pattern::Group;
 use crate::excerpt;
-use epochal_model::{CharFilter, Error, Replacement};
+use epochal_model::{AnalysisRules, CharFilter, Error, Replacement};
 use std::collections::BTreeMap;
 
 impl Reader<'_> {
@@ -34,7 +35,7 @@ impl Reader<'_> {
         }))
     }
 
-    /// In Java's replacements `$1` is a group, and a backslash makes the next character plain.
+    /// In Java's replacements `$1` and `${name}` are groups, and a backslash makes the next character plain.
     pub(super) fn replacement(&mut self, options: &Options, replaces_all: bool) -> Result<Replacement, Error> {
         let (pattern, groups) = self.pattern(options, None)?;
         let template = options.text("replacement")?.unwrap_or_default();
@@ -43,18 +44,27 @@ impl Reader<'_> {
         let mut literal = String::new();
         while let Some(character) = characters.next() {
             match character {
+                '\\' if characters.peek().is_none() && self.rules >= AnalysisRules::V8 => {
+                    return Err(options.bad("has a [replacement] that ends in a backslash"));
+                }
                 '\\' => literal.extend(characters.next()),
+                '$' if characters.next_if_eq(&'{').is_some() => {
+                    let name = Some(String::from_iter(std::iter::from_fn(|| characters.next_if(|&it| it != '}'))));
+                    let group = characters.next().and(groups.iter().position(|group| group.name == name));
+                    let group = group.ok_or_else(|| options.bad("has a [${] without the name of a group"))?;
+                    pieces.push((std::mem::take(&mut literal), Some(checked_group(group as u8, &groups, options)?)));
+                }
                 '$' => {
                     let mut group: Option<u8> = None;
                     while let Some(digit) = characters.peek().and_then(|next| next.to_digit(10))
                         && let Ok(longer) = u8::try_from(10 * u32::from(group.unwrap_or(0)) + digit)
-                        && usize::from(longer) < groups
+                        && usize::from(longer) < groups.len()
                     {
                         group = Some(longer);
                         characters.next();
                     }
                     let group = group.ok_or_else(|| options.bad("has a [$] without the number of a group"))?;
-                    pieces.push((std::mem::take(&mut literal), Some(group)));
+                    pieces.push((std::mem::take(&mut literal), Some(checked_group(group, &groups, options)?)));
                 }
                 _ => literal.push(character),
             }
@@ -62,6 +72,16 @@ impl Reader<'_> {
         pieces.push((literal, None));
         self.keep(pieces.iter().map(|(literal, _)| literal))?;
         Ok(Replacement { pattern, pieces, replaces_all })
+    }
+}
+
+/// Refuses a group whose text could be another in Java.
+pub(super) fn checked_group(group: u8, groups: &[Group], options: &Options) -> Result<u8, Error> {
+    match groups[usize::from(group)].may_be_stale {
+        true => Err(options.bad(&format!(
+            "uses group {group}, of a loop whose rounds are of one length or may be empty, which is not supported"
+        ))),
+        false => Ok(group),
     }
 }
 

@@ -7,11 +7,12 @@ mod options;
 mod tokenizers;
 
 use super::Analyzer;
-use super::pattern::Regex;
+use super::pattern::{Group, Regex};
 use crate::excerpt;
 use crate::mapping::{as_object, check_nesting, invalid, show};
 pub(super) use built_in::built_in;
-use epochal_model::{Analyzers, CharFilter, Error, Pipeline, Tokenizer, WordEdit, WordFilter};
+use epochal_compat::Since;
+use epochal_model::{AnalysisRules, Analyzers, CharFilter, Error, Pipeline, Tokenizer, WordEdit, WordFilter};
 pub(super) use options::Options;
 use serde_json::{Map, Value as Json};
 use std::collections::BTreeMap;
@@ -43,18 +44,20 @@ const LISTS: &[&str] = &[
 ];
 
 /// Reads an index's `analysis` settings. Whatever is not supported is an error that names it.
-pub fn parse_analyzers(settings: &Json) -> Result<Analyzers, Error> {
+pub fn parse_analyzers(settings: &Json, rules: AnalysisRules) -> Result<Analyzers, Error> {
     // An array takes far more memory than the string that it was.
     check_size(settings.to_string().len())?;
     if !settings["analyzer"]["default_search_quoted"].is_null() {
         return Err(invalid("[default_search_quoted] is not supported: give a phrase its own [analyzer]".into()));
     }
-    parse(&with_lists_cut(settings.clone())?, MAX_FOLDED_CHARS)
+    parse(&with_lists_cut(settings.clone())?, rules, MAX_FOLDED_CHARS)
 }
 
 /// The same, for a backup, which may be from before lists were cut, or before any of those refusals.
-pub fn parse_restored_analyzers(settings: &Json) -> Result<Analyzers, Error> {
-    parse(settings, usize::MAX)
+pub fn parse_restored_analyzers(settings: &Json, rules: AnalysisRules) -> Result<Analyzers, Error> {
+    // Only analyzers and normalizers say what their rules are, so stages without any of those may be newer than `rules`.
+    let unused_stages = || parse(settings, AnalysisRules::V8, usize::MAX).ok().filter(|it| it.rules().is_none());
+    parse(settings, rules, usize::MAX).or_else(|error| unused_stages().ok_or(error))
 }
 
 /// OpenSearch cuts a list that is one string at its commas. Making it an array tells it from an older index's, which
@@ -82,7 +85,7 @@ fn with_lists_cut(mut settings: Json) -> Result<Json, Error> {
     Ok(settings)
 }
 
-fn parse(settings: &Json, foldable_chars: usize) -> Result<Analyzers, Error> {
+fn parse(settings: &Json, rules: AnalysisRules, foldable_chars: usize) -> Result<Analyzers, Error> {
     check_nesting(settings, "analysis")?;
     let definition = settings.to_string();
     check_size(definition.len())?;
@@ -90,7 +93,7 @@ fn parse(settings: &Json, foldable_chars: usize) -> Result<Analyzers, Error> {
     let sections = Options::new("analysis", as_object(settings, "analysis")?);
     let section = |name| sections.get(name).map_or(Ok(&none), |section| as_object(section, name));
 
-    let mut reader = Reader { foldable_chars, ..Reader::new(settings) };
+    let mut reader = Reader { foldable_chars, ..Reader::new(settings, rules) };
     for name in section("char_filter")?.keys() {
         reader.char_filter(&name.as_str().into())?;
     }
@@ -98,7 +101,7 @@ fn parse(settings: &Json, foldable_chars: usize) -> Result<Analyzers, Error> {
         reader.tokenizer(&name.as_str().into())?;
     }
     for name in section("filter")?.keys() {
-        reader.filter(&name.as_str().into(), &with_tokenizer(Tokenizer::Standard))?;
+        reader.filter(&name.as_str().into(), &reader.with_tokenizer(Tokenizer::Standard))?;
     }
     let mut analyzers = Analyzers { definition, ..Analyzers::default() };
     for (name, options) in section("analyzer")? {
@@ -120,7 +123,11 @@ fn parse(settings: &Json, foldable_chars: usize) -> Result<Analyzers, Error> {
 }
 
 /// The analyzer that an `_analyze` request spells out, if it does. It may use the stages that an index has defined.
-pub(super) fn parse_unnamed(analyzers: &Analyzers, request: &Options) -> Result<Option<Pipeline>, Error> {
+pub(super) fn parse_unnamed(
+    analyzers: &Analyzers,
+    request: &Options,
+    rules: AnalysisRules,
+) -> Result<Option<Pipeline>, Error> {
     let given = ["tokenizer", "filter", "char_filter"].map(|key| Some((key, request.get(key)?)));
     if given.iter().all(Option::is_none) {
         return Ok(None);
@@ -133,7 +140,7 @@ pub(super) fn parse_unnamed(analyzers: &Analyzers, request: &Options) -> Result<
         .collect::<Result<_, Error>>()?;
     let request = &Options::new(request.name, &stages);
     let settings = analyzers.definition.parse().unwrap_or(Json::Null);
-    let mut reader = Reader::new(&settings);
+    let mut reader = Reader::new(&settings, analyzers.rules().unwrap_or(rules));
     if request.get("tokenizer").is_some() { reader.custom(request) } else { reader.normalizer(request) }.map(Some)
 }
 
@@ -144,23 +151,24 @@ fn check_size(bytes: usize) -> Result<(), Error> {
     Ok(())
 }
 
-fn with_tokenizer(tokenizer: Tokenizer) -> Pipeline {
-    Pipeline { char_filters: Vec::new(), tokenizer, filters: Vec::new() }
-}
-
 struct Reader<'a> {
     /// The index's own.
     settings: &'a Json,
+    rules: AnalysisRules,
     /// How many have been kept so far.
     words: usize,
     /// Each of Java's patterns with its flags, as [`Regex::translate`] gave it.
-    patterns: BTreeMap<[String; 2], (String, usize)>,
+    patterns: BTreeMap<[String; 2], (String, Vec<Group>)>,
     foldable_chars: usize,
 }
 
 impl Reader<'_> {
-    fn new(settings: &Json) -> Reader<'_> {
-        Reader { settings, words: 0, patterns: BTreeMap::new(), foldable_chars: MAX_FOLDED_CHARS }
+    fn new(settings: &Json, rules: AnalysisRules) -> Reader<'_> {
+        Reader { settings, rules, words: 0, patterns: BTreeMap::new(), foldable_chars: MAX_FOLDED_CHARS }
+    }
+
+    fn with_tokenizer(&self, tokenizer: Tokenizer) -> Pipeline {
+        Pipeline { char_filters: Vec::new(), tokenizer, filters: Vec::new(), rules: Since(self.rules) }
     }
 
     fn analyzer(&mut self, options: &Options) -> Result<Pipeline, Error> {
@@ -186,7 +194,7 @@ impl Reader<'_> {
     }
 
     fn normalizer(&mut self, options: &Options) -> Result<Pipeline, Error> {
-        let mut pipeline = with_tokenizer(Tokenizer::Keyword);
+        let mut pipeline = self.with_tokenizer(Tokenizer::Keyword);
         self.add_filters(&mut pipeline, options)?;
         let keeps_one_word = |filter: &WordFilter| match filter {
             WordFilter::Edit(edit) => !matches!(edit, WordEdit::Stop(_) | WordEdit::Length(..)),
@@ -243,15 +251,16 @@ impl Reader<'_> {
         options.finish().map(|()| stage)
     }
 
-    /// A stage's regular expression, and the number of its groups.
-    fn pattern(&mut self, options: &Options, default: Option<&str>) -> Result<(String, usize), Error> {
+    /// A stage's regular expression, and its groups.
+    fn pattern(&mut self, options: &Options, default: Option<&str>) -> Result<(String, Vec<Group>), Error> {
         let java = options.text("pattern")?.or(default.map(String::from));
         let key = [java.ok_or_else(|| options.bad("needs a [pattern]"))?, options.text("flags")?.unwrap_or_default()];
         if !self.patterns.contains_key(&key) {
             if self.patterns.len() == MAX_PATTERNS {
                 return Err(invalid(format!("[analysis] is limited to {MAX_PATTERNS} patterns")));
             }
-            self.patterns.insert(key.clone(), Regex::translate(&key[0], &key[1], &mut self.foldable_chars)?);
+            self.patterns
+                .insert(key.clone(), Regex::translate(self.rules, &key[0], &key[1], &mut self.foldable_chars)?);
         }
         self.keep([&key[0]])?;
         Ok(self.patterns[&key].clone())
@@ -294,7 +303,7 @@ fn a_bad_definition_names_its_fault() {
         (synonyms("a,,b"), "no words"),
         (synonyms(&(0..500).map(|word| word.to_string()).collect::<Vec<_>>().join(", ")), "limited"),
     ] {
-        let reason = parse_analyzers(&settings).expect_err(fault).reason;
+        let reason = parse_analyzers(&settings, AnalysisRules::V8).expect_err(fault).reason;
         assert!(reason.contains(fault), "{reason}");
     }
 }

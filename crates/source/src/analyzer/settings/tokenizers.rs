@@ -1,7 +1,7 @@
 //! The definitions of tokenizers.
 
-use super::char_filters::unescaped;
-use super::{Options, Reader, with_tokenizer};
+use super::char_filters::{checked_group, unescaped};
+use super::{Options, Reader};
 use crate::excerpt;
 use epochal_model::{CharacterClass, Characters, Error, Grams, Pipeline, Tokenizer, WordEdit, WordFilter};
 
@@ -14,7 +14,7 @@ impl Reader<'_> {
         if matches!(kind, "standard" | "whitespace" | "char_group") {
             options.number("max_token_length", MAX_TOKEN_LENGTH, MAX_TOKEN_LENGTH..=MAX_TOKEN_LENGTH)?;
         }
-        let mut pipeline = with_tokenizer(match kind {
+        let tokenizer = match kind {
             "standard" => Tokenizer::Standard,
             "keyword" => {
                 options.get("buffer_size");
@@ -40,7 +40,8 @@ impl Reader<'_> {
                 match options.text("group")?.as_deref() {
                     None | Some("-1") => Tokenizer::Split(pattern),
                     Some(_) => {
-                        Tokenizer::Matches(pattern, options.number("group", 0, 0..=(groups - 1).min(255))? as u8)
+                        let group = options.number("group", 0, 0..=(groups.len() - 1).min(255))? as u8;
+                        Tokenizer::Matches(pattern, checked_group(group, &groups, options)?)
                     }
                 }
             }
@@ -50,7 +51,8 @@ impl Reader<'_> {
                 Tokenizer::Path(delimiter.map_err(|_| options.unfit("delimiter", "one character"))?)
             }
             _ => return Ok(None),
-        });
+        };
+        let mut pipeline = self.with_tokenizer(tokenizer);
         pipeline.filters.extend((kind == "lowercase").then_some(WordFilter::Edit(WordEdit::Lowercase)));
         Ok(Some(pipeline))
     }

@@ -3,13 +3,21 @@
 //! Finding all matches can take time that is quadratic in the text, whatever the engine. So an automaton is stepped here,
 //! a byte at a time, and each step is charged for.
 
-use super::case_cost::chars_to_fold;
+mod assertions;
+mod backtrack;
+mod case_cost;
+mod java;
+mod sets;
+mod version7;
+
 use crate::excerpt;
 use crate::mapping::invalid;
+use backtrack::Backtracker;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Error, Replacement};
+use epochal_model::{AnalysisRules, Error, Replacement};
+pub(super) use java::Group;
 use regex_automata::dfa::{Automaton, StartKind, dense};
-use regex_automata::nfa::thompson::{self, pikevm::PikeVM};
+use regex_automata::nfa::thompson::{self, NFA, pikevm::PikeVM};
 use regex_automata::{Anchored, Input};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,8 +32,6 @@ const MIN_COUNTED_BYTES: usize = 16 << 10;
 /// So many are kept whatever they take, since a cluster may be from before that limit.
 const MIN_KEPT_AUTOMATA: usize = 128;
 
-const POSIX_CLASSES: &str = "Lower Upper Alpha Digit Alnum Punct Graph Print Blank Cntrl XDigit Space";
-
 const START_COST: usize = 6;
 const STEP_COST: usize = 3;
 /// Finding groups may visit every state at every byte of the match.
@@ -33,17 +39,31 @@ const GROUP_STATE_COST: usize = 4;
 
 pub(super) struct Regex {
     automaton: dense::DFA<Vec<u32>>,
-    groups: PikeVM,
+    engine: Engine,
 }
+
+/// What finds out more about a match than the automaton can tell.
+enum Engine {
+    /// For the groups of a pattern under [`AnalysisRules::V7`].
+    Library(PikeVM),
+    Java {
+        nfa: NFA,
+        /// If so, the automaton leaves them out, and tells only where a match may start.
+        has_assertions: bool,
+    },
+}
+
+/// A pattern, and the rules that give it its meaning.
+type Key = (AnalysisRules, String);
 
 /// Mappings are decoded anew for each epoch, so the automata are kept apart from them.
 struct Automata {
     /// Those of indexes, each with the number of its last use.
-    kept: BTreeMap<String, (Arc<Regex>, u64)>,
+    kept: BTreeMap<Key, (Arc<Regex>, u64)>,
     uses: u64,
     bytes: usize,
     /// Those that a request has spelt out. They must not push the others out.
-    lent: BTreeMap<String, Weak<Regex>>,
+    lent: BTreeMap<Key, Weak<Regex>>,
 }
 
 impl Automata {
@@ -53,17 +73,17 @@ impl Automata {
         ALL.lock().expect("nothing panics under this lock")
     }
 
-    fn find(&mut self, pattern: &str) -> Option<Arc<Regex>> {
+    fn find(&mut self, pattern: &Key) -> Option<Arc<Regex>> {
         let Some((regex, last_use)) = self.kept.get_mut(pattern) else { return self.lent.get(pattern)?.upgrade() };
         self.uses += 1;
         *last_use = self.uses;
         Some(regex.clone())
     }
 
-    fn keep(&mut self, pattern: &str, regex: Arc<Regex>) {
+    fn keep(&mut self, pattern: Key, regex: Arc<Regex>) {
         self.uses += 1;
         self.bytes += regex.bytes();
-        let mut gone = self.kept.insert(pattern.into(), (regex, self.uses));
+        let mut gone = self.kept.insert(pattern, (regex, self.uses));
         loop {
             self.bytes -= gone.map_or(0, |(regex, _)| regex.bytes());
             if self.bytes <= 2 * MAX_BYTES_OF_AUTOMATA || self.kept.len() <= MIN_KEPT_AUTOMATA {
@@ -76,88 +96,111 @@ impl Automata {
 }
 
 /// What a pattern of some analyzers counts towards [`MAX_BYTES_OF_AUTOMATA`]. It may have to be built.
-pub fn automaton_bytes(pattern: &str) -> usize {
-    Regex::of(pattern).bytes()
+pub fn automaton_bytes((rules, pattern): (AnalysisRules, &str)) -> usize {
+    Regex::of(rules, pattern).bytes()
 }
 
 impl Regex {
-    /// Checks one of Java's patterns, with its flags. Gives it in the syntax that is kept, and the number of its groups.
-    /// What it takes to ignore case is taken from `foldable_chars`, which all patterns of one definition share.
-    pub fn translate(java: &str, flags: &str, foldable_chars: &mut usize) -> Result<(String, usize), Error> {
-        let bad = |problem: &str| invalid(format!("the pattern [{}] {problem}", excerpt(java)));
+    /// Checks one of Java's patterns, with its flags. Gives it as it is kept, and its groups.
+    pub fn translate(
+        rules: AnalysisRules,
+        java: &str,
+        flags: &str,
+        foldable_chars: &mut usize,
+    ) -> Result<(String, Vec<Group>), Error> {
+        let bad = |problem: String| invalid(format!("the pattern [{}] {problem}", excerpt(java)));
         if java.len() > MAX_PATTERN_BYTES {
-            return Err(bad(&format!("has more than {MAX_PATTERN_BYTES} bytes")));
+            return Err(bad(format!("has more than {MAX_PATTERN_BYTES} bytes")));
         }
-        let mut pattern = String::new();
-        let mut has_unicode_classes = false;
-        for flag in flags.split('|').filter(|flag| !flag.is_empty()) {
-            match flag.to_ascii_uppercase().as_str() {
-                "CASE_INSENSITIVE" => pattern.push_str("(?i)"),
-                "MULTILINE" => pattern.push_str("(?m)"),
-                "DOTALL" => pattern.push_str("(?s)"),
-                "COMMENTS" => pattern.push_str("(?x)"),
-                "UNICODE_CASE" => {}
-                "UNICODE_CHARACTER_CLASS" | "UNICODE_CHAR_CLASS" => has_unicode_classes = true,
-                _ => return Err(bad(&format!("has the flag [{}], which is not supported", excerpt(flag)))),
-            }
-        }
-        pattern.push_str(&if has_unicode_classes { java.into() } else { with_ascii_classes(java) });
-        *foldable_chars = foldable_chars
-            .checked_sub(chars_to_fold(&pattern))
-            .ok_or_else(|| bad("brings too many wide classes of characters to the patterns that ignore case"))?;
-        if let Err(error) = regex_syntax::parse(&pattern) {
-            let error = error.to_string();
-            return Err(bad(&format!("is not supported; {}", error.lines().last().unwrap_or_default())));
-        }
-        let regex = Regex::build(&pattern, Some(MAX_AUTOMATON_BYTES)).ok_or_else(|| bad("is too complex"))?;
-        Ok((pattern, regex.groups.get_nfa().group_info().all_group_len()))
+        let pattern = match rules {
+            AnalysisRules::V7 => version7::translate(java, flags, foldable_chars),
+            AnalysisRules::V8 => java::with_flags(java, flags),
+        };
+        let pattern = pattern.map_err(bad)?;
+        let (_, groups) = Regex::build(rules, &pattern, Some(MAX_AUTOMATON_BYTES)).map_err(bad)?;
+        Ok((pattern, groups))
     }
 
     /// For a pattern that has been [translated](Self::translate).
-    pub fn of(pattern: &str) -> Arc<Regex> {
-        Regex::find_or_build(pattern, |automata, regex| automata.keep(pattern, regex.clone()))
+    pub fn of(rules: AnalysisRules, pattern: &str) -> Arc<Regex> {
+        Regex::find_or_build((rules, pattern.into()), |automata, key, regex| automata.keep(key, regex.clone()))
     }
 
     /// The same, for a pattern that no index need have. It is kept only for as long as this is.
-    pub fn lend(pattern: &str) -> Arc<Regex> {
-        Regex::find_or_build(pattern, |automata, regex| {
+    pub fn lend((rules, pattern): (AnalysisRules, &str)) -> Arc<Regex> {
+        Regex::find_or_build((rules, pattern.into()), |automata, key, regex| {
             automata.lent.retain(|_, other| other.strong_count() > 0);
-            automata.lent.insert(pattern.into(), Arc::downgrade(regex));
+            automata.lent.insert(key, Arc::downgrade(regex));
         })
     }
 
-    fn find_or_build(pattern: &str, note: impl FnOnce(&mut Automata, &Arc<Regex>)) -> Arc<Regex> {
-        if let Some(regex) = Automata::lock().find(pattern) {
+    fn find_or_build(key: Key, note: impl FnOnce(&mut Automata, Key, &Arc<Regex>)) -> Arc<Regex> {
+        if let Some(regex) = Automata::lock().find(&key) {
             return regex;
         }
-        let regex = Arc::new(Regex::build(pattern, None).expect("it was built when it was translated"));
-        note(&mut Automata::lock(), &regex);
+        let regex = Arc::new(Regex::build(key.0, &key.1, None).expect("it was built when it was translated").0);
+        note(&mut Automata::lock(), key, &regex);
         regex
     }
 
     fn bytes(&self) -> usize {
-        (self.automaton.memory_usage() + self.groups.get_nfa().memory_usage()).max(MIN_COUNTED_BYTES)
+        let nfa = match &self.engine {
+            Engine::Library(groups) => groups.get_nfa(),
+            Engine::Java { nfa, .. } => nfa,
+        };
+        (self.automaton.memory_usage() + nfa.memory_usage()).max(MIN_COUNTED_BYTES)
     }
 
-    fn build(pattern: &str, limit: Option<usize>) -> Option<Regex> {
-        let nfa =
-            thompson::Compiler::new().configure(thompson::Config::new().nfa_size_limit(limit)).build(pattern).ok()?;
+    fn build(rules: AnalysisRules, pattern: &str, limit: Option<usize>) -> Result<(Regex, Vec<Group>), String> {
+        const TOO_COMPLEX: &str = "is too complex";
+        let mut compiler = thompson::Compiler::new();
+        compiler.configure(thompson::Config::new().nfa_size_limit(limit));
+        let (outline, engine, groups) = match rules {
+            AnalysisRules::V7 => {
+                let nfa = compiler.build(pattern).or(Err(TOO_COMPLEX))?;
+                let groups = vec![Group::default(); nfa.group_info().all_group_len()];
+                (nfa.clone(), Engine::Library(PikeVM::new_from_nfa(nfa).or(Err(TOO_COMPLEX))?), groups)
+            }
+            AnalysisRules::V8 => {
+                let (tree, groups) = java::parse(pattern)?;
+                let compile = |tree: &_| compiler.build_from_hir(tree).or(Err(TOO_COMPLEX));
+                let (nfa, has_assertions) = (compile(&tree)?, assertions::are_in(&tree));
+                let outline = if has_assertions { compile(&assertions::relaxed(&tree))? } else { nfa.clone() };
+                (outline, Engine::Java { nfa, has_assertions }, groups)
+            }
+        };
         let config =
             dense::Config::new().start_kind(StartKind::Anchored).dfa_size_limit(limit).determinize_size_limit(limit);
-        let automaton = dense::Builder::new().configure(config).build_from_nfa(&nfa).ok()?;
-        Some(Regex { automaton, groups: PikeVM::new_from_nfa(nfa).ok()? })
+        let automaton = dense::Builder::new().configure(config).build_from_nfa(&outline).or(Err(TOO_COMPLEX))?;
+        Ok((Regex { automaton, engine }, groups))
     }
 
     /// From left to right, without overlaps. Some may be empty.
-    pub fn matches(&self, text: &str, meter: &CostMeter) -> impl Iterator<Item = Result<Range<usize>, Error>> {
+    pub fn matches<'a>(
+        &'a self,
+        text: &'a str,
+        meter: &'a CostMeter,
+    ) -> impl Iterator<Item = Result<Range<usize>, Error>> {
         let mut next = 0;
+        let mut backtracker = match &self.engine {
+            Engine::Java { nfa, has_assertions: true } => Some(Backtracker::new(nfa, text)),
+            _ => None,
+        };
+        let mut end_of_match = move |start| {
+            let (end, steps) = self.match_at(text, start);
+            meter.charge(START_COST + STEP_COST * steps)?;
+            match &mut backtracker {
+                Some(backtracker) if end.is_some() => Ok(backtracker.find(start, 0, meter)?.map(|found| found.end)),
+                _ => Ok(end),
+            }
+        };
         std::iter::from_fn(move || {
             while next <= text.len() {
                 let start = next;
-                let (end, steps) = self.match_at(text, start);
-                if let Err(error) = meter.charge(START_COST + STEP_COST * steps) {
-                    return Some(Err(error));
-                }
+                let end = match end_of_match(start) {
+                    Ok(end) => end,
+                    Err(error) => return Some(Err(error)),
+                };
                 let width = text[start..].chars().next().map_or(1, char::len_utf8);
                 next = end.filter(|&end| end > start).unwrap_or(start + width);
                 if let Some(end) = end {
@@ -197,24 +240,29 @@ impl Regex {
         if group == 0 {
             return Ok(Some(found));
         }
-        let nfa = self.groups.get_nfa();
+        let groups = match &self.engine {
+            Engine::Java { nfa, .. } => return Backtracker::new(nfa, text).find(found.start, group, meter),
+            Engine::Library(groups) => groups,
+        };
+        let nfa = groups.get_nfa();
         let slots = nfa.group_info().slot_len();
         meter.charge(GROUP_STATE_COST * nfa.states().len() * (found.len() + 4 * slots))?;
-        let mut captures = self.groups.create_captures();
+        let mut captures = groups.create_captures();
         let input = Input::new(text).range(found).anchored(Anchored::Yes);
-        self.groups.search(&mut self.groups.create_cache(), &input, &mut captures);
+        groups.search(&mut groups.create_cache(), &input, &mut captures);
         Ok(captures.get_group(group.into()).map(|span| span.range()))
     }
 }
 
 /// Visits each match that is to be replaced, with what takes its place.
 pub(super) fn replacements(
+    rules: AnalysisRules,
     replacement: &Replacement,
     text: &str,
     meter: &CostMeter,
     mut each: impl FnMut(Range<usize>, &str) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let regex = Regex::of(&replacement.pattern);
+    let regex = Regex::of(rules, &replacement.pattern);
     let mut new = String::new();
     for found in regex.matches(text, meter).take(if replacement.replaces_all { usize::MAX } else { 1 }) {
         let found = found?;
@@ -231,43 +279,15 @@ pub(super) fn replacements(
     Ok(())
 }
 
-/// In Java these classes hold only ASCII, and a backslash before `<` or `>` means just that character.
-fn with_ascii_classes(java: &str) -> String {
-    let mut pattern = String::new();
-    let mut rest = java;
-    while let Some((before, after)) = rest.split_once('\\') {
-        pattern.push_str(before);
-        let name = after.strip_prefix("p{").and_then(|it| it.split_once('}')).map(|(name, _)| name);
-        let is_posix = |name: &&str| POSIX_CLASSES.split(' ').any(|it| it == *name);
-        if let Some(name) = name.filter(is_posix) {
-            pattern.push_str(&format!("[[:{}:]]", name.to_ascii_lowercase()));
-            rest = &after["p{}".len() + name.len()..];
-            continue;
-        }
-        let escaped = &after[..after.chars().next().map_or(0, char::len_utf8)];
-        match escaped {
-            "d" => pattern.push_str("[0-9]"),
-            "D" => pattern.push_str("[^0-9]"),
-            "w" => pattern.push_str("[[:word:]]"),
-            "W" => pattern.push_str("[[:^word:]]"),
-            "s" => pattern.push_str("[[:space:]]"),
-            "S" => pattern.push_str("[[:^space:]]"),
-            "b" => pattern.push_str(r"(?-u:\b)"),
-            "<" | ">" => pattern.push_str(escaped),
-            _ => pattern.extend(["\\", escaped]),
-        }
-        rest = &after[escaped.len()..];
-    }
-    pattern + rest
-}
-
 #[test]
 fn the_automata_of_many_indexes_are_built_once_whatever_requests_spell_out() {
     let patterns = Vec::from_iter((0..1500).map(|index| format!("tenant{index}")));
-    let first = Vec::from_iter(patterns.iter().map(|pattern| Regex::of(pattern)));
+    let first = Vec::from_iter(patterns.iter().map(|pattern| Regex::of(AnalysisRules::V8, pattern)));
     let spelt_out = |number| serde_json::json!({"text": "a", "tokenizer": {"type": "pattern", "pattern": number}});
     for number in 0..2 * MAX_BYTES_OF_AUTOMATA / MIN_COUNTED_BYTES {
-        crate::inspect_analysis(None, &spelt_out(number.to_string())).unwrap();
+        crate::inspect_analysis(None, &spelt_out(number.to_string()), AnalysisRules::V8).unwrap();
     }
-    assert!(patterns.iter().zip(&first).all(|(pattern, regex)| Arc::ptr_eq(&Regex::of(pattern), regex)));
+    assert!(
+        patterns.iter().zip(&first).all(|(pattern, regex)| Arc::ptr_eq(&Regex::of(AnalysisRules::V8, pattern), regex))
+    );
 }
