@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """During a restore, a patch that would miss a field is taken if an earlier item of its bulk names the same document and fails.
 
-Promised: docs/operations.md: until an index is full, "a field that its mapping lacks gets a 400, even in the document that a patch is for".
+Promised: docs/operations.md: until an index is full, "a field that its mapping lacks is refused, even in the document that a patch is for".
 Cause: gateway/src/write/patched.rs drops the refusal if `may_meet_another`, and leaves it to the partition, which under suspended rules ignores the field.
 Control: the same patch alone is refused, and maps the field once the restore has ended.
 """
@@ -36,10 +36,10 @@ def body(c):
         assert restore.wait(60) == 0
         if is_in_time:
             break
-    assert alone == [400] and behind[0] == 409, (alone, behind)
+    assert alone == [429] and behind[0] == 409, (alone, behind)
     is_missed = behind[1] == 200 and not is_found()
     assert bulk([PATCH[0], {"doc": {"price": 4}}]) == [200] and is_found(), "the control failed"
-    return is_missed and "alone the patch got a 400; behind a 409 it got a 200, and its document was not found by its colour"
+    return is_missed and "alone the patch got a 429; behind a 409 it got a 200, and its document was not found by its colour"
 
 
 Cluster(26100, "--memory", "1G").attack(body)

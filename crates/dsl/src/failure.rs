@@ -179,9 +179,11 @@ pub fn own_fault<T>(outcome: Result<T>) -> std::result::Result<Result<T>, Error>
 impl From<Error> for Failure {
     fn from(Error { kind, reason }: Error) -> Failure {
         let (status, name) = match kind {
-            ErrorKind::IllegalArgument | ErrorKind::OverBudget => (400, "illegal_argument_exception"),
+            ErrorKind::IllegalArgument | ErrorKind::OverBudget | ErrorKind::Blocked => {
+                (400, "illegal_argument_exception")
+            }
             ErrorKind::BadDocument => (400, "mapper_parsing_exception"),
-            ErrorKind::UnmappedField => (400, "strict_dynamic_mapping_exception"),
+            ErrorKind::UnmappedField | ErrorKind::UnmappedForNow => (400, "strict_dynamic_mapping_exception"),
             ErrorKind::IndexNotFound => (404, "index_not_found_exception"),
             ErrorKind::IndexExists => (400, "resource_already_exists_exception"),
             ErrorKind::BadIndexName => (400, "invalid_index_name_exception"),
@@ -191,7 +193,7 @@ impl From<Error> for Failure {
             ErrorKind::VersionConflict => (409, "version_conflict_engine_exception"),
             ErrorKind::KeyReused => (422, "idempotency_key_reused_exception"),
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
-            ErrorKind::Overloaded | ErrorKind::TimedOut => (429, "rejected_execution_exception"),
+            ErrorKind::Overloaded | ErrorKind::TimedOut | ErrorKind::NoRoom => (429, "rejected_execution_exception"),
             ErrorKind::DisksFull => (429, "cluster_block_exception"),
             ErrorKind::Unavailable => (503, "unavailable_exception"),
             ErrorKind::OutcomeUnknown => (500, "outcome_unknown_exception"),

@@ -39,6 +39,8 @@ const MAX_PARALLEL_PARTITIONS: u64 = 4;
 
 /// Enough to replace the costliest document.
 const MAX_DRAW: u64 = MAX_DOCUMENT_COST * 3 / 2;
+/// Only an absurd mapping makes a smaller source cost more than any bulk may draw.
+const MIN_OUTLIER_BYTES: usize = 16 << 10;
 /// No request may take more than two thirds of it.
 const RESERVE: u64 = MAX_DRAW * 3 / 2;
 /// A group takes the feeds of all partitions in one record, so their reserves together must be bounded too.
@@ -61,6 +63,11 @@ impl Grant {
     pub fn for_any_write(memory: usize) -> Grant {
         let outgrown = (Quota::Amplified.of(memory) as u64).clamp(MAX_GROWN_COST, MAX_OUTGROWN_COST);
         Grant { allowance: 2 * MAX_DOCUMENT_COST, max_draw: MAX_DRAW, outgrown: Since(Some(outgrown)) }
+    }
+
+    /// The same, for the portion with an [outlier](is_outlier).
+    pub fn for_outlier(self) -> Grant {
+        Grant { max_draw: MAX_DRAW, ..self }
     }
 }
 
@@ -96,6 +103,12 @@ pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl It
     };
     let allowances = portions.iter().map(wanted).map(move |share| if total > max_total { cut(share) } else { share });
     allowances.map(move |allowance| Grant { allowance, max_draw, ..Grant::default() })
+}
+
+/// Whether a source is an *outlier*: large, and most of its portion. The largest outlier of a request may draw as much as a
+/// write that comes alone, so that it is applied at once, or told at once that it can never be.
+pub fn is_outlier(source_bytes: usize, portion: Portion) -> bool {
+    source_bytes >= MIN_OUTLIER_BYTES && source_bytes > portion.bytes / 2
 }
 
 /// Whether a whole request may turn out to be heavy, in a cluster of so many partitions.

@@ -1,5 +1,6 @@
 //! The errors that a client can be given.
 
+use epochal_compat::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 /// Why a request, or one item of it, failed.
@@ -51,12 +52,34 @@ pub enum ErrorKind {
     OverBudget,
     /// The request outlasted its timeout, though all that it needed was in reach. No node sends this to another.
     TimedOut,
+    /// An item is sound, but its request or its epoch had no room for it. From cluster version 8 on.
+    NoRoom,
+    /// A write has to wait until the catalog has room, or a restore has gone further. From cluster version 8 on.
+    Blocked,
+    /// A document has a field that its index will map only once it has been restored. From cluster version 8 on.
+    UnmappedForNow,
 }
 
 impl ErrorKind {
     /// An error of this kind.
     pub fn because(self, reason: impl Into<String>) -> Error {
         Error { kind: self, reason: reason.into() }
+    }
+
+    /// Whether an item of a bulk that failed so is to be sent again.
+    pub fn is_temporary(self) -> bool {
+        matches!(self, ErrorKind::NoRoom | ErrorKind::Blocked | ErrorKind::UnmappedForNow)
+    }
+
+    /// As a cluster at this version knows it.
+    pub fn at(self, version: ClusterVersion) -> ErrorKind {
+        match self {
+            _ if version >= ClusterVersion::V8 => self,
+            ErrorKind::NoRoom => ErrorKind::OverBudget,
+            ErrorKind::Blocked => ErrorKind::IllegalArgument,
+            ErrorKind::UnmappedForNow => ErrorKind::UnmappedField,
+            _ => self,
+        }
     }
 }
 
@@ -66,6 +89,11 @@ impl Error {
         ErrorKind::TimedOut.because(
             "this request's own work outlasted its [timeout], and it had no effect; ask for less, or allow it more time",
         )
+    }
+
+    /// As a cluster at this version knows it.
+    pub fn at(self, version: ClusterVersion) -> Error {
+        self.kind.at(version).because(self.reason)
     }
 
     /// The error for an index name that means nothing.

@@ -93,7 +93,7 @@ impl<'a> Discovery<'a> {
         take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
         if self.is_barred {
-            return Err(ErrorKind::IllegalArgument
+            return Err(ErrorKind::Blocked
                 .because("the index is still being restored, and takes no documents until it has its last mapping"));
         }
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
@@ -110,7 +110,7 @@ impl<'a> Discovery<'a> {
             start.clone().by_rules_of(self.version).check()?;
         }
         if self.lacks_rules {
-            return Err(ErrorKind::UnmappedField.because(
+            return Err(ErrorKind::UnmappedForNow.because(
                 "the index is still being restored or copied, and until then takes only fields that are in its mapping",
             ));
         }

@@ -375,7 +375,8 @@ fn assert_is_refused_while_it_gains(field: Option<fn(&str) -> Field>, source: &s
 
 #[test]
 fn no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_conflict() {
-    for shape in [shape(), shape().of_previous_build()] {
+    let previous = (shape().of_previous_build(), ErrorKind::UnmappedField);
+    for (shape, refusal) in [(shape(), ErrorKind::UnmappedForNow), previous] {
         Simulation::run(0, shape, async |Simulation { cluster, .. }| {
             let outcomes = ask(cluster, GATEWAYS[0], async |it| {
                 let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
@@ -390,7 +391,7 @@ fn no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_con
                 it.write(vec![conflict, write("shop", patch)], None, 5 * SECOND).await
             });
             let errors = outcomes.await.unwrap().into_iter().map(|it| it.result.err().map(|error| error.kind));
-            assert_eq!(Vec::from_iter(errors), [ErrorKind::VersionConflict, ErrorKind::UnmappedField].map(Some));
+            assert_eq!(Vec::from_iter(errors), [ErrorKind::VersionConflict, refusal].map(Some));
         });
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::source_filter;
-use epochal_model::{Action, Change, Write, WriteOutcome, Written};
+use epochal_model::{Action, Change, Error, ErrorKind, Write, WriteOutcome, Written};
 use epochal_platform::in_proportion_to;
 use item::{Item, Shared};
 use shown::Filters;
@@ -94,7 +94,14 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
     Ok(reply.extended(|out| emit!(out, r#","_epoch":"#, epoch.0)))
 }
 
-pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+pub async fn bulk(request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    // Shippers split a bulk that gets a 413, and drop one that gets a 400.
+    let too_large =
+        |failure: Failure| if failure.is_over_budget() { Failure::too_large(failure.reason) } else { failure };
+    apply_bulk(request, index).await.map_err(too_large)
+}
+
+async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     let (mut shared, is_forced) = take_common_params(&mut request)?;
     if request.is_restoring() {
         shared.is_restoring = true;
@@ -214,13 +221,21 @@ fn write_item(out: &mut Vec<u8>, verb: Verb, index: &str, outcome: WriteOutcome,
             status(written.change)
         }
         Err(error) => {
-            let failure = Failure::from(error).about(index);
+            let failure = failure_of_item(error).about(index);
             emit!(out, r#","error":"#);
             failure.write_cause(out);
             failure.status
         }
     };
     emit!(out, r#","_epoch":"#, outcome.epoch.0, r#","status":"#, status, "}}");
+}
+
+/// Shippers send an item again only after a 429. A write that is not part of a bulk keeps the 400 that OpenSearch gives.
+fn failure_of_item(error: Error) -> Failure {
+    match error.kind {
+        ErrorKind::Blocked | ErrorKind::UnmappedForNow => Failure::new(429, "cluster_block_exception", error.reason),
+        _ => error.into(),
+    }
 }
 
 fn write_written(out: &mut Vec<u8>, Written { change, version, seq }: Written, copies: usize) {

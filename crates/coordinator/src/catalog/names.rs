@@ -213,6 +213,11 @@ impl Catalog {
         })
     }
 
+    /// Whether so many more aliases are sure to be within the limit.
+    pub fn has_room_for_aliases(&self, count: usize) -> bool {
+        count == 0 || self.links.len() + count <= MAX_ALIASES
+    }
+
     pub(crate) fn is_alias(&self, name: &str) -> bool {
         self.aliases_at(LATEST).any(|(alias, _)| alias.name == name)
     }

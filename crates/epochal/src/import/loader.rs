@@ -122,7 +122,7 @@ impl Cause {
         Some((epoch.parse().ok()?, seq_no.parse().ok()?))
     }
 
-    /// It has the type of any other illegal argument, and the manual has clients go by these words.
+    /// A gateway of cluster version 7 gives an item without room the type of any other illegal argument.
     fn may_be_of_bulk(&self) -> bool {
         self.is_of_request || self.reason.contains("send smaller bulks")
     }

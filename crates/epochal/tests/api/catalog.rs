@@ -31,7 +31,7 @@ fn mappings_are_bounded_together_and_small_ones_always_have_room() {
         let items = client.post_lines("/_bulk?timeout=60s", lines).ok()["items"].take();
         Value::from_iter(items.as_array().unwrap().iter().map(|item| item["index"]["status"].clone()))
     };
-    assert_eq!(bulk(&writes), json!([400, 400, 201, 201]));
+    assert_eq!(bulk(&writes), json!([429, 429, 201, 201]));
 
     // What does not add to a mapping is not refused, and deleting makes room.
     client.put("/big-0/_mapping?timeout=60s", json!({"dynamic": "strict"})).ok();

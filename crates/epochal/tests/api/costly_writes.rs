@@ -13,7 +13,7 @@ fn applied_prefix(answer: &Value) -> usize {
     let applied = items(answer).take_while(|item| item.get("error").is_none()).count();
     assert_eq!(answer["errors"], true);
     for item in items(answer).skip(applied) {
-        assert_eq!(item["status"], 400);
+        assert_eq!((&item["status"], &item["error"]["type"]), (&json!(429), &json!("rejected_execution_exception")));
         assert!(item["error"]["reason"].as_str().unwrap().contains("send smaller bulks"), "{item}");
     }
     applied
@@ -73,7 +73,8 @@ fn in_a_cluster_that_is_full_of_indexes_only_the_writes_to_new_ones_fail() {
     };
     let tenants = Vec::from_iter((2..1500).map(|number| format!("tenant-{number}")));
     assert!(tenants.chunks(250).flat_map(write_to).all(|status| status == 201));
-    assert_eq!(write_to(&["last", "late", "shop", "last"].map(String::from)), [201, 400, 201, 201]);
+    assert_eq!(write_to(&["last", "late", "shop", "last"].map(String::from)), [201, 429, 201, 201]);
+    refused(client.put("/late/_doc/1", json!({})), 400, "illegal_argument_exception", "at most 1500 indexes");
     refused(client.put("/late", json!({})), 400, "illegal_argument_exception", "at most 1500 indexes");
     // But a restore brings back all that a cluster had.
     client.with_header("Epochal-Restoring", "true").put("/late", json!({})).ok();

@@ -18,6 +18,7 @@ mod listings;
 mod mappings;
 mod multiplying;
 mod nested;
+mod no_room;
 mod options;
 mod overload;
 mod paging;

@@ -39,9 +39,10 @@ fn a_request_whose_parts_could_never_fit_together_is_refused_whole() {
     never_fits(client.post("/shop/_mget?timeout=30s", json!({"ids": vec!["long"; 2000]})));
     never_fits(client.post(&format!("/{}/_mget?timeout=30s", "x".repeat(20_000)), json!({"ids": vec!["1"; 10_000]})));
 
-    never_fits(client.send("POST", "/shop/_bulk?timeout=30s", "{\"index\":{}}\n{}\n".repeat(400_000)));
+    let is_too_large = |reply| refused(reply, 413, "content_too_long_exception", "--memory");
+    is_too_large(client.send("POST", "/shop/_bulk?timeout=30s", "{\"index\":{}}\n{}\n".repeat(400_000)));
     let piped = format!("/shop/_bulk?timeout=30s&pipeline={}", "p".repeat(20_000));
-    never_fits(client.send("POST", &piped, "{\"index\":{}}\n{}\n".repeat(10_000)));
+    is_too_large(client.send("POST", &piped, "{\"index\":{}}\n{}\n".repeat(10_000)));
 
     // A document that adds a field is analyzed on the gateway, here once for each of 500 fields.
     let copies = Value::from_iter((0..500).map(|n| (format!("f{n}"), json!({"type": "text"}))));

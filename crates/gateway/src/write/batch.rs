@@ -259,23 +259,13 @@ impl BatchTask {
             let keep = request.key().map(|key| Keep { key: key.at(version).of_results(), id_seed: request.id_seed });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
-                let item = request.item(write, position);
+                let item = request.item(write, position, version);
                 let partition = partitions.partition_of(Slot::of(&item.id));
                 *counts.entry((item.index, partition)).or_default() += 1;
                 items.entry(partition).or_default().push(item);
             }
-            let portion = |items: &Vec<Item>| Portion {
-                items: items.len(),
-                bytes: items.iter().map(|item| item.action.bytes()).sum(),
-            };
-            let portions = Vec::from_iter(items.values().map(portion));
-            let memory = self.gateway.host.memory();
-            let grants = cost::grants(&portions, partitions.count.into(), memory);
+            let grants = request.grants(&items, partitions, version, self.gateway.host.memory());
             for ((partition, items), grant) in items.into_iter().zip(grants) {
-                let grant = match request.must_fit {
-                    true => Grant::for_any_write(memory),
-                    false => grant,
-                };
                 allowance += grant.allowance + if request.targets.is_amplified { grant.max_draw } else { 0 };
                 slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, grant, items });
                 if keep.is_some() {
@@ -478,13 +468,37 @@ impl Request {
         }
     }
 
+    /// What it may spend at each of the partitions that get these items of it.
+    fn grants(
+        &self,
+        items: &BTreeMap<PartitionId, Vec<Item>>,
+        partitions: Partitioning,
+        version: ClusterVersion,
+        memory: usize,
+    ) -> Vec<Grant> {
+        if self.must_fit {
+            let grant = |items: &Vec<Item>| (items[0].position == 0).then(|| Grant::for_any_write(memory));
+            return items.values().map(|items| grant(items).unwrap_or_default()).collect();
+        }
+        let bytes = |item: &Item| item.action.bytes();
+        let portion = |items: &Vec<Item>| Portion { items: items.len(), bytes: items.iter().map(bytes).sum() };
+        let portions = Vec::from_iter(items.values().map(portion));
+        let mut grants = Vec::from_iter(cost::grants(&portions, partitions.count.into(), memory));
+        let largest = items.values().map(|items| items.iter().map(bytes).max().unwrap_or(0));
+        let outliers = largest.zip(0..).filter(|&(bytes, place)| cost::is_outlier(bytes, portions[place]));
+        if let Some((_, place)) = outliers.max().filter(|_| version >= ClusterVersion::V8) {
+            grants[place] = grants[place].for_outlier();
+        }
+        grants
+    }
+
     fn key(&self) -> Option<IdempotencyKey> {
         self.keyed.as_ref().map(|keyed| keyed.key)
     }
 
-    fn item(&self, write: &Write, position: u32) -> Item {
+    fn item(&self, write: &Write, position: u32, version: ClusterVersion) -> Item {
         let (index, aliased, action) = match self.targets.refusals.get(&position) {
-            Some(error) => (RESULTS, None, Action::Refuse(error.clone())),
+            Some(error) => (RESULTS, None, Action::Refuse(error.clone().at(version))),
             None => {
                 let (target, aliased) = &self.targets.by_name[&write.index];
                 (target.index, aliased.clone(), write.action.clone())

@@ -7,6 +7,7 @@
 mod batch;
 mod claim;
 mod line;
+mod no_room;
 mod patched;
 pub mod patience;
 mod rehearsal;
@@ -82,7 +83,7 @@ pub(crate) struct Request {
     pub id_seed: u128,
     pub targets: Targets,
     pub keyed: Option<Keyed>,
-    /// It is a single write, which is granted enough for any document.
+    /// Its first write is granted enough for any document. Any others are refusals.
     pub must_fit: bool,
     pub deadline: Instant,
     pub claim: Arc<Claim>,
@@ -160,15 +161,20 @@ impl Gateway {
         was_decided: &mut bool,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let began = Instant::now();
-        let lone = (writes.len() == 1).then(|| writes.clone());
+        let first = writes.first().cloned();
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        let outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
+        let mut outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
         *was_decided = true;
-        // A write that came alone cannot be made smaller, and in a busy cluster the reserve may never do for it.
-        let Some(lone) = lone.filter(|_| outcomes.iter().any(is_over_budget)) else { return Ok(outcomes) };
+        no_room::withdraw_later_refusals(&mut outcomes);
+        // Its client would send the very same request again, and the reserve may never do for that.
+        let Some(again) = first.and_then(|first| no_room::second_try(first, &outcomes)) else {
+            return Ok(no_room::classify(outcomes, false));
+        };
         // The key has the failure for its result. A retry finds that again, and so comes to this other key too.
         let keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
-        self.attempt(account, lone, keyed, true, timeout.saturating_sub(began.elapsed())).await
+        let mut second = self.attempt(account, again, keyed, true, timeout.saturating_sub(began.elapsed())).await?;
+        second.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
+        Ok(no_room::classify(second, true))
     }
 
     /// Writes one document of a backup, which may be too costly for a new one in this cluster.
@@ -181,13 +187,13 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup));
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        self.attempt(account, vec![write], keyed, true, timeout).await
+        Ok(no_room::classify(self.attempt(account, vec![write], keyed, true, timeout).await?, true))
     }
 
     /// Reissues documents. Some may be put off, but not the first that is too costly to share a request.
     pub(crate) async fn reissue(&self, writes: Vec<Write>, timeout: Duration) -> Result<Vec<WriteOutcome>, Error> {
         let mut outcomes = self.write(writes.clone(), None, timeout).await?;
-        if let Some(costly) = outcomes.iter().position(is_over_budget) {
+        if let Some(costly) = outcomes.iter().position(had_no_room) {
             outcomes.extend(self.write(vec![writes[costly].clone()], None, timeout).await?);
         }
         Ok(outcomes)
@@ -375,8 +381,8 @@ async fn enter(window: &Arc<Semaphore>, permits: usize, time: Duration) -> Resul
     room.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
 }
 
-fn is_over_budget(outcome: &WriteOutcome) -> bool {
-    outcome.result.as_ref().is_err_and(|error| error.kind == ErrorKind::OverBudget)
+fn had_no_room(outcome: &WriteOutcome) -> bool {
+    outcome.result.as_ref().is_err_and(|error| error.kind == ErrorKind::NoRoom)
 }
 
 fn size(write: &Write) -> usize {

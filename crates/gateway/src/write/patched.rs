@@ -6,7 +6,7 @@
 
 use crate::Shared;
 use crate::watermark::View;
-use crate::write::targets::{FIELDS_FOR_A_SCAN, Targets, out_of_time};
+use crate::write::targets::{FIELDS_FOR_A_SCAN, Targets, blocked, out_of_time};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Intent, MappingRoom, Target};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
@@ -259,7 +259,8 @@ impl Findings<'_> {
             // Its partition says why.
             Ok(None) | Err(_) => return Ok(None),
         };
-        let outcome = discovery.read_with_leave(merged, &leave, |before, after| self.room.take(before, after));
+        let outcome =
+            discovery.read_with_leave(merged, &leave, |before, after| self.room.take(before, after).map_err(blocked));
         refusal.take().map_or(Ok(Some(outcome)), Err)
     }
 }

@@ -60,11 +60,11 @@ impl Targets {
             match (self.by_name.get(&write.index), error.kind) {
                 _ if matches!(write.action, Action::Refuse(_)) || self.lasting.contains(&position) => {}
                 (Some((target, _)), _) if is_for_a_limit(error) => _ = limits.insert(target.index),
-                (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::BadDocument) => {
+                (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::UnmappedForNow | ErrorKind::BadDocument) => {
                     _ = mappings.insert(target.index)
                 }
                 // The second is for a name beyond those that a request may have, which was not looked up.
-                (Some(_), _) | (None, ErrorKind::OverBudget) => {}
+                (Some(_), _) | (None, ErrorKind::NoRoom) => {}
                 (None, _) => _ = names.insert(write.index.as_str()),
             }
         }
@@ -75,7 +75,7 @@ impl Targets {
 
 /// Whether a document that reached its index was refused for too many fields or nested objects, or the like.
 fn is_for_a_limit(error: &Error) -> bool {
-    error.kind == ErrorKind::IllegalArgument
+    matches!(error.kind, ErrorKind::IllegalArgument | ErrorKind::Blocked)
         || (error.kind == ErrorKind::BadDocument && error.reason.contains(Schema::NESTED_OBJECTS_LIMIT))
 }
 
@@ -116,7 +116,9 @@ impl Shared {
                 needs = timeout_at(deadline, Box::pin(read)).await.map_err(|_| out_of_time())??;
             }
             if needs.is_empty() && is_settled {
-                return Ok(targets.with_grounds(writes, view.sealed));
+                let mut targets = targets.with_grounds(writes, view.sealed);
+                targets.keep_order(writes);
+                return Ok(targets);
             }
             while fresh && !needs.is_empty() {
                 let mut has_room = until_full(MAX_BYTES_IN_A_WAVE);
@@ -187,7 +189,7 @@ async fn survey(
         let name = write.index.as_str();
         if found.len() >= MAX_INDEXES && !found.contains_key(name) {
             let reason = format!("not applied: a request writes to at most {MAX_INDEXES} indexes; send smaller bulks");
-            refusals.insert(position, ErrorKind::OverBudget.because(reason));
+            refusals.insert(position, ErrorKind::NoRoom.because(reason));
             continue;
         }
         let lookup = found.entry(name).or_insert_with(|| {
@@ -219,11 +221,11 @@ async fn survey(
             (_, Err(error)) => match (error.kind, write.expect) {
                 (ErrorKind::IndexNotFound, Expect::Nothing) if missing.contains(name) => Ok(()),
                 (ErrorKind::IndexNotFound, Expect::Nothing) if uncreatable.contains_key(name) => {
-                    Err(uncreatable[name].clone())
+                    Err(why_uncreatable(catalog, version, name, uncreatable[name].clone()))
                 }
                 // The coordinator's refusal would come only after an epoch.
                 (ErrorKind::IndexNotFound, Expect::Nothing) => check_index_name(name)
-                    .and_then(|()| catalog.check_room_for_index(version, missing.len()))
+                    .and_then(|()| catalog.check_room_for_index(version, missing.len()).map_err(blocked))
                     .map(|()| _ = missing.insert(name)),
                 (ErrorKind::IndexNotFound, Expect::Alias) => Err(not_an_alias(name)),
                 (_, Expect::Same(_)) => Err(deleted(name)),
@@ -263,6 +265,21 @@ async fn survey(
     Ok((Targets { by_name, refusals, is_amplified, grounds: None, lasting }, needs))
 }
 
+/// The coordinator has refused to create an index. If the catalog has no room for it, that is no fault of the write.
+fn why_uncreatable(catalog: &Catalog, version: ClusterVersion, name: &str, refusal: Error) -> Error {
+    let fits = |template: &IndexTemplate| {
+        catalog.room().take(0, template.schema.weight()).is_ok() && catalog.has_room_for_aliases(template.aliases.len())
+    };
+    let has_room = catalog.check_room_for_index(version, 0).is_ok()
+        && IndexTemplate::choose(&catalog.templates, name).is_none_or(fits);
+    if has_room { refusal } else { blocked(refusal) }
+}
+
+/// For a limit that all indexes share. The write will fit once others have been deleted.
+pub(super) fn blocked(limit: Error) -> Error {
+    ErrorKind::Blocked.because(limit.reason)
+}
+
 /// Says yes to proposals until they have filled so many bytes, and so always to the first.
 fn until_full(max_bytes: usize) -> impl FnMut(&Intent) -> bool {
     let mut bytes = 0;
@@ -282,7 +299,8 @@ fn admit(
     room: &mut MappingRoom,
     leave: Leave,
 ) -> Result<(), Error> {
-    let mut read = |source: &[u8]| discovery.read_with_leave(source, leave, |before, after| room.take(before, after));
+    let mut take_room = |before, after| room.take(before, after).map_err(blocked);
+    let mut read = |source: &[u8]| discovery.read_with_leave(source, leave, &mut take_room);
     match &write.action {
         _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
         _ if matches!(write.expect, Expect::Same(id) if id != index.id) => Err(deleted(&write.index)),
@@ -291,7 +309,7 @@ fn admit(
         Action::Update(Update { patch, upsert: Some(upsert), .. }) if will_patch.is_some() => {
             let (stored, spare) = if will_patch == Some(true) { (patch, upsert) } else { (upsert, patch) };
             read(stored)?;
-            discovery.read_spare(spare, leave, |before, after| room.take(before, after))
+            discovery.read_spare(spare, leave, take_room)
         }
         Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| read(it)),
         Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),

@@ -36,7 +36,7 @@ struct Request {
 }
 
 /// Names a request to its epoch's [`Budget`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Payer(usize);
 
 impl Budget {
@@ -130,7 +130,8 @@ impl Budget {
             self.has_given_up = true;
         }
         self.requests[payer.0].grant = Grant::default();
-        ErrorKind::OverBudget.because("not applied: too much work for one epoch; send smaller bulks")
+        // These words are part of the results that replicas compare.
+        ErrorKind::NoRoom.because("not applied: too much work for one epoch; send smaller bulks")
     }
 
     pub(super) fn admit_reissue(&mut self, cost: u64) -> Result<(), Error> {

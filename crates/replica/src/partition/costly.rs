@@ -124,7 +124,8 @@ impl Suspects {
                     Editor::default().edit(suspect, &self.head, before, REHEARSAL_SEQ, &items, &mut budget).outcomes
                 };
                 let outcomes = replica.read_latest(index, rehearse)?;
-                if outcomes.iter().any(|it| it.as_ref().is_err_and(|error| error.kind == ErrorKind::OverBudget)) {
+                let no_room = ErrorKind::NoRoom.at(self.head.cluster_version.0);
+                if outcomes.iter().any(|it| it.as_ref().is_err_and(|error| error.kind == no_room)) {
                     return Ok(GREAT_EXCESS + 1);
                 }
             } else if slice_bytes < LARGE_SLICE_BYTES {

@@ -64,6 +64,8 @@ struct Edit<'a> {
     index: &'a Index,
     head: &'a EpochHead,
     written: HashMap<&'a str, Version<'a>>,
+    /// The documents that have to wait for a restore, by request. Its later writes to them fail alike, to keep their order.
+    held_back: HashMap<(Payer, &'a str), Error>,
     next_seq: Seq,
     budget: &'a mut Budget,
     group_rows: GroupRows,
@@ -105,6 +107,7 @@ impl Editor {
             index,
             head,
             written,
+            held_back: HashMap::new(),
             next_seq,
             budget,
             group_rows: GroupRows::new(index),
@@ -116,9 +119,9 @@ impl Editor {
         for items in items.chunks(LOOKUPS) {
             let rows = before.find_all(items.iter().map(|(item, _)| item.id.as_bytes()));
             outcomes.extend(items.iter().zip(rows).map(|(&(item, payer), row)| {
-                let outcome = edit.pay_for(item, payer, row, self);
+                let outcome = edit.apply_in_order(item, payer, row, self);
                 edit.tell_salvage(outcome.as_ref().map(|(written, _)| written.change), item, row, self);
-                outcome
+                outcome.map_err(|error| error.at(head.cluster_version.0))
             }));
         }
         self.blob.clear();
@@ -128,7 +131,27 @@ impl Editor {
 }
 
 impl<'a> Edit<'a> {
-    /// Makes a write if its request can afford it. `row` is what the store had for this id before the epoch.
+    /// Makes a write, unless an earlier one of its request and document is to be sent again. `row` is what the store had
+    /// for this id before the epoch.
+    fn apply_in_order(
+        &mut self,
+        item: &'a ItemRef<'a>,
+        payer: Payer,
+        row: Option<Row>,
+        buffers: &mut Editor,
+    ) -> Result<(Written, Option<Bytes>), Error> {
+        if let Some(error) = self.held_back.get(&(payer, item.id)) {
+            return Err(error.clone());
+        }
+        self.pay_for(item, payer, row, buffers).inspect_err(|error| {
+            // The budget itself refuses all that follows an item for which it had no room.
+            if error.kind != ErrorKind::NoRoom && error.kind.at(self.head.cluster_version.0).is_temporary() {
+                self.held_back.insert((payer, item.id), error.clone());
+            }
+        })
+    }
+
+    /// Makes a write if its request can afford it.
     fn pay_for(
         &mut self,
         item: &'a ItemRef<'a>,
@@ -155,7 +178,7 @@ impl<'a> Edit<'a> {
         let known_keywords = self.postings.distinct_keywords();
         self.surcharge = old_size.unwrap_or(0) / 2;
         let outcome = self.write(item, row, buffers, &meter, for_outgrown);
-        let is_unpaid = meter.is_over() || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::OverBudget);
+        let is_unpaid = meter.is_over() || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::NoRoom);
         let outcome = if is_unpaid { Err(self.budget.refuse(payer)) } else { outcome };
         if self.surcharge > 0 {
             // They are far larger than their sources suggest, and would be kept until the partition's next write.
@@ -408,7 +431,7 @@ impl Pricing<'_> {
     }
 
     fn granted(&self) -> Result<u64, Error> {
-        self.for_outgrown.ok_or_else(|| ErrorKind::OverBudget.because("an outgrown document has to come alone"))
+        self.for_outgrown.ok_or_else(|| ErrorKind::NoRoom.because("an outgrown document has to come alone"))
     }
 
     /// To tell what an edit adds to an outgrown document would double the work. So it is held only to what the cluster can

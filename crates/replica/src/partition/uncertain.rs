@@ -161,7 +161,7 @@ impl Uncertainty {
             Err(error) if fate == Fate::NotMade || error.kind == ErrorKind::Unavailable => {}
             Err(error) => {
                 // What a write costs depends on the old version, and what it may cost on the epoch's other writes.
-                let is_unpaid = error.kind == ErrorKind::OverBudget || is_too_costly(error);
+                let is_unpaid = error.kind == ErrorKind::NoRoom || is_too_costly(error);
                 let is_at_odds = matches!(error.kind, ErrorKind::VersionConflict | ErrorKind::DocumentMissing);
                 if fate == Fate::Made || is_unpaid || is_at_odds && self.is_doubtful(item) {
                     self.keep(epoch, item, last);

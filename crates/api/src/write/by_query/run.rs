@@ -327,7 +327,7 @@ impl Run<'_> {
                     {
                         unpaid.push((write, written));
                     }
-                    Err(Error { kind: ErrorKind::OverBudget, .. }) if count > 1 => unpaid.push((write, written)),
+                    Err(Error { kind: ErrorKind::NoRoom, .. }) if count > 1 => unpaid.push((write, written)),
                     _ => self.count(&index.0, outcome, &mut progress.counts),
                 }
             }

@@ -1,0 +1,83 @@
+//! What a gateway does about the sound items of a bulk that cannot be applied for now.
+//!
+//! Their client sends just those items again, in their order, until none is left. That is safe because the later items of
+//! a document are refused with the first. It ends because a request of which no item could be paid for gets a
+//! [second try](second_try), which is sure to decide one.
+
+use crate::write::targets::Targets;
+use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
+use std::collections::BTreeMap;
+
+impl Targets {
+    /// Refuses the writes that follow a temporary refusal of their document.
+    pub(super) fn keep_order(&mut self, writes: &[Write]) {
+        if !self.refusals.values().any(|error| error.kind.is_temporary()) {
+            return;
+        }
+        let mut held_back = BTreeMap::<_, Error>::new();
+        for (write, position) in writes.iter().zip(0..) {
+            let Some(id) = &write.id else { continue };
+            let index = self.by_name.get(&write.index).map(|(target, _)| target.index);
+            // A name beyond those that a request may have was not looked up, and may be an alias of any index.
+            let in_any_index = || held_back.get(&(None, id)).filter(|error| error.kind == ErrorKind::NoRoom);
+            if let Some(error) = held_back.get(&(index, id)).or_else(in_any_index) {
+                self.refusals.insert(position, error.clone());
+            } else if let Some(error) = self.refusals.get(&position).filter(|error| error.kind.is_temporary()) {
+                held_back.insert((index, id), error.clone());
+            }
+        }
+    }
+}
+
+/// Gives a failed item the error of an earlier one with its id that found no room. The gateway may have refused it in the
+/// belief that the earlier one would be applied.
+pub(super) fn withdraw_later_refusals(outcomes: &mut [WriteOutcome]) {
+    let mut held_back = BTreeMap::<&str, &Error>::new();
+    for WriteOutcome { id, result, .. } in outcomes {
+        let Err(error) = result else { continue };
+        if is_unpaid(error) {
+            held_back.insert(id, error);
+        } else if let Some(earlier) = held_back.get(id.as_str()) {
+            error.clone_from(earlier);
+        }
+    }
+}
+
+/// The writes of a request's second try, if it is due one: its first write, and refusals in place of the others.
+///
+/// This goes by the first try's results alone, so that every retry with a key does the same. A gateway of cluster version 7
+/// gives a second try only to a write that came alone, and there no result is [`ErrorKind::NoRoom`].
+pub(super) fn second_try(first: Write, outcomes: &[WriteOutcome]) -> Option<Vec<Write>> {
+    // The cluster sends such a reissue again by itself, which seldom needs the one turn that a second try waits for.
+    if outcomes.len() > 1 && first.action == Action::Reissue {
+        return None;
+    }
+    let is_due = |error: &Error| if outcomes.len() == 1 { is_unpaid(error) } else { error.kind == ErrorKind::NoRoom };
+    let refusal = |WriteOutcome { id, result, .. }: &WriteOutcome| {
+        let error = result.as_ref().err().filter(|error| is_due(error))?;
+        Some(Write { action: Action::Refuse(error.clone()), ..Write::reissue(&first.index, id.clone()) })
+    };
+    let mut writes = outcomes.iter().map(refusal).collect::<Option<Vec<_>>>()?;
+    *writes.first_mut()? = first;
+    Some(writes)
+}
+
+/// Tells the items that may be sent again from one that could never fit. The results of cluster version 7 do not.
+///
+/// `first_had_to_fit` says that the first write was granted all that any write may have.
+pub(super) fn classify(mut outcomes: Vec<WriteOutcome>, first_had_to_fit: bool) -> Vec<WriteOutcome> {
+    for (position, outcome) in outcomes.iter_mut().enumerate() {
+        match &mut outcome.result {
+            Err(error) if is_unpaid(error) && first_had_to_fit && position == 0 => {
+                *error = ErrorKind::OverBudget.because("this write is more work than any one may be; make it smaller");
+            }
+            Err(error) if is_unpaid(error) => error.kind = ErrorKind::NoRoom,
+            _ => {}
+        }
+    }
+    outcomes
+}
+
+fn is_unpaid(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::NoRoom | ErrorKind::OverBudget)
+}
