@@ -23,5 +23,9 @@ A tester of later fixes found that a patch whose document cannot be mapped got a
 and `half_an_emoji_behind_a_conflict_misses_a_field.py`). The gateway had let it pass, since it might meet a new document. Now only an item whose conditions hold for the document counts.
 `a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_conflict` failed without this, and the scripts hold.
 
-**That cures only conflicts.** It is still open where the partition refuses the earlier item, which may be a patch too, for another reason, such as a bad value, or where another client's write makes it conflict just then. To refuse the patch always would
-fail sound bulks that replace such a document and then patch it. The partition would have to be told which version to refuse it for, which was not built. `a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_bad_document` is expected to fail.
+**That cured only conflicts.** The partition may refuse the earlier item for a bad value too, or because another client has just written. No gateway can foresee that, and to refuse the patch always would
+fail sound bulks that replace such a document and then patch it.
+
+**So the gateway no longer guesses.** From cluster version 8, it sends its refusal along with the patch, with the `_seq_no` of the version that it read. The partition applies the refusal just if the patch meets that version.
+Any later version had its fields mapped as it was written. The other way was to have the partition look for unmapped fields in the merged document, which would parse it once more on every replica.
+`a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_bad_document` failed before. `a_patch_fails_just_if_it_meets_the_version_that_cannot_be_mapped` has nine sequences of earlier items.

@@ -82,5 +82,5 @@ pub use term::Term;
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
     Action, Application, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, KeyLife, Provenance,
-    Update, Write, WriteOutcome, Written,
+    Unmappable, Update, Write, WriteOutcome, Written,
 };

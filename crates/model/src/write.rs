@@ -71,6 +71,19 @@ pub struct Extras {
     pub show: bool,
     /// Set if the document has been accepted before, though perhaps by fewer groups or a narrower mapping.
     pub provenance: Since<7, Option<Provenance>>,
+    /// Set by the gateway for a patch.
+    pub unmappable: Since<8, Option<Unmappable>>,
+}
+
+/// A version that must not be patched so, because the merged document would have fields that cannot be mapped.
+///
+/// Only the partition knows whether the patch meets that version. Any later one had its fields mapped as it was written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unmappable {
+    /// The version's [`Document::seq`].
+    pub seq: Seq,
+    /// What the patch then fails with.
+    pub error: Error,
 }
 
 /// Where a document comes from that may be too costly for a new one.

@@ -327,10 +327,39 @@ fn a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_conflict() {
 }
 
 #[test]
-#[should_panic(expected = "it was taken without its fields")]
 fn a_patch_whose_document_cannot_be_mapped_fails_also_behind_a_bad_document() {
     let statuses = patch_of_a_mixed_list_behind(json!({"_id": "1"}), json!({"price": "ask"}));
     assert_eq!(statuses, [400, 400], "it was taken without its fields");
+}
+
+#[test]
+fn a_patch_fails_just_if_it_meets_the_version_that_cannot_be_mapped() {
+    let server = Server::start();
+    let client = server.client();
+    let write = |verb: &str, body: Value| vec![json!({verb: {"_id": "1"}}), body];
+    let patch = |doc: Value| write("update", json!({"doc": doc}));
+    let cases = [
+        (patch(json!({"size": 7, "price": "ask"})), vec![400, 400]),
+        (write("index", json!([7])), vec![400, 400]),
+        (write("create", json!({"size": 7})), vec![409, 400]),
+        (patch(json!({})), vec![200, 400]),
+        ([write("index", json!({"price": "ask"})), patch(json!({"price": 1}))].concat(), vec![400, 400, 400]),
+        (patch(json!({"size": 7})), vec![200, 200]),
+        (write("index", json!({"size": 7})), vec![200, 200]),
+        ([write("index", json!({"price": "ask"})), write("index", json!({"size": 7}))].concat(), vec![400, 200, 200]),
+        (vec![json!({"delete": {"_id": "1"}})], vec![200, 404]),
+    ];
+    for (index, (earlier, expected)) in cases.into_iter().enumerate() {
+        let mappings = json!({"dynamic": false, "properties": {"price": {"type": "long"}}});
+        client.put(&format!("/{index}"), json!({"mappings": mappings})).ok();
+        client.put(&format!("/{index}/_doc/1"), json!({"size": [1, "large"]})).ok();
+        client.put(&format!("/{index}/_mapping"), json!({"dynamic": true})).ok();
+        let answer = client.post_lines(&format!("/{index}/_bulk"), [earlier, patch(json!({"price": 2}))].concat()).ok();
+        let results = answer["items"].as_array().unwrap().iter().flat_map(|item| item.as_object().unwrap().values());
+        assert_eq!(Value::from_iter(results.map(|result| result["status"].clone())), json!(expected), "{answer}");
+        let count = |query: &str| client.get(&format!("/{index}/_count?q={query}")).ok()["count"].take();
+        assert_eq!([count("price:2"), count("size:7")], [u64::from(expected.ends_with(&[200])); 2], "{answer}");
+    }
 }
 
 /// The statuses of a bulk that indexes a document, and then patches it.

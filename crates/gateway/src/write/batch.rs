@@ -510,6 +510,10 @@ impl Request {
             action => action,
         };
         let id = write.id.clone().unwrap_or_else(|| ids::make_up(self.id_seed, position));
-        Item { position, index, id, action, if_seq: write.if_seq, extras: write.extras.clone(), aliased }
+        let mut extras = write.extras.clone();
+        if let Some(unmappable) = self.targets.unmappable.get(&position) {
+            extras.get_or_insert_default().unmappable = Since(Some(unmappable.clone()));
+        }
+        Item { position, index, id, action, if_seq: write.if_seq, extras, aliased }
     }
 }

@@ -11,7 +11,8 @@ use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Intent, MappingRoom, Target};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{
-    Account, Action, Document, Epoch, Error, ExternalVersion, IndexId, ReplicaSet, Slot, SourceFilter, Update, Write,
+    Account, Action, Document, Epoch, Error, ExternalVersion, IndexId, ReplicaSet, Slot, SourceFilter, Unmappable,
+    Update, Write,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_replica::Hedge;
@@ -86,7 +87,7 @@ impl Shared {
         &self,
         Patched { targets, mut documents, replacements }: Patched<'_>,
         view: &View,
-        refusals: &mut BTreeMap<u32, Error>,
+        Targets { refusals, unmappable, .. }: &mut Targets,
         account: &Account,
         deadline: Deadline,
     ) -> Result<Vec<Intent>, Error> {
@@ -133,6 +134,10 @@ impl Shared {
                     match in_proportion_to(work, || findings.read(index, &document, patch.update))? {
                         // Its partition may yet refuse it, and then the next patch meets this version too.
                         Some(Ok(())) => may_be_edited = true,
+                        Some(Err(error)) if version >= ClusterVersion::V8 => {
+                            unmappable.insert(patch.position, Unmappable { seq: document.seq, error });
+                        }
+                        // Before version 8 a partition cannot be told, so the earlier write is expected to succeed.
                         Some(Err(_)) if may_be_edited || may_meet_another => {}
                         Some(Err(error)) => _ = refusals.insert(patch.position, error),
                         None => {}

@@ -12,8 +12,8 @@ use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
 use epochal_model::{
-    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Update, Write,
-    check_index_name,
+    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Unmappable, Update,
+    Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -42,6 +42,8 @@ pub(crate) struct Targets {
     pub by_name: BTreeMap<String, (Target, Option<String>)>,
     /// The writes that go nowhere, by position.
     pub refusals: BTreeMap<u32, Error>,
+    /// The patches that fail if they meet the version that was read, by position.
+    pub unmappable: BTreeMap<u32, Unmappable>,
     /// Whether their mappings make them [far costlier](super::rehearsal) than their size suggests.
     pub is_amplified: bool,
     /// What the coordinator must check of the refusals.
@@ -55,7 +57,8 @@ impl Targets {
     fn with_grounds(mut self, writes: &[Write], sealed: Epoch) -> Targets {
         let mut names = BTreeSet::new();
         let (mut mappings, mut limits) = (BTreeSet::new(), BTreeSet::new());
-        for (&position, error) in &self.refusals {
+        let conditional = self.unmappable.iter().map(|(position, unmappable)| (position, &unmappable.error));
+        for (&position, error) in self.refusals.iter().chain(conditional) {
             let write = &writes[position as usize];
             match (self.by_name.get(&write.index), error.kind) {
                 _ if matches!(write.action, Action::Refuse(_)) || self.lasting.contains(&position) => {}
@@ -112,7 +115,7 @@ impl Shared {
             let patched = if needs.is_empty() { Patched::among(writes, &targets, &view) } else { Patched::default() };
             let is_settled = fresh || targets.refusals.is_empty() && patched.is_empty();
             if fresh && !patched.is_empty() {
-                let read = self.survey_patched(patched, &view, &mut targets.refusals, account, Deadline::at(deadline));
+                let read = self.survey_patched(patched, &view, &mut targets, account, Deadline::at(deadline));
                 needs = timeout_at(deadline, Box::pin(read)).await.map_err(|_| out_of_time())??;
             }
             if needs.is_empty() && is_settled {
@@ -262,7 +265,7 @@ async fn survey(
         by_name.insert(target.name.clone(), (target, aliased));
     }
     let is_amplified = needs.is_empty() && is_amplified(writes, &amplifying, scratch);
-    Ok((Targets { by_name, refusals, is_amplified, grounds: None, lasting }, needs))
+    Ok((Targets { by_name, refusals, is_amplified, lasting, ..Targets::default() }, needs))
 }
 
 /// The coordinator has refused to create an index. If the catalog has no room for it, that is no fault of the write.

@@ -19,7 +19,7 @@ use epochal_model::cost::{
 };
 use epochal_model::{
     Action, Change, Epoch, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema,
-    Seq, Update, Written,
+    Seq, Unmappable, Update, Written,
 };
 use epochal_source::{Analysis, Discovery, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
@@ -225,6 +225,11 @@ impl<'a> Edit<'a> {
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
         let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
+        if let Some(Unmappable { seq, error }) = extras.and_then(|extras| extras.unmappable.0.as_ref())
+            && live.is_some_and(|(old, _)| old.stamp.seq == *seq)
+        {
+            return Err(error.clone());
+        }
         let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
             Some(source) => {
                 meter.charge(prices::SHOWN_BYTE * source.len()).map(|()| Some(Bytes::copy_from_slice(source)))
