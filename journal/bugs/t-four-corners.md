@@ -9,7 +9,7 @@
 | An alias with `must_exist` could be removed twice in one request | Removals go by the aliases at the start. | That one also needs it to be there still. | `an_alias_that_must_exist_cannot_be_removed_twice` |
 | CSV took `9007199254740993.5` for a whole number | It was read as a double. | Its decimals are looked at too. | `a_fraction_that_is_sent_as_a_string_is_not_cut_off_either` |
 
-Each test failed without its fix.
+Each test failed without its fix. [A later fix](e47-actions-on-aliases.md) covers the other spellings of `must_exist`.
 
 **What it cost.** Fields that exist or are restored keep their `copy_to`, but `PUT /index` under an older template with one gets the 400. A `copy_to` is not checked again if its target's object is mapped as nested later.
 

@@ -3,7 +3,7 @@
 use crate::read::HOUSEKEEPING_TIMEOUT;
 use crate::write::patience::{Patience, too_late};
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{
     Bookmark, Catalog, Decision, Intent, KeyUse, Limits, Outcome, Proposal, Target, Unanswered, Verdict,
 };
@@ -139,7 +139,10 @@ impl Gateway {
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        self.change(Intent::ChangeAliases(changes), key, timeout).await
+        let due = self.due(key, timeout);
+        let is_upgraded = self.0.is_at(ClusterVersion::V8, due.by).await?;
+        let changes = if is_upgraded { changes } else { AliasChange::for_version_7(changes)? };
+        self.0.decide_once(Intent::ChangeAliases(changes), Limits::Enforced, &due).await.map(drop)
     }
 
     /// Deletes an index, and closes its points in time.
@@ -306,6 +309,14 @@ impl Gateway {
 }
 
 impl Shared {
+    /// Whether the cluster has reached a version. A fresh watermark brings any newer roster.
+    pub(crate) async fn is_at(&self, version: ClusterVersion, deadline: Instant) -> Result<bool, Error> {
+        if self.coordinator.roster().cluster_version < version {
+            timeout_at(deadline, self.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        }
+        Ok(self.coordinator.roster().cluster_version >= version)
+    }
+
     /// Pins a fresh epoch for a backup, or for one slow read of this gateway.
     pub(crate) async fn open_own_pin(&self, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
         self.open_pin(Intent::OpenPin { index: None, keep_alive, token: self.host.random() }, by).await

@@ -85,11 +85,54 @@ pub enum AliasChange {
     DeleteIndex(String),
     /// Like `Remove`, but each of the indexes must have had one. From cluster version 7 on.
     RemoveExisting(String, String),
+    /// Like `RemoveExisting` for each pair of patterns, but they may overlap. From cluster version 8 on.
+    RemoveAllExisting(Vec<String>, Vec<String>),
+    /// Takes from indexes the alias of exactly this name, if they have it by then. From cluster version 8 on.
+    RemoveIfPresent(String, String),
 }
 
 impl AliasChange {
     /// In one request. The coordinator makes them all in one step.
     pub const MAX_AT_ONCE: usize = 1000;
+
+    /// For how many some changes count, against [`AliasChange::MAX_AT_ONCE`].
+    pub fn count(changes: &[AliasChange]) -> usize {
+        changes.iter().map(|change| change.removals().count().max(1)).sum()
+    }
+
+    /// The patterns of indexes, each with a pattern of the aliases that it takes from them.
+    pub fn removals(&self) -> impl Iterator<Item = (&String, &String)> {
+        let (indexes, aliases): (&[String], &[String]) = match self {
+            AliasChange::Add(..) | AliasChange::DeleteIndex(_) => (&[], &[]),
+            AliasChange::Remove(indexes, aliases)
+            | AliasChange::RemoveExisting(indexes, aliases)
+            | AliasChange::RemoveIfPresent(indexes, aliases) => {
+                (std::slice::from_ref(indexes), std::slice::from_ref(aliases))
+            }
+            AliasChange::RemoveAllExisting(indexes, aliases) => (indexes, aliases),
+        };
+        indexes.iter().flat_map(move |indexes| aliases.iter().map(move |aliases| (indexes, aliases)))
+    }
+
+    /// The nearest to some changes that cluster version 7 has.
+    pub fn for_version_7(changes: Vec<AliasChange>) -> Result<Vec<AliasChange>, Error> {
+        let mut older = Vec::new();
+        for change in changes {
+            match change {
+                AliasChange::RemoveAllExisting(..) => older.extend(
+                    change
+                        .removals()
+                        .map(|(indexes, aliases)| AliasChange::RemoveExisting(indexes.clone(), aliases.clone())),
+                ),
+                AliasChange::RemoveIfPresent(..) => {
+                    let reason = "[must_exist] cannot be false until the upgrade to cluster version 8 is finished";
+                    return Err(ErrorKind::IllegalArgument.because(reason));
+                }
+                change => older.push(change),
+            }
+        }
+        Ok(older)
+    }
 }
 
 /// Holds the name of a new index to OpenSearch's rules.

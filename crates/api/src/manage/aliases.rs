@@ -117,12 +117,14 @@ fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
     let (verb, action) = Object::new("actions", action)?.only()?;
     let mut action = Object::new("alias action", action)?;
     let indexes = take_names(&mut action, "index", "indices")?;
+    indexes::refuse_exclusions(indexes.iter().map(String::as_str))?;
     if verb == "remove_index" {
+        indexes.iter().try_for_each(|name| indexes::single(name).map(drop))?;
         changes.extend(indexes.into_iter().map(AliasChange::DeleteIndex));
         return action.finish();
     }
     let names = take_names(&mut action, "alias", "aliases")?;
-    check_count(changes.len() + indexes.len() * names.len())?;
+    check_count(AliasChange::count(changes) + indexes.len() * names.len())?;
     let spelt_out = |name: &String| if name == "_all" { "*".to_owned() } else { name.clone() };
     let pairs = indexes.iter().flat_map(|index| names.iter().map(move |name| (spelt_out(index), name)));
     match verb.as_str() {
@@ -133,12 +135,22 @@ fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
         }
         "remove" => {
             indexes::refuse_exclusions(names.iter().map(String::as_str))?;
-            let remove = match action.read("must_exist", json::flag)? {
-                None => AliasChange::Remove,
-                Some(true) => AliasChange::RemoveExisting,
-                Some(false) => return Err(Failure::malformed("[remove] does not support [must_exist] set to false")),
-            };
-            changes.extend(pairs.map(|(index, name)| remove(index, spelt_out(name))));
+            match action.read("must_exist", json::flag)? {
+                None => changes.extend(pairs.map(|(index, name)| AliasChange::Remove(index, spelt_out(name)))),
+                // Here OpenSearch takes `_all` for the name of an alias.
+                Some(true) => {
+                    changes.push(AliasChange::RemoveAllExisting(indexes.iter().map(spelt_out).collect(), names))
+                }
+                // OpenSearch acknowledges this, and removes nothing.
+                Some(false) if names.iter().any(|name| spelt_out(name).contains('*')) => {
+                    return Err(Failure::illegal(
+                        "a pattern of aliases is not supported with [must_exist] set to false",
+                    ));
+                }
+                Some(false) => {
+                    changes.extend(pairs.map(|(index, name)| AliasChange::RemoveIfPresent(index, name.clone())))
+                }
+            }
         }
         _ => return Err(Failure::malformed(format!("[actions] does not support [{verb}]"))),
     }
@@ -147,6 +159,9 @@ fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
 
 fn take_names(action: &mut Object, singular: &str, plural: &str) -> Result<Vec<String>> {
     let names = json::strings(singular, action.take(plural).map_or_else(|| action.require(singular), Ok)?)?;
+    if names.is_empty() || names.iter().any(String::is_empty) {
+        return Err(Failure::malformed(format!("[{singular}] and [{plural}] cannot be empty")));
+    }
     check_lengths(names.iter().map(String::as_str))?;
     Ok(names)
 }
@@ -168,7 +183,7 @@ fn check_count(changes: usize) -> Result<()> {
 async fn submit(mut request: Request<'_>, changes: Vec<AliasChange>) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
-    check_count(changes.len())?;
+    check_count(AliasChange::count(&changes))?;
     if changes.is_empty() {
         return Err(Failure::invalid("no action specified"));
     }

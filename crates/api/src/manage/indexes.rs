@@ -9,7 +9,7 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{Read, Reader, Remapped};
-use epochal_model::{Alias, ErrorKind, IdempotencyKey, Index, Schema, check_index_name};
+use epochal_model::{Alias, Error, ErrorKind, IdempotencyKey, Index, Schema, check_index_name};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
 
@@ -91,6 +91,16 @@ pub async fn refuse_unless_applied(request: &Request<'_>, key: Option<Idempotenc
     let own = failure.clone().into_error();
     let outcome = request.gateway.refuse(own.clone(), key, request.deadline.left()).await;
     outcome.map_err(|error| if error == own { failure } else { error.into() })
+}
+
+/// Says which part of an expression was not found, if one was not. The refusal that is kept for a retry has lost that.
+pub fn name_missing_index(failure: Failure, expression: &str) -> Failure {
+    let error = failure.clone().into_error();
+    let parts = patterns(expression).flat_map(|part| [part, part.trim_start_matches('-')]);
+    match parts.chain([expression]).find(|name| Error::no_such_index(name) == error) {
+        Some(name) => failure.about(name),
+        None => failure,
+    }
 }
 
 /// Adds fields to a mapping, or changes what becomes of unknown ones.

@@ -226,13 +226,17 @@ pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Resul
         Ok(MappingChange { analyzers: Some(analyzers), ..change.of(schema) })
     };
     let time = request.deadline.left();
-    match chosen {
-        Ok(ids) if analysis.is_empty() => request.gateway.change_settings(ids, change, terms, time).await?,
-        Ok(ids) => {
-            request.gateway.remap_all(Remapped::Among(BTreeSet::from_iter(ids)), with_analysis, terms, time).await?
+    let changed = match chosen {
+        Ok(ids) if analysis.is_empty() => {
+            request.gateway.change_settings(ids, change, terms, time).await.map_err(Failure::from)
         }
-        Err(failure) => indexes::refuse_unless_applied(&request, terms.key, failure).await?,
-    }
+        Ok(ids) => {
+            let among = Remapped::Among(BTreeSet::from_iter(ids));
+            request.gateway.remap_all(among, with_analysis, terms, time).await.map_err(Failure::from)
+        }
+        Err(failure) => indexes::refuse_unless_applied(&request, terms.key, failure).await,
+    };
+    changed.map_err(|failure| indexes::name_missing_index(failure, expression.unwrap_or("*")))?;
     Ok(Reply::ok(&json!({"acknowledged": true})))
 }
 

@@ -38,6 +38,24 @@ impl Link {
     }
 }
 
+/// How far one request's changes of aliases have come.
+struct Progress<'a> {
+    epoch: Epoch,
+    version: ClusterVersion,
+    /// For each link, whether it is the latest of an alias that its index had at the start.
+    is_old: Vec<bool>,
+    hashes: Hashes,
+    /// The indexes that it deletes, with their names. They go last, since its patterns still find them.
+    doomed: BTreeMap<IndexId, &'a str>,
+}
+
+impl Progress<'_> {
+    /// As in OpenSearch, a request may not change the aliases of an index that it deletes.
+    fn refuse_doomed<'a>(&self, mut changed: impl Iterator<Item = &'a IndexId>) -> Result<(), Error> {
+        changed.find_map(|id| self.doomed.get(id)).map_or(Ok(()), |name| Err(Error::no_such_index(name)))
+    }
+}
+
 /// A hash of each link's name, in their order. Long names that are nearly alike are slow to tell apart by their bytes.
 struct Hashes(Vec<u64>);
 
@@ -272,13 +290,13 @@ impl Catalog {
             }
         };
         let of_indexes = |pattern: &str| cost(pattern, all_indexes, all_indexes.0);
+        let of_removal = |(indexes, aliases): (&String, &String)| {
+            let tried = if indexes.contains('*') { all_aliases.0 } else { most_of_one_index };
+            of_indexes(indexes) + cost(aliases, all_aliases, tried)
+        };
         let of_change = |change: &AliasChange| match change {
             AliasChange::Add(indexes, _) => of_indexes(indexes),
-            AliasChange::Remove(indexes, aliases) | AliasChange::RemoveExisting(indexes, aliases) => {
-                let tried = if indexes.contains('*') { all_aliases.0 } else { most_of_one_index };
-                of_indexes(indexes) + cost(aliases, all_aliases, tried)
-            }
-            AliasChange::DeleteIndex(_) => 0,
+            _ => change.removals().map(of_removal).sum(),
         };
         changes.iter().map(of_change).sum()
     }
@@ -290,41 +308,31 @@ impl Catalog {
         epoch: Epoch,
         version: ClusterVersion,
     ) -> Result<(), Error> {
-        // Before version 7, a removal went by what the changes before it had left, and had to find something there.
-        let goes_by_the_start = version >= ClusterVersion::V7;
-        if goes_by_the_start {
+        if version >= ClusterVersion::V7 {
             self.check_alias_patterns(&changes)?;
         }
-        // For each link, whether its index had an alias of its name at the start.
-        let mut is_old = Vec::from_iter(self.links.iter().map(|link| link.removed.is_none()));
-        let mut hashes = Hashes::of(&self.links);
+        let is_old = Vec::from_iter(self.links.iter().map(|link| link.removed.is_none()));
+        let mut progress =
+            Progress { epoch, version, is_old, hashes: Hashes::of(&self.links), doomed: BTreeMap::new() };
         let mut idle = Vec::new();
         changes.sort_by_key(|change| !matches!(change, AliasChange::DeleteIndex(_)));
         for change in &changes {
             match change {
                 AliasChange::Add(indexes, alias) => {
-                    self.add_alias(indexes, alias, epoch, &mut is_old, &mut hashes)?;
+                    self.add_alias(indexes, alias, &mut progress)?;
                     self.check_number_of_aliases(alias, version)?;
                 }
-                AliasChange::Remove(indexes, aliases) | AliasChange::RemoveExisting(indexes, aliases) => {
-                    let ids = self.ids_fitting(indexes)?;
-                    let pattern = Pattern::new(aliases);
-                    let must_exist = matches!(change, AliasChange::RemoveExisting(..));
-                    let found = self.unlink(epoch, &ids, hashes.candidates(aliases), |place, link| {
-                        let counts = match goes_by_the_start {
-                            true => is_old[place] && !link.alias.is_hidden_from(aliases),
-                            false => link.removed.is_none(),
-                        };
-                        counts && !(must_exist && link.removed.is_some()) && pattern.fits(&link.alias.name)
-                    });
-                    if must_exist && found.contains(&false) || !goes_by_the_start && !found.contains(&true) {
-                        return Err(missing(aliases));
-                    }
-                    idle.extend((!found.contains(&true)).then_some(aliases));
+                AliasChange::DeleteIndex(name) if version >= ClusterVersion::V8 => {
+                    progress.doomed.insert(self.index_itself(name)?, name);
                 }
-                AliasChange::DeleteIndex(name) => self.delete_index(name, epoch)?,
+                AliasChange::DeleteIndex(name) => self.delete_index(self.index_itself(name)?, epoch),
+                removal => {
+                    let has_acted = self.remove_aliases(removal, &progress)?;
+                    idle.extend(removal.removals().next().filter(|_| !has_acted).map(|(_, aliases)| aliases));
+                }
             }
         }
+        progress.doomed.into_keys().for_each(|id| self.delete_index(id, epoch));
         if let Some(aliases) = idle.first().filter(|_| idle.len() == changes.len()) {
             return Err(missing(aliases));
         }
@@ -339,24 +347,55 @@ impl Catalog {
         }
     }
 
-    fn add_alias(
-        &mut self,
-        indexes: &str,
-        alias: &Alias,
-        epoch: Epoch,
-        is_old: &mut Vec<bool>,
-        hashes: &mut Hashes,
-    ) -> Result<(), Error> {
+    /// Tells whether the change had anything to do.
+    fn remove_aliases(&mut self, change: &AliasChange, progress: &Progress) -> Result<bool, Error> {
+        let &Progress { epoch, version, ref is_old, ref hashes, .. } = progress;
+        let must_exist = matches!(change, AliasChange::RemoveExisting(..) | AliasChange::RemoveAllExisting(..));
+        let may_be_missing = matches!(change, AliasChange::RemoveIfPresent(..));
+        // Before version 7, every removal went by what the changes before it had left, and had to find something there.
+        let goes_by_the_start = version >= ClusterVersion::V7 && !may_be_missing;
+        let were_gone = must_exist.then(|| Vec::from_iter(self.links.iter().map(|link| link.removed.is_some())));
+        let mut has_acted = false;
+        for (indexes, aliases) in change.removals() {
+            let ids = self.ids_fitting(indexes, version)?;
+            let pattern = Pattern::new(aliases);
+            let mut is_one_gone = false;
+            let mut found = self.unlink(epoch, &ids, hashes.candidates(aliases), |place, link| {
+                let counts = match goes_by_the_start {
+                    true => is_old[place] && !link.alias.is_hidden_from(aliases),
+                    false => link.removed.is_none(),
+                };
+                let fits = counts && pattern.fits(&link.alias.name);
+                let is_gone = fits && were_gone.as_ref().is_some_and(|were_gone| were_gone[place]);
+                is_one_gone |= is_gone;
+                fits && !is_gone
+            });
+            let lacks_one = found.contains(&false) || is_one_gone && version >= ClusterVersion::V8;
+            if must_exist && lacks_one || version < ClusterVersion::V7 && !found.contains(&true) {
+                return Err(missing(aliases));
+            }
+            if may_be_missing {
+                found.fill(true);
+            }
+            progress.refuse_doomed(ids.iter().zip(&found).filter(|(_, found)| **found).map(|(id, _)| id))?;
+            has_acted |= found.contains(&true);
+        }
+        Ok(has_acted)
+    }
+
+    fn add_alias(&mut self, indexes: &str, alias: &Alias, progress: &mut Progress) -> Result<(), Error> {
         let name = &alias.name;
         check_alias_name(name)?;
-        if self.current().any(|index| index.name == *name) {
+        if self.current().any(|index| index.name == *name && !progress.doomed.contains_key(&index.id)) {
             return Err(ErrorKind::BadAliasName.because(format!("Invalid alias name [{name}], an index has that name")));
         }
-        let ids = self.ids_fitting(indexes)?;
+        let ids = self.ids_fitting(indexes, progress.version)?;
+        progress.refuse_doomed(ids.iter())?;
+        let &mut Progress { epoch, ref mut is_old, ref mut hashes, .. } = progress;
         let mut had_it = BTreeSet::new();
         self.unlink(epoch, &ids, hashes.candidates(name), |place, link| {
             let is_namesake = link.alias.name == *name;
-            had_it.extend((is_namesake && is_old[place]).then_some(link.index));
+            had_it.extend((is_namesake && std::mem::take(&mut is_old[place])).then_some(link.index));
             is_namesake
         });
         is_old.extend(ids.iter().map(|id| had_it.contains(id)));
@@ -376,20 +415,25 @@ impl Catalog {
         Ok(())
     }
 
-    fn delete_index(&mut self, name: &str, epoch: Epoch) -> Result<(), Error> {
+    fn index_itself(&self, name: &str) -> Result<IndexId, Error> {
         if self.is_alias(name) {
             return Err(ErrorKind::IllegalArgument.because(format!("[{name}] is an alias; name the index itself")));
         }
-        let id = self.index_at(name, LATEST)?.id;
+        Ok(self.index_at(name, LATEST)?.id)
+    }
+
+    fn delete_index(&mut self, id: IndexId, epoch: Epoch) {
         self.entries.iter_mut().filter(|entry| entry.index.id == id).for_each(|entry| entry.deleted = Some(epoch));
         self.unlink(epoch, &[id], 0..self.links.len(), |_, _| true);
-        Ok(())
     }
 
     /// At least one. They ascend, as entries do.
-    fn ids_fitting(&self, pattern: &str) -> Result<Vec<IndexId>, Error> {
+    fn ids_fitting(&self, pattern: &str, version: ClusterVersion) -> Result<Vec<IndexId>, Error> {
         let prepared = Pattern::new(pattern);
         let ids = Vec::from_iter(self.current().filter(|index| prepared.fits(&index.name)).map(|index| index.id));
+        if ids.is_empty() && version >= ClusterVersion::V8 {
+            self.index_itself(pattern)?;
+        }
         if ids.is_empty() { Err(Error::no_such_index(pattern)) } else { Ok(ids) }
     }
 

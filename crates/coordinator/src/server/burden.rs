@@ -110,7 +110,7 @@ impl Tally<'_> {
         let of_comparing = |changes| catalog.comparison_cost(changes) / NANOS_OF_WORK_IN_A_BYTE;
         let of_mapping = |weight| if weight > OWN_WEIGHT { weight + WEIGHT_OF_WEIGHING } else { weight };
         let of_aliases = |changes: &[AliasChange]| {
-            of_comparing(changes.len()) + catalog.search_cost(changes) / NANOS_OF_WORK_IN_A_BYTE
+            of_comparing(AliasChange::count(changes)) + catalog.search_cost(changes) / NANOS_OF_WORK_IN_A_BYTE
         };
         let of_remapping = |target: &Target, change: &epochal_model::MappingChange| {
             let added = change.fields.len() + change.objects.len();

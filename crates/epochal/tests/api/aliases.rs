@@ -119,3 +119,75 @@ fn a_list_of_aliases_is_found_only_if_each_of_them_is() {
         assert_eq!(client.get(&format!("/_alias/{names}")).status, 200, "{names}");
     }
 }
+
+/// The answers are those of OpenSearch 3.9.
+#[test]
+fn each_action_finds_its_indexes_and_aliases_as_they_were_before_the_request() {
+    let server = Server::start();
+    let client = server.client();
+    let list = |names: &str| Value::from_iter(names.split_whitespace());
+    let add = |index: &str, alias: &str| json!({"add": {"index": index, "alias": alias}});
+    let remove = |indexes, aliases| json!({"remove": {"indices": list(indexes), "aliases": list(aliases)}});
+    let with_must_exist = |must_exist: bool, indexes, aliases| {
+        let mut action = remove(indexes, aliases);
+        action["remove"]["must_exist"] = must_exist.into();
+        action
+    };
+    let insist = |indexes, aliases| with_must_exist(true, indexes, aliases);
+    let if_present = |indexes, aliases| with_must_exist(false, indexes, aliases);
+    let delete = |indexes| json!({"remove_index": {"indices": list(indexes)}});
+    let unchanged = "a a/later a/live b b/live";
+    for (actions, expected) in [
+        (vec![remove("a", "live"), insist("a", "l*")], Err(404)),
+        (vec![insist("a", "live none")], Err(404)),
+        (vec![insist("a", "_all")], Err(404)),
+        (vec![insist("a", "live l*")], Ok("a b b/live")),
+        (vec![insist("a a*", "live live")], Ok("a a/later b b/live")),
+        (vec![remove("a", "live"), add("a", "live"), insist("a", "l*")], Ok("a b b/live")),
+        (vec![if_present("a", "none")], Ok(unchanged)),
+        (vec![if_present("*", "later")], Ok("a a/live b b/live")),
+        (vec![add("a", "new"), if_present("a", "new")], Ok(unchanged)),
+        (vec![remove("a", "none"), delete("a")], Ok("b b/live")),
+        (vec![remove("*", "later"), delete("b")], Ok("a a/live")),
+        (vec![delete("a a"), add("b", "a")], Ok("b b/a b/live")),
+        (vec![delete("a"), remove("a", "live")], Err(404)),
+        (vec![remove("*", "live"), delete("a")], Err(404)),
+        (vec![if_present("a", "none"), delete("a")], Err(404)),
+        (vec![add("*", "new"), delete("a")], Err(404)),
+        (vec![add("later", "new")], Err(400)),
+        (vec![remove("a", ""), add("a", "new")], Err(400)),
+    ] {
+        client.delete("/b");
+        client.delete("/a");
+        client.put("/a", json!({"aliases": {"live": {}, "later": {}}})).ok();
+        client.put("/b", json!({"aliases": {"live": {}}})).ok();
+        let status = client.post("/_aliases", json!({"actions": actions})).status;
+        let mut names = Vec::new();
+        for (index, listed) in client.get("/_alias").ok().as_object().unwrap() {
+            names.push(index.clone());
+            names.extend(listed["aliases"].as_object().unwrap().keys().map(|alias| format!("{index}/{alias}")));
+        }
+        names.sort();
+        let expected = expected.map_or_else(|status| (status, unchanged), |names| (200, names));
+        assert_eq!((status, names.join(" ").as_str()), expected, "{actions:?}");
+    }
+    refused(
+        client.post("/_aliases", json!({"actions": [if_present("a", "l*")]})),
+        400,
+        "illegal_argument_exception",
+        "pattern",
+    );
+}
+
+#[test]
+fn must_exist_may_be_false_once_the_upgrade_to_version_8_is_finished() {
+    let mut server = Server::start_at(epochal_compat::ClusterVersion::V7);
+    server.client().put("/a", json!({"aliases": {"live": {}, "later": {}}})).ok();
+    let remove = |server: &Server, must_exist: bool| {
+        let action = json!({"remove": {"index": "a", "aliases": ["live", "later"], "must_exist": must_exist}});
+        server.client().post("/_aliases", json!({"actions": [action]})).status
+    };
+    assert_eq!([false, true, true].map(|must_exist| remove(&server, must_exist)), [400, 200, 404]);
+    server.upgrade();
+    assert_eq!([false, true].map(|must_exist| remove(&server, must_exist)), [200, 404]);
+}

@@ -98,3 +98,16 @@ fn the_settings_of_several_indexes_change_together_or_not_at_all() {
         assert_eq!(client.get("/_settings").text.matches("max_result_window").count(), 2);
     }
 }
+
+#[test]
+fn the_retry_of_a_change_of_settings_names_the_index_that_was_missing() {
+    let (_server, client) = shop();
+    let keyed = client.with_header("Idempotency-Key", "once");
+    let change = || keyed.put("/shop,late/_settings", json!({"max_result_window": 50})).expect(404);
+    let first = change();
+    assert_eq!(first["error"]["index"], "late");
+    client.put("/late", json!({})).ok();
+    assert_eq!(change(), first);
+    client.delete("/shop").ok();
+    assert_eq!(change(), first);
+}
