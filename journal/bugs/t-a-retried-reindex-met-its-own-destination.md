@@ -4,14 +4,13 @@
 
 **The cause.** A retry that finds no batch applied starts over at a new epoch, where the pattern fits the empty destination. The refusal was then kept under the key.
 
-**The fix.** A keyed request passes over a destination among its sources if that was made after the key's first use, and has no document at the epoch that is read. Nothing can be copied onto itself then.
+**The first fix** passed over a destination among the sources if that was made after the key's first use, and was empty. `the_retry_of_a_copy_is_not_refused_for_the_destination_that_it_has_made` failed without it.
+It did not help if the query needs a mapping, as `nested` and the geo queries do (`testing/reproducers/retried_reindex_queries_its_own_destination.py`): the scroll compiled the query for the empty destination too.
 
-**The test.** `the_retry_of_a_copy_is_not_refused_for_the_destination_that_it_has_made` failed without the fix. The script holds.
-
-**What it cost.** One search, where the request was refused before. If another client has written to the new index by the time of the retry, the 400 stays.
+**The second fix** replaces it. A keyed request leaves such a destination out when its first page chooses the sources, and the bookmark keeps that choice for every later step and copy.
+That also covers a template which gives the destination the source's alias. The bookmark already had the list, so no format changed, and the search for emptiness is gone.
+To record the sources before making the destination would have done too, at the price of another write to the coordinator. The test is `the_retry_of_a_copy_does_not_search_the_destination_that_it_has_made`.
 
 ## What is still open
 
-A tester of the fix found that it does not help if the query needs a mapping, as `nested` and the geo queries do (`testing/reproducers/retried_reindex_queries_its_own_destination.py`, which is expected to fail).
-The scroll compiles the query for every index of the pattern, the empty destination among them, before that can be passed over. So the retry gets a 400 for an unmapped field. Nothing is lost.
-The cure is to leave the destination out of the scroll itself, in every later step and every copy of the request alike. That has not been tried. A destination outside the pattern avoids it, and so does `ignore_unmapped`.
+Nothing in this build. During an upgrade, a retry that reaches a gateway of `b2e1ba4` can still get the 400, which loses nothing.

@@ -62,6 +62,8 @@ pub struct SearchBody {
     pub within: Option<NestedId>,
     /// Whether its matches are to be written, so that a lenient query may leave out none.
     pub chooses_writes: bool,
+    /// A list or a pattern leaves out the index of this name, if that was made after this epoch.
+    pub leaves_out: Option<(String, epochal_model::Epoch)>,
     /// See [`query::Parts::respelled`]. A deletion of `1.10` must not take `1.1`, though a search for it finds that.
     pub respelled: Arc<BTreeSet<u64>>,
     from: usize,
@@ -189,6 +191,7 @@ impl SearchBody {
             selection: Selection::default(),
             scrolls_after: None,
             chooses_writes: false,
+            leaves_out: None,
             respelled: Arc::default(),
             hides_sort_scores: false,
             target,

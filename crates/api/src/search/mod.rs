@@ -244,9 +244,13 @@ pub enum Target {
 impl SearchBody {
     fn indexes(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
         match &self.target {
-            Target::Index(name) => {
-                reader.index(name).map(|index| vec![index]).or_else(|_| self.selection.select(reader, name))
-            }
+            Target::Index(name) => reader.index(name).map(|index| vec![index]).or_else(|_| {
+                let mut indexes = self.selection.select(reader, name)?;
+                if let Some((left_out, after)) = &self.leaves_out {
+                    indexes.retain(|index| !(index.name == *left_out && reader.is_newer(index.id, *after)));
+                }
+                Ok(indexes)
+            }),
             Target::Pit(_) => Ok(vec![
                 reader.pinned_index().ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?,
             ]),

@@ -16,7 +16,7 @@ use epochal_dsl::json;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{Pin, PinUse, Read, ReadOptions, Reader};
-use epochal_model::{Account, Epoch, Error, ErrorKind, Index, Query, Search, SortBy, SortKey, Total, Value, WallTime};
+use epochal_model::{Account, Epoch, Error, ErrorKind, Index, Total, Value, WallTime};
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -223,28 +223,9 @@ impl Scroll {
         request.read(options, |reader| async move { own_fault(body.indexes(&reader)) }).await?.value
     }
 
-    /// Whether an index was made after an epoch, and has no document at the scroll's.
-    pub async fn is_new_and_empty(&self, request: &Request<'_>, index: &Index, epoch: Epoch) -> Result<bool> {
-        let options = ReadOptions { min_epoch: None, pin: Some(self.pit), timeout: request.deadline.left() };
-        let sort = vec![SortKey::new(SortBy::Seq, true)];
-        let any = &Search {
-            query: Query::All,
-            sort,
-            after: None,
-            from: 0,
-            size: 1,
-            count_up_to: 0,
-            aggregations: Vec::new(),
-        };
-        let look = |reader: Reader| async move {
-            Ok(reader.is_newer(index.id, epoch) && reader.search(index, any).await?.hits.is_empty())
-        };
-        Ok(request.read(options, look).await?.value)
-    }
-
-    /// Goes back to the first page.
+    /// Goes back to the first hit of the index that it is in. It keeps the indexes that the first page chose.
     pub fn rewind(&mut self) {
-        self.cursor = Cursor::default();
+        self.cursor.after = None;
     }
 
     pub fn pin(&self) -> Pin {

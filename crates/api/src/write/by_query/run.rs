@@ -10,7 +10,7 @@
 use super::{Destination, Job, Task};
 use crate::reply::Reply;
 use crate::request::Request;
-use crate::search::Scroll;
+use crate::search::{Scroll, SearchBody};
 use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
@@ -173,8 +173,13 @@ impl Run<'_> {
     async fn begin(&mut self) -> Result<Stage> {
         self.close_own_pin().await;
         let search = &self.job.search;
+        let mut first = search.with_size(1);
+        if let (Task::Copy(destination), Some(_)) = (&self.job.task, self.key) {
+            // An earlier copy of this request may have made it, with a name or an alias that fits the source.
+            first.leaves_out = Some((destination.index.clone(), self.bookmark.began));
+        }
         let (mut scroll, has_work) = loop {
-            let (account, first) = (self.request.account.part(), search.with_size(1));
+            let account = self.request.account.part();
             let Some(begun) = Scroll::begin(self.request, &account, &first, KEEP_ALIVE).await? else {
                 return Ok(self.end(Counts::default()));
             };
@@ -189,7 +194,7 @@ impl Run<'_> {
         scroll.rewind();
         let destination = match &self.job.task {
             Task::Copy(destination) => {
-                match holding(self.request, scroll.pin(), self.find(destination, &scroll, has_work)).await? {
+                match holding(self.request, scroll.pin(), self.find(destination, &scroll, &first, has_work)).await? {
                     None => return Ok(self.end(Counts::default())),
                     found => found,
                 }
@@ -209,9 +214,10 @@ impl Run<'_> {
         &self,
         destination: &Destination,
         scroll: &Scroll,
+        search: &SearchBody,
         has_work: bool,
     ) -> Result<Option<(String, IndexId)>> {
-        let Run { job: Job { search, .. }, request, .. } = *self;
+        let Run { request, .. } = *self;
         let key = self.key.map(|key| self.bookmark.bind(key, key));
         let look_up = |expect| request.gateway.destination(&destination.index, expect, key, request.deadline.left());
         let found = match look_up(if destination.needs_alias { Expect::Alias } else { Expect::Index }).await {
@@ -224,10 +230,7 @@ impl Run<'_> {
             found => found,
         };
         let (name, id) = found.map_err(|error| Failure::from(error).about(&destination.index))?;
-        // An earlier copy of this request may have made it, under a name that fits the source's pattern.
-        if let Some(source) = scroll.indexes(request, search).await?.iter().find(|source| source.id == id)
-            && !(key.is_some() && scroll.is_new_and_empty(request, source, self.bookmark.began).await?)
-        {
+        if scroll.indexes(request, search).await?.iter().any(|source| source.id == id) {
             return Err(Failure::invalid(&format!("reindex cannot write into an index its reading from [{name}]")));
         }
         Ok(Some((name, id)))
