@@ -57,7 +57,12 @@ pub enum Expect {
     /// An alias.
     Alias,
     /// The very index that it was when the write was decided on, and none that has been given the name since.
-    Same(IndexId),
+    Same {
+        /// That index.
+        index: IndexId,
+        /// The one that the document was read from, which is another if it is being copied.
+        origin: IndexId,
+    },
 }
 
 /// The rarer parts of a [`Write`].

@@ -10,9 +10,9 @@ use crate::templates::Templates;
 use crate::{Analysis, date, excerpt};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
-use epochal_model::{Error, ErrorKind, Extent, Field, MappingChange, Schema, UnknownFields};
+use epochal_model::{Error, ErrorKind, Extent, Field, FieldKind, MappingChange, Schema, UnknownFields};
 use serde_json::{Value as Json, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// So many keys or values are read between two requests for leave.
 const ITEMS_AT_A_STRETCH: u32 = 1024;
@@ -34,6 +34,8 @@ pub struct Discovery<'a> {
     lacks_rules: bool,
     /// See [`Discovery::barred`].
     is_barred: bool,
+    /// See [`Discovery::copying`].
+    original: Option<&'a Schema>,
     /// Made for the first document that needs more than a glance.
     grown: Option<Schema>,
     /// Of `grown`.
@@ -55,6 +57,7 @@ impl<'a> Discovery<'a> {
             has_precedents: false,
             lacks_rules: false,
             is_barred: false,
+            original: None,
             grown: None,
             weight: 0,
             path: String::new(),
@@ -76,6 +79,12 @@ impl<'a> Discovery<'a> {
     /// Tells whether a restore has yet to give the index's fields their multi-fields. Then any source is refused.
     pub fn barred(self, is_barred: bool) -> Discovery<'a> {
         Discovery { is_barred, ..self }
+    }
+
+    /// Gives the mapping of the index that the sources are copied from. A field that holds fractions there is not given a
+    /// type for whole numbers here, whichever document happens to come first.
+    pub fn copying(self, original: Option<&'a Schema>) -> Discovery<'a> {
+        Discovery { original, ..self }
     }
 
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
@@ -127,6 +136,12 @@ impl<'a> Discovery<'a> {
         let (whole, fractional) = Default::default();
         let mut growth = Growth { schema, templates: &templates, yielder, whole, fractional };
         let mut outcome = growth.members("", &mut start.clone());
+        for path in &growth.whole {
+            let kind = self.original.and_then(|original| original.find(path)).map(|(_, field)| field.kind);
+            if let Some(kind @ (FieldKind::Float | FieldKind::Double)) = kind {
+                growth.fractional.entry(path.clone()).or_insert(kind);
+            }
+        }
         // As a `long`, a field would lose the fractions of its very first document, and of every later one.
         if outcome.is_ok() && !growth.fractional.is_empty() {
             growth.schema.truncate(before);
@@ -283,8 +298,8 @@ struct Growth<'a> {
     yielder: Yielder<'a>,
     /// The new fields whose first value is a whole number, and whose type would hold no other.
     whole: BTreeSet<String>,
-    /// Those of them that have a fraction further on.
-    fractional: BTreeSet<String>,
+    /// Those of them that have a fraction further on, with the kind that is to hold it.
+    fractional: BTreeMap<String, FieldKind>,
 }
 
 impl Growth<'_> {
@@ -317,13 +332,13 @@ impl Growth<'_> {
         self.yielder.tick()?;
         if !self.may_map(path) {
             if cursor.shape() == Shape::Scalar && self.whole.contains(path) && has_fraction(cursor.clone().scalar()?) {
-                self.fractional.insert(path.into());
+                self.fractional.insert(path.into(), FieldKind::Float);
             }
             return Ok(());
         }
         check_path(&self.schema.fields, path)?;
         let detected = match cursor.shape() {
-            Shape::Scalar if self.fractional.contains(path) => Some(Detected::fraction()),
+            Shape::Scalar if self.fractional.contains_key(path) => Some(Detected::fraction(self.fractional[path])),
             Shape::Scalar => detect(cursor.clone().scalar()?),
             _ => Some(Detected::object()),
         };
@@ -331,7 +346,8 @@ impl Growth<'_> {
         if !self.map_parents(path)? {
             return Ok(());
         }
-        let may_be_fractional = detected.name == "long" && self.choose(path, Detected::fraction()).is_some();
+        let may_be_fractional =
+            detected.name == "long" && self.choose(path, Detected::fraction(FieldKind::Float)).is_some();
         let Some(definition) = self.choose(path, detected).filter(|_| self.may_map(path)) else { return Ok(()) };
         self.whole.extend((may_be_fractional && is_integer(&definition)).then(|| path.to_owned()));
         self.add(path, definition)
@@ -403,8 +419,11 @@ struct Detected {
 }
 
 impl Detected {
-    fn fraction() -> Detected {
-        Detected { name: "double", definition: json!({"type": "float"}) }
+    fn fraction(kind: FieldKind) -> Detected {
+        Detected {
+            name: "double",
+            definition: json!({"type": if kind == FieldKind::Double { "double" } else { "float" }}),
+        }
     }
 
     fn object() -> Detected {
@@ -419,7 +438,9 @@ fn detect(value: Scalar) -> Option<Detected> {
     let (name, definition) = match value {
         Scalar::Null => return None,
         Scalar::Boolean(_) => ("boolean", json!({"type": "boolean"})),
-        Scalar::Number(digits) if digits.contains(['.', 'e', 'E']) => return Some(Detected::fraction()),
+        Scalar::Number(digits) if digits.contains(['.', 'e', 'E']) => {
+            return Some(Detected::fraction(FieldKind::Float));
+        }
         Scalar::Number(_) => ("long", json!({"type": "long"})),
         Scalar::String(text) if is_date(&text.decode()) => ("date", json!({"type": "date"})),
         Scalar::String(text) if date::parse_in(SLASHED_DATES, &text.decode(), date::Round::Down).is_some() => {

@@ -74,6 +74,58 @@ fn the_retry_of_a_copy_is_not_refused_for_the_destination_that_it_has_made() {
 }
 
 #[test]
+fn the_retry_of_a_copy_does_not_search_the_destination_that_it_has_made() {
+    let (_server, client) = shop();
+    let properties = json!({"parts": {"type": "nested"}, "place": {"type": "geo_point"}});
+    let query = json!({"bool": {"filter": [
+        {"nested": {"path": "parts", "query": {"term": {"parts.n": 1}}}},
+        {"geo_distance": {"distance": "1km", "place": [0, 0]}},
+    ]}});
+    // Some of these end after the index is made, and before the first batch.
+    for millis in 2..60 {
+        let (name, destination) = (format!("logs{millis}"), format!("logs{millis}-all"));
+        let mut source = format!("{name}-*");
+        client.put(&format!("/{name}-x"), json!({"mappings": {"properties": properties}, "aliases": {&name: {}}})).ok();
+        client.put(&format!("/{name}-x/_doc/1"), json!({"state": "old", "parts": [{"n": 1}], "place": [0, 0]})).ok();
+        if millis % 2 == 0 {
+            client.put("/_template/joining", json!({"index_patterns": [destination], "aliases": {&name: {}}})).ok();
+            source = name.clone();
+        }
+        let request = json!({"source": {"index": source, "query": query}, "dest": {"index": destination}});
+        let keyed = client.with_header("Idempotency-Key", &name);
+        keyed.post(&format!("/_reindex?timeout={millis}ms"), request.clone());
+        assert_eq!(keyed.post("/_reindex?timeout=30s", request).ok()["created"], 1);
+        assert_eq!(count_in(&client, &destination, "old"), 1);
+    }
+}
+
+#[test]
+fn a_copy_keeps_the_fractions_of_a_field_whichever_document_comes_first() {
+    let (_server, client) = shop();
+    let properties = json!({"exact": {"type": "double"}, "cents": {"type": "scaled_float", "scaling_factor": 100}});
+    client.put("/prices", json!({"mappings": {"properties": properties}})).ok();
+    let document = |n: Value| json!({"offer": {"price": n}, "exact": n, "cents": n, "rounded": n, "stock": 1});
+    // The document that chose the types is no longer the oldest.
+    for (id, number) in [(1, json!(1.5)), (2, json!(10)), (1, json!(2.5))] {
+        client.put(&format!("/prices/_doc/{id}"), document(number)).ok();
+    }
+    let templates = json!([{"whole": {"match": "rounded", "mapping": {"type": "long"}}}]);
+    client.put("/copy", json!({"mappings": {"dynamic_templates": templates}})).ok();
+    client.post("/_reindex", json!({"source": {"index": "prices", "size": 1}, "dest": {"index": "copy"}})).ok();
+    for (field, kind, sum) in [
+        ("offer.price", "float", 12.5),
+        ("exact", "double", 12.5),
+        ("cents", "double", 12.5),
+        ("rounded", "long", 12.0),
+        ("stock", "long", 2.0),
+    ] {
+        let kinds = client.get(&format!("/copy/_field_caps?fields={field}")).ok()["fields"][field].take();
+        let answer = client.post("/copy/_search", json!({"aggs": {"sum": {"sum": {"field": field}}}})).ok();
+        assert_eq!((&kinds[kind]["type"], &answer["aggregations"]["sum"]["value"]), (&json!(kind), &json!(sum)));
+    }
+}
+
+#[test]
 fn a_copy_keeps_its_destination_when_that_alias_is_switched_to_the_source() {
     let (_server, client) = shop();
     load(&client, "shop", 150, "old");

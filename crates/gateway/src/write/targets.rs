@@ -199,6 +199,7 @@ async fn survey(
             let (target, index) = catalog.target(name)?;
             let has_precedents = catalog.may_add_what_it_ignored(&target);
             let discovery = Discovery::at(version, &index.schema).with_precedents(has_precedents);
+            let discovery = discovery.copying(original_mapping(catalog, write));
             let lacks_rules = catalog.lacks_its_rules(&target);
             let discovery =
                 discovery.without_rules(lacks_rules).barred(lacks_rules && catalog.bars_documents(index.id));
@@ -231,7 +232,7 @@ async fn survey(
                     .and_then(|()| catalog.check_room_for_index(version, missing.len()).map_err(blocked))
                     .map(|()| _ = missing.insert(name)),
                 (ErrorKind::IndexNotFound, Expect::Alias) => Err(not_an_alias(name)),
-                (_, Expect::Same(_)) => Err(deleted(name)),
+                (_, Expect::Same { .. }) => Err(deleted(name)),
                 _ => Err(error.clone()),
             },
         };
@@ -266,6 +267,12 @@ async fn survey(
     }
     let is_amplified = needs.is_empty() && is_amplified(writes, &amplifying, scratch);
     Ok((Targets { by_name, refusals, is_amplified, lasting, ..Targets::default() }, needs))
+}
+
+/// The mapping of the index that a write copies its document from, if it does.
+fn original_mapping<'a>(catalog: &'a Catalog, write: &Write) -> Option<&'a Schema> {
+    let Expect::Same { origin, .. } = write.expect else { return None };
+    catalog.current().find(|index| index.id == origin).map(|index| &index.schema)
 }
 
 /// The coordinator has refused to create an index. If the catalog has no room for it, that is no fault of the write.
@@ -306,7 +313,7 @@ fn admit(
     let mut read = |source: &[u8]| discovery.read_with_leave(source, leave, &mut take_room);
     match &write.action {
         _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
-        _ if matches!(write.expect, Expect::Same(id) if id != index.id) => Err(deleted(&write.index)),
+        _ if matches!(write.expect, Expect::Same { index: id, .. } if id != index.id) => Err(deleted(&write.index)),
         Action::Index(source) | Action::Create(source) => read(source),
         // Only its partition knows for sure which of the two will be stored, so both are mapped.
         Action::Update(Update { patch, upsert: Some(upsert), .. }) if will_patch.is_some() => {

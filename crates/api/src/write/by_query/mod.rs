@@ -157,7 +157,13 @@ impl Task {
         if let Task::Update(assignments) = self { assignments.bytes() } else { 0 }
     }
 
-    fn write(&self, (name, index): &(String, IndexId), document: Document, meter: Meter) -> Result<Write> {
+    fn write(
+        &self,
+        (name, index): &(String, IndexId),
+        origin: IndexId,
+        document: Document,
+        meter: Meter,
+    ) -> Result<Write> {
         let Document { id, version, seq, routing, source, .. } = document;
         let mut extras = Extras { routing, ..Extras::default() };
         let (action, if_seq) = match self {
@@ -174,6 +180,7 @@ impl Task {
             }
         };
         let extras = (extras != Extras::default()).then(|| Box::new(extras));
-        Ok(Write { index: name.clone(), expect: Expect::Same(*index), id: Some(id), action, if_seq, extras })
+        let expect = Expect::Same { index: *index, origin };
+        Ok(Write { index: name.clone(), expect, id: Some(id), action, if_seq, extras })
     }
 }

@@ -289,7 +289,7 @@ impl Run<'_> {
         let bytes = account.charged() + job.task.added_bytes() * page.documents.len();
         let writes = page.documents.into_iter().map(|document| {
             let written = document.epoch;
-            Ok((job.task.write(&index, document, meter)?, written))
+            Ok((job.task.write(&index, page.indexes[0].id, document, meter)?, written))
         });
         let mut left = in_proportion_to(bytes, || writes.collect::<Result<VecDeque<_>>>())?;
         // Others' writes wait while a batch is applied. It is the page that shrinks, so that copies cut the same batches.
