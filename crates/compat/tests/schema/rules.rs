@@ -29,14 +29,23 @@ fn parts(item: &str) -> (&str, Vec<&str>) {
 fn only_adds(old: &str, new: &str, released: ClusterVersion) -> bool {
     let (name, old_members) = parts(old);
     let (_, mut new_members) = parts(new);
+    let is_released = |field: &&str| added_in(field).is_none_or(|version| version <= released);
     if name.contains(" enum ") {
-        new_members.truncate(old_members.len());
-    } else if name.split(' ').next() == Some(JSON_CRATE) {
+        let is_kept = |(old, new): (&&str, &&str)| variant_parts(old).eq(variant_parts(new).filter(is_released));
+        return new_members.len() >= old_members.len() && old_members.iter().zip(&new_members).all(is_kept);
+    }
+    if name.split(' ').next() == Some(JSON_CRATE) {
         new_members.retain(|field| old_members.contains(field) || !field.contains("#[serde(default"));
     } else {
-        new_members.retain(|field| added_in(field).is_none_or(|version| version <= released));
+        new_members.retain(is_released);
     }
     new_members == old_members
+}
+
+/// A variant's name, and then its fields.
+fn variant_parts(variant: &str) -> impl Iterator<Item = &str> {
+    let (name, fields) = variant.strip_suffix(')').and_then(|open| open.split_once('(')).unwrap_or((variant, ""));
+    std::iter::once(name).chain(fields.split(", "))
 }
 
 /// The version of a field that is a `Since`.
@@ -63,6 +72,7 @@ fn only_additions_in_a_new_version_pass() {
     let additions = [
         ("to: u32", "step: Since<6, u8>, to: u32"),
         ("bool)", "bool), Back(u16)"),
+        ("bool)", "bool, Since<6, (u8, u8)>)"),
         ("-> Change,", "-> Change, 2 => Tell -> (),"),
     ];
     for (from, to) in additions {
@@ -70,6 +80,9 @@ fn only_additions_in_a_new_version_pass() {
     }
     let breaks = [
         ("bool)", "u64)"),
+        ("bool)", "bool, u8)"),
+        ("bool)", "bool, Since<5, u8>)"),
+        (", Space(u16, bool)", ""),
         ("to: u32", "to: u32, step: u8"),
         ("to: u32", "to: u32, step: Since<5, u8>"),
         ("from: u32, to: u32", "to: u32, from: u32"),
