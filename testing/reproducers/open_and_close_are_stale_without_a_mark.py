@@ -20,6 +20,9 @@ def body(c):
     time.sleep(1)
     for name in ("b1", "c1"):
         c.signal(name, signal.SIGSTOP)
+    # A process's threads stop one by one, and until they have, the answer may be a fresh one.
+    threads = [f"/proc/{c.pid(name)}/task/{task}/stat" for name in ("b1", "c1") for task in os.listdir(f"/proc/{c.pid(name)}/task")]
+    assert until(lambda: all(open(thread).read().rpartition(")")[2].split()[0] == "T" for thread in threads if os.path.exists(thread)), 2)
     assert ask("GET", "_mapping") == (200, "true"), "the control failed"
     unmarked = [endpoint for endpoint in ("_open", "_close") if ask("POST", endpoint) == (200, None)]
     return unmarked and f"no mark on {', '.join(unmarked)}"
