@@ -10,6 +10,7 @@ mod cluster;
 mod demo;
 mod import;
 mod memory;
+mod migrate;
 mod node;
 mod nodes;
 mod own_index;
@@ -60,6 +61,8 @@ enum Command {
     Restore(backup::restore::Options),
     /// After two disks of a set are lost: accept the loss, and make a backup of what stopped nodes still hold
     Salvage(backup::salvage::Options),
+    /// Make a new directory from that of a stopped node or cluster which is too old for this build
+    Migrate(migrate::Options),
 }
 
 fn main() -> ExitCode {
@@ -95,5 +98,6 @@ fn run(command: Command) -> Result<()> {
         Command::Backup(options) => backup::run(&options),
         Command::Restore(options) => backup::restore::run(&options),
         Command::Salvage(options) => backup::salvage::run(&options),
+        Command::Migrate(options) => migrate::run(&options),
     }
 }

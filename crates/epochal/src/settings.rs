@@ -11,6 +11,9 @@ use std::path::{Path, PathBuf};
 
 /// Many readers of JSON round numbers beyond 2^53, and this leaves as many epochs again.
 const MAX_ORIGIN: u64 = 1 << 52;
+/// The node of `epochal serve`.
+pub const STANDALONE_NAME: &str = "standalone";
+pub const STANDALONE_ZONE: &str = "a";
 
 /// Everything that a node needs, complete and consistent.
 pub struct Settled {
@@ -234,7 +237,8 @@ impl Standalone {
     pub fn settle(self) -> Settled {
         let address = format!("127.0.0.1:{}", self.port + 1);
         let roles = Roles { gateway: true, coordinator: true, documents: true, terms: true };
-        let member = Member { name: "standalone".into(), zone: "a".into(), roles, address: address.clone() };
+        let member =
+            Member { name: STANDALONE_NAME.into(), zone: STANDALONE_ZONE.into(), roles, address: address.clone() };
         // With no peers there is no other cluster to be mistaken for, so an empty directory may always found one.
         let config = epochal_node::Config {
             member,

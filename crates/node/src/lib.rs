@@ -354,9 +354,18 @@ pub async fn cluster_of(host: &Host) -> io::Result<Option<u64>> {
 
 /// The same, without disturbing a node that may be running there. `None` if it cannot be read.
 pub fn cluster_in(data_dir: &Path) -> Option<u64> {
+    identity_in(data_dir).map(|identity| identity.cluster)
+}
+
+/// The name of the node that a data directory of any version belongs to. `None` if it cannot be read.
+pub fn node_in(data_dir: &Path) -> Option<String> {
+    identity_in(data_dir).map(|identity| identity.name)
+}
+
+fn identity_in(data_dir: &Path) -> Option<Identity> {
     IDENTITY_FILES.iter().find_map(|file| {
         let bytes = std::fs::read(data_dir.join(file)).ok()?;
-        epochal_platform::decode_saved::<Identity>(&bytes).ok().map(|identity| identity.cluster)
+        epochal_platform::decode_saved(&bytes).ok()
     })
 }
 

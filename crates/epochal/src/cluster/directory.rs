@@ -25,7 +25,7 @@ const MANIFEST: &str = "cluster.json";
 const ELSEWHERE: &str = "elsewhere.json";
 const FOUNDING: &str = "founding";
 /// It is the file system's own, and only root may enter it.
-const LOST_AND_FOUND: &str = "lost+found";
+pub const LOST_AND_FOUND: &str = "lost+found";
 
 #[derive(Clone)]
 pub struct Directory(PathBuf);
@@ -77,12 +77,7 @@ impl Directory {
 
     /// Writes the files of a new cluster.
     pub fn lay_out(&self, plan: &Plan, sets: Sets, security: &Security, lock: &Lock) -> Result<()> {
-        // A node's own directory, such as that of `epochal serve`, has an identity.
-        let has_data = ["data", "identity"].iter().any(|name| self.0.join(name).exists());
-        ensure!(!has_data, "{} has data but no {MANIFEST}; use a new directory", self.0.display());
-        for folder in ["config", "logs", "run"] {
-            fs::create_dir_all(self.0.join(folder))?;
-        }
+        self.make_folders()?;
         let coordinators = plan.nodes.iter().filter(|node| node.roles.contains(&Role::Coordinator));
         let seeds: Vec<String> = coordinators.map(|node| node.listen.clone()).collect();
         let mut entries = Vec::new();
@@ -119,6 +114,21 @@ impl Directory {
         }
         write_synced(&self.0.join(FOUNDING), &toml::to_string(&sets)?)?;
         self.write_manifest(&entries, lock)
+    }
+
+    /// Writes the files of a cluster of these nodes, which the caller founds.
+    pub fn lay_out_nodes<'a>(&self, nodes: impl Iterator<Item = &'a Settings>, lock: &Lock) -> Result<()> {
+        self.make_folders()?;
+        let entries = nodes.map(|settings| self.enter(settings, lock)).collect::<Result<Vec<_>>>()?;
+        File::open(self.0.join("config"))?.sync_all()?;
+        self.write_manifest(&entries, lock)
+    }
+
+    fn make_folders(&self) -> Result<()> {
+        // A node's own directory, such as that of `epochal serve`, has an identity.
+        let has_data = ["data", "identity"].iter().any(|name| self.0.join(name).exists());
+        ensure!(!has_data, "{} has data but no {MANIFEST}; use a new directory", self.0.display());
+        Ok(["config", "logs", "run"].iter().try_for_each(|folder| fs::create_dir_all(self.0.join(folder)))?)
     }
 
     /// Writes a new node's settings, and gives its entry for the manifest.

@@ -10,8 +10,10 @@ mod process;
 mod start;
 
 pub use command::{Command, run};
+pub use directory::LOST_AND_FOUND;
 pub use plan::Shape;
 pub use process::Process;
+pub use start::{SERVE_TIMEOUT, tail_of_log};
 
 use crate::client::Client;
 use crate::security::Security;
@@ -22,17 +24,21 @@ use epochal_node::cluster_in;
 use plan::Plan;
 use rustix::process::Signal;
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// How long a process that was just told to stop may go on looking alive, or holding its ports.
 const MOMENT: Duration = Duration::from_secs(1);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Whether `cluster up` has made a directory.
+pub fn is_in(path: &Path) -> Result<bool> {
+    Ok(Directory::new(path)?.holds_cluster())
+}
+
 /// A node that took a cluster's directory for its own would find it empty, as if all were lost.
 pub fn ensure_none_in(path: &Path) -> Result<()> {
-    let is_cluster = Directory::new(path)?.holds_cluster();
-    ensure!(!is_cluster, "{} holds a whole cluster, which `epochal cluster up` starts", path.display());
+    ensure!(!is_in(path)?, "{} holds a whole cluster, which `epochal cluster up` starts", path.display());
     Ok(())
 }
 
@@ -87,6 +93,28 @@ impl Cluster {
             path.display()
         );
         Ok(cluster)
+    }
+
+    /// Makes the directory of a cluster of these nodes. The caller founds it and fills their [data](Self::data).
+    pub fn create_stopped<'a>(path: &Path, nodes: impl Iterator<Item = &'a Settings>) -> Result<Cluster> {
+        let dir = Directory::new(path)?;
+        dir.lay_out_nodes(nodes, &dir.lock()?)?;
+        Cluster::open(path)
+    }
+
+    /// The names and settings of this machine's nodes.
+    pub fn settings(&self) -> Result<Vec<(String, Settings)>> {
+        self.nodes.iter().map(|node| Ok((node.name.clone(), Settings::read(&self.dir.config(&node.name))?))).collect()
+    }
+
+    /// A node's data directory, unless its settings name another.
+    pub fn data(&self, name: &str) -> PathBuf {
+        self.dir.data(name)
+    }
+
+    /// Whether no other machine has a share of it.
+    pub fn is_all_here(&self) -> bool {
+        self.elsewhere.is_empty()
     }
 
     /// The cluster as it is now, since other commands may have added or removed nodes.

@@ -10,9 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use epochal_platform::Host;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-const SERVE_TIMEOUT: Duration = Duration::from_secs(600);
+pub const SERVE_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Cluster {
     /// Starts the nodes that are stopped, and waits until all serve or `keep_waiting` fails.
@@ -144,9 +145,12 @@ impl Cluster {
     }
 
     pub(super) fn log_tail(&self, node: &Entry) -> String {
-        let path = self.dir.log(&node.name);
-        let log = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
-        let lines: Vec<&str> = log.lines().collect();
-        format!("{} ends:\n{}", path.display(), lines[lines.len().saturating_sub(15)..].join("\n"))
+        tail_of_log(&self.dir.log(&node.name))
     }
+}
+
+pub fn tail_of_log(path: &Path) -> String {
+    let log = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+    let lines: Vec<&str> = log.lines().collect();
+    format!("{} ends:\n{}", path.display(), lines[lines.len().saturating_sub(15)..].join("\n"))
 }
