@@ -8,15 +8,20 @@
 mod client;
 mod ledger;
 mod ports;
+mod postings;
+mod recording;
 
 pub use client::{Client, Reply};
 pub use ledger::{Ledger, under_load};
 pub use ports::Ports;
+pub use postings::{assert_all_can_be_removed, checkpoint_of, groups_in};
+pub use recording::{Brought, Recording, differences};
 pub use rustix::process::Signal;
 
 use epochal_compat::ClusterVersion;
 use serde::Deserialize;
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
@@ -69,6 +74,13 @@ pub fn copy_files(from: &Path, to: &Path) {
             fs::copy(entry.path(), copy).unwrap();
         }
     }
+}
+
+/// The contents of every file below a directory.
+pub fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let of =
+        |path: PathBuf| if path.is_dir() { files(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() };
+    fs::read_dir(dir).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
 }
 
 /// A child that is asked to stop when the test ends, however that happens.
@@ -293,6 +305,26 @@ impl Cluster {
     #[track_caller]
     pub fn up(&self) {
         stdout(self.run(&["cluster", "up"]));
+    }
+
+    /// Kills every node, and returns once all have exited.
+    #[track_caller]
+    pub fn down(&self) {
+        stdout(self.run(&["cluster", "down"]));
+    }
+
+    /// The nodes' data directories.
+    pub fn data(&self) -> Vec<PathBuf> {
+        self.nodes().into_iter().map(|node| node.dir).collect()
+    }
+
+    /// A replica that applies an epoch differently, or misreads a file, is repaired without any client noticing.
+    #[track_caller]
+    pub fn assert_no_errors_are_logged(&self) {
+        for node in self.nodes() {
+            let log = fs::read_to_string(self.dir.path().join(format!("logs/{}.log", node.name))).unwrap();
+            assert!(!log.contains(" ERROR ") && !log.contains("cannot be decoded"), "{log}");
+        }
     }
 
     /// Waits until this node's gateway sees every node serving.

@@ -8,6 +8,7 @@ mod large_documents;
 mod lost_disks;
 mod observe;
 mod proxy;
+mod recordings;
 mod restorable;
 mod salvage;
 mod strangers;

@@ -1,0 +1,187 @@
+//! What a release stored and answered, as `tools/release/record` left it in `tests/formats/releases`.
+
+use super::{Client, Cluster, copy_files, stdout};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use tempfile::TempDir;
+
+/// An unpacked archive.
+pub struct Recording {
+    dir: TempDir,
+    exchanges: Vec<Exchange>,
+    other_index: Option<&'static str>,
+}
+
+#[derive(Deserialize)]
+struct Exchange {
+    method: String,
+    path: String,
+    body: String,
+    key: Option<String>,
+    /// It depends on what only the directory holds: a pin, a key, a deleted document's version, or its release's analysis.
+    in_place: bool,
+    status: u16,
+    answer: Value,
+}
+
+/// How the recorded documents have come to be in a cluster.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Brought {
+    InPlace,
+    Restored,
+}
+
+/// The keys of an answer that belong to the request and not to the data.
+const OF_THE_REQUEST: &[&str] = &["took", "epoch", "_scroll_id"];
+/// Those that a backup does not hold.
+const NOT_IN_A_BACKUP: &[&str] = &["_seq_no", "_epoch", "creation_date", "uuid", "number_of_replicas"];
+const NEW_WITH_EACH_WRITE: &[&str] = &["_seq_no", "_epoch", "_version"];
+
+impl Recording {
+    pub fn of_node(commit: &str) -> Recording {
+        Recording::unpack(&format!("{commit}-node"))
+    }
+
+    pub fn of_cluster(commit: &str) -> Recording {
+        Recording::unpack(&format!("{commit}-cluster"))
+    }
+
+    fn unpack(name: &str) -> Recording {
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/releases/{name}.tar.xz"));
+        let dir = TempDir::new().unwrap();
+        stdout(Command::new("tar").arg("-xJof").arg(archive).arg("-C").arg(dir.path()).output().unwrap());
+        let lines = fs::read_to_string(dir.path().join("answers.ndjson")).unwrap();
+        let exchanges = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        Recording { dir, exchanges, other_index: None }
+    }
+
+    /// Lets the lists of mappings, settings and aliases have an index that was not recorded.
+    pub fn beside(self, index: &'static str) -> Recording {
+        Recording { other_index: Some(index), ..self }
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.dir.path().join("data")
+    }
+
+    pub fn backup(&self) -> PathBuf {
+        self.dir.path().join("backup")
+    }
+
+    /// A stopped copy of the recorded cluster, on ports of its own.
+    pub fn cluster(&self) -> Cluster {
+        let cluster = Cluster::unstarted();
+        let dir = cluster.dir.path();
+        copy_files(&self.data(), dir);
+        let nodes = cluster.nodes();
+        let first: u16 = nodes[0].url.as_ref().unwrap().rsplit(':').next().unwrap().parse().unwrap();
+        let move_port = |text: String, offset| {
+            text.replace(&format!(":{}", first + offset), &format!(":{}", cluster.ports.first + offset))
+        };
+        for file in nodes.iter().map(|node| format!("config/{}.toml", node.name)).chain(["cluster.json".into()]) {
+            let text = fs::read_to_string(dir.join(&file)).unwrap();
+            fs::write(dir.join(file), (0..2 * nodes.len() as u16).fold(text, move_port)).unwrap();
+        }
+        cluster
+    }
+
+    /// The last epoch that the release showed.
+    pub fn epoch(&self) -> u64 {
+        self.exchanges.iter().filter_map(|exchange| exchange.answer["epoch"].as_u64()).max().unwrap()
+    }
+
+    /// Every living document, as `_mget` gave it.
+    pub fn documents(&self) -> impl Iterator<Item = &Value> {
+        let all = self.exchanges.iter().filter_map(|exchange| exchange.answer["docs"].as_array()).flatten();
+        all.filter(|document| document["found"] == true)
+    }
+
+    /// Sends every recorded request again, and expects the release's answers.
+    #[track_caller]
+    pub fn compare(&self, client: &Client, brought: Brought) {
+        self.compare_but_for(client, brought, &[], |_| false);
+    }
+
+    /// Likewise, after every document has been written again with its recorded source.
+    #[track_caller]
+    pub fn compare_rewritten(&self, client: &Client, brought: Brought) {
+        // That gives the note which is older than its field that field too.
+        self.compare_but_for(client, brought, NEW_WITH_EACH_WRITE, |exchange| exchange.path == "/notes/_search");
+        assert_eq!(client.get("/notes/_count?q=text:oak").ok()["count"], 2);
+    }
+
+    #[track_caller]
+    fn compare_but_for(&self, client: &Client, brought: Brought, keys: &[&str], skips: fn(&Exchange) -> bool) {
+        let is_in_place = brought == Brought::InPlace;
+        let not_brought = if is_in_place { &[] } else { NOT_IN_A_BACKUP };
+        let ignored = [OF_THE_REQUEST, keys, not_brought, self.other_index.as_slice()].concat();
+        let mut report = String::new();
+        for exchange in self.exchanges.iter().filter(|it| (is_in_place || !it.in_place) && !skips(it)) {
+            let Exchange { method, path, body, key, status, answer, .. } = exchange;
+            let client = key.as_ref().map_or(client.clone(), |key| client.with_header("Idempotency-Key", key));
+            let reply = client.send(method, path, body);
+            // A refusal is decided anew, in an epoch of its own.
+            let (expected, actual) = match answer.get("error") {
+                Some(error) => (json!([status, error["type"]]), json!([reply.status, reply.json["error"]["type"]])),
+                None => (json!([status, answer]), json!([reply.status, reply.json])),
+            };
+            let differences = differences("", &expected, &actual, &ignored);
+            if !differences.is_empty() {
+                report += &format!("{method} {path} {:.200}\n", body.trim_end());
+                differences.iter().take(5).for_each(|difference| report += &format!("    {difference:.400}\n"));
+            }
+        }
+        assert!(report.is_empty(), "these answers differ from the release's:\n{report}");
+    }
+
+    /// A restore brings no pin, and no other epoch may answer in its place.
+    pub fn assert_pins_are_closed(&self, client: &Client) {
+        let pinned = Vec::from_iter(self.exchanges.iter().filter(|exchange| exchange.body.contains(r#""pit""#)));
+        assert!(!pinned.is_empty());
+        for Exchange { method, path, body, .. } in pinned {
+            let refusal = client.send(method, path, body).expect(404);
+            assert_eq!(refusal["error"]["type"], "search_context_missing_exception");
+        }
+    }
+
+    /// Does one kind of action to every document, with the body that a function makes of the recorded document.
+    pub fn write_all(&self, client: &Client, action: &str, body: impl Fn(&Value) -> Option<Value>) {
+        for documents in Vec::from_iter(self.documents()).chunks(100) {
+            let lines = documents.iter().flat_map(|document| {
+                let mut target = json!({"_index": document["_index"], "_id": document["_id"]});
+                if let Some(routing) = document.get("_routing") {
+                    target["routing"] = routing.clone();
+                }
+                [json!({action: target})].into_iter().chain(body(document))
+            });
+            let answer = client.post_lines("/_bulk?timeout=25s", lines).ok();
+            for item in answer["items"].as_array().unwrap() {
+                assert!(item[action]["status"] == 200 && item[action]["result"] != "noop", "{item}");
+            }
+        }
+    }
+}
+
+/// Where two answers differ. Scores need to agree only as closely as the contract says, and all else exactly.
+pub fn differences(path: &str, expected: &Value, actual: &Value, ignored: &[&str]) -> Vec<String> {
+    let is_close = |(a, b): (f64, f64)| (a - b).abs() <= 1e-4 * a.abs();
+    match (expected, actual) {
+        _ if expected == actual => Vec::new(),
+        (Value::Object(ours), Value::Object(theirs)) => {
+            let keys =
+                BTreeSet::from_iter(ours.keys().chain(theirs.keys()).filter(|key| !ignored.contains(&key.as_str())));
+            let of = |key: &String| differences(&format!("{path}/{key}"), &expected[key], &actual[key], ignored);
+            keys.into_iter().flat_map(of).collect()
+        }
+        (Value::Array(ours), Value::Array(theirs)) if ours.len() == theirs.len() => {
+            let of = |place: usize| differences(&format!("{path}/{place}"), &ours[place], &theirs[place], ignored);
+            (0..ours.len()).flat_map(of).collect()
+        }
+        _ if path.ends_with("_score") && expected.as_f64().zip(actual.as_f64()).is_some_and(is_close) => Vec::new(),
+        _ => vec![format!("{path}: {:.150} is now {actual}", expected.to_string())],
+    }
+}

@@ -1,0 +1,176 @@
+"""The indexes, documents and questions that `record` puts to a release.
+
+Each function takes the release's cluster version, and leaves out what that version lacks. When a release stores something
+new, add it here.
+"""
+
+TITLES = [
+    "Oak table with ½ inch bolts", "Café chair, crème brûlée finish", "Running shoes for the runner's dog",
+    "Leather sofa bed", "Velvet couch in 3 parts", "Flat screen TV stand", "Wi-Fi lamp PowerShot500",
+    "Oak shelf 1¾ m² <b>solid</b> &amp; oiled", "Größere Stühle für die Küche", "東京都の机 desk", "Table lamp 💡 of oak",
+]
+SKUS = ["AB-1234-X", "AB-1234-Y", "AB1234X", "PIPE-½-BR", "1½in_x2", "m²-3.5%", "C++/9.99$", "O'Neil's XL-42", "ÉTÉ٣4-ß", "x"]
+COLOURS = ["Red", "GREEN", "blue", "Écru", None]
+
+
+def text(analyzer, **options):
+    return {"type": "text", "analyzer": analyzer, **options}
+
+
+def typed(**types):
+    return {name: {"type": kind} for name, kind in types.items()}
+
+
+def analysis(version):
+    filters = {
+        "same": {"type": "synonym_graph", "synonyms": ["sofa, couch", "telly => tv, flat screen"]},
+        "dull": {"type": "stop", "stopwords": ["with", "of"]},
+    }
+    analyzers = {
+        "kept": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding", "dull", "porter_stem"]},
+        "asked": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding", "same", "dull", "porter_stem"]},
+    }
+    if version < 6:
+        return {"filter": filters, "analyzer": analyzers}
+    filters |= {
+        "parts": {"type": "word_delimiter", "type_table": ["% => DIGIT", "+ => ALPHA", ". => DIGIT"], "catenate_all": True},
+        "graph": {"type": "word_delimiter_graph", "preserve_original": True, "catenate_numbers": True},
+        "digits": {"type": "pattern_replace", "pattern": "(\\d+)\\b", "replacement": "n$1"},
+        "starts": {"type": "edge_ngram", "min_gram": 2, "max_gram": 4},
+    }
+    analyzers |= {
+        "parts": {"tokenizer": "whitespace", "filter": ["parts", "lowercase"]},
+        "graph": {"tokenizer": "keyword", "filter": ["graph", "lowercase"]},
+        "cut": {"type": "pattern", "pattern": "\\W+"},
+        "replaced": {"char_filter": ["dashes"], "tokenizer": "punctuation", "filter": ["digits", "lowercase"]},
+        "starts": {"char_filter": ["html_strip", "signs"], "tokenizer": "standard", "filter": ["lowercase", "starts"]},
+        "pairs": {"tokenizer": "standard", "filter": ["lowercase", "shingle"]},
+    }
+    return {
+        "filter": filters,
+        "analyzer": analyzers,
+        "tokenizer": {"punctuation": {"type": "pattern", "pattern": "[\\s/_]+"}},
+        "char_filter": {
+            "dashes": {"type": "pattern_replace", "pattern": "(\\w)-(\\w)", "replacement": "$1 $2"},
+            "signs": {"type": "mapping", "mappings": ["& => and"]},
+        },
+        "normalizer": {"folded": {"type": "custom", "filter": ["lowercase", "asciifolding"]}},
+    }
+
+
+def definition(version):
+    """The index `shop`, which has every type of field."""
+    fields = typed(number="integer", sku="keyword", colour="keyword", stock="long", weight="float", price="double",
+                   listed="date", used="boolean", extras="flat_object")
+    fields |= {
+        "title": text("kept", search_analyzer="asked",
+                      fields={"english": text("english"), "whole": {"type": "keyword", "ignore_above": 24}}),
+        "tags": {"type": "keyword", "doc_values": False},
+        "rank": {"type": "integer", "index": False},
+        "seller": {"properties": typed(name="text", id="keyword")},
+    }
+    mappings = {
+        "properties": fields,
+        "dynamic_templates": [{"codes": {"match": "code_*", "mapping": {"type": "keyword"}}}],
+    }
+    settings = {"number_of_shards": 16, "analysis": analysis(version)}
+    if version >= 6:
+        fields |= typed(stars="byte", depth="short", barcode="unsigned_long", place="geo_point", everything="text")
+        parts = {"type": "nested", "properties": typed(name="keyword")}
+        fields |= {
+            "cost": {"type": "scaled_float", "scaling_factor": 100},
+            "made": {"type": "date", "format": "dd.MM.yyyy||epoch_second"},
+            "raw": {"type": "object", "enabled": False},
+            "variants": {"type": "nested", "properties": typed(size="keyword", left="integer", note="text") | {"parts": parts}},
+        }
+        fields["colour"] |= {"normalizer": "folded", "null_value": "none", "copy_to": "everything"}
+        fields["title"]["copy_to"] = "everything"
+        fields["title"]["fields"] |= {name: text(name) for name in ["german", "cjk", "starts", "pairs"]}
+        fields["sku"]["fields"] = {name: text(name) for name in ["parts", "graph", "cut", "replaced"]}
+        fields["seller"]["dynamic"] = "strict"
+        mappings["_meta"] = {"owner": "catalogue"}
+        settings |= {"max_result_window": 5000, "refresh_interval": "30s", "common_filters": ["tags:handmade"]}
+    return {"settings": settings, "mappings": mappings, "aliases": {"current": {"is_write_index": True}}}
+
+
+def listing(version, number, revision=0):
+    pick = lambda values: values[(number + revision) % len(values)]
+    if number % 17 == 16:
+        return {"number": number}
+    document = {
+        "number": number, "title": f"{pick(TITLES)} lot{number}", "sku": pick(SKUS), "colour": pick(COLOURS),
+        "tags": pick([["handmade"], ["handmade", "vintage"], []]), "stock": pick([0, -5, 2**53 + 1, [1, 2], 2**63 - 1, "7"]),
+        "weight": number / 4, "price": round(9.99 + number * 1.1 + revision, 2), "rank": number * 37 % 101,
+        "listed": pick([f"2024-{number % 12 + 1:02}-15T10:30:00+02:00", 1700000000000 + number]), "used": number % 3 == 0,
+        "extras": {"wood": pick(["oak", "elm"]), "box": {"count": number % 4}},
+        "seller": {"name": pick(["Ann's attic", "Bob & Sons", "Zoë"]), "id": f"s{number % 7}"},
+        f"code_{revision}": f"K{number % 5}", "remark": pick(["as new", "some scratches"]),
+    }
+    if version >= 6:
+        variants = [{"size": size, "left": (number + place) % 4, "note": f"fits {size}", "parts": [{"name": pick(["leg", "top"])}]}
+                    for place, size in enumerate("SML"[:number % 4])]
+        document |= {
+            "stars": number % 5, "depth": -number * 100, "barcode": 2**64 - 1 - number, "cost": number * 0.37,
+            "place": pick([{"lat": 52.5, "lon": 13 + number / 100}, "48.85,2.35", [-0.12, 51.5]]),
+            "made": f"{number % 28 + 1:02}.03.1999", "raw": {"any": [1, "thing", {"at": None}]}, "variants": variants,
+        }
+    return document
+
+
+def templates(version):
+    """By their paths."""
+    body = {"settings": {"number_of_shards": 16}, "mappings": {"properties": typed(level="keyword")}, "aliases": {"logs": {}}}
+    return {
+        "/_index_template/logs": {"index_patterns": ["logs-*"], "priority": 5, "template": body},
+        "/_template/audits": {"index_patterns": ["audit-*"], "mappings": body["mappings"]},
+    } if version >= 6 else {}
+
+
+def ranked(query):
+    return {"query": query, "sort": ["_score", "number"], "size": 200, "_source": False}
+
+
+def searches(version):
+    """Searches of `shop` whose answers stay the same wherever its documents are written again."""
+    queries = [{"match": {"title": words}} for words in ["oak tables", "cafe", "sofa", "telly", "run", "lot5", "東京", "💡"]]
+    queries += [
+        {"match_phrase": {"title": "table lamp"}}, {"match": {"title.english": "runner"}},
+        {"fuzzy": {"title": "velvit"}}, {"prefix": {"sku": "AB"}}, {"term": {"sku": "PIPE-½-BR"}},
+        {"exists": {"field": "title.whole"}}, {"exists": {"field": "colour"}}, {"term": {"colour": "Écru"}},
+        {"bool": {"must": {"match": {"title": "oak"}}, "filter": {"term": {"tags": "handmade"}}, "must_not": {"term": {"tags": "vintage"}}}},
+        {"term": {"stock": 2**53 + 1}}, {"range": {"price": {"gte": 20, "lt": 60.5}}}, {"range": {"weight": {"lte": 3.25}}},
+        {"range": {"listed": {"gte": "2024-06-01"}}}, {"term": {"used": True}}, {"term": {"extras.wood": "elm"}},
+        {"match": {"seller.name": "zoë"}}, {"terms": {"code_1": ["K1", "K2"]}}, {"match": {"remark": "scratches"}},
+        {"term": {"remark.keyword": "as new"}}, {"ids": {"values": ["1", "7", "routed"]}},
+    ]
+    aggregations = {
+        "colours": {"terms": {"field": "colour"}}, "sellers": {"terms": {"field": "seller.id"}},
+        "ranks": {"stats": {"field": "rank"}}, "prices": {"histogram": {"field": "price", "interval": 25}},
+    }
+    sorts = ["sku", "stock", "weight", "price", "listed", "used", "rank"]
+    if version >= 6:
+        both = [{"term": {"variants.size": "M"}}, {"range": {"variants.left": {"gte": 3}}}]
+        queries += [
+            {"nested": {"path": "variants", "query": {"bool": {"filter": both}}, "inner_hits": {}}},
+            {"nested": {"path": "variants", "query": {"match": {"variants.note": "l"}}}},
+            {"nested": {"path": "variants.parts", "query": {"term": {"variants.parts.name": "leg"}}}},
+            {"geo_distance": {"distance": "50km", "place": "52.5,13.1"}}, {"range": {"cost": {"lt": 7.77}}},
+            {"range": {"barcode": {"gt": 2**64 - 10}}}, {"range": {"made": {"lt": "05.03.1999"}}}, {"term": {"colour": "none"}},
+            {"match": {"everything": "green sofa"}}, {"match": {"title.german": "stuhl"}}, {"match": {"title.cjk": "京都"}},
+            {"term": {"title.starts": "and"}}, {"term": {"title.pairs": "oak table"}}, {"wildcard": {"sku": "*1234?Y"}},
+            {"term": {"sku.parts": "ab1234x"}}, {"term": {"sku.graph": "1234"}}, {"term": {"sku.cut": "br"}},
+            {"term": {"sku.replaced": "n1234"}},
+        ]
+        aggregations["variants"] = {"nested": {"path": "variants"}, "aggs": {"sizes": {"terms": {"field": "variants.size"}}}}
+        sorts += ["stars", "depth", "barcode", "cost", "made"]
+    return [
+        *map(ranked, queries),
+        *({"query": {"exists": {"field": it}}, "sort": [{it: "desc"}, "number"], "size": 200, "_source": False} for it in sorts),
+        {"size": 0, "aggs": aggregations},
+        ranked({"match": {"title": "couch"}}) | {"highlight": {"fields": {"title": {}}}},
+    ]
+
+
+def delicate_fields(version):
+    """The fields of `shop` whose analyzers cut SKUs in ways that a later version may correct."""
+    return ["sku.parts", "sku.graph", "sku.cut", "sku.replaced"] if version >= 6 else []
