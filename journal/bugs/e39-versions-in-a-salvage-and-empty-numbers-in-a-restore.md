@@ -1,5 +1,7 @@
 # E39: Versions after a gap in a salvage, and empty numbers in a restore
 
+[E44](e44-a-salvage-gave-a-source-another-version.md) replaces what this entry says of versions.
+
 Each was seen once by a tester. Both are reproduced, and neither breaks a promise.
 
 **A lower `_version`.** A document was written three times, and the record of the second write is in no log. The salvage has the third's source, as version 2.

@@ -5,6 +5,7 @@
 //! | `N-P.ndjson.gz` | the documents of the Nth index in partition P, a line each: `_id`, `_version`, `_routing`, `_mapping`, `_source` |
 //! | `set-aside.ndjson` | only in some salvages: writes that were not applied, as the body of a `_bulk`. A restore ignores it |
 //! | `doubtful.ndjson` | likewise: the writes that would undo those which were applied, but may have been refused |
+//! | `estimated-versions.ndjson` | likewise: the `_index` and `_id` of each document whose `_version` is an estimate |
 //! | `manifest.json` | a [`Manifest`] |
 //! | `SHA256SUMS` | a checksum of each of those, as `sha256sum` writes them |
 //!
@@ -23,6 +24,7 @@ pub const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
 pub const SET_ASIDE: &str = "set-aside.ndjson";
 pub const DOUBTFUL: &str = "doubtful.ndjson";
+pub const ESTIMATED_VERSIONS: &str = "estimated-versions.ndjson";
 const SUMS: &str = "SHA256SUMS";
 
 #[derive(Serialize, Deserialize)]

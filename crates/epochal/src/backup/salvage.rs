@@ -3,7 +3,7 @@
 //! Once two disks of a set are lost, the sets may be left at different epochs, and the coordinator behind them all. Only
 //! the documents cannot be made again, so this takes all that the copies of each partition have, and leaves the rest to a restore.
 
-use super::archive::{Archive, DOUBTFUL, FORMAT, Manifest, SET_ASIDE, SavedIndex};
+use super::archive::{Archive, DOUBTFUL, ESTIMATED_VERSIONS, FORMAT, Manifest, SET_ASIDE, SavedIndex};
 use super::copy;
 use super::survivors::{self, Source};
 use anyhow::{Context, Result, ensure};
@@ -82,8 +82,9 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     if report_lost_rows(&mut sources, &indexes)? {
         whole_through = remains.origin;
     }
-    let lists = LISTS.iter().map(|list| list.report(&mut sources, &indexes, &mut whole_through));
-    let lists = lists.collect::<Result<Vec<_>>>()?;
+    let lists = LISTS.iter().map(|list| Ok((list.name, list.report(&mut sources, &indexes, &mut whole_through)?)));
+    let mut lists = lists.collect::<Result<Vec<_>>>()?;
+    lists.push((ESTIMATED_VERSIONS, report_estimated_versions(&mut sources, &indexes)?));
 
     writeln!(
         stdout(),
@@ -157,6 +158,26 @@ fn report_lost_rows(sources: &mut [Source], indexes: &[Arc<Index>]) -> Result<bo
     Ok(has_lost_rows)
 }
 
+/// Gives a line for each document whose `_version` is an estimate.
+fn report_estimated_versions(sources: &mut [Source], indexes: &[Arc<Index>]) -> Result<String> {
+    let mut lines = Vec::new();
+    for Source { survivor, slots, .. } in sources {
+        for index in indexes {
+            let ids = survivor.estimated_versions(index.id)?.into_iter().filter(|id| slots.contains(&Slot::of(id)));
+            lines.extend(ids.map(|id| format!("{}\n", json!({"_index": index.name, "_id": id}))));
+        }
+    }
+    if !lines.is_empty() {
+        writeln!(
+            stdout(),
+            "{} documents may have been acknowledged with another `_version`, because of what is lost. \
+             They are listed in the backup's {ESTIMATED_VERSIONS}.",
+            lines.len()
+        )?;
+    }
+    Ok(lines.concat())
+}
+
 impl List {
     /// Gives the writes as the body of a `_bulk`. Nothing is whole from the first of them on.
     fn report(&self, sources: &mut [Source], indexes: &[Arc<Index>], whole_through: &mut Epoch) -> Result<String> {
@@ -213,7 +234,7 @@ fn save(
     remains: &Remains,
     indexes: &[Arc<Index>],
     sources: Vec<Source>,
-    lists: &[String],
+    lists: &[(&str, String)],
 ) -> Result<()> {
     for index in indexes {
         // A later index may have taken the name of an alias.
@@ -227,7 +248,7 @@ fn save(
         manifest.indexes.insert(index.name.clone(), saved);
     }
     let mut sums = BTreeMap::new();
-    for (List { name, .. }, body) in LISTS.iter().zip(lists).filter(|(_, body)| !body.is_empty()) {
+    for (name, body) in lists.iter().filter(|(_, body)| !body.is_empty()) {
         sums.insert(name.to_string(), archive.write(name, |file| Ok(file.write_all(body.as_bytes())?))?);
     }
     // Each is dropped before the next is replayed, so that only one log is in memory at a time, unless they share slots.

@@ -1,9 +1,10 @@
 //! `epochal salvage`, on directories that are themselves damaged.
 
-use crate::harness::{Client, Ports, Stopping, assert_refused, copy_files, epochal, stdout, wait_until};
+use crate::harness::{
+    Client, Ports, Stopping, assert_refused, checkpoint_of, copy_files, epochal, files, groups_in, stdout, wait_until,
+};
 use flate2::read::MultiGzDecoder;
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
@@ -36,12 +37,6 @@ fn fill(data: &Path, at_last: impl FnOnce(&Client)) {
         (DOCUMENTS - 100..DOCUMENTS).step_by(50).for_each(write);
         at_last(client);
     });
-}
-
-fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let of =
-        |path: PathBuf| if path.is_dir() { files(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() };
-    fs::read_dir(dir).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
 }
 
 fn largest(dir: &Path, extension: &str) -> PathBuf {
@@ -232,26 +227,26 @@ fn lose_pianos(data: &Path) {
     spoil_pianos(data, "log");
 }
 
-fn groups(data: &Path) -> Vec<PathBuf> {
-    let all = fs::read_dir(data).unwrap().map(|entry| entry.unwrap());
-    all.filter(|it| it.file_name().to_string_lossy().starts_with("group-")).map(|it| it.path()).collect()
-}
-
-/// A manifest begins with its epoch.
-fn checkpoint(replica: &Path) -> Option<u64> {
-    epochal_platform::decode_saved(&fs::read(replica.join("store/manifest")).ok()?).ok()
-}
-
 /// The sources by id, the lines that are set aside, and those that would undo doubtful writes.
 fn salvaged(from: &[&Path]) -> (Value, Vec<Value>, Vec<Value>) {
     let to = TempDir::new().unwrap();
     stdout(salvage(to.path(), from, &["--accept-loss"]));
-    let parse = |text: String| Vec::from_iter(text.lines().map(|line| line.parse::<Value>().unwrap()));
-    let documents = MultiGzDecoder::new(fs::File::open(to.path().join("0-0.ndjson.gz")).unwrap());
-    let documents = parse(std::io::read_to_string(documents).unwrap());
+    let documents = documents(to.path());
     let by_id = documents.iter().map(|line| (line["_id"].as_str().unwrap(), line["_source"].clone()));
-    let list = |name| parse(fs::read_to_string(to.path().join(name)).unwrap_or_default());
-    (Value::from_iter(by_id), list("set-aside.ndjson"), list("doubtful.ndjson"))
+    (Value::from_iter(by_id), list(to.path(), "set-aside.ndjson"), list(to.path(), "doubtful.ndjson"))
+}
+
+fn documents(backup: &Path) -> Vec<Value> {
+    let file = fs::File::open(backup.join("0-0.ndjson.gz")).unwrap();
+    parse_lines(&std::io::read_to_string(MultiGzDecoder::new(file)).unwrap())
+}
+
+fn list(backup: &Path, name: &str) -> Vec<Value> {
+    parse_lines(&fs::read_to_string(backup.join(name)).unwrap_or_default())
+}
+
+fn parse_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| line.parse().unwrap()).collect()
 }
 
 /// Writes that are refused because of the pianos, among others that are not.
@@ -300,7 +295,7 @@ fn a_salvage_applies_no_write_that_the_groups_logs_show_was_refused() {
     assert_eq!((titles(&set_aside), doubtful.len()), (vec!["never", "knife"], 0));
 
     // Nothing else can tell. But no write is thrown away, and none passes for certain.
-    groups(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
+    groups_in(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
     let (documents, set_aside, doubtful) = salvaged(&[&data]);
     assert_eq!(
         (&documents["replaced"], titles(&set_aside)),
@@ -323,11 +318,11 @@ fn a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused() {
         wait_until("the groups' checkpoints have all of that", || {
             let text = String::from_iter(words.by_ref().take(10_000));
             client.put("/words/_doc/1?timeout=60s", json!({"text": text})).ok();
-            groups(&data).iter().all(|group| checkpoint(group) >= written)
+            groups_in(&data).iter().all(|group| checkpoint_of(group) >= written)
         });
     });
     lose_pianos(&data);
-    groups(&data).iter().for_each(|group| fs::remove_dir_all(group.join("log")).unwrap());
+    groups_in(&data).iter().for_each(|group| fs::remove_dir_all(group.join("log")).unwrap());
 
     let documents = salvaged(&[&data]).0;
     assert_eq!(documents["refused"], Value::Null);
@@ -335,14 +330,22 @@ fn a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused() {
     assert_eq!(documents["replaced"], json!({"title": "fork"}));
 }
 
+/// What a salvage prints, the documents that it saves, and the ids of those whose versions it calls estimates.
+fn numbered(data: &Path) -> (String, Vec<Value>, Vec<Value>) {
+    let to = TempDir::new().unwrap();
+    let report = stdout(salvage(to.path(), &[data], &["--accept-loss"]));
+    let estimated = list(to.path(), "estimated-versions.ndjson").iter().map(|line| line["_id"].clone()).collect();
+    (report, documents(to.path()), estimated)
+}
+
 #[test]
-fn a_salvage_counts_no_lost_write_in_a_version_and_says_from_which_epoch_on() {
+fn a_salvage_counts_lost_writes_in_a_version_and_lists_those_that_it_cannot_be_sure_of() {
     let dir = TempDir::new().unwrap();
     let data = dir.path().join("data");
     let mut first_lost = 0;
     run_server(&data, |client| {
         let write = |path: &str, title: &str| client.put(&format!("/shop/_doc/{path}"), json!({"title": title})).ok();
-        for id in ["earlier", "earlier", "spared", "counted", "numbered"] {
+        for id in ["earlier", "earlier", "spared", "counted", "numbered", "patched"] {
             write(id, "spoon");
         }
         first_lost = write("counted", "piano")["_epoch"].as_u64().unwrap();
@@ -350,16 +353,74 @@ fn a_salvage_counts_no_lost_write_in_a_version_and_says_from_which_epoch_on() {
         assert_eq!(write("counted", "fork")["_version"], 3);
         write("spared", "fork");
         write("numbered?version=70&version_type=external", "fork");
+        // This one will be set aside.
+        client.post("/shop/_update/patched", json!({"doc": {"price": 9}})).ok();
+        assert_eq!(write("patched", "fork")["_version"], 3);
     });
     lose_pianos(&data);
 
-    let to = TempDir::new().unwrap();
-    let report = stdout(salvage(to.path(), &[&data], &["--accept-loss"]));
+    let versions = |documents: &[Value]| {
+        Value::from_iter(documents.iter().map(|it| (it["_id"].as_str().unwrap(), it["_version"].clone())))
+    };
+    let (report, documents, estimated) = numbered(&data);
     assert!(report.contains(&format!("acknowledged through epoch {} is left", first_lost - 1)), "{report}");
-    let lines = std::io::read_to_string(MultiGzDecoder::new(fs::File::open(to.path().join("0-0.ndjson.gz")).unwrap()));
-    let documents = Vec::from_iter(lines.unwrap().lines().map(|line| line.parse::<Value>().unwrap()));
-    let versions = Value::from_iter(documents.iter().map(|it| (it["_id"].as_str().unwrap(), it["_version"].clone())));
-    assert_eq!(versions, json!({"earlier": 2, "counted": 2, "spared": 2, "numbered": 70}));
+    assert_eq!(versions(&documents), json!({"earlier": 2, "counted": 3, "spared": 2, "numbered": 70, "patched": 3}));
+    assert_eq!(estimated, ["counted"]);
+
+    groups_in(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
+    let (report, documents, estimated) = numbered(&data);
+    // An external version is a condition, so now that write is set aside too.
+    assert_eq!(documents.iter().find(|it| it["_id"] == "numbered").unwrap()["_source"]["title"], "spoon");
+    assert_eq!(versions(&documents), json!({"earlier": 2, "counted": 2, "spared": 2, "numbered": 1, "patched": 2}));
+    assert_eq!(estimated, ["counted", "patched", "spared"]);
+    assert!(report.contains("3 documents may have been acknowledged with another `_version`"), "{report}");
+}
+
+#[test]
+fn every_salvaged_document_has_the_version_of_its_source_unless_it_is_listed() {
+    let dir = TempDir::new().unwrap();
+    let data = dir.path().join("data");
+    // By the `write` in a source.
+    let mut acknowledged = Vec::new();
+    run_server(&data, |client| {
+        let mut random = fastrand::Rng::with_seed(44);
+        for bulk in 0..60 {
+            let title = if [25, 26, 40].contains(&bulk) { "piano" } else { "spoon" };
+            let lines = (0..40).flat_map(|place| {
+                let (id, source) = (random.u32(..300), json!({"title": title, "write": 40 * bulk + place}));
+                let external = json!({"_id": id, "version": random.u32(1..40), "version_type": "external"});
+                match random.u8(..10) {
+                    0 => vec![json!({"delete": {"_id": id}})],
+                    1 => vec![json!({"index": external}), source],
+                    2 => vec![json!({"create": {"_id": id}}), source],
+                    3 | 4 => {
+                        vec![json!({"update": {"_id": id}}), json!({"doc": source, "doc_as_upsert": random.bool()})]
+                    }
+                    _ => vec![json!({"index": {"_id": id}}), source],
+                }
+            });
+            let answer = client.post_lines("/shop/_bulk?timeout=60s", lines).ok();
+            let results =
+                answer["items"].as_array().unwrap().iter().flat_map(|item| item.as_object().unwrap().values());
+            acknowledged.extend(results.map(|result| result["_version"].clone()));
+        }
+    });
+    lose_pianos(&data);
+
+    // Gives the percentages of the documents that are certain, and that are right.
+    let check = || {
+        let (_, documents, estimated) = numbered(&data);
+        let is_right = |it: &&Value| it["_version"] == acknowledged[it["_source"]["write"].as_u64().unwrap() as usize];
+        let certain = Vec::from_iter(documents.iter().filter(|it| !estimated.contains(&it["_id"])));
+        assert_eq!(certain.iter().find(|it| !is_right(it)), None);
+        [certain.len(), documents.iter().filter(is_right).count()].map(|count| count * 100 / documents.len())
+    };
+    let [certain, right] = check();
+    println!("With the groups, {certain}% are certain and {right}% are right.");
+    assert!(certain > 25 && right > 80);
+    groups_in(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
+    let [certain, right] = check();
+    println!("Without them, {certain}% are certain and {right}% are right.");
 }
 
 #[test]
@@ -426,7 +487,7 @@ fn after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_doc
 
     spoil_pianos(&data, "staging");
     let (witnessed, acknowledged, _) = salvaged(&[&data]);
-    groups(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
+    groups_in(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
     let (documents, set_aside, _) = salvaged(&[&data]);
     let expected = json!({
         "patched": {"title": "spoon"},

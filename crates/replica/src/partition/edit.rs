@@ -225,6 +225,7 @@ impl<'a> Edit<'a> {
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
         let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
+        let number = buffers.uncertainty.numbering.with_skipped(item, number);
         if let Some(Unmappable { seq, error }) = extras.and_then(|extras| extras.unmappable.0.as_ref())
             && live.is_some_and(|(old, _)| old.stamp.seq == *seq)
         {

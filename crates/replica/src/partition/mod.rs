@@ -15,6 +15,7 @@ mod edit;
 mod footprint;
 mod histories;
 mod kept;
+mod numbering;
 mod prices;
 mod records;
 mod salvage;

@@ -274,6 +274,12 @@ impl Survivor {
         Ok(doubtful.into_iter().flat_map(BTreeMap::values).flat_map(|undoings| undoings.iter().rev()).collect())
     }
 
+    /// The ids of the documents that [`scan`](Self::scan) may give another `_version` than their writes were acknowledged with.
+    pub fn estimated_versions(&mut self, index: IndexId) -> io::Result<Vec<&str>> {
+        let documents = self.findings(index)?.into_iter().flat_map(|findings| &findings.estimated);
+        Ok(documents.filter(|(of, _)| *of == index).map(|(_, id)| id.as_str()).collect())
+    }
+
     /// `None` if every write comes out as it did.
     fn findings(&mut self, index: IndexId) -> io::Result<Option<&Findings>> {
         if self.epoch() == self.last_epoch() && self.has_sound_copy() {
@@ -426,10 +432,13 @@ impl Copy {
         for (&epoch, record) in records.range(store.checkpoint().next()..) {
             let (applied, time) = store.applied();
             if applied.next() < epoch {
-                let mut missing = (applied.next().0..epoch.0).map(Epoch);
-                missing.try_for_each(|epoch| store.apply(&EpochHead { epoch, time, ..EpochHead::default() }, &[]))?;
+                let missing = (applied.next().0..epoch.0).map(Epoch);
+                missing
+                    .clone()
+                    .try_for_each(|epoch| store.apply(&EpochHead { epoch, time, ..EpochHead::default() }, &[]))?;
                 let mut uncertainty = partition.editor.into_inner().uncertainty;
                 uncertainty.missing_epoch = Some(store.applied().0);
+                uncertainty.numbering.gaps.push(witnesses.lost_versions(missing));
                 partition = resume(uncertainty);
                 self.lacks_records = true;
             }
@@ -486,6 +495,7 @@ fn note_fates(partition: &Partition, record: &[u8], witnesses: &Witnesses) -> io
         let Some((first_seq, items)) = partition.first_seq(&sealed, index.id).zip(writes.get(&index.id)) else {
             continue;
         };
+        items.iter().for_each(|(item, _)| uncertainty.numbering.count_lost(index, item));
         let items = items.iter().map(|&(item, _)| item).collect();
         let may_ask_checkpoints = uncertainty.is_incomplete(index.id);
         let case = Case { head: &sealed.head, index, first_seq, items, may_ask_checkpoints };

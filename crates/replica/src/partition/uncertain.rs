@@ -9,6 +9,7 @@
 //! - Any other is applied. If no group bears it out, it is *doubtful*, and the version before it is kept for the operator too.
 
 use super::documents::Version;
+use super::numbering::Numbering;
 use super::witness::Fate;
 use crate::messages::ItemRef;
 use bytes::Bytes;
@@ -48,6 +49,7 @@ pub(super) struct Uncertainty {
     superseded: BTreeSet<(IndexId, Seq)>,
     /// What would undo the present write, should it be applied and be doubtful.
     undoing: Option<SetAside>,
+    pub numbering: Numbering,
     pub findings: Findings,
 }
 
@@ -59,6 +61,8 @@ pub(super) struct Findings {
     pub doubtful: BTreeMap<IndexId, BTreeMap<String, Vec<SetAside>>>,
     /// The documents for which a write found no row. Another copy may have had one.
     pub unseen: BTreeSet<(IndexId, String)>,
+    /// The documents whose last version may have been acknowledged with [another number](super::numbering).
+    pub estimated: BTreeSet<(IndexId, String)>,
 }
 
 impl Findings {
@@ -69,6 +73,9 @@ impl Findings {
         self.set_aside.extend(other.set_aside.iter().filter(|write| concerns(write)).cloned());
         let doubtful = other.doubtful.get(&index).into_iter().flatten().filter(|(id, _)| is_adopted(id));
         self.doubtful.entry(index).or_default().extend(doubtful.map(|(id, undoings)| (id.clone(), undoings.clone())));
+        let is_taken = |(of, id): &(IndexId, String)| *of == index && is_adopted(id);
+        self.estimated.retain(|document| !is_taken(document));
+        self.estimated.extend(other.estimated.iter().filter(|document| is_taken(document)).cloned());
     }
 }
 
@@ -100,6 +107,9 @@ impl Uncertainty {
 
     /// Fails a write that is not to be applied.
     pub fn admit(&mut self, epoch: Epoch, item: &ItemRef, old: Option<&Version>) -> Result<(), Error> {
+        if self.is_incomplete(item.index) && old.is_none_or(|old| old.source.is_none()) {
+            self.numbering.doubt(item);
+        }
         let Some(fate) = self.fate(item).filter(|_| !self.is_borne_out(item)) else { return Ok(()) };
         let is_incomplete = self.is_incomplete(item.index);
         if is_incomplete && old.is_none() && !matches!(item.action, Action::Index(_) | Action::Delete) {
@@ -148,6 +158,12 @@ impl Uncertainty {
     pub fn conclude(&mut self, epoch: Epoch, item: &ItemRef, outcome: Result<Change, &Error>, last: Option<&Version>) {
         let Some(fate) = self.fates.get_mut(&item.index).and_then(VecDeque::pop_front) else { return };
         let undoing = self.undoing.take();
+        let document = (item.index, item.id.into());
+        match self.numbering.conclude(item, fate, outcome.ok()) {
+            Some(true) => _ = self.findings.estimated.insert(document),
+            Some(false) => _ = self.findings.estimated.remove(&document),
+            None => {}
+        }
         match outcome {
             Ok(Change::Noop) => {}
             Ok(_) => {

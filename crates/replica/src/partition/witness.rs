@@ -49,6 +49,17 @@ struct Testimony {
     is_deleted: bool,
 }
 
+/// For each group that has logged all of some epochs, how many versions those made, by index and by the term of the id.
+pub(super) struct LostVersions(BTreeMap<GroupId, HashMap<(IndexId, Term), u64>>);
+
+impl LostVersions {
+    /// `None` unless the document's group tells. A delete is a version too.
+    pub fn of(&self, index: &Index, id: &str) -> Option<u64> {
+        let term = Term::id(id);
+        Some(self.0.get(&index.group_of(&term))?.get(&(index.id, term)).copied().unwrap_or(0))
+    }
+}
+
 /// One epoch's writes to one index in one partition.
 pub(super) struct Case<'a> {
     pub head: &'a EpochHead,
@@ -64,6 +75,12 @@ impl Witnesses {
     /// Takes in one node's replica of a group.
     pub fn add(&mut self, id: GroupId, host: &Host) {
         self.0.entry(id).or_default().hosts.push(host.clone());
+    }
+
+    /// What some epochs did, whose records a partition has lost.
+    pub(super) fn lost_versions(&self, epochs: impl Iterator<Item = Epoch> + Clone) -> LostVersions {
+        let counts = self.0.iter().filter_map(|(&id, group)| Some((id, group.count_versions(id, epochs.clone())?)));
+        LostVersions(counts.collect())
     }
 
     /// One for each item, in their order.
@@ -108,12 +125,7 @@ impl Group {
         self.hosts.iter().filter_map(move |host| Some((host, Home::make(host, ReplicaSet::Group(id)).ok()?)))
     }
 
-    fn ask_log<'a>(
-        &self,
-        id: GroupId,
-        case: &Case,
-        terms: &HashMap<Vec<u8>, &'a str>,
-    ) -> Option<HashMap<&'a str, Testimony>> {
+    fn record(&self, id: GroupId, epoch: Epoch) -> Option<GroupRecord<Bytes>> {
         let records = self.records.get_or_init(|| {
             let logs = self.homes(id).filter(|(_, home)| home.as_it_is().is_ok_and(|(_, verdict)| verdict.is_none()));
             let logs = logs.flat_map(|(_, home)| [home.damaged_log(), Ok(home.log)]).flatten();
@@ -124,7 +136,37 @@ impl Group {
             };
             records.filter_map(numbered).collect()
         });
-        let GroupRecord::<Bytes> { head, changes, .. } = decode(records.get(&case.head.epoch)?).ok()?;
+        decode(records.get(&epoch)?).ok()
+    }
+
+    fn count_versions(
+        &self,
+        id: GroupId,
+        epochs: impl Iterator<Item = Epoch>,
+    ) -> Option<HashMap<(IndexId, Term), u64>> {
+        let prefix_of_ids = Term::id("");
+        let mut versions = HashMap::new();
+        for epoch in epochs {
+            for (index, changes) in &self.record(id, epoch)?.changes.by_index {
+                let count = |term: &[u8], rows, is_deleted| {
+                    if term.starts_with(prefix_of_ids.as_bytes()) {
+                        *versions.entry((*index, Term::from_bytes(term))).or_default() +=
+                            rows as u64 + u64::from(is_deleted);
+                    }
+                };
+                trace_terms(changes, count).ok()?;
+            }
+        }
+        Some(versions)
+    }
+
+    fn ask_log<'a>(
+        &self,
+        id: GroupId,
+        case: &Case,
+        terms: &HashMap<Vec<u8>, &'a str>,
+    ) -> Option<HashMap<&'a str, Testimony>> {
+        let GroupRecord { head, changes, .. } = self.record(id, case.head.epoch)?;
         // An epoch that was lost may have been sealed again.
         if head != *case.head {
             return None;
