@@ -1,0 +1,20 @@
+//! This build together with the programs of earlier releases: `cargo test -p epochal --test releases`.
+//!
+//! `tools/release/binary` builds those from the git history, which takes minutes the first time. So a plain `cargo test`
+//! leaves these tests out, and CI names them.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod migration;
+mod packages;
+mod rolling;
+
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+/// The program of a release.
+fn release(commit: &str) -> PathBuf {
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/release/binary"));
+    harness::stdout(script.arg(commit).stderr(Stdio::inherit()).output().unwrap()).trim_end().into()
+}
