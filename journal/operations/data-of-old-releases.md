@@ -10,10 +10,15 @@ That cannot show a change of meaning that both sides share.
 | --- | --- |
 | A frozen reader of data format 4 and segment format 2 | Not built. A directory that was killed has writes only in its logs, so the old rules for replaying the coordinator and the partitions would have to stay too. |
 | A page of steps: start the old build, back up, found, restore | Kept only for clusters on several machines. A client that writes after the backup loses that write, and a forgotten `--after-epoch` makes epochs go back. |
-| `epochal migrate`, which runs the old program on a copy | Chosen. It takes about 350 lines, knows no old format, and so also serves for each version that is retired later. It costs a stop, a second directory, and open points in time. |
+| `epochal migrate`, which runs the old program on a copy | Chosen. It takes under 400 lines, and reads nothing of the old formats but a node's name and address. It costs a stop, a second directory, and open points in time. |
 
 The command holds the old directories' locks and moves the gateways to other ports, so no client can write to either cluster while it runs.
 It does not keep the old numbers of partitions and groups. Version 4 fixed those at the founding to leave room for growth, and they now follow the nodes.
+Six nodes of `2cfd397` with 63,642 Debian packages were migrated in 17 s, with debug builds on four busy cores, and every source was the same afterwards.
+
+**A mistake.** The single node of `epochal serve` was first run on any free port. That passed its test once, and then hung. A node of version 4 follows the addresses in its roster, so if it reads that
+before it has registered again, it looks for its coordinator at the old port for ever. Of 30 migrations, 13 had not ended after 25 s. The command now finds the old address in the coordinator's files
+and has the node advertise it, and all 30 end. A `--port` option would have hung whenever it was forgotten. The tests had moved the recorded cluster's ports too, which `migrate` never does, and now leave them.
 
 ## What the tests compare
 

@@ -14,11 +14,12 @@ mod private_cluster;
 use crate::cluster::{self, Cluster};
 use crate::settings::{Role, STANDALONE_NAME, STANDALONE_ZONE, Settings};
 use anyhow::{Context, Result, bail, ensure};
-use private_cluster::{PrivateCluster, free_address};
+use private_cluster::PrivateCluster;
 use serde::de::IgnoredAny;
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{Write, stderr, stdout};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -144,16 +145,40 @@ fn standalone_node(dir: &Path) -> Result<Node> {
         "{} holds only the node {name}. If `epochal cluster up` started it, give that command's directory. {BY_BACKUP}",
         dir.display()
     );
-    let address = free_address()?;
+    let address = standalone_address(dir).with_context(|| format!("reading {}", dir.display()))?;
     let settings = Settings {
         name: Some(name.clone()),
         zone: Some(STANDALONE_ZONE.into()),
         roles: vec![Role::Gateway, Role::Coordinator, Role::Documents, Role::Terms],
-        listen: Some(address.clone()),
+        // A node calls itself without the network, so that port need not be free.
+        listen: Some("127.0.0.1:0".into()),
+        advertise: Some(address.clone()),
         seeds: vec![address],
         ..Settings::default()
     };
     Ok(Node { name, settings, data: dir.into() })
+}
+
+/// The address with which the node of `epochal serve` last registered.
+///
+/// Under any other, a node of version 4 may read this one from its roster before it has registered again, and then looks
+/// for its coordinator there for ever.
+fn standalone_address(dir: &Path) -> Result<String> {
+    // The name, zone and roles of an encoded `Member`, which its address follows.
+    const MEMBER: &[u8] = b"\x0astandalone\x01a\x01\x01\x01\x01";
+    let log = dir.join("coordinator/log").read_dir()?.map(|entry| Ok(entry?.path()));
+    let log = log.collect::<Result<BTreeSet<_>>>()?;
+    for file in log.into_iter().rev().chain([dir.join("coordinator/image")]) {
+        let bytes = fs::read(file)?;
+        for start in memchr::memmem::rfind_iter(&bytes, MEMBER) {
+            let address = bytes[start + MEMBER.len()..].split_first().and_then(|(&len, rest)| rest.get(..len.into()));
+            // The log may end in a torn record.
+            if let Some(address) = address.and_then(|it| str::from_utf8(it).ok()?.parse::<SocketAddr>().ok()) {
+                return Ok(address.to_string());
+            }
+        }
+    }
+    bail!("its coordinator has no record of the node")
 }
 
 /// Takes the locks that the nodes hold while they run, so that none can take a write which the copy would lack.

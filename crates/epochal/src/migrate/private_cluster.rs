@@ -140,6 +140,6 @@ impl Drop for NodeProcess {
 }
 
 /// An address on loopback that nothing listens on.
-pub fn free_address() -> Result<String> {
+fn free_address() -> Result<String> {
     Ok(TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string())
 }

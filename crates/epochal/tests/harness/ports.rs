@@ -2,6 +2,7 @@
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::TcpListener;
+use std::time::Duration;
 
 const BLOCK: u16 = 32;
 /// Below the range from which the kernel picks ports for outgoing connections.
@@ -20,11 +21,18 @@ impl Ports {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 
+        RANGE.step_by(BLOCK.into()).find_map(Ports::try_claim).expect("a free block of ports")
+    }
+
+    /// The block that begins here. Other tests have ten minutes to let go of it.
+    pub fn wait_for(first: u16) -> Ports {
+        let mut attempts = (0..6000).inspect(|_| std::thread::sleep(Duration::from_millis(100)));
+        attempts.find_map(|_| Ports::try_claim(first)).unwrap_or_else(|| panic!("a port from {first} up stays in use"))
+    }
+
+    fn try_claim(first: u16) -> Option<Ports> {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-        let claim = |first| {
-            let claim = bind(first + BLOCK - 1)?;
-            (first..first + BLOCK - 1).all(|port| bind(port).is_some()).then_some(Ports { first, _claim: claim })
-        };
-        RANGE.step_by(BLOCK.into()).find_map(claim).expect("a free block of ports")
+        let claim = bind(first + BLOCK - 1)?;
+        (first..first + BLOCK - 1).all(|port| bind(port).is_some()).then_some(Ports { first, _claim: claim })
     }
 }

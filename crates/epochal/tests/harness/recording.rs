@@ -1,6 +1,6 @@
 //! What a release stored and answered, as `tools/release/record` left it in `tests/formats/releases`.
 
-use super::{Client, Cluster, copy_files, stdout};
+use super::{Client, Cluster, Ports, copy_files, read_nodes, stdout};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -74,11 +74,24 @@ impl Recording {
 
     /// A stopped copy of the recorded cluster, on ports of its own.
     pub fn cluster(&self) -> Cluster {
-        let cluster = Cluster::unstarted();
+        self.cluster_on(Ports::claim())
+    }
+
+    /// The same on the recorded ports, for a release before version 7. Its coordinators may never meet if all have moved.
+    pub fn unmoved_cluster(&self) -> Cluster {
+        self.cluster_on(Ports::wait_for(self.first_port()))
+    }
+
+    fn first_port(&self) -> u16 {
+        read_nodes(&self.data())[0].url.as_ref().unwrap().rsplit(':').next().unwrap().parse().unwrap()
+    }
+
+    fn cluster_on(&self, ports: Ports) -> Cluster {
+        let cluster = Cluster { ports, dir: TempDir::new().unwrap() };
         let dir = cluster.dir.path();
         copy_files(&self.data(), dir);
         let nodes = cluster.nodes();
-        let first: u16 = nodes[0].url.as_ref().unwrap().rsplit(':').next().unwrap().parse().unwrap();
+        let first = self.first_port();
         let move_port = |text: String, offset| {
             text.replace(&format!(":{}", first + offset), &format!(":{}", cluster.ports.first + offset))
         };

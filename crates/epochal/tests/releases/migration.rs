@@ -56,7 +56,7 @@ fn a_node_of_2cfd397_is_migrated_whole() {
 #[test]
 fn a_cluster_of_2cfd397_is_migrated_whole_and_comes_back_on_its_ports() {
     let recording = Recording::of_cluster(OLDEST);
-    let (old, new) = (recording.cluster(), future_cluster());
+    let (old, new) = (recording.unmoved_cluster(), future_cluster());
     // One node's data is behind a link, and another's is where its settings say.
     let dir = old.dir.path();
     fs::rename(dir.join("data/b1"), dir.join("disk-b")).unwrap();
@@ -149,7 +149,7 @@ fn a_migration_is_refused_while_any_old_node_runs() {
 #[test]
 fn a_migration_that_is_killed_leaves_no_node_and_no_new_directory_and_can_be_begun_again() {
     let (program, recording) = (release(OLDEST), Recording::of_cluster(OLDEST));
-    let (old, new) = (recording.cluster(), future_cluster());
+    let (old, new) = (recording.unmoved_cluster(), future_cluster());
     let (from, to) = (old.dir.path(), new.dir.path());
     let before = files(from);
     let listens = |node: u16| TcpStream::connect(("127.0.0.1", old.ports.first + 3 + node)).is_ok();
