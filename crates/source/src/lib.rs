@@ -43,8 +43,8 @@ mod words;
 
 pub use analysis::{Analysis, Covered};
 pub use analyzer::{
-    Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Purpose, Token, automaton_bytes, inspect_analysis, normalized,
-    parse_analyzers, parse_restored_analyzers,
+    Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Normalizers, Purpose, Token, automaton_bytes, inspect_analysis,
+    normalized, parse_analyzers, parse_restored_analyzers,
 };
 pub use date::{Date, Round};
 pub use document::{field_values, flat_term, flat_values, lies_within, stored_values, texts};

@@ -43,6 +43,8 @@ pub struct Catalog {
     pub templates: Vec<Arc<IndexTemplate>>,
     /// When they last changed. No client may be shown them before that epoch is confirmed.
     pub templates_changed: Since<7, Epoch>,
+    /// The first epoch of each cluster version from 8 on, ascending.
+    pub(crate) first_epochs: Since<8, Vec<(Epoch, ClusterVersion)>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +89,12 @@ pub struct PinInfo {
 }
 
 impl Catalog {
+    /// The cluster version that an epoch was sealed under. Any earlier one counts as version 7.
+    pub fn cluster_version_at(&self, epoch: Epoch) -> ClusterVersion {
+        let latest = self.first_epochs.0.iter().rfind(|&&(first, _)| first <= epoch);
+        latest.map_or(ClusterVersion::V7, |&(_, version)| version)
+    }
+
     /// The indexes that exist at an epoch, with their latest mappings.
     pub fn indexes_at(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<Index>> {
         self.entries.iter().filter(move |entry| entry.exists_at(epoch)).map(|entry| &entry.index)

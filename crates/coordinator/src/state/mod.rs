@@ -245,6 +245,7 @@ impl State {
         self.drop_unreadable_rules(&pinned);
         let is_told = |index| self.roster.cluster_version >= ClusterVersion::V7 && draft.indexes.contains_key(&index);
         let being_filled = Since(self.catalog.being_filled(is_told));
+        self.note_cluster_version();
         let head = EpochHead {
             epoch: self.sealed,
             cluster_version: Since(self.roster.cluster_version),
@@ -276,6 +277,14 @@ impl State {
 
     fn time_of_day(&self) -> Option<WallTime> {
         self.times_of_day.0.get(&self.sealed).copied()
+    }
+
+    /// Tells readers from which epoch on a new version's rules hold.
+    fn note_cluster_version(&mut self) {
+        let (epoch, version) = (self.sealed, self.roster.cluster_version);
+        if self.catalog.cluster_version_at(epoch) < version {
+            self.edit_catalog().first_epochs.0.push((epoch, version));
+        }
     }
 
     /// No two proposals have the same id, and a leader counts the time that has elapsed in nanoseconds.

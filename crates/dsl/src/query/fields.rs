@@ -98,10 +98,15 @@ impl Compiler<'_> {
         } else {
             self.across(fields, bytes, |compiler, name| compiler.in_field(name, wanted))?
         };
+        Ok(self.unless_wordless(fields, query))
+    }
+
+    /// `None` if the fields are texts, and none of them has given the query a clause.
+    pub(super) fn unless_wordless(&self, fields: &Fields, query: Query) -> Option<Query> {
         let mut kinds = fields.boosts.keys().map(|name| self.look_up(name).ok());
         let has_text = kinds.clone().any(|kind| matches!(kind, Some(Searched::Text(_))));
         let are_texts = has_text && kinds.all(|kind| matches!(kind, Some(Searched::Text(_) | Searched::Unmapped)));
-        Ok(Some(query).filter(|query| !(are_texts && matches!(query, Query::Best(options, _) if options.is_empty()))))
+        Some(query).filter(|query| !(are_texts && matches!(query, Query::Best(options, _) if options.is_empty())))
     }
 
     /// The best of one query for each field. Each holds about so many bytes of the client's text.

@@ -5,6 +5,7 @@ pub mod flat;
 pub mod geo;
 mod leaves;
 pub mod nested;
+mod normalize;
 mod patterns;
 mod query_string;
 mod scoring;
@@ -21,6 +22,7 @@ use crate::json::{self, Object};
 use crate::meter::Meter;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_model::{Bool, NestedId, Query, Schema};
+use epochal_source::Normalizers;
 use nested::AskedHits;
 use serde_json::Value as Json;
 use std::{collections::BTreeSet, sync::Arc};
@@ -79,6 +81,7 @@ pub fn compile_filters(
 
 struct Compiler<'a> {
     schema: &'a Schema,
+    normalizers: Normalizers<'a>,
     /// For the queries that compile to much more than their JSON.
     meter: Meter<'a>,
     depth: usize,
@@ -100,6 +103,7 @@ impl<'a> Compiler<'a> {
     fn new(schema: &'a Schema, meter: Meter<'a>, parts: &'a mut Parts) -> Compiler<'a> {
         Compiler {
             schema,
+            normalizers: Normalizers::new(schema),
             meter,
             depth: 0,
             clauses: 0,

@@ -21,7 +21,9 @@ impl Compiler<'_> {
         allow_constant_rewrite(options)?;
         let pattern = self.text(name, &pattern)?;
         self.meter.spend(2 * size_of::<Symbol>() * pattern.len())?;
-        Ok(match self.fitting(name, in_proportion_to(pattern.len(), || symbols(&pattern)), ignores_case)? {
+        let Some((field, _)) = self.terms_of("wildcard", name)? else { return Ok(Query::None) };
+        let read = || self.normalized_pattern(&pattern, |run| self.normalized(field, run.into()));
+        Ok(match self.fitting(name, in_proportion_to(pattern.len(), read)?, ignores_case)? {
             // Unlike `exists`, it has words to highlight, and does not find a text that has none.
             Query::Exists(field) if self.schema.field(field).indexed => {
                 Query::Wildcard(Wildcard { field, symbols: vec![Symbol::Any], ignores_case: false, automaton: None })
@@ -70,9 +72,11 @@ impl Compiler<'_> {
 
     /// A `term` or a `prefix` in either case.
     pub(super) fn in_any_case(&mut self, name: &str, value: &str, end: Option<Symbol>) -> Result<Query> {
-        self.fitting(name, value.chars().take(Wildcard::MAX_SYMBOLS + 1).map(Symbol::Just).chain(end).collect(), true)
+        let value = self.normalized_in(name, &String::from_iter(value.chars().take(Wildcard::MAX_SYMBOLS + 1)))?;
+        self.fitting(name, value.chars().map(Symbol::Just).chain(end).collect(), true)
     }
 
+    /// The query for a pattern that has been normalized.
     pub(super) fn fitting(&mut self, name: &str, given: Vec<Symbol>, ignores_case: bool) -> Result<Query> {
         let Some((field, key)) = self.terms_of("wildcard", name)? else { return Ok(Query::None) };
         if ignores_case && !key.is_empty() {
@@ -80,13 +84,7 @@ impl Compiler<'_> {
             return self.matching(name, field, &Regexp { prefix: key, ..Regexp::new(either_case(&given)) });
         }
         let mut symbols = Vec::from_iter(key.chars().take(Wildcard::MAX_SYMBOLS + 1).map(Symbol::Just));
-        for run in given.chunk_by(|a, b| matches!((a, b), (Symbol::Just(_), Symbol::Just(_)))) {
-            let letters = run.iter().filter_map(|it| if let Symbol::Just(letter) = it { Some(letter) } else { None });
-            match run {
-                [Symbol::One | Symbol::Any] => symbols.push(run[0]),
-                _ => symbols.extend(self.normalized(field, letters.collect())?.chars().map(Symbol::Just)),
-            }
-        }
+        symbols.extend(given);
         symbols.dedup_by(|a, b| [*a, *b] == [Symbol::Any; 2]);
         let wildcard = Wildcard { field, symbols, ignores_case, automaton: None };
         let prefix = wildcard.prefix();

@@ -2,7 +2,7 @@
 
 use super::fields::Fields;
 use super::patterns::{allow_constant_rewrite, symbols};
-use super::strings::{Settings, check_depth};
+use super::strings::{Settings, Syntax, check_depth};
 use super::text::{AUTO, lengths, lengths_for};
 use super::tokens::{self, Token, malformed, unescaped};
 use super::{Compiler, boost, require_optional, with_boost};
@@ -220,12 +220,12 @@ impl<'a> Parser<'a, '_> {
             [Symbol::Any] if *is_everywhere => Ok(Query::All),
             [Symbol::Any] => self.compiler.across(fields, 0, exists),
             [start @ .., Symbol::Any] if !has_wildcard(start) => {
-                self.compiler.unfinished(self.settings, fields, &text[..text.len() - 1])
+                return self.compiler.unfinished(self.settings, Syntax::Lucene, fields, &text[..text.len() - 1]);
             }
             [Symbol::Any | Symbol::One, ..] if !self.allows_leading_wildcard => {
                 Err(malformed("a word begins with a wildcard, and [allow_leading_wildcard] is false"))
             }
-            symbols if has_wildcard(symbols) => self.compiler.patterned(self.settings, fields, symbols),
+            symbols if has_wildcard(symbols) => self.compiler.patterned(self.settings, fields, word),
             _ => match (distance, comparison(place, &text)) {
                 (Some(""), _) => {
                     self.compiler.misspelled(self.settings, fields, &text, self.settings.fuzziness.lengths)
@@ -248,7 +248,10 @@ impl<'a> Parser<'a, '_> {
             let mut options = Object::empty("range");
             for (end, keys) in ends.iter().zip([["gt", "gte"], ["lt", "lte"]]) {
                 if let Some((value, is_included)) = end {
-                    options.set(keys[usize::from(*is_included)], compiler.folded(self.settings, name, value)?.into());
+                    options.set(
+                        keys[usize::from(*is_included)],
+                        compiler.folded(self.settings.analyzer(), name, value)?.into(),
+                    );
                 }
             }
             compiler.range(name, &mut options)

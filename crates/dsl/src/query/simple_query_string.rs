@@ -1,7 +1,7 @@
 //! `simple_query_string`, the syntax for search boxes. No text is malformed: what makes no sense is passed over.
 
 use super::fields::Fields;
-use super::strings::{Settings, check_depth};
+use super::strings::{Settings, Syntax, check_depth};
 use super::text::{Manner, lengths_for};
 use super::{Compiler, require_optional};
 use crate::failure::{Failure, Result};
@@ -191,7 +191,9 @@ impl Parser<'_, '_> {
         }
         match word.strip_suffix('*') {
             _ if word.is_empty() => Ok(None),
-            Some(prefix) if is_unfinished => self.compiler.unfinished(self.settings, &self.fields, prefix).map(Some),
+            Some(prefix) if is_unfinished => {
+                self.compiler.unfinished(self.settings, Syntax::Simple, &self.fields, prefix)
+            }
             _ => self.compiler.plain_words(self.settings, &self.fields, &word),
         }
     }

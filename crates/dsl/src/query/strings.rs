@@ -3,16 +3,24 @@
 use super::COPIES_OF_A_KEYWORD;
 use super::fields::Fields;
 use super::leaves::Searched;
-use super::text::{Fuzziness, Manner, Wanted, beginning_with};
+use super::normalize::too_costly;
+use super::text::{Fuzziness, Manner, Wanted, beginning_with, lengths_for};
 use super::{Compiler, MAX_DEPTH, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_model::cost::CostMeter;
-use epochal_model::{Query, Symbol};
-use epochal_source::Analyzer;
+use epochal_compat::ClusterVersion;
+use epochal_model::{Bool, FieldId, Query};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// OpenSearch's `search.query.max_query_string_length`.
 const MAX_CHARS: usize = 32_000;
+
+/// Which of the two queries a text is of.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Syntax {
+    Lucene,
+    Simple,
+}
 
 pub struct Settings {
     pub text: Vec<char>,
@@ -56,6 +64,11 @@ impl Settings {
         })
     }
 
+    /// The name of the analyzer that takes the place of each field's own.
+    pub fn analyzer(&self) -> Option<&str> {
+        self.wanted.analyzer.as_deref()
+    }
+
     /// Applies `minimum_should_match` to the outermost clauses.
     pub fn finish(&self, query: Option<Query>) -> Result<Query> {
         match query {
@@ -94,20 +107,94 @@ impl Compiler<'_> {
         self.in_fields(&fields, &Wanted { manner: Manner::Phrase, slop, value: text.into(), ..settings.wanted.clone() })
     }
 
-    pub(super) fn unfinished(&mut self, settings: &Settings, fields: &Fields, text: &str) -> Result<Query> {
-        self.across(fields, text.len(), |compiler, name| match compiler.look_up(name)? {
-            Searched::Text(_) if settings.analyzes_prefixes => {
-                let wanted =
-                    Wanted { manner: Manner::AsTyped, is_prefix: true, value: text.into(), ..settings.wanted.clone() };
-                compiler.in_field(name, &wanted)
+    /// A text that a `*` follows. A `query_string` leaves it out if it is analyzed, and has no words.
+    pub(super) fn unfinished(
+        &mut self,
+        settings: &Settings,
+        syntax: Syntax,
+        fields: &Fields,
+        text: &str,
+    ) -> Result<Option<Query>> {
+        let is_of_version_7 = self.meter.cluster_version < ClusterVersion::V8;
+        let query = self.across(fields, text.len(), |compiler, name| {
+            let searched = compiler.look_up(name)?;
+            let named =
+                settings.analyzer().filter(|_| syntax == Syntax::Simple || matches!(searched, Searched::Text(_)));
+            match searched {
+                Searched::Text(_) if settings.analyzes_prefixes && is_of_version_7 => {
+                    let wanted = Wanted {
+                        manner: Manner::AsTyped,
+                        is_prefix: true,
+                        value: text.into(),
+                        ..settings.wanted.clone()
+                    };
+                    compiler.in_field(name, &wanted)
+                }
+                Searched::Text(field) if settings.analyzes_prefixes => {
+                    compiler.analyzed_prefix(settings, syntax, field, text)
+                }
+                Searched::Keyword(field) if settings.analyzes_prefixes && named.is_some() && !is_of_version_7 => {
+                    compiler.analyzed_prefix(settings, syntax, field, text)
+                }
+                _ => {
+                    let prefix = compiler.folded(named, name, text)?;
+                    let Some((field, key)) = compiler.terms_of("prefix", name)? else { return Ok(NO_CHOICE) };
+                    Ok(beginning_with(field, key + &compiler.normalized(field, prefix)?))
+                }
             }
-            Searched::Flat(key) => Ok(beginning_with(key.field(), key.term(text))),
-            _ => {
-                let prefix = compiler.folded(settings, name, text)?;
-                let Some(field) = compiler.words_of("prefix", name)? else { return Ok(NO_CHOICE) };
-                Ok(beginning_with(field, compiler.normalized(field, prefix)?))
-            }
-        })
+        })?;
+        Ok(if syntax == Syntax::Lucene && !is_of_version_7 { self.unless_wordless(fields, query) } else { Some(query) })
+    }
+
+    /// With `analyze_wildcard`, each word at the last position is a prefix, and the earlier ones are whole.
+    fn analyzed_prefix(&mut self, settings: &Settings, syntax: Syntax, field: FieldId, text: &str) -> Result<Query> {
+        let name = &self.schema.field(field).name;
+        let analyzer = settings.wanted.analyzer_for(self.schema, field)?;
+        let positions = self.analyze(|cost| {
+            let mut positions = BTreeMap::<u32, Vec<String>>::new();
+            analyzer.tokens_within(text, cost, |token| {
+                positions.entry(token.position).or_default().push(token.word.into())
+            });
+            Some(positions)
+        })?;
+        let positions = positions.ok_or_else(|| too_costly(name))?;
+        self.add_clauses(positions.values().map(Vec::len).sum())?;
+        self.meter.spend(COPIES_OF_A_KEYWORD * positions.values().flatten().map(String::len).sum::<usize>())?;
+
+        let mut clauses = Vec::new();
+        for (words, number) in positions.values().zip(1..) {
+            let is_last = number == positions.len();
+            // OpenSearch normalizes these words although they have been analyzed.
+            let normalize = |word: &String| match syntax == Syntax::Simple || is_last && words.len() > 1 {
+                true => self.folded(settings.analyzer(), name, word),
+                false => Ok(word.clone()),
+            };
+            let mut words: Vec<String> = words.iter().map(normalize).collect::<Result<_>>()?;
+            clauses.push(match (words.len(), is_last) {
+                (1, true) if number == 1 => return Ok(beginning_with(field, words.remove(0))),
+                (1, true) => beginning_with(field, words.remove(0)),
+                (1, false) => Query::Term(field, words.remove(0)),
+                (_, false) => Query::Synonyms(field, BTreeSet::from_iter(words).into_iter().collect()),
+                (_, true) => {
+                    let should = words.into_iter().map(|word| beginning_with(field, word)).collect();
+                    require_optional(Bool { should, ..Bool::default() }, None)?
+                }
+            });
+        }
+        match settings.wanted.needs_all {
+            _ if clauses.is_empty() => Ok(NO_CHOICE),
+            true => require_optional(Bool { must: clauses, ..Bool::default() }, None),
+            false => require_optional(Bool { should: clauses, ..Bool::default() }, None),
+        }
+    }
+
+    /// Settles how many edits a word may have, by its length before it is normalized.
+    pub(super) fn lengths_as_typed(&self, lengths: [usize; 2], word: &str) -> [usize; 2] {
+        if self.meter.cluster_version < ClusterVersion::V8 {
+            return lengths;
+        }
+        let length = word.chars().count();
+        lengths_for(lengths.iter().filter(|&&least| length >= least).count() as u32)
     }
 
     pub(super) fn misspelled(
@@ -117,9 +204,9 @@ impl Compiler<'_> {
         text: &str,
         lengths: [usize; 2],
     ) -> Result<Query> {
-        let fuzziness = Fuzziness { lengths, ..settings.fuzziness };
+        let fuzziness = Fuzziness { lengths: self.lengths_as_typed(lengths, text), ..settings.fuzziness };
         self.across(fields, text.len(), |compiler, name| {
-            let word = compiler.folded(settings, name, text)?;
+            let word = compiler.folded(settings.analyzer(), name, text)?;
             match compiler.look_up(name)? {
                 Searched::Unmapped => Ok(NO_CHOICE),
                 _ => compiler.near_in(name, word, &fuzziness),
@@ -127,38 +214,18 @@ impl Compiler<'_> {
         })
     }
 
-    pub(super) fn patterned(&mut self, settings: &Settings, fields: &Fields, symbols: &[Symbol]) -> Result<Query> {
-        self.across(fields, size_of_val(symbols), |compiler, name| {
-            let mut folded = Vec::new();
-            for symbol in symbols {
-                match symbol {
-                    Symbol::Just(letter) => {
-                        folded.extend(compiler.folded(settings, name, &letter.to_string())?.chars().map(Symbol::Just));
-                    }
-                    _ => folded.push(*symbol),
-                }
-            }
-            compiler.fitting(name, folded, false)
+    pub(super) fn patterned(&mut self, settings: &Settings, fields: &Fields, pattern: &str) -> Result<Query> {
+        let named = settings.analyzer();
+        let overrides_normalizers =
+            named.is_some() && settings.analyzes_prefixes && self.meter.cluster_version >= ClusterVersion::V8;
+        self.across(fields, size_of::<char>() * pattern.len(), |compiler, name| {
+            let searched = compiler.look_up(name)?;
+            let symbols = compiler.normalized_pattern(pattern, |run| match searched {
+                Searched::Text(_) => compiler.folded(named, name, run),
+                _ if overrides_normalizers => compiler.folded(named, name, run),
+                _ => compiler.normalized_in(name, run),
+            })?;
+            compiler.fitting(name, symbols, false)
         })
-    }
-
-    /// A part of a word is not stemmed or cut, but has its case and accents changed as a whole one would.
-    pub(super) fn folded(&self, settings: &Settings, name: &str, text: &str) -> Result<String> {
-        let Ok(Searched::Text(field)) = self.look_up(name) else { return Ok(text.into()) };
-        let named = settings.wanted.analyzer.as_ref().and_then(|name| Analyzer::named(self.schema, name));
-        let analyzer = named.unwrap_or_else(|| Analyzer::of_searches(self.schema, self.schema.field(field)));
-        // A letter by itself has no stem, and is dropped only if it is a stop word or no word at all.
-        let alone = |letter: char, cost: &CostMeter| {
-            let mut word = None;
-            analyzer.tokens_within(letter.encode_utf8(&mut [0; 4]), cost, |token| word = Some(token.word.to_owned()));
-            word.unwrap_or_else(|| letter.to_lowercase().collect())
-        };
-        let folded = self.analyze(|cost| {
-            Some(String::from_iter(text.chars().take_while(|_| !cost.is_over()).map(|letter| alone(letter, cost))))
-        })?;
-        let folded =
-            folded.ok_or_else(|| Failure::against_mapping(format!("a word is too costly for [{name}] to analyze")))?;
-        self.meter.spend(COPIES_OF_A_KEYWORD * folded.len().saturating_sub(text.len()))?;
-        Ok(folded)
     }
 }

@@ -60,7 +60,7 @@ pub struct Fuzziness {
 }
 
 impl Wanted {
-    fn analyzer_for<'s>(&self, schema: &'s Schema, field: FieldId) -> Result<Analyzer<'s>> {
+    pub(super) fn analyzer_for<'s>(&self, schema: &'s Schema, field: FieldId) -> Result<Analyzer<'s>> {
         match &self.analyzer {
             None => Ok(Analyzer::of_searches(schema, schema.field(field))),
             Some(name) => analyzer_named(schema, name),
@@ -99,7 +99,8 @@ impl Compiler<'_> {
     pub(super) fn fuzzy(&mut self, name: &str, options: &mut Object) -> Result<Query> {
         let value = self.text(name, &options.require("value")?)?;
         let lengths = options.read("fuzziness", lengths)?;
-        let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "transpositions", options)?;
+        let lengths = self.lengths_as_typed(lengths.unwrap_or(AUTO), &value);
+        let fuzziness = Fuzziness::parse(lengths, "transpositions", options)?;
         self.near_in(name, value, &fuzziness)
     }
 

@@ -2,11 +2,15 @@
 //!
 //! `recorded/searches.ndjson` holds one search a line, and `recorded/answers.ndjson` OpenSearch's answer to each.
 //! After adding a search, start the benchmark's OpenSearch peer and run this module with `RECORD_FROM` set to its URL.
+//! Some folders also have the answers of the last release, which `RECORD_RELEASE_FROM` records in the same way.
 
 use super::*;
+use epochal_compat::ClusterVersion;
 use std::fs;
 
 const RECORDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/api/recorded");
+const ANSWERS: &str = "answers.ndjson";
+const RELEASED_ANSWERS: &str = "answers-of-version-7.ndjson";
 
 fn read_lines(folder: &str, name: &str) -> Vec<Value> {
     let text = fs::read_to_string(format!("{folder}/{name}")).unwrap();
@@ -19,9 +23,10 @@ fn load_furniture(client: &Client, shards: u32) {
 
 /// A document's id is its field `n`.
 fn load(client: &Client, folder: &str, index: &str, shards: u32) {
-    let mappings: Value =
-        serde_json::from_str(&fs::read_to_string(format!("{folder}/mappings.json")).unwrap()).unwrap();
-    client.put(&format!("/{index}"), json!({"settings": {"number_of_shards": shards}, "mappings": mappings})).ok();
+    let read = |name| fs::read_to_string(format!("{folder}/{name}")).ok().map(|text| text.parse::<Value>().unwrap());
+    let mut settings = read("settings.json").unwrap_or(json!({}));
+    settings["number_of_shards"] = shards.into();
+    client.put(&format!("/{index}"), json!({"settings": settings, "mappings": read("mappings.json").unwrap()})).ok();
     let documents = read_lines(folder, "documents.ndjson").into_iter();
     let lines = documents.flat_map(|document| [json!({"index": {"_id": document["n"]}}), document]);
     assert_eq!(client.post_lines(&format!("/{index}/_bulk?refresh=true"), lines).ok()["errors"], false);
@@ -33,7 +38,8 @@ fn ask(client: &Client, index: &str, search: &Value) -> Value {
     for (key, default) in [("size", json!(50)), ("_source", json!(false))] {
         search.as_object_mut().unwrap().entry(key).or_insert(default);
     }
-    let Reply { status, json: mut answer, .. } = client.post(&format!("/{index}/_search?typed_keys"), search.clone());
+    let target = if search.get("pit").is_some() { String::new() } else { format!("/{index}") };
+    let Reply { status, json: mut answer, .. } = client.post(&format!("{target}/_search?typed_keys"), search.clone());
     if status != 200 {
         return json!({"status": status});
     }
@@ -70,6 +76,32 @@ fn answers_are_opensearchs() {
 #[test]
 fn corners_of_queries_and_dates_are_opensearchs() {
     compare_with_record(&format!("{RECORDED}/corners"), "queries-and-dates");
+}
+
+#[test]
+fn prefixes_patterns_fuzzy_words_and_ranges_are_normalized_as_in_opensearch() {
+    compare_with_record(&format!("{RECORDED}/normalizing"), "normalizing");
+}
+
+/// Otherwise an old and a new gateway would differ, and a scroll that meets both would lose hits.
+#[test]
+fn an_epoch_from_before_an_upgrade_is_searched_as_the_last_release_did() {
+    compare_through_an_upgrade("normalizing");
+}
+
+fn compare_through_an_upgrade(index: &str) {
+    let folder = &format!("{RECORDED}/{index}");
+    record("RECORD_RELEASE_FROM", folder, index, RELEASED_ANSWERS);
+    let mut server = Server::start_at(ClusterVersion::V7);
+    load(&server.client(), folder, index, 240);
+    let pit = server.client().send("POST", &format!("/{index}/_search/point_in_time?keep_alive=10m"), "").ok();
+    compare(&server.client(), folder, index, RELEASED_ANSWERS, None);
+
+    server.upgrade();
+    // Any write makes an epoch of the new version.
+    server.client().put("/another", json!({})).ok();
+    compare(&server.client(), folder, index, RELEASED_ANSWERS, Some(&pit["pit_id"]));
+    compare(&server.client(), folder, index, ANSWERS, None);
 }
 
 #[test]
@@ -117,23 +149,32 @@ fn a_search_of_several_indexes_goes_by_the_mapping_and_settings_of_each() {
 }
 
 fn compare_with_record(folder: &str, index: &str) {
-    let searches = read_lines(folder, "searches.ndjson");
-    if let Ok(url) = std::env::var("RECORD_FROM") {
-        let opensearch = Client::new(&url);
-        opensearch.delete(&format!("/{index}"));
-        // With more shards its scores would come from each shard's own statistics.
-        load(&opensearch, folder, index, 1);
-        let answers: String = searches.iter().map(|search| format!("{}\n", ask(&opensearch, index, search))).collect();
-        fs::write(format!("{folder}/answers.ndjson"), answers).unwrap();
-    }
-    let expected = read_lines(folder, "answers.ndjson");
-    assert_eq!(searches.len(), expected.len(), "record the answers again");
-
+    record("RECORD_FROM", folder, index, ANSWERS);
     let server = Server::start();
-    let client = server.client();
-    load(&client, folder, index, 240);
-    let differences = searches.iter().zip(expected).filter_map(|(search, expected)| {
-        let answer = ask(&client, index, search);
+    load(&server.client(), folder, index, 240);
+    compare(&server.client(), folder, index, ANSWERS, None);
+}
+
+/// Writes a file of answers, if an environment variable names a server to ask.
+fn record(variable: &str, folder: &str, index: &str, file: &str) {
+    let Ok(url) = std::env::var(variable) else { return };
+    let other = Client::new(&url);
+    other.delete(&format!("/{index}"));
+    // With more shards OpenSearch's scores would come from each shard's own statistics.
+    load(&other, folder, index, 1);
+    let searches = read_lines(folder, "searches.ndjson");
+    let answers: String = searches.iter().map(|search| format!("{}\n", ask(&other, index, search))).collect();
+    fs::write(format!("{folder}/{file}"), answers).unwrap();
+}
+
+fn compare(client: &Client, folder: &str, index: &str, file: &str, pit: Option<&Value>) {
+    let (searches, expected) = (read_lines(folder, "searches.ndjson"), read_lines(folder, file));
+    assert_eq!(searches.len(), expected.len(), "record the answers again");
+    let differences = searches.into_iter().zip(expected).filter_map(|(mut search, expected)| {
+        if let Some(id) = pit {
+            search["pit"] = json!({"id": id});
+        }
+        let answer = ask(client, index, &search);
         (!agree(&answer, &expected)).then(|| format!("{search}\n   Epochal: {answer}\nOpenSearch: {expected}\n\n"))
     });
     let differences: String = differences.collect();

@@ -387,11 +387,11 @@ impl Reader {
         }
     }
 
-    /// By whose rules it searches. A point in time from before an upgrade keeps the order of its pages.
+    /// The version of its epoch, by whose rules it searches. So an upgrade changes no answer at an earlier epoch.
     pub fn cluster_version(&self) -> ClusterVersion {
         match self.kind {
             Kind::Pinned { is_of_version_6: true, .. } => ClusterVersion::V6,
-            _ => self.gateway.coordinator.roster().cluster_version,
+            _ => self.catalog.cluster_version_at(self.epoch),
         }
     }
 

@@ -16,6 +16,7 @@ mod graph;
 mod html;
 mod inspection;
 mod light;
+mod normalize;
 mod pattern;
 mod porter;
 mod settings;
@@ -31,6 +32,7 @@ use epochal_model::{
 };
 pub use graph::Purpose;
 pub use inspection::inspect_analysis;
+pub use normalize::Normalizers;
 pub use pattern::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
 pub use settings::{parse_analyzers, parse_restored_analyzers};
 use std::borrow::Cow;
