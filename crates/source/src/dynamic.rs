@@ -7,7 +7,7 @@ use crate::document::{bad, check_path};
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{add_properties, prefer_default_search};
 use crate::templates::Templates;
-use crate::{Analysis, date, excerpt};
+use crate::{Analysis, check_copies, date, excerpt};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{Error, ErrorKind, Extent, Field, FieldKind, MappingChange, Schema, UnknownFields};
@@ -146,6 +146,10 @@ impl<'a> Discovery<'a> {
         if outcome.is_ok() && !growth.fractional.is_empty() {
             growth.schema.truncate(before);
             outcome = growth.members("", &mut start.clone());
+        }
+        // A stored document must stay editable, whatever objects it has.
+        if outcome.is_ok() && schema.objects.len() > before.objects && !self.has_precedents {
+            outcome = check_copies(self.known, &[], &schema.objects[before.objects..], &schema.nested);
         }
         let weight = self.weight + schema.weight_beyond(before);
         let check = || match check_fit(schema, before, source, leave) {

@@ -26,6 +26,7 @@
 
 mod analysis;
 mod analyzer;
+mod copies;
 mod date;
 mod decimal;
 mod document;
@@ -46,6 +47,7 @@ pub use analyzer::{
     Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Normalizers, Purpose, Token, automaton_bytes, inspect_analysis,
     normalized, parse_analyzers, parse_restored_analyzers,
 };
+pub use copies::check_copies;
 pub use date::{Date, Round};
 pub use document::{field_values, flat_term, flat_values, lies_within, stored_values, texts};
 pub use dynamic::{Discovery, Leave};

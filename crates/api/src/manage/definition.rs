@@ -5,9 +5,7 @@ use super::{aliases, common_filters, idle_options};
 use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_model::{
-    Alias, AnalysisRules, Error, ErrorKind, Field, Schema, Sharding, TemplateKind, Term, check_alias_name,
-};
+use epochal_model::{Alias, AnalysisRules, Schema, Sharding, TemplateKind, Term, check_alias_name};
 use serde_json::{Map, Value as Json, json};
 use std::collections::BTreeSet;
 
@@ -81,7 +79,7 @@ impl Draft {
         let schema = epochal_source::parse_mapping_with(analyzers, &mappings);
         let mut schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
         if !is_restored {
-            schema.fields.iter().try_for_each(|field| check_copies(field, &schema.nested))?;
+            epochal_source::check_copies(&Schema::default(), &schema.fields, &schema.objects, &schema.nested)?;
             schema.fields.iter_mut().for_each(|field| epochal_source::prefer_default_search(&schema.analyzers, field));
         }
         schema.settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
@@ -90,17 +88,6 @@ impl Draft {
         }
         let common_filters = common_filters::parse(&filters, &schema)?;
         Ok(Definition { sharding, schema, aliases, common_filters })
-    }
-}
-
-/// A copy may stay in its nested object or leave it. One from outside would belong to none of them.
-pub fn check_copies<'a>(field: &Field, nested: impl IntoIterator<Item = &'a String>) -> std::result::Result<(), Error> {
-    let is_inside = |path: &str, object: &str| path.strip_prefix(object).is_some_and(|rest| rest.starts_with('.'));
-    let mut others = nested.into_iter().filter(|object| !is_inside(&field.path, object));
-    match others.find(|object| field.copy_targets().any(|target| is_inside(target, object))) {
-        Some(object) => Err(ErrorKind::IllegalArgument
-            .because(format!("[copy_to] on field [{}] may not lead into the nested object [{object}]", field.name))),
-        None => Ok(()),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Creating, describing and deleting indexes.
 
-use super::definition::{self, Definition, Draft};
+use super::definition::{Definition, Draft};
 use super::selection::Selection;
 use super::{aliases, idle_options, settings, templates};
 use crate::reply::Reply;
@@ -124,10 +124,8 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
                 epochal_source::prefer_default_search(&schema.analyzers, field);
             }
         }
-        for field in change.fields.iter().filter(|field| !is_restoring && field.copy_targets().next().is_some()) {
-            if schema.find(&field.name).is_none() {
-                definition::check_copies(field, schema.nested.iter().chain(&change.nested))?;
-            }
+        if !is_restoring {
+            epochal_source::check_copies(schema, &change.fields, &change.objects, &change.nested)?;
         }
         Ok(change)
     };

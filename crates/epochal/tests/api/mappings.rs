@@ -437,7 +437,7 @@ fn the_half_of_an_update_that_is_not_stored_need_not_fit() {
     assert_eq!(properties(&client, "shop")["prices"]["type"], "float");
 }
 
-/// The answers of these three tests are those of OpenSearch 3.9.
+/// The answers of these tests are those of OpenSearch 3.9.
 #[test]
 #[should_panic(expected = "an object has matched")]
 fn in_a_flat_object_only_a_key_with_a_value_of_its_own_exists() {
@@ -447,6 +447,31 @@ fn in_a_flat_object_only_a_key_with_a_value_of_its_own_exists() {
     let count =
         |field| client.post("/flat/_count", json!({"query": {"exists": {"field": field}}})).ok()["count"].take();
     assert_eq!(["specs", "specs.size", "specs.size.width"].map(count), [1, 0, 1], "an object has matched");
+}
+
+#[test]
+fn a_copy_may_not_lead_to_an_object_or_a_multi_field_whichever_is_mapped_first() {
+    let (_server, client) = shop();
+    let cases = [
+        ("parts", json!({"type": "nested"})),
+        ("parts", json!({"type": "object"})),
+        ("parts", json!({"type": "object", "enabled": false})),
+        ("parts.name", json!({"type": "nested"})),
+        ("parts.raw", json!({"type": "text", "fields": {"raw": {"type": "keyword"}}})),
+    ];
+    let refuse = |path: &str, body| refused(client.put(path, body), 400, "illegal_argument_exception", "copy_to");
+    for (target, parts) in cases {
+        let title = json!({"type": "text", "copy_to": target});
+        refuse("/kits", json!({"mappings": {"properties": {"title": title, "parts": parts}}}));
+        let (title, parts) = (json!({"title": title}), json!({"parts": parts}));
+        for (first, second) in [(&title, &parts), (&parts, &title)] {
+            client.put("/kits", json!({"mappings": {"properties": first}})).ok();
+            refuse("/kits/_mapping", json!({"properties": second}));
+            client.delete("/kits").ok();
+        }
+    }
+    client.put("/kits", json!({"mappings": {"properties": {"title": {"type": "text", "copy_to": "parts"}}}})).ok();
+    refuse("/kits/_doc/1", json!({"parts": {"name": "leg"}}));
 }
 
 #[test]
