@@ -11,12 +11,15 @@
 
 Each test failed without its fix. [A later fix](e47-actions-on-aliases.md) covers the other spellings of `must_exist`.
 
-**What it cost.** Fields that exist or are restored keep their `copy_to`, but `PUT /index` under an older template with one gets the 400. A `copy_to` is not checked again if its target's object is mapped as nested later.
+**What it cost.** Fields that exist or are restored keep their `copy_to`, but `PUT /index` under an older template with one gets the 400.
+
+**Other ways to a bad `copy_to`.** OpenSearch also refuses a target that is any object, and a later change of the mapping that makes it one or puts it inside a nested one.
+`source/copies.rs` now checks both orders, and documents that bring a new object. A fault that an index already has is let be.
 
 ## What is still open
 
 **The fix for `exists` was undone.** A tester of it found that during an upgrade, old and new gateways gave two answers under one point in time, and a scroll ended after 10 of its 30 hits (`upgrade_changes_exists_in_a_flat_object.py`).
-That is worse than the difference. A cure must keep the old meaning for whatever began before version 7, which was not built. Its test is expected to fail, and so the first script fails too.
+That is worse than the difference. It is now cured [by the cluster version of the epoch that is read](t-searches-go-by-their-epochs-version.md).
 
 The same tester reached the other three by other spellings, for which no fix was tried: a pattern with `must_exist` that fits an alias just removed, a `copy_to` that names the nested object itself,
 and a fraction of over 15 digits with an exponent. `three_corners_remain.py` is expected to fail.

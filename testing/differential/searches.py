@@ -19,6 +19,8 @@ class Searches:
         return {name: self.rng.choice(values) for name, values in options.items() if self.rng.random() < chance}
 
     def search(self):
+        if self.rng.random() < 0.005:
+            return self.ruled_out()
         # Four phrase prefixes and a fuzzy word ask for more expansions than Epochal allows one query.
         while str(search := self.any_search()).count("'max_expansions': 1000") > 3:
             pass
@@ -46,6 +48,9 @@ class Searches:
         # Beside a phrase, OpenSearch does not mark a pattern that is just one word.
         if re.search("wildcard|regexp", str(search["query"])) and re.search("phrase|title.folded", str(search["query"])):
             search.pop("highlight", None)
+        # Whether OpenSearch sees that a range of dates rules a clause out depends on the dates in its shard.
+        if re.search(r"'range': {'listed'", str(search["query"])):
+            search.pop("highlight", None)
         if re.search("wildcard|regexp|terms_set", str(search["query"])):
             search.get("highlight", {}).pop("require_field_match", None)
         if "sort" in search and "highlight" not in search and rng.random() < 0.3:
@@ -62,6 +67,13 @@ class Searches:
             options = self.some(0.4, query_weight=[0.7], rescore_query_weight=[2], score_mode=["multiply", "avg", "max", "min"])
             search["rescore"] = {"window_size": 10000, "query": {"rescore_query": self.query(0), **options}}
         return search
+
+    def ruled_out(self):
+        """A highlight beside a range that is empty, and beyond every date."""
+        empty = {"range": {"listed": {"gt": "2029-01-01", "lte": self.corpus.value("listed")}}}
+        match = lambda field: {"match": {field: self.word(field)}}
+        clause = {"bool": {self.rng.choice(["must", "filter"]): empty, "should": match("notes")}}
+        return {"query": {"bool": {"should": [match("title"), clause]}}, "highlight": {"fields": {"title": {}, "notes": {}}}}
 
     def sort_key(self):
         field = self.rng.choice([*NUMBERS, "category", "seller.city", "listed", "hash"])
@@ -344,7 +356,7 @@ class Searches:
         if depth and rng.random() < 0.2:
             return f"({sequence(depth - 1)})"
         phrase = '"' + " ".join(re.findall(r"[a-zA-Z]+", self.text("title", 3))) + '"' + rng.choice(["", "~2 "])
-        return rng.choice([word, word, word, word[:4] + "*", phrase, f"{word}-{self.word('title')}"])
+        return rng.choice([word, word, word, rng.choice([word[:4], word[:6].upper(), rng.choice(["Crè", "STRAß"])]) + "*", phrase, f"{word}-{self.word('title')}"])
 
     def simple_query_string(self):
         rng = self.rng

@@ -1,6 +1,6 @@
 //! What a search can work out over all of its matches.
 
-use crate::{FieldId, NestedLevel, TermsAggregation, TermsResult, recursive};
+use crate::{FieldId, NestedLevel, Precision, TermsAggregation, TermsResult, recursive};
 use serde::{Deserialize, Serialize};
 
 /// A question about a field with `doc_values`. A match counts once in a bucket, however many of its values are in it.
@@ -47,6 +47,15 @@ pub enum Arithmetic {
     Intervals(Vec<f64>),
     /// A bucket for each number, which is its key. It counts values, so a match that has one twice counts twice.
     Frequencies,
+    /// A histogram whose buckets' starts are rounded. See [`histogram_bucket`](crate::histogram_bucket). From version 8.
+    RoundedHistogram {
+        /// Above zero.
+        width: f64,
+        /// Where one of the buckets starts.
+        offset: f64,
+        /// That of the field.
+        precision: Precision,
+    },
 }
 
 /// The answer to an [`Aggregation`].

@@ -24,6 +24,7 @@ mod nested;
 mod orders;
 mod partitioning;
 mod pattern;
+mod precision;
 mod query;
 mod recursion;
 mod schema;
@@ -63,6 +64,7 @@ pub use nested::{Nested, NestedId, NestedLevel, ObjectSort, Reduction};
 pub use orders::{Order, Policy, Size};
 pub use partitioning::Partitioning;
 pub use pattern::Pattern;
+pub use precision::{Precision, histogram_bucket};
 pub use query::{
     Bool, Bucket, BucketOrder, Found, Fuzzy, Hit, LoosePhrase, PhraseBound, Query, Search, SortBy, SortKey, SortMode,
     SourceFilter, TermsAggregation, TermsResult, Total, Value, WeighedPhrase, Weight,

@@ -3,7 +3,7 @@
 use crate::date::{self, Date, Round};
 use crate::decimal::Decimal;
 use crate::excerpt;
-use epochal_model::{Error, ErrorKind, Field, FieldKind, GeoPoint, number};
+use epochal_model::{Error, ErrorKind, Field, FieldKind, GeoPoint, Precision, number};
 use jiff::tz::TimeZone;
 use serde_json::Value as Json;
 use std::borrow::Cow;
@@ -164,11 +164,9 @@ pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
     }
 }
 
-/// A `scaled_float` is rounded as Java rounds, and kept as the double that is nearest to the result.
 fn scaled(factor: f64, text: &str) -> Result<i64, Error> {
-    let product = number::to_f64(finite(text, text.trim().parse().ok())?) * factor;
-    let whole = product.floor() + f64::from(product - product.floor() >= 0.5);
-    finite(text, Some((whole as i64) as f64 / factor))
+    let given = number::to_f64(finite(text, text.trim().parse().ok())?);
+    finite(text, Some(Precision::Scaled(factor).round(given)))
 }
 
 /// The nearest encoded numbers at or below, and at or above, a value. They differ only around a fraction.

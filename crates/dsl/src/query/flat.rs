@@ -1,5 +1,6 @@
 //! Searches inside a `flat_object`, whose terms are each a key and then a value.
 
+use epochal_compat::ClusterVersion;
 use epochal_model::{Field, FieldId, Query, Schema};
 use std::ops::Bound;
 
@@ -45,14 +46,17 @@ impl<'a> Key<'a> {
         Query::TermRange(self.field, within(lower, first), within(upper, beyond))
     }
 
-    /// Either of these: it has a value, or a key below it has.
-    pub fn exists(self) -> Vec<Query> {
-        let [dot, slash] = ['.', '/'].map(|next| format!("{}{next}", self.rest));
-        let below = Query::TermRange(self.field, Bound::Included(dot), Bound::Excluded(slash));
+    /// Any of these. As in OpenSearch, the values of the keys below it count only for the whole. At epochs of cluster
+    /// version 7 they count for every key.
+    pub fn exists(self, version: ClusterVersion) -> Vec<Query> {
         if self.rest.is_empty() {
-            vec![Query::Exists(self.field)]
-        } else {
-            vec![self.range(Bound::Unbounded, Bound::Unbounded), below]
+            return vec![Query::Exists(self.field)];
         }
+        let mut queries = vec![self.range(Bound::Unbounded, Bound::Unbounded)];
+        if version < ClusterVersion::V8 {
+            let [dot, slash] = ['.', '/'].map(|next| format!("{}{next}", self.rest));
+            queries.push(Query::TermRange(self.field, Bound::Included(dot), Bound::Excluded(slash)));
+        }
+        queries
     }
 }

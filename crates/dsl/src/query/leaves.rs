@@ -5,6 +5,7 @@ use crate::date_math::{self, DateReader, End};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::json_tree::spelled;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
 use epochal_source::{Notation, normalized, parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
@@ -150,7 +151,9 @@ impl Compiler<'_> {
                     Bound::Unbounded => Some(i64::MAX),
                 };
                 let range = first.zip(last).map(|(first, last)| first..=last).filter(|range| !range.is_empty());
-                range.map_or(NO_CHOICE, |range| between(field, range))
+                // Only of dates does OpenSearch find out early that a range is empty.
+                let nothing = if self.meter.cluster_version < ClusterVersion::V8 { NO_CHOICE } else { Query::None };
+                range.map_or(nothing, |range| between(field, range))
             }
             Searched::Number(field, kind) => {
                 let notation = Notation::from(self.schema.field(field)).with_date_format(format.as_deref())?;
@@ -173,7 +176,7 @@ impl Compiler<'_> {
             return Err(Failure::against_mapping(format!("[exists] is not supported on [{name}]; name one field")));
         }
         if let Some(key) = flat::Key::find(self.schema, &name).filter(|_| self.is_in_scope(&name)) {
-            return self.any_of(key.exists());
+            return self.any_of(key.exists(self.meter.cluster_version));
         }
         let is_meant = |field: &Field| match self.schema.find(&name) {
             Some(_) => field.name == name,

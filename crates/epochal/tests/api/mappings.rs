@@ -149,7 +149,8 @@ fn a_flat_object_is_searched_by_key_or_whole_and_adds_no_fields() {
         (json!({"prefix": {"details.wood": "t"}}), &["2"]),
         (json!({"range": {"details.wood": {"gt": "oak"}}}), &["2"]),
         (json!({"range": {"details.woods": {"lt": "oak"}}}), &[]),
-        (json!({"exists": {"field": "details.size"}}), &["1"]),
+        (json!({"exists": {"field": "details.size.cm"}}), &["1"]),
+        (json!({"exists": {"field": "details.size"}}), &[]),
         (json!({"term": {"details": "pine"}}), &[]),
     ] {
         let answer = search(&client, query.clone());
@@ -439,7 +440,6 @@ fn the_half_of_an_update_that_is_not_stored_need_not_fit() {
 
 /// The answers of these tests are those of OpenSearch 3.9.
 #[test]
-#[should_panic(expected = "an object has matched")]
 fn in_a_flat_object_only_a_key_with_a_value_of_its_own_exists() {
     let (_server, client) = shop();
     client.put("/flat", json!({"mappings": {"properties": {"specs": {"type": "flat_object"}}}})).ok();

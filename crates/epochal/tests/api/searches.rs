@@ -89,6 +89,45 @@ fn an_epoch_from_before_an_upgrade_is_searched_as_the_last_release_did() {
     compare_through_an_upgrade("normalizing");
 }
 
+#[test]
+fn flat_keys_empty_ranges_and_price_bands_become_opensearchs_with_an_upgrade() {
+    record("RECORD_FROM", &format!("{RECORDED}/edges"), "edges", ANSWERS);
+    compare_through_an_upgrade("edges");
+}
+
+#[test]
+fn each_bucket_of_prices_holds_what_its_filter_finds() {
+    let server = Server::start();
+    let client = server.client();
+    let others = json!({"double": {"type": "double"}, "cents": {"type": "scaled_float", "scaling_factor": 100}});
+    client.put("/shop", json!({"mappings": {"properties": {"price": {"type": "float", "fields": others}}}})).ok();
+    let prices = Vec::from_iter((-20..50).map(|tenths| f64::from(tenths) / 10.0).chain([0.99, 1.98, 1.99, 2.97, 4.99]));
+    let lines = prices.iter().flat_map(|price| [json!({"index": {}}), json!({"price": price})]);
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+
+    for field in ["price", "price.double", "price.cents"] {
+        let ends = [-9.0, -0.3, 0.7, 1.994, 4.2, 4.99, 9.0];
+        let ranges = Vec::from_iter(ends.windows(2).map(|ends| json!({"from": ends[0], "to": ends[1]})));
+        let histograms = [(0.1, 0.0), (0.99, 0.0), (1.0, 0.99)]
+            .map(|(interval, offset)| json!({"histogram": {"field": field, "interval": interval, "offset": offset}}));
+        for mut facet in histograms.into_iter().chain([json!({"range": {"field": field, "ranges": ranges}})]) {
+            facet["aggs"] = json!({"inside": {"value_count": {"field": field}}});
+            let answer = client.post("/shop/_search", json!({"size": 0, "aggs": {"facet": facet}})).ok();
+            let buckets = answer["aggregations"]["facet"]["buckets"].as_array().unwrap();
+            let mut total = 0;
+            for (place, bucket) in buckets.iter().enumerate() {
+                let from = bucket.get("from").unwrap_or(&bucket["key"]);
+                let to = bucket.get("to").or(buckets.get(place + 1).map(|next| &next["key"]));
+                let filter = json!({"query": {"range": {field: {"gte": from, "lt": to}}}});
+                let found = client.post("/shop/_count", filter).ok()["count"].take();
+                assert_eq!([&bucket["doc_count"], &bucket["inside"]["value"]], [&found; 2], "{bucket} of {facet}");
+                total += found.as_u64().unwrap();
+            }
+            assert_eq!(total, prices.len() as u64, "{facet}");
+        }
+    }
+}
+
 fn compare_through_an_upgrade(index: &str) {
     let folder = &format!("{RECORDED}/{index}");
     record("RECORD_RELEASE_FROM", folder, index, RELEASED_ANSWERS);

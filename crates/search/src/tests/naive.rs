@@ -98,7 +98,7 @@ fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fi
             let each = |(key, &(from, to)): (usize, &(f64, f64))| count(key as f64, &|it| (from..to).contains(&it));
             Aggregated::Counts(ranges.iter().enumerate().filter_map(each).collect())
         }
-        Arithmetic::Histogram { width, offset } => {
+        Arithmetic::Histogram { width, offset } | Arithmetic::RoundedHistogram { width, offset, .. } => {
             let key_of = |number: f64| ((number - offset) / width).floor();
             let mut keys: Vec<f64> = BTreeSet::from_iter(all()).into_iter().map(|it| key_of(it as f64)).collect();
             keys.dedup();

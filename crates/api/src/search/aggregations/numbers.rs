@@ -1,13 +1,16 @@
 //! The aggregations of numbers: `range`, `histogram`, and `stats` with its parts.
 
 use super::{MAX_BUCKETS, WriteInner};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::date_math::{DateReader, End};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
 use epochal_dsl::sort::kind_with_doc_values;
-use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Query, Stats, number};
+use epochal_model::{
+    Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Precision, Query, Stats, histogram_bucket, number,
+};
 use epochal_source::{Notation, key_as_string};
 use serde_json::{Map, Value as Json};
 
@@ -19,6 +22,8 @@ pub struct Numbers {
     type_name: &'static str,
     field: Option<FieldId>,
     kind: FieldKind,
+    /// Bounds are rounded to it, as those of a `range` query are, so that each bucket agrees with its filter.
+    precision: Option<Precision>,
     date_format: Option<String>,
     /// Whether the buckets are an object, rather than an array.
     keyed: bool,
@@ -75,6 +80,9 @@ impl Numbers {
             type_name,
             field: field.map(|(id, _)| id),
             kind,
+            precision: field
+                .and_then(|(_, field)| Precision::of(field))
+                .filter(|_| meter.cluster_version >= ClusterVersion::V8),
             date_format: date_format.map(String::from),
             keyed,
             shape,
@@ -83,13 +91,22 @@ impl Numbers {
 
     pub fn request(&self) -> Option<Aggregation> {
         let arithmetic = match self.shape {
-            Shape::Ranges(ref ranges) => {
-                Arithmetic::Ranges(ranges.iter().map(|range| (range.from, range.to)).collect())
-            }
-            Shape::Histogram { width, offset, .. } => Arithmetic::Histogram { width, offset },
+            Shape::Ranges(ref ranges) => Arithmetic::Ranges(ranges.iter().map(|range| self.bounds(range)).collect()),
+            Shape::Histogram { width, offset, .. } => match self.precision {
+                Some(precision) => Arithmetic::RoundedHistogram { width, offset, precision },
+                None => Arithmetic::Histogram { width, offset },
+            },
             Shape::Stats => Arithmetic::Stats,
         };
         Some(Aggregation::Numbers(self.field?, arithmetic))
+    }
+
+    fn bounds(&self, range: &Range) -> (f64, f64) {
+        (self.rounded(range.from), self.rounded(range.to))
+    }
+
+    fn rounded(&self, bound: f64) -> f64 {
+        self.precision.map_or(bound, |precision| precision.round(bound))
     }
 
     /// Makes the result hold just the buckets to show, empty ones included, and tells how many they are.
@@ -102,7 +119,8 @@ impl Numbers {
             Shape::Stats => return 0,
             Shape::Ranges(ref ranges) => (0..ranges.len()).map(|place| counted(place as f64)).collect(),
             Shape::Histogram { width, offset, min_count: 0, extent } => {
-                let [low, high] = extent.map(|value| Some(((value? - offset) / width).floor()));
+                let [low, high] =
+                    extent.map(|value| Some(histogram_bucket(width, offset, self.precision, self.rounded(value?))));
                 let first = counts.first().map(|&(key, _)| key).into_iter().chain(low).reduce(f64::min);
                 let last = counts.last().map(|&(key, _)| key).into_iter().chain(high).reduce(f64::max);
                 // Beyond 2^53, adding 1 may give the same number again. Adding 0 turns -0 into 0.
@@ -135,11 +153,11 @@ impl Numbers {
             let field = self.field.filter(|_| count > 0)?;
             let (first, beyond) = match self.shape {
                 Shape::Ranges(ref ranges) => {
-                    let Range { from, to, .. } = ranges[key as usize];
+                    let (from, to) = self.bounds(&ranges[key as usize]);
                     (self.first_that(|value| value >= from), self.first_that(|value| value >= to))
                 }
                 Shape::Histogram { width, offset, .. } => {
-                    let key_of = |value: f64| ((value - offset) / width).floor();
+                    let key_of = |value| histogram_bucket(width, offset, self.precision, value);
                     (self.first_that(|value| key_of(value) >= key), self.first_that(|value| key_of(value) > key))
                 }
                 Shape::Stats => return None,

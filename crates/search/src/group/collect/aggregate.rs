@@ -8,7 +8,7 @@ use crate::group::candidates::Candidates;
 use crate::group::columns::rows_at_once;
 use crate::nested::{each_selected, map_records, values_of};
 use crate::step::{Counted, CountedObjects, PassResults};
-use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
+use epochal_model::{Arithmetic, ColumnId, FieldKind, histogram_bucket, number};
 use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Snapshot, Superblock};
 use foldhash::HashMap;
 use std::ops::RangeInclusive;
@@ -183,6 +183,11 @@ impl<'a> Aggregator<'a> {
     /// Takes the numbers of one row, which ascend.
     fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, row: &[i64]) {
         let value = |encoded: &i64| number::decode(kind, *encoded);
+        let mut count_buckets = |width, offset, precision| {
+            let mut last = None;
+            let keys = row.iter().map(|it| key_of(histogram_bucket(width, offset, precision, value(it))));
+            self.numbers.extend(keys.filter(|&key| last.replace(key) != Some(key)));
+        };
         match arithmetic {
             Arithmetic::Ranges(ranges) => {
                 let [lowest, highest] = [row.first(), row.last()].map(|end| end.map_or(f64::NAN, value));
@@ -195,11 +200,8 @@ impl<'a> Aggregator<'a> {
                     *count += u64::from(holds_one(from, to));
                 }
             }
-            Arithmetic::Histogram { width, offset } => {
-                let mut last = None;
-                let keys = row.iter().map(|it| key_of(((value(it) - offset) / width).floor()));
-                self.numbers.extend(keys.filter(|&key| last.replace(key) != Some(key)));
-            }
+            &Arithmetic::Histogram { width, offset } => count_buckets(width, offset, None),
+            &Arithmetic::RoundedHistogram { width, offset, precision } => count_buckets(width, offset, Some(precision)),
             Arithmetic::Intervals(starts) => {
                 let mut last = None;
                 let places =
