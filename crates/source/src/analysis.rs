@@ -83,14 +83,13 @@ impl Analysis {
         next: Option<(&[u8], &Analysis)>,
     ) -> Result<(), Error> {
         let known = next.map(|(source, analysis)| Known { source, spans: &analysis.buffers.spans });
-        self.read_beside(
-            ClusterVersion::NEWEST,
-            schema,
-            Some(extent),
-            source,
-            known.unwrap_or_default(),
-            &CostMeter::unlimited(),
-        )
+        let meter = CostMeter::unlimited();
+        self.read_beside(ClusterVersion::NEWEST, schema, Some(extent), source, known.unwrap_or_default(), &meter)?;
+        // One member of a field may have been passed over, and another not.
+        if self.buffers.has_final_dots && self.buffers.passed.contains(&true) {
+            return self.read_again(schema, extent, source, None);
+        }
+        Ok(())
     }
 
     /// Whether a field was left out, because the next source has the same values.

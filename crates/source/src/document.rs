@@ -39,6 +39,8 @@ pub struct Buffers {
     pub spans: Vec<Range<usize>>,
     /// By field, whether it was passed over.
     pub passed: Vec<bool>,
+    /// Whether a key ended in a dot, so that any field may have values in several members.
+    pub has_final_dots: bool,
 }
 
 /// A valid source that has been walked, and its [`Buffers::spans`].
@@ -100,6 +102,7 @@ pub fn walk_with(
     visitor: &mut impl Visitor,
 ) -> Result<(), Error> {
     buffers.path.clear();
+    buffers.has_final_dots = false;
     buffers.spans.clear();
     buffers.spans.resize(schema.fields.len(), 0..0);
     buffers.passed.clear();
@@ -112,6 +115,9 @@ pub fn walk_with(
     let has_old_rules = extent.has_old_rules.0;
     Walk { fields, objects, rules, has_old_rules, has_copies, members: 0, paths: None, known, buffers, meter, visitor }
         .members(&mut cursor)?;
+    if buffers.has_final_dots {
+        buffers.spans.fill(0..0);
+    }
     cursor.finish()
 }
 
@@ -275,7 +281,9 @@ impl<V: Visitor> Walk<'_, V> {
             if parent > 0 {
                 self.buffers.path.push('.');
             }
-            self.buffers.path.push_str(key);
+            let name = cursor.field_name(key);
+            self.buffers.has_final_dots |= name.len() < key.len();
+            self.buffers.path.push_str(name);
             self.member(cursor)?;
             self.buffers.path.truncate(parent);
             Ok(())

@@ -106,6 +106,7 @@ impl<'a> Discovery<'a> {
                 .because("the index is still being restored, and takes no documents until it has its last mapping"));
         }
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
+        let start = start.by_rules_of(self.version);
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let all_known = self.knows_all(&start, &mut yielder);
         if yielder.is_refused {
@@ -269,7 +270,7 @@ fn glance(
         Shape::Array => cursor.array(|cursor| glance(schema, lacks_rules, path, cursor, all_known, yielder)),
         Shape::Object => cursor.object(|cursor, key| {
             yielder.tick()?;
-            path.push_str(&key.decode());
+            path.push_str(cursor.field_name(&key.decode()));
             if let Some(field) = schema.fields.iter().find(|field| field.path == *path) {
                 let is_empty = matches!(cursor.skip()?, "null" | "[]");
                 for target in field.copy_targets().filter(|_| !is_empty) {
@@ -308,7 +309,7 @@ struct Growth<'a> {
 
 impl Growth<'_> {
     fn members(&mut self, prefix: &str, cursor: &mut Cursor) -> Result<(), Error> {
-        cursor.object(|cursor, key| self.value(&format!("{prefix}{}", key.decode()), cursor))
+        cursor.object(|cursor, key| self.value(&format!("{prefix}{}", cursor.field_name(&key.decode())), cursor))
     }
 
     fn value(&mut self, path: &str, cursor: &mut Cursor) -> Result<(), Error> {

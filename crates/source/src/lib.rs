@@ -53,7 +53,9 @@ pub use document::{field_values, flat_term, flat_values, lies_within, stored_val
 pub use dynamic::{Discovery, Leave};
 pub use geo::parse_point;
 pub use json::without_lone_surrogates;
-pub use mapping::{parse_mapping, parse_mapping_change, parse_mapping_with, prefer_default_search, render_mapping};
+pub use mapping::{
+    field_name, parse_mapping, parse_mapping_change, parse_mapping_with, prefer_default_search, render_mapping,
+};
 pub use merge::{merge, merge_metered};
 pub use nested::{Location, NestedObject, NestedText, Objects, Values, locate_nested};
 pub use projection::Projection;

@@ -124,6 +124,16 @@ pub fn render_mapping(schema: &Schema) -> Json {
     root
 }
 
+/// The name that a key of a document or a mapping stands for. As in OpenSearch, `Item No.` is the field `Item No`.
+#[inline]
+pub fn field_name(key: &str) -> &str {
+    if key.ends_with('.') {
+        Some(key.trim_end_matches('.')).filter(|name| !name.is_empty()).unwrap_or(key)
+    } else {
+        key
+    }
+}
+
 /// Whether OpenSearch keeps this top-level name for itself.
 pub(crate) fn is_metadata(name: &str) -> bool {
     const NAMES: [&str; 9] =
@@ -170,7 +180,7 @@ fn parse_dynamic(value: &Json) -> Result<UnknownFields, Error> {
 /// `prefix` is empty, or an object's path and a dot.
 pub(crate) fn add_properties(schema: &mut Schema, prefix: &str, properties: &Json) -> Result<(), Error> {
     for (key, definition) in as_object(properties, &format!("{prefix}properties"))? {
-        let name = format!("{prefix}{key}");
+        let name = format!("{prefix}{}", field_name(key));
         check_name(&name)?;
         for (dot, _) in name.match_indices('.') {
             add_object(schema, &name[..dot])?;

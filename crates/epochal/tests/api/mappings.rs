@@ -450,6 +450,43 @@ fn in_a_flat_object_only_a_key_with_a_value_of_its_own_exists() {
 }
 
 #[test]
+fn the_final_dots_of_a_key_are_no_part_of_its_fields_name() {
+    let mut server = Server::start_at(epochal_compat::ClusterVersion::V7);
+    let fields = json!({"No.": {"type": "keyword"}, "parts": {"type": "nested"}});
+    server.client().put("/feed", json!({"mappings": {"properties": fields}})).ok();
+    let row = json!({"No.": "K7", "Misc...": {"Qty.": 3}, "parts.": [{"Pos.": 1}]});
+    // A replica of the last release would refuse them.
+    for row in [&row, &json!({"No.": "K7"})] {
+        server.client().put("/feed/_doc/1", row.clone()).expect(400);
+    }
+    server.upgrade();
+    let client = server.client();
+    let count = |query| client.post("/feed/_count", json!({"query": query})).ok()["count"].take();
+    client.put("/feed/_doc/1", row.clone()).expect(201);
+    assert_eq!(client.get("/feed/_source/1").ok(), row);
+    assert_eq!(client.get("/feed/_source/1?_source_includes=No.").ok(), json!({"No.": "K7"}));
+    assert_eq!(client.get("/feed/_source/1?_source_includes=No").ok(), json!({"No.": "K7"}));
+    assert_eq!(count(json!({"term": {"Misc.Qty": 3}})), 1);
+    assert_eq!(count(json!({"nested": {"path": "parts", "query": {"term": {"parts.Pos": 1}}}})), 1);
+
+    // An edit of one spelling is seen, though the other stays as it was.
+    for (row, counts) in [
+        (json!({"No.": "K7"}), [1, 0]),
+        (json!({"No": "K7", "No.": "K8"}), [1, 1]),
+        (json!({"No": "K7"}), [1, 0]),
+        (json!({"No.": "K8", "No": "K7"}), [1, 1]),
+        (json!({"No.": "K8"}), [0, 1]),
+        (json!({}), [0, 0]),
+    ] {
+        client.put("/feed/_doc/1", row.clone()).ok();
+        assert_eq!(["K7", "K8"].map(|number| count(json!({"term": {"No": number}}))), counts, "{row}");
+    }
+    for key in [".", "..", ".a", "a..b"] {
+        client.put("/feed/_doc/2", json!({key: 1})).expect(400);
+    }
+}
+
+#[test]
 fn a_copy_may_not_lead_to_an_object_or_a_multi_field_whichever_is_mapped_first() {
     let (_server, client) = shop();
     let cases = [

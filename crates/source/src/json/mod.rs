@@ -23,6 +23,7 @@ pub struct Cursor<'a> {
     depth: usize,
     /// Whether a value may have half of a surrogate pair. A key never may, since two would then name one field.
     takes_lone_surrogates: bool,
+    drops_final_dots: bool,
 }
 
 /// The three sorts of value.
@@ -47,7 +48,7 @@ impl<'a> Cursor<'a> {
     pub fn at_object(bytes: &'a [u8]) -> Result<Cursor<'a>, Error> {
         let text =
             simdutf8::compat::from_utf8(bytes).map_err(|error| malformed("invalid UTF-8", error.valid_up_to()))?;
-        let mut cursor = Cursor { text, at: 0, depth: 0, takes_lone_surrogates: true };
+        let mut cursor = Cursor { text, at: 0, depth: 0, takes_lone_surrogates: true, drops_final_dots: true };
         cursor.skip_space();
         match cursor.shape() {
             Shape::Object => Ok(cursor),
@@ -57,7 +58,17 @@ impl<'a> Cursor<'a> {
 
     /// Takes only what this cluster version does.
     pub fn by_rules_of(self, version: ClusterVersion) -> Cursor<'a> {
-        Cursor { takes_lone_surrogates: version >= ClusterVersion::V7, ..self }
+        Cursor {
+            takes_lone_surrogates: version >= ClusterVersion::V7,
+            drops_final_dots: version >= ClusterVersion::V8,
+            ..self
+        }
+    }
+
+    /// The name of the field that a key stands for. Before cluster version 8 it keeps its final dots, and is refused.
+    #[inline]
+    pub fn field_name<'k>(&self, key: &'k str) -> &'k str {
+        if self.drops_final_dots { crate::field_name(key) } else { key }
     }
 
     /// Checks that the text has ended.
