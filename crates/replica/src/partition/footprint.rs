@@ -124,8 +124,13 @@ fn rehearse(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: 
         request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
     }
     let epoch = replica.progress.borrow().applied.next();
-    let head =
-        EpochHead { epoch, time: stage.deadline, cluster_version: Since(ClusterVersion::V7), ..EpochHead::default() };
+    // The newest rules take the most documents, and may hold by the time that the slice is sealed.
+    let head = EpochHead {
+        epoch,
+        time: stage.deadline,
+        cluster_version: Since(ClusterVersion::NEWEST),
+        ..EpochHead::default()
+    };
     let mut footprint = Footprint::default();
     for (index, items) in indexes.iter().filter_map(|index| Some((index, items.get(&index.id)?))) {
         let edit = |before: &Snapshot| Editor::default().edit(index, &head, before, REHEARSAL_SEQ, items, &mut budget);
