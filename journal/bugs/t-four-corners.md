@@ -21,5 +21,5 @@ Each test failed without its fix. [A later fix](e47-actions-on-aliases.md) cover
 **The fix for `exists` was undone.** A tester of it found that during an upgrade, old and new gateways gave two answers under one point in time, and a scroll ended after 10 of its 30 hits (`upgrade_changes_exists_in_a_flat_object.py`).
 That is worse than the difference. It is now cured [by the cluster version of the epoch that is read](t-searches-go-by-their-epochs-version.md).
 
-The same tester reached the other three by other spellings, for which no fix was tried: a pattern with `must_exist` that fits an alias just removed, a `copy_to` that names the nested object itself,
-and a fraction of over 15 digits with an exponent. `three_corners_remain.py` is expected to fail.
+The same tester reached the other three by other spellings: a pattern with `must_exist` that fits an alias just removed, a `copy_to` that names the nested object itself,
+and a fraction of over 15 digits with an exponent. All three are cured too, and `three_corners_remain.py` holds.
