@@ -55,6 +55,11 @@ impl Step {
 }
 
 impl Answer {
+    /// Whether the step was a pass that was not run, since another list would be cheaper.
+    pub fn is_declined(&self) -> bool {
+        matches!(self.0, Reply::Declined(_))
+    }
+
     /// How many candidates the step had other groups probe for.
     pub fn candidates_moved(&self) -> u64 {
         if let Reply::Passed(results) = &self.0 { results.cost.candidates_moved } else { 0 }

@@ -15,7 +15,7 @@ use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host, is_damage};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 use std::{io, ops::Range, time::Duration};
 use tokio::sync::watch;
 
@@ -445,8 +445,12 @@ impl Shared {
         }
     }
 
-    pub fn policy(&self) -> &'static Policy {
-        if self.options.searched { &Policy::SEARCHED } else { &Policy::LOOKED_UP }
+    pub fn policy(&self) -> Policy {
+        let mut policy = if self.options.searched { Policy::SEARCHED } else { Policy::LOOKED_UP };
+        if self.maintenance.is_by_hand.load(Relaxed) {
+            policy.leisure = 0;
+        }
+        policy
     }
 }
 

@@ -54,6 +54,12 @@ impl Claim {
         (!batch.is_empty()).then_some(batch)
     }
 
+    /// A merge that the policy has not chosen.
+    pub(super) fn of(store: &Arc<Shared>, index: IndexId, sources: Vec<Settled>) -> Claim {
+        store.maintenance.claimed.lock().extend(sources.iter().map(|source| source.segment.id));
+        Claim { store: store.clone(), index, sources, max_segments: 0 }
+    }
+
     /// About the most that merging holds at once: one column's keywords, and the values of a run of its rows.
     pub(super) fn memory(&self) -> usize {
         let of_source = |Settled { segment, .. }: &Settled| segment.rows.memory_to_rewrite();

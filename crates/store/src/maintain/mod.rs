@@ -8,12 +8,14 @@
 //! do not pile up behind a large merge. The scrub, which may write too, has a fourth.
 
 mod breaks;
+mod by_hand;
 mod flush;
 mod merge;
 mod policy;
 mod scrub;
 
 pub use breaks::Breaks;
+pub use by_hand::ByHand;
 pub use policy::{Candidate, Policy};
 
 use crate::checkpoint::{self, Checkpoint};
@@ -53,6 +55,8 @@ pub struct Maintenance {
     claimed: Mutex<BTreeSet<u64>>,
     /// Whether the last merge that was chosen found no room on the disk.
     is_tight: AtomicBool,
+    /// See [`ByHand`].
+    pub is_by_hand: AtomicBool,
     next_segment: AtomicU64,
     closed: AtomicBool,
 }
@@ -64,6 +68,7 @@ impl Maintenance {
             manifest: Default::default(),
             claimed: Default::default(),
             is_tight: Default::default(),
+            is_by_hand: Default::default(),
             next_segment: next_segment.into(),
             closed: Default::default(),
         }

@@ -13,7 +13,7 @@ use crate::tuning::merging::{
 };
 use std::ops::Range;
 
-const MAX_SOURCES: usize = 16;
+pub const MAX_SOURCES: usize = 16;
 /// Rows are numbered with 32 bits.
 const MAX_ROWS: u64 = 1 << 31;
 

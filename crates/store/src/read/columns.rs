@@ -6,7 +6,7 @@ use crate::column::{Bounds, Column, ColumnKey, Shape};
 use crate::memtable::Memtable;
 use crate::segment::{Cells, Encoding, SourceColumn};
 use crate::{Key, RowId};
-use std::ops::RangeInclusive;
+use std::{cell::Cell, ops::RangeInclusive};
 
 /// How many rows ahead a gather starts its cache misses.
 const AHEAD: usize = 64;
@@ -172,7 +172,15 @@ impl<'a> Numbers<'a> {
     }
 }
 
+thread_local!(static ROWS_READ: Cell<u64> = const { Cell::new(0) });
+
+/// How many times this thread has gathered one column of one row of a segment.
+pub fn rows_read() -> u64 {
+    ROWS_READ.get()
+}
+
 fn prefetched(cells: Cells<'_>, rows: &[RowId]) -> impl Iterator<Item = RowId> {
+    ROWS_READ.set(ROWS_READ.get() + rows.len() as u64);
     rows.iter().take(AHEAD).for_each(|&row| cells.prefetch(row));
     rows.iter().enumerate().map(move |(place, &row)| {
         if let Some(&ahead) = rows.get(place + AHEAD) {

@@ -19,7 +19,7 @@ mod tests;
 mod time_limit;
 mod values;
 
-pub use columns::{Keywords, Numbers};
+pub use columns::{Keywords, Numbers, rows_read};
 pub use counting::Liveness;
 pub use global_ordinals::{GlobalOrdinals, OrdinalMap, OrdinalMaps};
 pub use part::Part;

@@ -1,0 +1,102 @@
+//! Builds the stores on all cores: each range of seqs is applied and flushed by itself, and then they are joined.
+
+use crate::corpus::{Load, Write};
+use crate::feeds::Feeder;
+use crate::meter::cpu_time;
+use crate::progress;
+use crate::stores::{self, Kept, Pace, Upkeep};
+use anyhow::Result;
+use epochal_platform::Host;
+use epochal_store::ByHand;
+use rayon::prelude::*;
+use std::{fs, path::Path, time::Duration};
+use tokio::runtime::Handle;
+
+const WRITES_AN_EPOCH: usize = 8192;
+/// For the memtables of one range together.
+const MEMTABLE_BYTES: usize = 512 << 20;
+const VERSIONS_A_RANGE: u64 = 500_000;
+const MAX_RANGES: u64 = 128;
+
+/// Leaves a directory for each store in `path`. Gives what loading took the groups that are held.
+pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Result<Upkeep> {
+    let count = (load.versions() / VERSIONS_A_RANGE).next_power_of_two().clamp(8, MAX_RANGES);
+    let path_of = |range: u64| path.join(format!("range-{range}"));
+    let fill = |range: u64| {
+        let host = Host::real(&path_of(range))?;
+        let open = |place| Kept::open(&host, runtime, place, MEMTABLE_BYTES / feeder.stores(), range << 16);
+        let mut stores = (0..feeder.stores()).map(open).collect::<Result<Vec<_>>>()?;
+        let [start, end] = [range, range + 1].map(|range| load.versions() * range / count);
+        for first in (start..end).step_by(WRITES_AN_EPOCH) {
+            let writes =
+                (first..end).take(WRITES_AN_EPOCH).map(|seq| Write { old: None, new: Some(load.version(seq)) });
+            let feeds = [feeder.feeds(&Vec::from_iter(writes))?];
+            stores.iter_mut().try_for_each(|store| store.apply(&feeds, Pace::LOADING))?;
+        }
+        stores.iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
+        Ok(stores)
+    };
+    let ranges = (0..count as u32).into_par_iter().with_max_len(1).map(|range| fill(range.into()));
+    let ranges = ranges.collect::<Result<Vec<_>>>()?;
+    progress("flushed the load");
+
+    let host = Host::real(path)?;
+    let mut upkeep = Upkeep::default();
+    ranges.iter().flat_map(|stores| &stores[..feeder.held.len()]).for_each(|store| upkeep += store.upkeep);
+    for range in 0..count {
+        link_stores(&path_of(range), path, feeder.stores())?;
+        fs::remove_dir_all(path_of(range))?;
+    }
+    for place in 0..feeder.stores() {
+        let parts = Vec::from_iter(ranges.iter().map(|stores| stores[place].jobs.clone()));
+        ByHand::join(&host.dir().subdir(&place.to_string())?, &parts)?;
+    }
+    ranges.into_par_iter().for_each(drop);
+
+    let open = |place| Kept::open(&host, runtime, place, MEMTABLE_BYTES, 0);
+    let mut stores = (0..feeder.stores()).into_par_iter().map(open).collect::<Result<Vec<_>>>()?;
+    progress("joined it");
+    upkeep.merging += merge(&stores, feeder.held.len())?;
+    progress("merged it");
+
+    let deaths = Vec::from_iter(load.deaths());
+    let epochs = Vec::from_iter(deaths.chunks(WRITES_AN_EPOCH));
+    stores::write(&mut stores, feeder, &epochs, (Pace::LOADING, 1), |_, _| Ok(()))?;
+    stores.par_iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
+    progress("aged it");
+    Ok(upkeep)
+}
+
+/// Gives the CPU that it took the first so many stores.
+fn merge(stores: &[Kept], timed: usize) -> Result<Duration> {
+    let of_store = |store: &Kept| {
+        let mut time = Duration::ZERO;
+        loop {
+            let merges = store.jobs.shortcuts();
+            if merges.is_empty() {
+                return Ok(time);
+            }
+            let times = merges.into_par_iter().with_max_len(1).map(|merge| {
+                let began = cpu_time();
+                merge().map(|()| cpu_time() - began)
+            });
+            time += times.sum::<Result<Duration, _>>()?;
+        }
+    };
+    Ok(stores.par_iter().map(of_store).collect::<Result<Vec<_>>>()?[..timed].iter().sum())
+}
+
+/// Gives the stores' files second names, but for names that are taken. A store never changes a file that it has written.
+pub fn link_stores(from: &Path, to: &Path, stores: usize) -> Result<()> {
+    for name in (0..stores).map(|place| place.to_string()) {
+        fs::create_dir_all(to.join(&name))?;
+        for file in fs::read_dir(from.join(&name))? {
+            let file = file?;
+            let link = to.join(&name).join(file.file_name());
+            if !link.exists() {
+                fs::hard_link(file.path(), link)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! Runs one search's steps on the spot, encoded and decoded as on a network, and counts what the held groups' passes take.
+
+use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, IndexId};
+use epochal_search::{Answer, FilterCache, Groups, Peers, Plan, Step, answer};
+use epochal_store::{Snapshot, rows_read};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+/// This thread's CPU time, which other work on the machine disturbs less than it does the clock.
+pub fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+/// What some passes took, with the steps that they sent.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub passes: u64,
+    pub cpu: Duration,
+    pub postings_scanned: u64,
+    pub candidates_moved: u64,
+    pub rows_read: u64,
+    pub bytes: u64,
+    pub steps: u64,
+}
+
+impl std::ops::AddAssign for Work {
+    fn add_assign(&mut self, other: Work) {
+        self.passes += other.passes;
+        self.cpu += other.cpu;
+        self.postings_scanned += other.postings_scanned;
+        self.candidates_moved += other.candidates_moved;
+        self.rows_read += other.rows_read;
+        self.bytes += other.bytes;
+        self.steps += other.steps;
+    }
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub held: Work,
+    pub stood_in: Work,
+    pub plans: String,
+}
+
+pub struct Meter<'a> {
+    held: &'a [GroupId],
+    /// These two are for each held group, and then for the stand-in.
+    snapshots: &'a [Snapshot],
+    filters: &'a [FilterCache],
+    account: Account,
+    /// If set, the search fails once it has said where its first passes go.
+    pub only_plans: bool,
+    pub notes_plans: bool,
+    pub tally: Mutex<Tally>,
+}
+
+impl<'a> Meter<'a> {
+    pub fn new(held: &'a [GroupId], snapshots: &'a [Snapshot], filters: &'a [FilterCache]) -> Meter<'a> {
+        let (account, tally) = (Account::unlimited(), Mutex::default());
+        Meter { held, snapshots, filters, account, only_plans: false, notes_plans: false, tally }
+    }
+
+    fn place_of(&self, group: GroupId) -> usize {
+        self.held.iter().position(|&held| held == group).unwrap_or(self.held.len())
+    }
+
+    fn count(&self, group: GroupId, work: Work) {
+        let tally = &mut *self.tally.lock();
+        *(if self.held.contains(&group) { &mut tally.held } else { &mut tally.stood_in }) += work;
+    }
+}
+
+/// Runs a search to its end. Also gives how many messages it waited for in a row, since each takes one poll.
+pub fn finish<T>(search: impl Future<Output = T>) -> (T, u64) {
+    let mut search = pin!(search);
+    let mut messages = 0;
+    loop {
+        match search.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => return (result, messages),
+            Poll::Pending => messages += 1,
+        }
+    }
+}
+
+async fn travel() {
+    let mut has_left = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_left, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
+/// One step of the gateway's, with those that it sends in turn.
+struct Call<'a> {
+    meter: &'a Meter<'a>,
+    filters: &'a FilterCache,
+    bytes: AtomicU64,
+    steps: AtomicU64,
+}
+
+impl Call<'_> {
+    async fn cross<T: Serialize + DeserializeOwned>(&self, message: T) -> T {
+        let bytes = epochal_compat::encode(&message);
+        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        travel().await;
+        epochal_compat::decode(&bytes).expect("it was just encoded")
+    }
+
+    fn send(&self, group: GroupId, step: Step) -> BoxFuture<'_, Result<Answer, Error>> {
+        Box::pin(async move {
+            self.steps.fetch_add(1, Relaxed);
+            let step = self.cross(step).await;
+            let answer = answer(&self.meter.snapshots[self.meter.place_of(group)], group, &step, self).await?;
+            Ok(self.cross(answer).await)
+        })
+    }
+}
+
+impl Peers for Call<'_> {
+    fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send {
+        self.send(group, step)
+    }
+
+    fn account(&self) -> &Account {
+        &self.meter.account
+    }
+
+    fn index(&self) -> IndexId {
+        IndexId(0)
+    }
+
+    fn filters(&self) -> &FilterCache {
+        self.filters
+    }
+
+    async fn pause(&self) {}
+}
+
+impl Groups for Meter<'_> {
+    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
+        let call = Call { meter: self, filters: &self.filters[self.place_of(group)], bytes: 0.into(), steps: 0.into() };
+        if !step.is_pass() {
+            return call.send(group, step).await;
+        }
+        let mut work = Work { passes: 1, ..Work::default() };
+        if self.only_plans {
+            self.count(group, work);
+            travel().await;
+            return Err(ErrorKind::Unavailable.because("the search is only being planned"));
+        }
+        let mut pass = call.send(group, step);
+        let timed = poll_fn(|context| {
+            let (rows, began) = (rows_read(), cpu_time());
+            let polled = pass.as_mut().poll(context);
+            work.cpu += cpu_time() - began;
+            work.rows_read += rows_read() - rows;
+            polled
+        });
+        let answer = timed.await?;
+        // A pass that was declined is a part of the planning.
+        if !answer.is_declined() {
+            let (postings_scanned, candidates_moved) = (answer.postings_scanned(), answer.candidates_moved());
+            let (bytes, steps) = (call.bytes.load(Relaxed), call.steps.load(Relaxed));
+            self.count(group, Work { postings_scanned, candidates_moved, bytes, steps, ..work });
+        }
+        Ok(answer)
+    }
+
+    fn account(&self) -> &Account {
+        &self.account
+    }
+
+    async fn sources(&self, _: &[Hit], _: &[String]) -> Result<Vec<(Epoch, bytes::Bytes)>, Error> {
+        unreachable!("the main job has no phrases")
+    }
+
+    fn note_plan(&self, plan: &Plan) {
+        if self.notes_plans {
+            self.tally.lock().plans += &format!("; {plan}");
+        }
+    }
+}

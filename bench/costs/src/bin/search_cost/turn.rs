@@ -1,0 +1,243 @@
+//! One turn: builds or reopens the stores of some groups, edits them, and times the passes that they drive.
+
+use crate::corpus::{Edits, Load};
+use crate::feeds::Feeder;
+use crate::meter::{Meter, Tally, cpu_time, finish};
+use crate::report::{Cost, Results};
+use crate::stores::{self, Kept, Pace};
+use crate::{Options, build, progress, searches};
+use anyhow::{Result, ensure};
+use epochal_model::{Epoch, GroupId, Index, Quota, Search, SortBy, SortKey, Term};
+use epochal_platform::Host;
+use epochal_search::{Estimates, FilterCache, search};
+use epochal_store::Snapshot;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use referee::market::Market;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::{fs, path::Path, thread};
+use tokio::runtime::Handle;
+
+/// Of a node of eight cores.
+const NODE_MEMORY: usize = 16 << 30;
+/// Searches read at the watermark, which is about so far behind the last epoch applied.
+const EPOCHS_BEHIND: u64 = 4;
+
+/// What all turns share.
+pub struct Run<'a> {
+    pub options: &'a Options,
+    pub runtime: &'a Handle,
+    pub market: &'a Market,
+    pub index: &'a Index,
+    pub load: Load,
+    pub edits: &'a Edits,
+    pub schedule: Schedule,
+}
+
+/// Which searches there are, and when. Epochs are counted from the end of the load.
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    /// Those before this number only fill the caches that a node keeps.
+    pub first_timed: u64,
+    pub searches: u64,
+    pub edits_an_epoch: u64,
+    edits_before: u64,
+    edits_a_search: f64,
+}
+
+impl Schedule {
+    pub fn new(options: &Options, market: &Market, timed: u64) -> Schedule {
+        /// Each has all of the edits, and a share of the searches.
+        const REPLICAS: f64 = 3.0;
+        Schedule {
+            first_timed: timed / 2,
+            searches: timed / 2 + timed,
+            edits_an_epoch: (options.edit_rate as f64 * Pace::SERVING.epoch.as_secs_f64()).ceil().max(1.0) as u64,
+            edits_before: options.edits,
+            edits_a_search: REPLICAS * market.workload.edits.per_search,
+        }
+    }
+
+    pub fn epochs(&self) -> u64 {
+        self.epoch_of(self.searches) + EPOCHS_BEHIND
+    }
+
+    fn epoch_of(&self, search: u64) -> u64 {
+        (self.edits_before + (search as f64 * self.edits_a_search) as u64) / self.edits_an_epoch
+    }
+}
+
+impl Run<'_> {
+    pub fn turn(&self, held: &[GroupId], results: &mut Results) -> Result<()> {
+        let Run { options, market, index, .. } = *self;
+        let is_held = |term: Term| match index.split(&term) {
+            Some(split) => split.shards().any(|shard| held.contains(&index.group_of_shard(shard))),
+            None => held.contains(&index.group_of(&term)),
+        };
+        let all = (0..self.schedule.searches).into_par_iter();
+        let all = all.map(|number| (number, searches::translate(market, index, &market.search(number))));
+        let mut nearby: Vec<_> = all.filter(|(_, it)| searches::terms(it).any(|(term, _)| is_held(term))).collect();
+        let named = nearby.iter().flat_map(|(_, search)| searches::terms(search)).map(|(term, _)| term);
+        let feeder = Feeder::new(market, index, held, named);
+        nearby.retain(|&(number, _)| searches::class(&market.search(number)).contains(&options.class));
+
+        let path = options.directory.join("edited");
+        self.prepare(&path, &feeder, results)?;
+        let host = Host::real(&path)?;
+        let open = |place| Kept::open(&host, self.runtime, place, Quota::Postings.of(NODE_MEMORY), 0);
+        let mut stores = (0..feeder.stores()).into_par_iter().map(open).collect::<Result<Vec<_>>>()?;
+        progress("opened the stores");
+        self.serve(&mut stores, &feeder, nearby, results)?;
+        progress("searched");
+
+        stores.truncate(held.len());
+        stores.par_iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
+        stores.iter().try_for_each(|store| results.add_store(store, options.bytes))?;
+        drop(stores);
+        remove(&path)
+    }
+
+    /// Puts stores that have just been loaded in a directory.
+    fn prepare(&self, path: &Path, feeder: &Feeder, results: &mut Results) -> Result<()> {
+        let names = Vec::from_iter(feeder.held.iter().map(|group| group.0.to_string()));
+        let loaded = self.options.directory.join(format!("groups-{}-of-{}", names.join("-"), self.options.groups));
+        let label = loaded.join("contents");
+        let contents = format!("{:?} {} {}\n", self.market.workload, self.load.dead_one_in, self.schedule.searches);
+        match fs::read_to_string(&label).ok().filter(|_| self.options.keep) {
+            Some(found) => ensure!(found == contents, "{} was built for other options", loaded.display()),
+            None => {
+                remove(&loaded)?;
+                results.loading += build::build(&loaded, self.runtime, feeder, self.load)?;
+                fs::write(label, contents)?;
+            }
+        }
+        remove(path)?;
+        build::link_stores(&loaded, path, feeder.stores())?;
+        if self.options.keep { Ok(()) } else { remove(&loaded) }
+    }
+
+    /// Applies the edits, and meanwhile runs those of the searches that the held groups have a pass of.
+    fn serve(
+        &self,
+        stores: &mut [Kept],
+        feeder: &Feeder,
+        nearby: Vec<(u64, Search)>,
+        results: &mut Results,
+    ) -> Result<()> {
+        let Run { options, market, schedule, .. } = *self;
+        let index = &feeder.searched_index();
+        let new_filters = || Vec::from_iter(stores.iter().map(|_| FilterCache::new(Quota::Filters.of(NODE_MEMORY))));
+        let (estimates, filters) = (Estimates::default(), new_filters());
+        let is_driven = |exact: &mut Estimates, (number, request): (u64, Search)| {
+            let (snapshots, filters) = (snapshots(stores, index, 0)?, new_filters());
+            let mut meter = Meter::new(feeder.held, &snapshots, &filters);
+            [&estimates, &*exact].into_iter().try_for_each(|it| learn_lengths(&meter, it, index, &request))?;
+            (meter.only_plans, meter.tally) = (true, Mutex::default());
+            let is_planned = finish(search(&meter, exact, index, &request)).0.is_err();
+            // A union's later passes depend on what its first ones find.
+            let is_driven = meter.tally.lock().held.passes > 0 || is_planned && market.search(number).any_word;
+            Ok(is_driven.then_some((number, request)))
+        };
+        let driven = nearby.into_par_iter().with_min_len(256).map_init(Estimates::default, is_driven);
+        let mut driven = driven.collect::<Result<Vec<_>>>()?.into_iter().flatten().peekable();
+        progress("chose the searches");
+
+        let caches = CacheFlusher::new(options.flush_mb << 20);
+        let time = |(number, request, snapshots): (u64, Search, Vec<Snapshot>)| {
+            let mut meter = Meter::new(feeder.held, &snapshots, &filters);
+            meter.notes_plans = options.slowest > 0;
+            if number >= schedule.first_timed {
+                caches.flush();
+            }
+            let began = cpu_time();
+            let (found, messages) = timed_search(&meter, &estimates, index, &request);
+            let all = cpu_time() - began;
+            let Tally { held, stood_in, plans } = meter.tally.into_inner();
+            let share = held.passes as f64 / (held.passes + stood_in.passes).max(1) as f64;
+            let gateway = (all - held.cpu - stood_in.cpu).mul_f64(share);
+            let messages = (stood_in.passes == 0).then_some(messages);
+            let epoch = schedule.epoch_of(number);
+            anyhow::Ok((number, Cost { share, work: held, gateway, messages, plans, epoch, found: found? }))
+        };
+        thread::scope(|scope| {
+            let (sender, due) = mpsc::sync_channel(0);
+            let due = Arc::new(Mutex::new(due));
+            let threads = options.threads.unwrap_or(rayon::current_num_threads().min(16));
+            let searchers = Vec::from_iter(std::iter::repeat_n(due, threads).map(|due| {
+                scope.spawn(move || Vec::from_iter(std::iter::from_fn(|| due.lock().recv().ok()).map(time)))
+            }));
+            let hand_out = move |place: usize, stores: &[Kept]| {
+                let is_due =
+                    |(number, _): &(u64, Search)| schedule.epoch_of(*number) + EPOCHS_BEHIND == place as u64 + 1;
+                while let Some((number, request)) = driven.next_if(is_due) {
+                    let snapshots = snapshots(stores, index, EPOCHS_BEHIND)?;
+                    ensure!(sender.send((number, request, snapshots)).is_ok(), "the searches have panicked");
+                }
+                Ok(())
+            };
+            let pace = (Pace::SERVING, options.groups.into());
+            results.indexing = stores::write(stores, feeder, &self.edits.epochs, pace, hand_out)?;
+            for timed in searchers.into_iter().flat_map(|it| it.join().expect("no search panics")) {
+                let (number, cost) = timed?;
+                if number >= schedule.first_timed && cost.share > 0.0 {
+                    results.add_search(number, cost)?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+/// A function of its own, so that a profile can tell it from the searches that prepare for it.
+#[inline(never)]
+fn timed_search(
+    meter: &Meter,
+    estimates: &Estimates,
+    index: &Index,
+    request: &Search,
+) -> (Result<epochal_model::Found, epochal_model::Error>, u64) {
+    finish(search(meter, estimates, index, request))
+}
+
+/// Tells the estimates of a search's terms, as hours of other searches would have.
+fn learn_lengths(meter: &Meter, estimates: &Estimates, index: &Index, request: &Search) -> Result<()> {
+    for (_, query) in searches::terms(request) {
+        let (query, sort) = (query.clone(), vec![SortKey::new(SortBy::Seq, true)]);
+        let alone = Search { query, sort, from: 0, size: 0, count_up_to: 1, aggregations: vec![], ..request.clone() };
+        finish(search(meter, estimates, index, &alone)).0?;
+    }
+    Ok(())
+}
+
+fn snapshots(stores: &[Kept], index: &Index, behind: u64) -> Result<Vec<Snapshot>> {
+    let stores = stores.iter().map(|kept| kept.jobs.store());
+    stores.map(|store| Ok(store.snapshot(index.id, Epoch(store.applied().0.0 - behind))?)).collect()
+}
+
+fn remove(path: &Path) -> Result<()> {
+    if path.exists() {
+        fs::remove_dir_all(path)?;
+    }
+    Ok(())
+}
+
+/// Reads other memory, so that a search finds the processor's caches as it does on a busy node.
+struct CacheFlusher {
+    pieces: Vec<Vec<u8>>,
+    next: AtomicUsize,
+}
+
+impl CacheFlusher {
+    fn new(bytes: usize) -> CacheFlusher {
+        /// They take turns, and so are too much for a cache that all cores share.
+        const PIECES: usize = 32;
+        CacheFlusher { pieces: vec![vec![1; bytes]; PIECES], next: AtomicUsize::new(0) }
+    }
+
+    #[inline(never)]
+    fn flush(&self) {
+        let piece = &self.pieces[self.next.fetch_add(1, Relaxed) % self.pieces.len()];
+        std::hint::black_box(piece.iter().step_by(64).map(|&byte| u64::from(byte)).sum::<u64>());
+    }
+}

@@ -1,0 +1,89 @@
+//! Flushes and merges on the caller's thread and without rests, for programs that time them or build a table in parallel.
+
+use super::merge::Claim;
+use super::policy::{Candidate, MAX_SOURCES};
+use crate::Store;
+use crate::checkpoint::{self, Checkpoint, Export};
+use epochal_platform::Dir;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Does the jobs of a store that nobody [maintains](Store::maintain). Its methods block.
+#[derive(Clone)]
+pub struct ByHand(Store);
+
+impl ByHand {
+    /// New segments are numbered from `first_segment` or above.
+    pub fn new(store: Store, first_segment: u64) -> ByHand {
+        store.0.maintenance.is_by_hand.store(true, Relaxed);
+        store.0.maintenance.next_segment.fetch_max(first_segment, Relaxed);
+        ByHand(store)
+    }
+
+    /// The store.
+    pub fn store(&self) -> &Store {
+        &self.0
+    }
+
+    /// Flushes one generation, if the horizon has passed any. Tells whether it had.
+    pub fn flush(&self) -> io::Result<bool> {
+        let store = &self.0.0;
+        let Some(generation) = store.state.read().flushable().next().cloned() else { return Ok(false) };
+        store.read(|| store.commit_flush(store.flush(generation)?))??;
+        Ok(true)
+    }
+
+    /// Does the merge that the policy wants next. Tells whether it wanted any.
+    pub fn merge(&self) -> io::Result<bool> {
+        Claim::next(&self.0.0).map_or(Ok(false), |batch| self.run(batch).map(|()| true))
+    }
+
+    /// Merges that can run side by side, and that lead straight to the segments which the policy would have made of
+    /// these, had they come one by one. Where that takes very many sources, it takes several rounds.
+    pub fn shortcuts(&self) -> Vec<impl FnOnce() -> io::Result<()> + Send> {
+        let store = &self.0.0;
+        let checkpoint = store.state.read().checkpoint.clone();
+        let mut claims = Vec::new();
+        for (&index, segments) in &checkpoint.tables {
+            let mut table = Vec::new();
+            let mut sources = Vec::new();
+            for settled in segments {
+                table.push(Candidate { dead_share: 0.0, debt_bytes: 0.0, ..Candidate::of(settled) });
+                sources.push(vec![settled.clone()]);
+                while let Some(run) = store.policy().choose(&table, false) {
+                    let rows = table[run.clone()].iter().map(|source| source.rows).sum();
+                    let bytes = table[run.clone()].iter().map(|source| source.bytes).sum();
+                    table.splice(run.clone(), [Candidate { rows, bytes, ..table[run.start] }]);
+                    sources.splice(run.clone(), [sources[run].concat()]);
+                }
+            }
+            let runs = sources.iter().flat_map(|sources| sources.chunks(MAX_SOURCES)).filter(|run| run.len() > 1);
+            claims.extend(runs.map(|run| Claim::of(store, index, run.to_vec())));
+        }
+        claims.into_iter().map(|claim| move || self.run(vec![claim])).collect()
+    }
+
+    /// Makes a directory open as one store with all the segments of these, whose files it must have already. Their
+    /// seqs ascend from each to the next, and no two segments have the same number.
+    pub fn join(dir: &Dir, parts: &[ByHand]) -> io::Result<()> {
+        let mut joined = Checkpoint::default();
+        for ByHand(part) in parts {
+            let checkpoint = part.0.state.read().checkpoint.clone();
+            joined.epoch = joined.epoch.max(checkpoint.epoch);
+            joined.time = joined.time.max(checkpoint.time);
+            for (&index, segments) in &checkpoint.tables {
+                joined.tables.entry(index).or_default().extend_from_slice(segments);
+            }
+        }
+        checkpoint::save(dir, &joined, (Default::default(), &Default::default()), &Export::default()).map(drop)
+    }
+
+    fn run(&self, batch: Vec<Claim>) -> io::Result<()> {
+        let store = &self.0.0;
+        let merged = store.read(|| store.merge_all(batch))??;
+        if merged.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk has no room for a merge"));
+        }
+        store.read(|| store.commit_merges(merged))?
+    }
+}
