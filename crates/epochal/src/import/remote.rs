@@ -198,7 +198,9 @@ impl<'a> Scroll<'a> {
         // A refresh does not wait for replicas that fetch segments. Versions without those know no `_primary`.
         let replication = settings["index.replication.type"].as_str().unwrap_or_default();
         let preference = if replication.eq_ignore_ascii_case("segment") { "&preference=_primary" } else { "" };
-        let path = format!("/{}/_search?scroll={KEEP_ALIVE}{preference}", segment(index));
+        // A search pipeline can leave documents out, or rewrite them. Versions without those refuse the parameter.
+        let pipeline = if settings["index.search.default_pipeline"].is_null() { "" } else { "&search_pipeline=_none" };
+        let path = format!("/{}/_search?scroll={KEEP_ALIVE}{preference}{pipeline}", segment(index));
         let search = json!({"size": page_size, "sort": ["_doc"], "version": true, "track_total_hits": true});
         let page: Page = remote.ask("POST", &path, Some(search))?;
         let total = page.hits.total.value;

@@ -326,6 +326,29 @@ fn update_twice_during_a_copy(version: ClusterVersion) {
 }
 
 #[test]
+fn a_copy_bypasses_the_default_search_pipeline_of_its_source() {
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    source.put("/shop/_doc/1", json!({"public": true})).ok();
+    source.put("/shop/_doc/2", json!({"public": false})).ok();
+    target.put("/shop", json!({})).ok();
+    let with_pipeline = |path: &str| {
+        if path.starts_with("/shop?") {
+            let mut definition = source.get(path).ok();
+            definition["shop"]["settings"]["index.search.default_pipeline"] = "only-public".into();
+            Fate::Answer(definition.to_string())
+        } else if path.starts_with("/shop/_search") {
+            let filter = if path.contains("search_pipeline=_none") { "" } else { "&q=public:true" };
+            Fate::Answer(source.get(&format!("/shop/_search?version=true{filter}")).ok().to_string())
+        } else {
+            Fate::Pass
+        }
+    };
+    stdout(through(&source, with_pipeline, |url| copy(url, &target, &["shop", "--documents-only"])));
+    assert_eq!(target.get("/shop/_count").ok()["count"], 2);
+}
+
+#[test]
 fn documents_alone_go_to_no_index_that_takes_the_name_meanwhile() {
     let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
