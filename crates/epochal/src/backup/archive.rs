@@ -103,7 +103,7 @@ pub struct Archive {
 impl Archive {
     /// Never overwrites anything.
     pub fn create(dir: &Path) -> Result<Archive> {
-        fs::create_dir_all(dir).with_context(|| format!("making {}", dir.display()))?;
+        make_directories(dir, &mut sync_directory).with_context(|| format!("making {}", dir.display()))?;
         ensure!(dir.read_dir()?.next().is_none(), "{} is not empty; a backup needs a new directory", dir.display());
         Ok(Archive { dir: dir.canonicalize()?, sums: BTreeMap::new() })
     }
@@ -123,10 +123,11 @@ impl Archive {
     pub fn commit(&self, manifest: &Manifest, mut sums: BTreeMap<String, String>) -> Result<()> {
         let text = serde_json::to_string_pretty(manifest)? + "\n";
         sums.insert(MANIFEST.into(), self.write(MANIFEST, |file| Ok(file.write_all(text.as_bytes())?))?);
-        File::open(&self.dir)?.sync_all()?;
+        sync_directory(&self.dir)?;
         let text: String = sums.iter().map(|(name, sum)| format!("{sum}  {name}\n")).collect();
         self.write(SUMS, |file| Ok(file.write_all(text.as_bytes())?))?;
-        self.dir.ancestors().take(2).try_for_each(|dir| Ok(File::open(dir)?.sync_all()?))
+        // The operator may have made the directory only just now, so its parent is synced too.
+        Ok(self.dir.ancestors().take(2).try_for_each(sync_directory)?)
     }
 
     /// Checks the manifest, but none of the files that it names.
@@ -160,6 +161,18 @@ impl Archive {
     }
 }
 
+/// Makes a directory and its missing ancestors. Each survives a power cut only once its parent has been synced.
+fn make_directories(dir: &Path, sync: &mut dyn FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let missing = dir.ancestors().take_while(|it| !it.exists()).count();
+    fs::create_dir_all(&dir)?;
+    dir.ancestors().skip(1).take(missing).try_for_each(sync)
+}
+
+fn sync_directory(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
 fn damaged(name: &str) -> String {
     format!("the backup is damaged: {name}")
 }
@@ -190,4 +203,13 @@ impl Write for Summed {
     fn flush(&mut self) -> io::Result<()> {
         self.file.flush()
     }
+}
+
+#[test]
+fn the_parent_of_every_new_directory_is_synced() {
+    let root = tempfile::tempdir().unwrap();
+    let mut synced = Vec::new();
+    let mut note = |dir: &Path| dir.read_dir().map(|entries| synced.push((dir.to_owned(), entries.count())));
+    make_directories(&root.path().join("a/b/c"), &mut note).unwrap();
+    assert_eq!(synced, ["a/b", "a", ""].map(|dir| (root.path().join(dir), 1)));
 }
