@@ -9,6 +9,7 @@ mod client;
 mod cluster;
 mod demo;
 mod import;
+mod local_path;
 mod memory;
 mod migrate;
 mod node;
@@ -19,7 +20,7 @@ mod settings;
 mod status;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use std::{env, ffi::OsString, process::ExitCode};
 
 #[global_allocator]
@@ -66,7 +67,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse_from(arguments()).command) {
+    let matches = local_path::check_arguments(Cli::command()).get_matches_from(arguments());
+    match run(Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("epochal: {error:#}");

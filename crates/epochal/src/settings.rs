@@ -157,7 +157,13 @@ impl Options {
 
 impl Settings {
     pub fn read(path: &Path) -> Result<Settings> {
-        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+        let read = || {
+            let settings: Settings = toml::from_str(&std::fs::read_to_string(path)?)?;
+            for path in settings.dir.iter().chain(&settings.security.secrets) {
+                crate::local_path::check(path).with_context(|| path.display().to_string())?;
+            }
+            anyhow::Ok(settings)
+        };
         read().with_context(|| format!("reading {}", path.display()))
     }
 

@@ -294,3 +294,28 @@ fn templates_are_restored_unless_the_cluster_has_others_of_their_names() {
     let type_of_price = |index| definition(&new, index)["mappings"]["properties"]["price"]["type"].clone();
     assert_eq!([type_of_price("/shop-1"), type_of_price("/shop-2")], ["long", "keyword"]);
 }
+
+#[test]
+fn no_command_takes_a_url_for_a_local_path() {
+    let dir = tempfile::tempdir().unwrap();
+    for command in [
+        "backup URL",
+        "restore URL --check",
+        "salvage URL data",
+        "salvage backup data URL",
+        "import shop URL",
+        "import --from http://127.0.0.1:0/shop --save-definition URL",
+        "secrets --dir URL",
+        "node --dir URL",
+        "status --dir URL",
+        "cluster down --dir URL",
+    ] {
+        let arguments = command.replace("URL", "tape://bucket/monday");
+        let said = complaint(epochal().current_dir(&dir).args(arguments.split(' ')).output().unwrap());
+        assert!(said.contains("tape://bucket/monday") && said.contains("only a local path"), "{command}: {said}");
+    }
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    std::fs::write(dir.path().join("node.toml"), "dir = 'tape://bucket/data'").unwrap();
+    let said = complaint(epochal().current_dir(&dir).args(["node", "--config", "node.toml"]).output().unwrap());
+    assert!(said.contains("only a local path"), "{said}");
+}
