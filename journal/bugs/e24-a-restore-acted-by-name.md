@@ -1,5 +1,7 @@
 # E24: A restore checked its index, and then acted by name
 
+Since cluster version 8, [a fill](../operations/fills.md) replaces the alias that is described here.
+
 **How it showed.** A proxy replaced the index before each of a restore's requests in turn. The stranger's index got the backup's mapping and aliases.
 
 **The cause.** Learning the `uuid`, checking it and changing the index were requests of their own.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A backup that is made while a copy runs, or after one has failed, restores that index as a whole one that ignores new fields for good.
 
-Promised: docs/operations.md: `GET /_alias/~~~*` lists the indexes that are unfinished; journal/bugs/t-a-resumed-copy-ignored-new-fields.md.
+Promised: docs/operations.md: `GET /_epochal/fills` lists the indexes that are unfinished; journal/bugs/t-a-resumed-copy-ignored-new-fields.md.
 Cause: crates/api/src/manage/backup.rs, `definition`: it leaves out the alias that says that the rules are suspended, but saves `"dynamic": false`.
 Control: a backup from after the copy. It passes too if the backup or the restore fails or warns, or the new field is refused.
 """

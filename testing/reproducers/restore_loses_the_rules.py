@@ -2,7 +2,7 @@
 """`restore` exits 0, and leaves an index with `"dynamic": false` and no dynamic templates, if one of its requests is held up.
 
 While it loads an index, it turns the rules for unknown fields off with a `PUT _mapping`, and puts them back with another. Both
-are retried without an `Idempotency-Key` (`own_index.rs`, `OwnIndex::ask`). So a first attempt that arrives after its retry is
+are retried without an `Idempotency-Key` (`fill.rs`, `OwnIndex::ask`). So a first attempt that arrives after its retry is
 applied again. Here a proxy stalls one connection, past the command's patience, and delivers it while the next index is loaded.
 CONTROL=1 drops that request instead.
 """

@@ -1,7 +1,7 @@
 //! Which endpoint a method and a path lead to. A new one is for admins alone, until [`crate::access`] says otherwise.
 
 use crate::manage::indexes::{self, Part};
-use crate::manage::{aliases, analyze, backup, field_caps, orders, settings, templates};
+use crate::manage::{aliases, analyze, backup, field_caps, fills, orders, settings, templates};
 use crate::observe::{self, Census, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes};
 use crate::reply::Reply;
 use crate::request::Request;
@@ -130,6 +130,9 @@ pub async fn route(
             backup::page(request, id, index, partition).await
         }
         ("DELETE", None, ["_epochal", "backup", id]) => backup::close(request, id).await,
+        ("GET", None, ["_epochal", "fills"]) => fills::list(request).await,
+        ("POST", None, ["_epochal", "fills"]) => Box::pin(fills::change(request)).await,
+        ("DELETE", None, ["_epochal", "fills", index]) => Box::pin(fills::cancel(request, index)).await,
         ("POST", None, ["_epochal", "restore", index]) => Box::pin(write::restore(request, index)).await,
 
         _ => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),

@@ -20,7 +20,7 @@ mod server;
 mod state;
 mod tuning;
 
-pub use catalog::{Catalog, Grounds, Limits, MappingRoom, Omitted, Pin, PinInfo, Target};
+pub use catalog::{Catalog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
 pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};

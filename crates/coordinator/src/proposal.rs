@@ -3,9 +3,9 @@
 use crate::{Grounds, Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
-    Alias, AliasChange, Application, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate,
-    KeyLife, LogTime, MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq,
-    SettingsChange, Sharding, Size, TemplateKind, Term, WallTime, WordHash,
+    Alias, AliasChange, Application, Epoch, EpochHead, Error, Fill, FillChange, Grouping, IdempotencyKey, Index,
+    IndexId, IndexTemplate, KeyLife, LogTime, MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet,
+    Schema, Seq, SettingsChange, Sharding, Size, TemplateKind, Term, WallTime, WordHash,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -170,6 +170,10 @@ pub enum Intent {
     Tick(WallTime),
     /// Keep a text for as long as a client's pin is open, if there is room. A pin has only one. From version 7.
     Attach(Pin, Arc<str>),
+    /// Make an index for a restore or a copy, given its name, sharding and mapping. From version 8.
+    CreateToFill(String, Sharding, Schema, Box<Fill>),
+    /// Begin, advance or end fills. From version 8.
+    ChangeFills(FillChange),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

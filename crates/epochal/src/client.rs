@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, Process};
 use crate::security::Credentials;
 use crate::status::Status;
 use anyhow::{Context, Result, anyhow, ensure};
-use epochal_compat::Supported;
+use epochal_compat::ClusterVersion;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -221,13 +221,13 @@ impl Gateways {
         self.clients.iter_mut().for_each(|client| client.is_restoring = true);
     }
 
-    /// Fails for a cluster that is so old that a restore would replace what clients write meanwhile.
+    /// Fails for a cluster whose catalog has no fills.
     pub fn ensure_can_restore(&mut self) -> Result<()> {
         let Status { cluster_version, .. } = self.ask("GET", "/_epochal/status", "")?;
         ensure!(
-            cluster_version >= Supported::BUILD.oldest,
-            "the cluster is at version {cluster_version}, which this build does not serve. \
-             Nothing was changed: upgrade the cluster, or use its own release's command"
+            cluster_version >= ClusterVersion::V8,
+            "the cluster is at version {cluster_version}, and this command needs version 8. \
+             Nothing was changed: finish its upgrade, or use its own release's command"
         );
         Ok(())
     }

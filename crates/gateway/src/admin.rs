@@ -8,8 +8,8 @@ use epochal_coordinator::{
     Bookmark, Catalog, Decision, Intent, KeyUse, Limits, Outcome, Proposal, Target, Unanswered, Verdict,
 };
 use epochal_model::{
-    Alias, AliasChange, Analyzers, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, IndexTemplate, LogTime,
-    MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime,
+    Alias, AliasChange, Analyzers, Epoch, Error, ErrorKind, Fill, FillChange, IdempotencyKey, IndexId, IndexTemplate,
+    LogTime, MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
@@ -95,6 +95,41 @@ impl Gateway {
     ) -> Result<(), Error> {
         let intent = Intent::CreateIndex(name.into(), sharding, schema, aliases);
         self.0.define(intent, terms, &self.due(terms.key, timeout)).await.map(drop)
+    }
+
+    /// Makes an index for a restore or a copy, and reserves the names of its aliases.
+    pub async fn create_to_fill(
+        &self,
+        name: &str,
+        sharding: Sharding,
+        schema: Schema,
+        fill: Fill,
+        terms: Terms,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let due = self.due(terms.key, timeout);
+        self.check_has_fills(timeout).await?;
+        self.0.define(Intent::CreateToFill(name.into(), sharding, schema, fill.into()), terms, &due).await.map(drop)
+    }
+
+    /// Begins, advances or ends fills.
+    pub async fn change_fills(
+        &self,
+        change: FillChange,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let due = self.due(key, timeout);
+        self.check_has_fills(timeout).await?;
+        self.0.decide_once(Intent::ChangeFills(change), Limits::Enforced, &due).await.map(drop)
+    }
+
+    /// Fails until the cluster has the version that knows fills.
+    pub async fn check_has_fills(&self, timeout: Duration) -> Result<(), Error> {
+        let has_fills = self.0.is_at(ClusterVersion::V8, deadline(timeout)).await?;
+        let reason =
+            "fills need cluster version 8; until the upgrade is finished, GET /_alias/~~~* lists unfinished indexes";
+        if has_fills { Ok(()) } else { Err(ErrorKind::IllegalArgument.because(reason)) }
     }
 
     /// Adds to the mapping of the index that takes the writes to a name. `change` is given the present mapping.
@@ -352,7 +387,7 @@ impl Shared {
                 of_all.by_name.extend(all.enumerate().map(|(place, named)| (place.to_string(), named.clone())));
                 Some(&of_all)
             }
-            Intent::CreateIndex(_, _, schema, _) => Some(&schema.analyzers),
+            Intent::CreateIndex(_, _, schema, _) | Intent::CreateToFill(_, _, schema, _) => Some(&schema.analyzers),
             Intent::Remap(_, change) => change.analyzers.as_ref(),
             Intent::PutTemplate { template, .. } => Some(&template.schema.analyzers),
             _ => None,
@@ -469,7 +504,7 @@ fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(),
     /// All of it must fit in one frame.
     const MAX_WEIGHT: usize = 512 << 20;
     let (mappings, templates) = match intent {
-        Intent::CreateIndex(_, _, schema, _) => (schema.weight_in_memory(), 0),
+        Intent::CreateIndex(_, _, schema, _) | Intent::CreateToFill(_, _, schema, _) => (schema.weight_in_memory(), 0),
         // A restore repeats all of a mapping to add to it.
         Intent::Remap(target, change) => {
             let growth = |old: &Schema| {

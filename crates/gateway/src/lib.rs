@@ -23,7 +23,7 @@ mod write;
 
 pub use admin::{Remapped, Terms};
 pub use admission::Work;
-pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, Pin, PinInfo};
+pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, MAX_ALIASES, Pin, PinInfo};
 pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{Profile, Speller, Spelling, matches_object, occurrences, rank_objects, windows};
 pub use read::timeline::{SearchTimes, TimeSums};

@@ -58,7 +58,7 @@ impl Right {
                 None,
                 ["_cluster", "health", ..] | ["_cat", "nodes" | "indices" | "shards" | "health" | "aliases", ..],
             )
-            | ("GET", None, ["_epochal", "status"] | ["_epochal", "console", ..])
+            | ("GET", None, ["_epochal", "status" | "fills"] | ["_epochal", "console", ..])
             | ("GET", Some("metrics"), ["gateway"]) => Right::Read,
 
             ("POST" | "PUT", _, ["_bulk"])

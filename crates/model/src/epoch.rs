@@ -70,11 +70,11 @@ pub struct EpochHead {
     pub being_filled: Since<7, BTreeMap<IndexId, Filling>>,
 }
 
-/// What the [aliases](crate::Alias::is_of_a_restore) of restores and copies say of an index.
+/// What partitions need to know of an index's [fills](crate::Fill).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Filling {
     /// A copy may be about to replace the documents from before this epoch.
     pub replaces_before: Option<Epoch>,
-    /// See [`Alias::suspends_rules`](crate::Alias::suspends_rules).
+    /// See [`FillPhase::suspends_rules`](crate::FillPhase::suspends_rules).
     pub suspends_rules: bool,
 }

@@ -11,6 +11,7 @@ mod common_words;
 pub mod cost;
 mod epoch;
 mod error;
+mod fill;
 mod functions;
 mod geo;
 mod grouping;
@@ -47,6 +48,7 @@ pub use automaton::Automaton;
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use epoch::{Epoch, EpochHead, Filling, LogTime, Seq, WallTime};
 pub use error::{Error, ErrorKind};
+pub use fill::{Fill, FillChange, FillPhase, FillToken};
 pub use functions::{
     BoostMode, Curve, Decay, DistanceMode, Function, FunctionScore, Modifier, Origin, ScoreMode, ValueFactor,
     WeightedFunction,

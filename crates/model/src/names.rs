@@ -2,7 +2,6 @@
 
 use crate::{Error, ErrorKind};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 const MAX_NAME_BYTES: usize = 255;
 
@@ -13,65 +12,6 @@ pub struct Alias {
     pub name: String,
     /// Whether writes to that name go to this index. If nobody has said, they do unless others share the name.
     pub takes_writes: Option<bool>,
-}
-
-impl Alias {
-    /// How the name begins by which a restore knows an index for its own, until that is complete.
-    pub const OF_A_RESTORE: &str = "~~~";
-    /// The rest of that name is two numbers in these digits. A gateway of version 6 lets any pattern find it, so it has
-    /// nothing that clients' names are made of.
-    const DIGITS: [char; 4] = ['~', '=', '@', '$'];
-
-    /// Set in the number of a name that [bars documents](Alias::bars_documents) or [replaces them](Alias::replaces_documents).
-    pub const MARK: u16 = 1 << 15;
-
-    /// From cluster version 7, a restore passes no deletion for so long, if that was made while the index had its alias.
-    pub const DELETIONS_KEPT: Duration = Duration::from_secs(7 * 24 * 60 * 60);
-
-    /// How the names of one restore begin.
-    pub fn prefix_of_restore(random: u64) -> String {
-        Alias::OF_A_RESTORE.chars().chain(Alias::spell(random, u64::BITS)).collect()
-    }
-
-    /// The name for one of its indexes.
-    pub fn name_in_restore(random: u64, index: u16) -> String {
-        Alias::prefix_of_restore(random).chars().chain(Alias::spell(index.into(), u16::BITS)).collect()
-    }
-
-    fn spell(number: u64, bits: u32) -> impl Iterator<Item = char> {
-        (0..bits).step_by(2).map(move |shift| Alias::DIGITS[(number >> shift) as usize % 4])
-    }
-
-    /// Whether a restore has made this name up.
-    pub fn is_of_a_restore(name: &str) -> bool {
-        name.strip_prefix(Alias::OF_A_RESTORE).is_some_and(|digits| {
-            digits.len() == (u64::BITS + u16::BITS) as usize / 2 && digits.chars().all(|it| Alias::DIGITS.contains(&it))
-        })
-    }
-
-    /// Whether it is a restore's, and says that its index ignores unknown fields only for the sake of that restore.
-    pub fn suspends_rules(&self) -> bool {
-        self.takes_writes == Some(true) && Alias::is_of_a_restore(&self.name)
-    }
-
-    /// Whether it also says that its index's fields are still to change, so that it takes only the restore's documents.
-    pub fn bars_documents(&self) -> bool {
-        self.suspends_rules() && self.is_marked()
-    }
-
-    /// Whether it is that of a copy into an index that was there before, whose documents it replaces.
-    pub fn replaces_documents(&self) -> bool {
-        self.takes_writes.is_none() && self.is_marked() && Alias::is_of_a_restore(&self.name)
-    }
-
-    fn is_marked(&self) -> bool {
-        self.name.ends_with(&Alias::DIGITS[2..])
-    }
-
-    /// Only a pattern that asks for a restore's alias finds it.
-    pub fn is_hidden_from(&self, pattern: &str) -> bool {
-        Alias::is_of_a_restore(&self.name) && !pattern.starts_with(Alias::OF_A_RESTORE)
-    }
 }
 
 /// One of several changes that happen in one epoch. Indexes, and aliases to be removed, are given as patterns.

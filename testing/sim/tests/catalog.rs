@@ -2,8 +2,8 @@
 
 use epochal_gateway::{Gateway, Terms};
 use epochal_model::{
-    Action, Alias, AliasChange, ErrorKind, Expect, Field, FieldKind, IndexTemplate, MappingChange, Schema, Sharding,
-    TemplateKind, UnknownFields, Update, WallTime, Write,
+    Action, Alias, AliasChange, ErrorKind, Expect, Field, FieldKind, Fill, FillPhase, FillToken, IndexTemplate,
+    MappingChange, Schema, Sharding, TemplateKind, UnknownFields, Update, WallTime, Write,
 };
 use epochal_sim::Condition::{Frozen, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
@@ -373,18 +373,30 @@ fn assert_is_refused_while_it_gains(field: Option<fn(&str) -> Field>, source: &s
     });
 }
 
+/// Makes `shop` with its rules suspended, as a restore does at the cluster's version. Gives the name to fill it by.
+async fn begin_restore(gateway: &Gateway) -> Result<String, epochal_model::Error> {
+    let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+    let (sharding, terms) = (epochal_model::Sharding { shards: 1, ..Default::default() }, Terms::default());
+    if gateway.check_has_fills(5 * SECOND).await.is_ok() {
+        let token = FillToken { job: 1, number: 1 };
+        let fill = Fill { token: Some(token), phase: FillPhase::RulesSuspended, aliases: Vec::new() };
+        gateway.create_to_fill("shop", sharding, schema, fill, terms, 5 * SECOND).await.map(|()| token.to_string())
+    } else {
+        let own = Alias { name: "~".repeat(43), takes_writes: Some(true) };
+        gateway.create_aliased_index("shop", sharding, schema, vec![own.clone()], terms, 5 * SECOND).await?;
+        Ok(own.name)
+    }
+}
+
 #[test]
 fn no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_conflict() {
     let previous = (shape().of_previous_build(), ErrorKind::UnmappedField);
     for (shape, refusal) in [(shape(), ErrorKind::UnmappedForNow), previous] {
         Simulation::run(0, shape, async |Simulation { cluster, .. }| {
             let outcomes = ask(cluster, GATEWAYS[0], async |it| {
-                let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
-                let own = Alias { name: Alias::name_in_restore(1, 1), takes_writes: Some(true) };
+                let own = begin_restore(&it).await?;
                 let write = |index: &str, action| Write { action, ..Write::reissue(index, "1".into()) };
-                let restored = write(&own.name, Action::Create(r#"{"colour": "red"}"#.into()));
-                it.create_index("shop", 1, schema, 5 * SECOND).await?;
-                it.change_aliases(vec![AliasChange::Add("shop".into(), own)], None, 5 * SECOND).await?;
+                let restored = write(&own, Action::Create(r#"{"colour": "red"}"#.into()));
                 it.write(vec![restored], None, 5 * SECOND).await?;
                 let conflict = Write { if_seq: Some(99), ..write("shop", Action::Index("{}".into())) };
                 let patch = Action::Update(Update { patch: "{}".into(), upsert: None, detect_noop: false });
@@ -404,11 +416,7 @@ fn no_patch_is_merged_with_unknown_fields_that_a_restore_has_only_just_brought()
 /// A gateway reads the document that a patch is for, to refuse the fields that the index would ignore for now.
 fn patch_as_a_restore_brings_the_document(shape: Shape) {
     Simulation::run(0, shape, async |Simulation { cluster, .. }| {
-        let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
-        let own = Alias { name: Alias::name_in_restore(1, 1), takes_writes: Some(true) };
-        let changes = vec![AliasChange::Add("shop".into(), own.clone())];
-        ask(cluster, GATEWAYS[1], async |it| it.create_index("shop", 1, schema, 5 * SECOND).await).await.unwrap();
-        ask(cluster, GATEWAYS[1], async |it| it.change_aliases(changes, None, 5 * SECOND).await).await.unwrap();
+        let own = ask(cluster, GATEWAYS[1], async |it| begin_restore(&it).await).await.unwrap();
         let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
         for number in 0..20 {
             let send = |index: &str, action| {
@@ -417,7 +425,7 @@ fn patch_as_a_restore_brings_the_document(shape: Shape) {
             };
             let restore = async {
                 sleep(number * SECOND / 15).await;
-                ask(cluster, GATEWAYS[1], send(&own.name, Action::Create(r#"{"colour": "red"}"#.into()))).await
+                ask(cluster, GATEWAYS[1], send(&own, Action::Create(r#"{"colour": "red"}"#.into()))).await
             };
             let patch = Action::Update(Update { patch: "{}".into(), upsert: None, detect_noop: false });
             let (patched, restored) = join(ask(cluster, GATEWAYS[0], send("shop", patch)), restore).await;

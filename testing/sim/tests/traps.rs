@@ -3,7 +3,8 @@
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
 use epochal_model::{
-    Action, Alias, AliasChange, ErrorKind::Unavailable, Expect, ExternalVersion, Extras, NodeState, Schema, Write,
+    Action, ErrorKind::Unavailable, Expect, ExternalVersion, Extras, Fill, FillPhase, FillToken, NodeState, Schema,
+    Write,
 };
 use epochal_sim::Condition::{self, Deaf, Down, Frozen, Mute};
 use epochal_sim::Landmark::{CheckpointCopied, PinCopied, Resubmitted, StagerRestarted};
@@ -255,16 +256,16 @@ async fn is_applied(cluster: &Cluster, index: &str, id: &str, action: Action, ve
     outcomes.unwrap().await.unwrap().unwrap().remove(0).result.is_ok()
 }
 
-/// Makes the index `orders`, with the alias of a restore.
+/// Makes the index `orders` for a restore, and gives the token of its fill.
 async fn begin_filling(cluster: &Cluster) -> String {
-    let name = Alias::name_in_restore(7, 1);
-    let add = AliasChange::Add("orders".into(), Alias { name: name.clone(), takes_writes: None });
-    let begun = cluster.run_on(GATEWAYS[0], |it| async move {
-        it.create_index("orders", 4, Schema::default(), 5 * SECOND).await?;
-        it.change_aliases(vec![add], None, 5 * SECOND).await
+    let token = FillToken { job: 7, number: 1 };
+    let fill = Fill { token: Some(token), phase: FillPhase::Open, aliases: Vec::new() };
+    let sharding = epochal_model::Sharding { shards: 4, ..Default::default() };
+    let begun = cluster.run_on(GATEWAYS[0], move |it| async move {
+        it.create_to_fill("orders", sharding, Schema::default(), fill, Default::default(), 5 * SECOND).await
     });
     begun.unwrap().await.unwrap().unwrap();
-    name
+    token.to_string()
 }
 
 #[test]

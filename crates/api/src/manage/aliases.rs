@@ -78,6 +78,10 @@ fn first_missing<'a>(names: &'a str, listing: &[u8]) -> Option<&'a str> {
 
 /// By index, the aliases that fit any of some patterns, and no later one that begins with `-`.
 pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, Vec<&'a Alias>>> {
+    // Version 7 listed unfinished indexes so, and a script would take an empty answer to mean that there are none.
+    if names.strip_suffix('*') == Some(Alias::OF_A_RESTORE) && reader.fills().next().is_some() {
+        return Err(Failure::illegal("some indexes are being restored or copied; GET /_epochal/fills lists them"));
+    }
     let meter = meter_of(reader);
     meter.in_turn(work_of_matching(names, reader.aliases().map(|(alias, _)| alias.name.as_str())), || {
         let parse = |part: &str| Pattern::new(part.strip_prefix('-').unwrap_or(part));
@@ -104,6 +108,10 @@ pub fn describe(aliases: &[&Alias]) -> Map<String, Json> {
 pub fn parse_all(name: &str, json: Json) -> Result<Vec<Alias>> {
     let aliases = json::members(name, json)?;
     check_count(aliases.len())?;
+    parse_members(aliases)
+}
+
+pub fn parse_members(aliases: impl IntoIterator<Item = (String, Json)>) -> Result<Vec<Alias>> {
     aliases.into_iter().map(|(name, alias)| parse_alias(name, Object::new("alias", alias)?)).collect()
 }
 

@@ -78,11 +78,12 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
     let describe_all = async |reader: &Reader| {
         source.check(reader)?;
         let mut all = Map::new();
+        let unfinished = reader.unfinished();
         for index in reader.indexes() {
             let definition = definition(&index, reader.aliases(), copies);
             let documents = search::count_documents(reader, index.clone()).await?;
             let mut saved = json!({"definition": definition, "documents": documents});
-            if reader.aliases().any(|(alias, id)| id == index.id && alias.suspends_rules()) {
+            if unfinished.contains(&index.id) {
                 saved["unfinished"] = true.into();
             }
             all.insert(index.name.clone(), saved);

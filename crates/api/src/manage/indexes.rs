@@ -55,6 +55,7 @@ pub fn refuse_exclusions<'a>(mut patterns: impl Iterator<Item = &'a str>) -> Res
 pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     check_index_name(name)?;
     let mut body = request.object("create index")?;
+    let fill = body.read("fill", super::fills::parse)?;
     let mut draft = Draft::take(&mut body)?;
     body.finish()?;
     let ignores_templates = request.params.flag("ignore_templates")?.unwrap_or(false);
@@ -73,7 +74,13 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     match definition.await {
         Ok(Definition { sharding, schema, aliases, common_filters }) => {
             let fields = if common_filters.is_empty() { Vec::new() } else { schema.fields.clone() };
-            let created = gateway.create_aliased_index(name, sharding, schema, aliases, terms, deadline.left()).await;
+            let created = match fill {
+                None => gateway.create_aliased_index(name, sharding, schema, aliases, terms, deadline.left()).await,
+                Some(fill) if aliases.is_empty() => {
+                    gateway.create_to_fill(name, sharding, schema, fill, terms, deadline.left()).await
+                }
+                Some(_) => return Err(Failure::illegal("an index with a [fill] gets only the aliases of that fill")),
+            };
             created.map_err(|error| Failure::from(error).about(name))?;
             gateway.mark_terms(name, &fields, common_filters, deadline.left()).await;
         }

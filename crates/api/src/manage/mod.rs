@@ -6,6 +6,7 @@ pub mod backup;
 mod common_filters;
 pub mod definition;
 pub mod field_caps;
+pub mod fills;
 mod idle_options;
 pub mod indexes;
 pub mod orders;

@@ -6,7 +6,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::Params;
 use epochal_gateway::Reader;
-use epochal_model::{Error, Index, Pattern};
+use epochal_model::{Error, FillToken, Index, Pattern};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -76,7 +76,8 @@ impl Selection {
             let fits = |name: &str| (self.expands_wildcards || !is_wildcard) && pattern.fits(name);
             let named = indexes.iter().filter(|index| fits(&index.name)).map(|index| index.id);
             let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name) && !alias.is_hidden_from(name));
-            let ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)));
+            let filled = FillToken::parse(name).and_then(|_| reader.index(name).ok()).map(|index| index.id);
+            let ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)).chain(filled));
             // An exclusion must exist too, or one that is misspelt would widen the choice.
             if ids.is_empty() && is_wildcard && !self.allow_no_indices {
                 return Err(missing(name));

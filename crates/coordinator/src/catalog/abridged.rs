@@ -87,10 +87,10 @@ impl Abridger {
 }
 
 /// To be equal is not enough, since the asker's version may lie between a change and its undoing. But each change makes
-/// a new `Index`, other than forgetting what was former, and a deletion, which is told apart.
+/// a new `Index` or list of fills, other than forgetting what was former, and a deletion, which is told apart.
 fn is_untouched(old: &Entry, new: &Entry) -> bool {
     let rest = |entry: &Entry| (entry.former_places.len(), entry.former_rules.0.len());
-    Arc::ptr_eq(&old.index, &new.index) && rest(old) == rest(new)
+    Arc::ptr_eq(&old.index, &new.index) && Arc::ptr_eq(&old.fills.0, &new.fills.0) && rest(old) == rest(new)
 }
 
 impl Catalog {

@@ -2,6 +2,7 @@
 //! keep a copy of.
 
 mod abridged;
+mod fills;
 mod names;
 mod placement_limits;
 mod postings;
@@ -10,8 +11,9 @@ mod rules;
 
 pub(crate) use abridged::Abridger;
 pub use abridged::Omitted;
-pub(crate) use names::Link;
-pub use names::{Grounds, Target};
+pub(crate) use fills::FillSpan;
+pub use names::{Grounds, MAX_ALIASES, Target};
+pub(crate) use names::{LATEST, Link, check_one_writer_each, is_readable};
 pub(crate) use room::OWN_WEIGHT;
 pub use room::{Limits, MappingRoom};
 pub(crate) use rules::FormerRules;
@@ -58,6 +60,8 @@ pub(crate) struct Entry {
     pub former_places: Vec<FormerPlaces>,
     /// Likewise.
     pub former_rules: Since<7, Vec<Arc<FormerRules>>>,
+    /// The restores and copies that are loading it, and those that were at an epoch which can still be read.
+    pub fills: Since<8, Arc<Vec<FillSpan>>>,
 }
 
 impl Entry {

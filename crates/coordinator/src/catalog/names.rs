@@ -3,39 +3,41 @@
 use super::{Catalog, Entry};
 use crate::proposal::Intent;
 use epochal_compat::ClusterVersion;
-use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Filling, Index, IndexId, Pattern, check_alias_name};
+use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, Pattern, check_alias_name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// The most aliases that a cluster holds.
+pub const MAX_ALIASES: usize = 10_000;
 /// Counts those that are kept only for older epochs, too.
-const MAX_ALIASES: usize = 10_000;
+const MAX_LINKS: usize = 3 * MAX_ALIASES;
 /// In nanoseconds, for the patterns of one request. Nothing is sealed meanwhile.
 const MAX_SEARCH_COST: usize = 50_000_000;
 const COST_OF_A_COMPARISON: usize = 10;
 const BYTES_COMPARED_IN_A_NANO: usize = 3;
-const LATEST: Epoch = Epoch(u64::MAX);
+pub(crate) const LATEST: Epoch = Epoch(u64::MAX);
 
 /// An index's alias, over a span of epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Link {
-    alias: Alias,
-    index: IndexId,
-    pub(super) added: Epoch,
-    pub(super) removed: Option<Epoch>,
+    pub alias: Alias,
+    pub index: IndexId,
+    pub added: Epoch,
+    pub removed: Option<Epoch>,
 }
 
 impl Link {
-    fn exists_at(&self, epoch: Epoch) -> bool {
+    pub fn exists_at(&self, epoch: Epoch) -> bool {
         self.added <= epoch && self.removed.is_none_or(|removed| epoch < removed)
     }
+}
 
-    /// Whether a recent epoch or a pinned one has it.
-    pub fn is_readable(&self, horizon: Epoch, pinned: &BTreeSet<Epoch>) -> bool {
-        self.removed.is_none_or(|removed| removed > horizon || pinned.range(self.added..removed).next().is_some())
-    }
+/// Whether a recent epoch or a pinned one lies within a span.
+pub(crate) fn is_readable(began: Epoch, ended: Option<Epoch>, horizon: Epoch, pinned: &BTreeSet<Epoch>) -> bool {
+    ended.is_none_or(|ended| ended > horizon || pinned.range(began..ended).next().is_some())
 }
 
 /// How far one request's changes of aliases have come.
@@ -138,6 +140,8 @@ impl Catalog {
     pub fn index_at(&self, name: &str, epoch: Epoch) -> Result<&Arc<Index>, Error> {
         if let Some(index) = self.indexes_at(epoch).find(|index| index.name == name) {
             return Ok(index);
+        } else if let Some(entry) = self.entry_filled_as(name, epoch) {
+            return Ok(&entry.index);
         }
         let linked = self.aliases_at(epoch).filter(|(alias, _)| alias.name == name);
         match Vec::from_iter(linked.filter_map(|(_, id)| self.entry(id)))[..] {
@@ -172,34 +176,6 @@ impl Catalog {
         self.current().filter(|index| ids.contains(&index.id)).map(|index| self.target(&index.name)).collect()
     }
 
-    /// Whether a restore has [suspended](Alias::suspends_rules) the rules of a target's index, and this is not that
-    /// restore's own name for it.
-    pub fn lacks_its_rules(&self, target: &Target) -> bool {
-        let suspends = |(alias, id): (&Alias, IndexId)| id == target.index && alias.suspends_rules();
-        self.aliases_at(LATEST).any(suspends) && !Alias::is_of_a_restore(&target.name)
-    }
-
-    /// Whether a restore [bars](Alias::bars_documents) the documents of others from an index.
-    pub fn bars_documents(&self, index: IndexId) -> bool {
-        self.aliases_at(LATEST).any(|(alias, id)| id == index && alias.bars_documents())
-    }
-
-    /// See [`EpochHead::being_filled`](epochal_model::EpochHead::being_filled).
-    pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Filling> {
-        let mut indexes = BTreeMap::new();
-        for link in self.links.iter().filter(|link| link.removed.is_none()) {
-            if link.alias.name.starts_with(Alias::OF_A_RESTORE)
-                && is_wanted(link.index)
-                && Alias::is_of_a_restore(&link.alias.name)
-            {
-                let Filling { replaces_before, suspends_rules } = indexes.entry(link.index).or_default();
-                *replaces_before = link.alias.replaces_documents().then_some(link.added).max(*replaces_before);
-                *suspends_rules |= link.alias.suspends_rules();
-            }
-        }
-        indexes
-    }
-
     pub(crate) fn holds(&self, target: &Target) -> bool {
         let entry = self.entry_for_writes(&target.name);
         entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))
@@ -216,10 +192,14 @@ impl Catalog {
     }
 
     fn entry_for_writes(&self, name: &str) -> Result<&Entry, Error> {
-        if let Some(entry) = self.entries.iter().find(|entry| entry.deleted.is_none() && entry.index.name == name) {
+        let named = self.entries.iter().find(|entry| entry.deleted.is_none() && entry.index.name == name);
+        if let Some(entry) = named.or_else(|| self.entry_filled_as(name, LATEST)) {
             return Ok(entry);
         }
         let linked = Vec::from_iter(self.aliases_at(LATEST).filter(|(alias, _)| alias.name == name));
+        if linked.is_empty() {
+            self.check_unreserved(name, ErrorKind::Blocked)?;
+        }
         let chosen = linked.iter().find(|(alias, _)| alias.takes_writes.unwrap_or(linked.len() == 1));
         chosen.and_then(|&(_, id)| self.entry(id)).ok_or_else(|| match linked[..] {
             [] => Error::no_such_index(name),
@@ -336,15 +316,7 @@ impl Catalog {
         if let Some(aliases) = idle.first().filter(|_| idle.len() == changes.len()) {
             return Err(missing(aliases));
         }
-        let writers = self.aliases_at(LATEST).filter(|(alias, _)| alias.takes_writes == Some(true));
-        let mut writers = Vec::from_iter(writers.map(|(alias, _)| &alias.name));
-        writers.sort();
-        match writers.windows(2).find(|pair| pair[0] == pair[1]) {
-            Some(pair) => {
-                Err(ErrorKind::IllegalArgument.because(format!("alias [{}] has more than one write index", pair[0])))
-            }
-            None => Ok(()),
-        }
+        check_one_writer_each(self.aliases_at(LATEST).map(|(alias, _)| alias))
     }
 
     /// Tells whether the change had anything to do.
@@ -385,10 +357,9 @@ impl Catalog {
 
     fn add_alias(&mut self, indexes: &str, alias: &Alias, progress: &mut Progress) -> Result<(), Error> {
         let name = &alias.name;
-        check_alias_name(name)?;
-        if self.current().any(|index| index.name == *name && !progress.doomed.contains_key(&index.id)) {
-            return Err(ErrorKind::BadAliasName.because(format!("Invalid alias name [{name}], an index has that name")));
-        }
+        let is_of_an_index =
+            self.current().any(|index| index.name == *name && !progress.doomed.contains_key(&index.id));
+        Catalog::check_new_alias(name, is_of_an_index, progress.version)?;
         let ids = self.ids_fitting(indexes, progress.version)?;
         progress.refuse_doomed(ids.iter())?;
         let &mut Progress { epoch, ref mut is_old, ref mut hashes, .. } = progress;
@@ -405,12 +376,43 @@ impl Catalog {
         Ok(())
     }
 
-    /// Those that a restore needs meanwhile are counted by themselves, or a backup with all the others would not fit.
+    /// Refuses a name that no alias may have.
+    pub(crate) fn check_new_alias(name: &str, is_of_an_index: bool, version: ClusterVersion) -> Result<(), Error> {
+        check_alias_name(name)?;
+        let reason = if is_of_an_index {
+            "an index has that name"
+        } else if version >= ClusterVersion::V8 && Alias::is_of_a_restore(name) {
+            "an earlier release restored and copied by such names; use the epochal command of the cluster's release"
+        } else {
+            return Ok(());
+        };
+        Err(ErrorKind::BadAliasName.because(format!("Invalid alias name [{name}], {reason}")))
+    }
+
+    pub(crate) fn too_many_aliases() -> Error {
+        ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MAX_ALIASES} aliases"))
+    }
+
+    /// Refuses so many more aliases while too many removed ones are kept for older epochs.
+    pub(crate) fn check_room_for_links(&self, more: usize) -> Result<(), Error> {
+        if self.links.len() + more > MAX_LINKS {
+            return Err(ErrorKind::IllegalArgument.because(
+                "too many removed aliases are kept for older epochs; wait some seconds, or close old points in time",
+            ));
+        }
+        Ok(())
+    }
+
     fn check_number_of_aliases(&self, added: &Alias, version: ClusterVersion) -> Result<(), Error> {
+        if version >= ClusterVersion::V8 {
+            let is_full = self.links.len() > MAX_ALIASES && self.aliases_at(LATEST).count() > MAX_ALIASES;
+            return if is_full { Err(Catalog::too_many_aliases()) } else { self.check_room_for_links(0) };
+        }
+        // Version 7 counts removed aliases too, and those that stand for fills by themselves.
         let is_apart = |alias: &Alias| version >= ClusterVersion::V7 && Alias::is_of_a_restore(&alias.name);
         let alike = self.links.iter().filter(|link| is_apart(&link.alias) == is_apart(added));
         if self.links.len() > MAX_ALIASES && alike.count() > MAX_ALIASES {
-            return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MAX_ALIASES} aliases")));
+            return Err(Catalog::too_many_aliases());
         }
         Ok(())
     }
@@ -459,6 +461,19 @@ impl Catalog {
     }
 }
 
+/// Refuses aliases of which two take the writes to one name.
+pub(crate) fn check_one_writer_each<'a>(aliases: impl Iterator<Item = &'a Alias>) -> Result<(), Error> {
+    let writers = aliases.filter(|alias| alias.takes_writes == Some(true));
+    let mut writers = Vec::from_iter(writers.map(|alias| &alias.name));
+    writers.sort();
+    match writers.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => {
+            Err(ErrorKind::IllegalArgument.because(format!("alias [{}] has more than one write index", pair[0])))
+        }
+        None => Ok(()),
+    }
+}
+
 fn missing(aliases: &str) -> Error {
     ErrorKind::AliasMissing.because(format!("aliases [{aliases}] missing"))
 }
@@ -471,7 +486,7 @@ fn the_aliases_of_a_restore_are_counted_apart_from_version_7() {
         added: Epoch(1),
         removed: None,
     };
-    let (plain, own) = (link("live".into()), link(Alias::name_in_restore(7, 1)));
+    let (plain, own) = (link("live".into()), link("~".repeat(43)));
     let mut catalog = Catalog { links: vec![plain.clone(); MAX_ALIASES], ..Catalog::default() };
     catalog.links.push(own.clone());
     let fit = |catalog: &Catalog, version| {

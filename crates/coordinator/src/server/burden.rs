@@ -124,7 +124,10 @@ impl Tally<'_> {
                 of_comparing(lookups.saturating_sub(FREE_TARGETS))
             }
             Intent::CreateIndex(_, _, schema, aliases) => of_mapping(schema.weight()) + of_comparing(1 + aliases.len()),
-            Intent::DeleteIndex(_) => of_comparing(1),
+            Intent::CreateToFill(_, _, schema, fill) => {
+                of_mapping(schema.weight()) + of_comparing(1 + fill.aliases.len())
+            }
+            Intent::DeleteIndex(_) | Intent::ChangeFills(_) => of_comparing(1),
             Intent::ChangeAliases(changes) => of_aliases(changes),
             Intent::Remap(target, change) => of_remapping(target, change),
             Intent::RemapAll(changes) => changes.iter().map(|(target, change)| of_remapping(target, change)).sum(),

@@ -1,4 +1,4 @@
-//! Leases for the aliases by which copies [replace documents](Alias::replaces_documents).
+//! Leases for the aliases by which copies replace documents in cluster version 7. [`super::fills`] succeeds them.
 //!
 //! Such an index is in use, and pays for the alias by keeping its deletions. So that of a copy which was killed must not
 //! stay. A copy that was only held up writes by its alias, and so can write nothing once that has gone.
@@ -6,7 +6,7 @@
 use super::State;
 use crate::catalog::Target;
 use epochal_compat::ClusterVersion;
-use epochal_model::{Alias, AliasChange};
+use epochal_model::{Alias, AliasChange, FillPhase};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -25,12 +25,13 @@ impl State {
 
     /// Gives each new alias its lease, and removes those whose leases have run out.
     pub(super) fn expire_copies(&mut self) {
-        if self.roster.cluster_version < ClusterVersion::V7 {
+        if self.roster.cluster_version != ClusterVersion::V7 {
             return;
         }
         let (now, catalog) = (self.time(), self.catalog.clone());
         let mut deadlines = BTreeMap::new();
-        let copies = catalog.aliases_at(self.sealed).filter(|(alias, _)| alias.replaces_documents());
+        let copies =
+            catalog.aliases_at(self.sealed).filter(|(alias, _)| alias.fill_phase() == Some(FillPhase::Replacing));
         for (Alias { name, .. }, index) in copies {
             let deadline = self.copy_deadlines.0.get(name).copied().unwrap_or(now + COPY_LEASE);
             if deadline > now {

@@ -4,7 +4,7 @@
 //! the horizon has passed it and no pin keeps it.
 
 use super::{Draft, State};
-use crate::catalog::{Catalog, Entry, FormerRules, Limits, Link, OWN_WEIGHT, Target};
+use crate::catalog::{Catalog, Entry, FormerRules, Limits, Link, OWN_WEIGHT, Target, is_readable};
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
@@ -30,6 +30,7 @@ impl State {
                 ErrorKind::BadIndexName.because(format!("Invalid index name [{name}], already exists as alias"))
             );
         }
+        self.catalog.check_unreserved(&name, ErrorKind::BadIndexName)?;
         // A backup may be of a cluster that has kept more indexes from its first version. And those of a restore that
         // is begun again count for some seconds after they were deleted.
         let version = self.roster.cluster_version;
@@ -58,6 +59,7 @@ impl State {
             rules: 0,
             former_places,
             former_rules,
+            fills: Since::default(),
         });
         catalog.change_aliases(aliases, self.sealed, self.roster.cluster_version)?;
         self.last_index += 1;
@@ -253,7 +255,7 @@ impl State {
 
     pub(super) fn drop_unreadable_aliases(&mut self, pinned: &BTreeSet<Epoch>) {
         let horizon = self.horizon;
-        let readable = |link: &Link| link.is_readable(horizon, pinned);
+        let readable = |link: &Link| is_readable(link.added, link.removed, horizon, pinned);
         if !self.catalog.links.iter().all(readable) {
             self.prune_catalog().links.retain(readable);
         }
@@ -292,7 +294,7 @@ impl State {
     }
 
     /// For forgetting what no epoch from the horizon on needs.
-    fn prune_catalog(&mut self) -> &mut Catalog {
+    pub(super) fn prune_catalog(&mut self) -> &mut Catalog {
         Arc::make_mut(&mut self.catalog).complete_from = self.horizon;
         self.edit_catalog()
     }

@@ -4,6 +4,7 @@
 //! [`pins`].
 
 mod copies;
+mod fills;
 mod indexes;
 mod keys;
 mod pins;
@@ -89,6 +90,8 @@ pub(crate) struct State {
     copy_deadlines: Since<7, BTreeMap<String, LogTime>>,
     /// The other receipts.
     receipts_of_applications: Since<8, BTreeMap<Application, BTreeMap<u128, KeyReceipt>>>,
+    /// By job. See [`fills`].
+    fill_deadlines: Since<8, BTreeMap<u64, LogTime>>,
 }
 
 /// The epoch being sealed.
@@ -220,6 +223,7 @@ impl State {
         emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
 
         self.upgrade_mappings();
+        self.upgrade_fills();
 
         // Renewals come first, so that a pin which was renewed in time does not expire.
         self.apply_renewals();
@@ -227,6 +231,7 @@ impl State {
         self.forget_expired();
         self.close_expired_pins(expiry.0);
         self.expire_copies();
+        self.expire_fills();
         if self.roster.may_release(self.horizon) {
             Arc::make_mut(&mut self.roster).release(self.horizon);
         }
@@ -241,6 +246,7 @@ impl State {
         // Only now is it known which epochs stay pinned, and so what no read can name any more.
         let pinned = self.pinned_epochs();
         self.drop_unreadable_aliases(&pinned);
+        self.drop_unreadable_fills(&pinned);
         self.drop_unreadable_places(&pinned);
         self.drop_unreadable_rules(&pinned);
         let is_told = |index| self.roster.cluster_version >= ClusterVersion::V7 && draft.indexes.contains_key(&index);
@@ -338,6 +344,13 @@ impl State {
             Intent::CreateIndex(name, sharding, schema, aliases) => {
                 self.create_index(name, sharding, schema, aliases, limits)
             }
+            Intent::CreateToFill(name, sharding, schema, fill) => {
+                self.check_fill(&name, &fill)?;
+                let created = self.create_index(name, sharding, schema, Vec::new(), limits)?;
+                self.add_fill(IndexId(self.last_index), *fill);
+                Ok(created)
+            }
+            Intent::ChangeFills(change) => self.change_fills(change),
             Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
             Intent::Remap(target, change) => self.remap(&target, change, limits, draft),
             Intent::RemapAll(changes) => self.remap_all(changes, limits, draft),

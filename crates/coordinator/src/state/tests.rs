@@ -52,14 +52,14 @@ fn propose(state: &mut State, number: u64, deadline: LogTime, intent: Intent) ->
     state.seal(Seal { proposals, ..Seal::default() }).remove(0)
 }
 
-fn decide(state: &mut State, number: u64, intent: Intent) -> Decision {
+pub fn decide(state: &mut State, number: u64, intent: Intent) -> Decision {
     match propose(state, number, state.time() + PROPOSAL_TTL, intent) {
         Verdict::Decided(decision) => decision,
         verdict => panic!("{verdict:?}"),
     }
 }
 
-fn pass(state: &mut State, elapsed: Duration) -> EpochHead {
+pub fn pass(state: &mut State, elapsed: Duration) -> EpochHead {
     let expiry = Since(state.time() + elapsed);
     state.seal(Seal { elapsed, horizon: state.sealed, expiry, ..Seal::default() });
     state.history.back().unwrap().head.clone()
@@ -98,7 +98,8 @@ fn trap_3_reports_of_an_earlier_incarnation_do_not_count() {
 #[test]
 fn the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes() {
     let mut state = cluster();
-    let name = Alias::name_in_restore(7, 1 | Alias::MARK);
+    Arc::make_mut(&mut state.roster).set_cluster_version(ClusterVersion::V7);
+    let name = "~".repeat(42) + "$";
     let add = AliasChange::Add("things".into(), Alias { name: name.clone(), takes_writes: None });
     let began = decide(&mut state, 1, Intent::ChangeAliases(vec![add])).epoch;
     let write = |state: &mut State, number, name: &str| {

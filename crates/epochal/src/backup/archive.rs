@@ -82,7 +82,7 @@ impl Manifest {
         self.indexes.iter().filter(|(_, index)| index.is_unfinished).try_for_each(|(name, _)| {
             writeln!(
                 io::stderr(),
-                "Note: a restore or a copy had not finished {name}. It may lack documents, and once restored takes no new fields."
+                "Note: a restore or a copy had not finished {name}. It may lack documents, and a restore leaves it unfinished."
             )
         })
     }

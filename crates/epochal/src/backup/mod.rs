@@ -11,7 +11,7 @@ mod survivors;
 use crate::client::{Gateways, Target, segment};
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, FORMAT, Manifest, Mappings, SavedIndex, SavedTemplate};
-use epochal_model::Alias;
+use epochal_model::{Alias, FillPhase};
 use flate2::{Compression, write::GzEncoder};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, de::IgnoredAny};
@@ -90,7 +90,9 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
         // A cluster of version 6, which can still be backed up, does not say so, but shows the alias that does.
         let mut aliases = index.definition["aliases"].as_object().into_iter().flatten();
         index.is_unfinished |= aliases.any(|(name, options)| {
-            Alias { name: name.clone(), takes_writes: options["is_write_index"].as_bool() }.suspends_rules()
+            Alias { name: name.clone(), takes_writes: options["is_write_index"].as_bool() }
+                .fill_phase()
+                .is_some_and(FillPhase::suspends_rules)
         });
         for partition in 0..partitions {
             let file = format!("{number}-{partition}.ndjson.gz");

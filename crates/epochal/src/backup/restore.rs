@@ -2,14 +2,15 @@
 
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
 use crate::client::{Gateways, Target, new_key, segment};
+use crate::fill::{FillOptions, Job, OwnIndex, finish};
 use crate::import::{Lines, Loader, progress_bar, text_of};
-use crate::own_index::{FillOptions, Maker, OwnIndex, Rules, TakenNames, hand_over};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_api::SETTINGS_LEFT_BEHIND;
+use epochal_model::FillPhase;
 use indicatif::ProgressBar;
 use serde::Deserialize;
-use serde_json::{Map, Value, json, value::RawValue};
+use serde_json::{Value, json, value::RawValue};
 use std::collections::BTreeMap;
 use std::io::{self, Write, stdout};
 use std::path::PathBuf;
@@ -53,9 +54,9 @@ pub fn run(Options { from, check, target, fill }: &Options) -> Result<()> {
     add_templates(&mut gateways, &manifest.templates)?;
     let progress = progress_bar("Restoring", Some(bytes))?;
     let restored =
-        Maker::run(&mut gateways, fill, |gateways, maker| restore(gateways, maker, &archive, &manifest, &progress));
+        Job::run(&mut gateways, fill, |gateways, job| restore(gateways, job, &archive, &manifest, &progress));
     progress.finish_and_clear();
-    restored.context("the restore is unfinished; delete its indexes before trying again")?.ensure_none()?;
+    restored.context("the restore is unfinished; delete its indexes before trying again")?;
     Ok(writeln!(stdout(), "Restored {}.", manifest.summary())?)
 }
 
@@ -132,22 +133,22 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
 
 fn restore(
     gateways: &mut Gateways,
-    maker: &mut Maker,
+    job: &mut Job,
     archive: &Archive,
     manifest: &Manifest,
     progress: &ProgressBar,
-) -> Result<TakenNames> {
-    let made = manifest.indexes.iter().map(|(name, index)| create(gateways, maker, name, index));
+) -> Result<()> {
+    let made = manifest.indexes.iter().map(|(name, index)| create(gateways, job, name, index));
     let mut made = made.collect::<Result<Vec<_>>>()?;
     // One index that falls short is no reason to leave the others empty.
     let mut shortfalls = Vec::new();
     for ((name, index), own) in manifest.indexes.iter().zip(&mut made) {
         let SavedIndex { definition, documents, files, .. } = index;
         let mut arrived = 0;
-        for (place, (number, mapping, rules)) in mappings(index).enumerate() {
+        for (place, (number, mapping, phase)) in mappings(index).enumerate() {
             if place > 0 {
                 progress.inc_length(files.iter().map(|file| archive.len(file)).sum::<Result<u64>>()?);
-                set_mapping(gateways, maker, own, &mapping, rules)?;
+                set_mapping(gateways, job, own, &mapping, phase)?;
             }
             let loader = Loader::filling(gateways, own, number, progress).of_backup();
             for file in files {
@@ -158,7 +159,7 @@ fn restore(
         if index.is_unfinished {
             own.stays_unfinished = true;
         } else {
-            put_rules_back(gateways, maker, own, &definition["mappings"])?;
+            put_rules_back(gateways, job, own, &definition["mappings"])?;
         }
         if let Some(limits) = definition["settings"]["index"].get("mapping") {
             let body = json!({"mapping": limits}).to_string();
@@ -171,46 +172,44 @@ fn restore(
     }
     ensure!(shortfalls.is_empty(), shortfalls.join("; "));
     // Last, so that clients who go by an alias never see part of an index.
-    let none = Map::new();
-    let aliases = manifest.indexes.values().map(|index| index.definition["aliases"].as_object().unwrap_or(&none));
-    hand_over(gateways, &Vec::from_iter(made.iter().zip(aliases)))
+    finish(gateways, &Vec::from_iter(&made), true)
 }
 
 /// The mapping to fill an index under. Documents may have fields from a time when unknown ones were ignored, and those
 /// must neither be refused now nor change the mapping.
-pub fn suspend_rules(mappings: &Value) -> (Value, Rules) {
+pub fn suspend_rules(mappings: &Value) -> (Value, FillPhase) {
     let mut lax = mappings.clone();
     remove_rules_of_objects(&mut lax);
     if lax == *mappings && (lax["dynamic"] == false || lax["dynamic"] == "false") {
-        return (lax, Rules::Own);
+        return (lax, FillPhase::Open);
     }
     lax["dynamic"] = false.into();
     lax["dynamic_templates"] = json!([]);
-    (lax, Rules::Suspended)
+    (lax, FillPhase::RulesSuspended)
 }
 
 /// Undoes [`suspend_rules`].
-pub fn put_rules_back(gateways: &mut Gateways, maker: &mut Maker, own: &mut OwnIndex, mappings: &Value) -> Result<()> {
-    if suspend_rules(mappings).1 == Rules::Own {
+pub fn put_rules_back(gateways: &mut Gateways, job: &mut Job, own: &mut OwnIndex, mappings: &Value) -> Result<()> {
+    if suspend_rules(mappings).1 == FillPhase::Open {
         return Ok(());
     }
     let mut mappings = mappings.clone();
     if mappings.get("dynamic").is_none() {
         mappings["dynamic"] = true.into();
     }
-    set_mapping(gateways, maker, own, &mappings, Rules::Own)
+    set_mapping(gateways, job, own, &mappings, FillPhase::Open)
 }
 
 fn set_mapping(
     gateways: &mut Gateways,
-    maker: &mut Maker,
+    job: &mut Job,
     own: &mut OwnIndex,
     mapping: &Value,
-    rules: Rules,
+    phase: FillPhase,
 ) -> Result<()> {
     own.ask(gateways, "PUT", "_mapping", &mapping.to_string())?;
     // An attempt that was held up would undo the next mapping, or a client's.
-    maker.fence(gateways, own, rules)
+    job.advance(gateways, own, phase)
 }
 
 /// Leaves it to the index to say what becomes of unknown fields.
@@ -224,27 +223,29 @@ fn remove_rules_of_objects(parent: &mut Value) {
     }
 }
 
-fn create(gateways: &mut Gateways, maker: &mut Maker, name: &str, index: &SavedIndex) -> Result<OwnIndex> {
+fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex) -> Result<OwnIndex> {
     let mut settings = index.definition["settings"]["index"].as_object().cloned().unwrap_or_default();
     // Earlier releases saved them.
     settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
     // These limits come back after the documents, which may be from before they were lowered.
     settings.remove("mapping");
     let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
-    let (_, mapping, rules) = mappings(index).next().expect("it has its last mapping");
-    let mut own = maker.create(gateways, name, blank, Rules::Barred)?;
+    let (_, mapping, phase) = mappings(index).next().expect("it has its last mapping");
+    let aliases = index.definition["aliases"].as_object().cloned().unwrap_or_default();
+    let mut own = job.create(gateways, name, blank, aliases, FillPhase::Closed)?;
     // At once, since clients can write nothing until then.
-    set_mapping(gateways, maker, &mut own, &mapping, rules)?;
+    set_mapping(gateways, job, &mut own, &mapping, phase)?;
     Ok(own)
 }
 
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.
-fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value, Rules)> {
-    let (last, rules) = suspend_rules(&index.definition["mappings"]);
+fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value, FillPhase)> {
+    let (last, phase) = suspend_rules(&index.definition["mappings"]);
     // Under these, a client's document could miss a multi-field, a `null_value`, or a field of the one that it patches.
-    let earlier = index.earlier_mappings.iter().map(|(&number, it)| (Some(number), suspend_rules(it).0, Rules::Barred));
-    let rules = if index.is_unfinished { Rules::Suspended } else { rules };
-    earlier.chain([(None, last, rules)])
+    let earlier =
+        index.earlier_mappings.iter().map(|(&number, it)| (Some(number), suspend_rules(it).0, FillPhase::Closed));
+    let phase = if index.is_unfinished { FillPhase::RulesSuspended } else { phase };
+    earlier.chain([(None, last, phase)])
 }
 
 fn aliases(index: &SavedIndex) -> impl Iterator<Item = (&String, &Value)> {

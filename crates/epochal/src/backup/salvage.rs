@@ -241,8 +241,7 @@ fn save(
         let aliases = remains.catalog.aliases_at(remains.sealed);
         let aliases = aliases.filter(|(alias, _)| indexes.iter().all(|index| index.name != alias.name));
         let definition = epochal_api::backup_definition(index, aliases, COPIES);
-        let is_unfinished =
-            remains.catalog.aliases_at(remains.sealed).any(|(alias, id)| id == index.id && alias.suspends_rules());
+        let is_unfinished = remains.catalog.unfinished_at(remains.sealed).contains(&index.id);
         let (documents, files, earlier_mappings) = Default::default();
         let saved = SavedIndex { definition, documents, files, earlier_mappings, is_unfinished };
         manifest.indexes.insert(index.name.clone(), saved);

@@ -6,7 +6,7 @@ use super::remote::{Access, Remote, Scroll};
 use super::survey::Survey;
 use crate::backup::restore::{put_rules_back, suspend_rules};
 use crate::client::{Gateways, segment};
-use crate::own_index::{FillOptions, Maker, OwnIndex, ensure_has_its_rules, hand_over};
+use crate::fill::{FillOptions, Job, OwnIndex, ensure_is_finished, finish};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -82,7 +82,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     gateways.ensure_can_restore()?;
     let exists = gateways.has_index(index)?;
     if exists {
-        ensure_has_its_rules(&mut gateways, index)?;
+        ensure_is_finished(&mut gateways, index)?;
     }
     let open = || {
         if !options.copy.no_refresh {
@@ -108,10 +108,8 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
             own.report_deleted(&mut filling.clone(), loader.loaded())?;
             Ok(loader.ensure_none_refused())
         };
-        // The alias comes after that epoch, so the partitions look after every document that the copy may replace.
-        return Maker::run(&mut gateways, &options.copy.fill, |gateways, maker| {
-            maker.borrow(gateways, index, replace)
-        })?;
+        // The fill begins after that epoch, so the partitions look after every document that the copy may replace.
+        return Job::run(&mut gateways, &options.copy.fill, |gateways, job| job.borrow(gateways, index, replace))?;
     };
     ensure!(!exists, "the cluster already has {index}; delete it, name another index, or add --documents-only");
     let mut scroll = open()?;
@@ -121,8 +119,8 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         "the mapping of {name} has just changed; nothing was copied, so try again"
     );
 
-    Maker::run(&mut gateways, &options.copy.fill, |gateways, maker| {
-        let mut own = create(gateways, maker, index, &survey)?;
+    Job::run(&mut gateways, &options.copy.fill, |gateways, job| {
+        let mut own = create(gateways, job, index, &survey)?;
         let mut filling = gateways.clone();
         filling.begin_restoring();
         let loader = Loader::filling(&filling, &own, None, &progress);
@@ -130,13 +128,11 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         loader.report()?;
         finished.with_context(|| format!("the copy is unfinished; delete {index} before trying again"))?;
         let complete = loader.ensure_none_refused().and_then(|()| own.report_deleted(gateways, loader.loaded()));
-        put_rules_back(gateways, maker, &mut own, &survey.mappings.clone().into())?;
-        complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))?;
+        put_rules_back(gateways, job, &mut own, &survey.mappings.clone().into())?;
         // Last, so that clients who go by an alias never see part of the index.
-        let mut aliases = survey.aliases.clone();
-        aliases.remove(index);
-        let handed_over = hand_over(gateways, &[(&own, &aliases)]);
-        handed_over.with_context(|| format!("{index} is complete, but lacks its aliases"))?.ensure_none()
+        finish(gateways, &[&own], complete.is_ok())
+            .with_context(|| format!("{index} is loaded, but lacks its aliases"))?;
+        complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))
     })
 }
 
@@ -195,7 +191,9 @@ fn ensure_source_is_whole(options: &CopyOptions, source: &str, filter: &Value) -
 
 /// For now it ignores unknown fields. Whatever the source could search is in its mapping, so the others are those that
 /// it ignored too, or that were left out here, and they must be neither refused nor given a guessed type.
-fn create(gateways: &mut Gateways, maker: &mut Maker, index: &str, survey: &Survey) -> Result<OwnIndex> {
-    let (mappings, rules) = suspend_rules(&survey.mappings.clone().into());
-    maker.create(gateways, index, json!({"settings": survey.settings, "mappings": mappings}), rules)
+fn create(gateways: &mut Gateways, job: &mut Job, index: &str, survey: &Survey) -> Result<OwnIndex> {
+    let (mappings, phase) = suspend_rules(&survey.mappings.clone().into());
+    let mut aliases = survey.aliases.clone();
+    aliases.remove(index);
+    job.create(gateways, index, json!({"settings": survey.settings, "mappings": mappings}), aliases, phase)
 }

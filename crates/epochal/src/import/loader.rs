@@ -10,8 +10,8 @@ use super::fields::{Field, KnownFields};
 use super::line::{self, Action, Line, Reading};
 use super::records::{Place, Record, Records};
 use crate::client::{Gateways, Refused, new_key, segment};
-use crate::own_index::{OwnIndex, deleted, destination};
-use anyhow::{Result, bail, ensure};
+use crate::fill::{OwnIndex, deleted, destination};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -446,7 +446,7 @@ impl<'a> Loader<'a> {
 
     fn look_up(&self, gateways: &mut Gateways, wanted: Value) -> Result<Vec<Lookup>> {
         // An alias of several indexes takes writes, but has no documents to get.
-        let index = self.own.map_or_else(|| destination(gateways, self.index), |own| Ok(own.alias.clone()))?;
+        let index = self.own.map_or_else(|| destination(gateways, self.index), |own| Ok(own.token.to_string()))?;
         let path = format!("/{}/_mget?_source=false", segment(&index));
         gateways.ask("POST", &path, &wanted.to_string()).map(|Lookups { docs }| docs)
     }
@@ -456,7 +456,7 @@ impl<'a> Loader<'a> {
         for (action, source) in documents {
             let mut action = serde_json::to_value(action)?;
             if let Some(own) = self.own {
-                action["_index"] = own.alias.as_str().into();
+                action["_index"] = own.token.to_string().into();
                 action["require_alias"] = true.into();
             }
             writeln!(body, r#"{{"index":{action}}}"#)?;

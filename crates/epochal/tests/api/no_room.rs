@@ -118,10 +118,11 @@ fn no_item_passes_one_of_its_document_that_was_sent_to_one_name_too_many() {
 fn an_item_that_has_to_wait_for_a_restore_gets_a_429_with_the_later_ones_of_its_id() {
     let server = Server::start();
     let client = server.client();
-    let own = epochal_model::Alias::name_in_restore(1, 1);
+    let own = "fill:1-1";
     let mappings = json!({"dynamic": false, "properties": {"n": {"type": "long"}}});
     let restoring = client.with_header("Epochal-Restoring", "true");
-    restoring.put("/shop", json!({"mappings": mappings, "aliases": {&own: {"is_write_index": true}}})).ok();
+    let fill = json!({"token": own, "phase": "rules_suspended", "aliases": {}});
+    restoring.put("/shop", json!({"mappings": mappings, "fill": fill})).ok();
     restoring.put(&format!("/{own}/_doc/old"), json!({"colour": "red"})).ok();
     let items = [
         index("shop", "new", json!({"colour": "red"})),
@@ -135,7 +136,7 @@ fn an_item_that_has_to_wait_for_a_restore_gets_a_429_with_the_later_ones_of_its_
     assert_eq!(results[0]["error"]["type"], "cluster_block_exception");
 
     restoring.put(&format!("/{own}/_mapping"), json!({"dynamic": true})).ok();
-    restoring.delete(&format!("/shop/_alias/{own}")).ok();
+    restoring.delete("/_epochal/fills/shop").ok();
     assert_eq!(ship(&client, "rest", &items[..4]), [201, 200, 200, 200]);
     assert_eq!(client.get("/shop/_count?q=colour:red").ok()["count"], 1);
 }

@@ -1,7 +1,6 @@
 use super::complaint;
 use super::proxy::{Fate, through};
 use crate::harness::{Client, Server, epochal, stdout};
-use epochal_compat::ClusterVersion;
 use flate2::{Compression, write::GzEncoder};
 use serde_json::{Value, json};
 use std::io::{Seek, Write};
@@ -267,7 +266,7 @@ fn a_copy_or_a_restore_is_complete_although_a_client_deletes_what_it_has_brought
         let notes = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() && notes.contains("shop has 250 of 251 documents"), "{notes}");
         assert_eq!(target.get("/live/_count").ok()["count"], 250);
-        assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
+        assert_eq!(target.get("/_epochal/fills").ok()["fills"], json!([]));
         target.delete("/shop").ok();
     }
 }
@@ -300,11 +299,7 @@ fn a_copy_or_a_restore_that_lacks_a_document_fails_and_gives_no_aliases() {
 
 #[test]
 fn documents_alone_spare_one_that_a_client_updates_to_what_it_is() {
-    [ClusterVersion::V7, ClusterVersion::NEWEST].into_iter().for_each(update_twice_during_a_copy);
-}
-
-fn update_twice_during_a_copy(version: ClusterVersion) {
-    let servers = [Server::start(), Server::start_at(version)];
+    let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
     source.put("/shop/_doc/1", json!({"price": 2})).ok();
     target.put("/shop/_doc/1", json!({"price": 1})).ok();
@@ -321,7 +316,7 @@ fn update_twice_during_a_copy(version: ClusterVersion) {
     assert_eq!(target.get("/shop/_source/1").ok(), json!({"price": 1}));
     assert!(complaint(output).contains("left out: 1"));
     assert_eq!(results.into_inner().unwrap(), ["updated", "noop"]);
-    assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
+    assert_eq!(target.get("/_epochal/fills").ok()["fills"], json!([]));
     assert_eq!(update(2), "noop");
 }
 
@@ -696,42 +691,39 @@ fn a_copy_brings_back_what_was_deleted_before_it_began_and_nothing_that_was_dele
 
 #[test]
 fn documents_alone_replace_nothing_that_a_client_writes_meanwhile() {
-    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
-        let servers = [Server::start(), Server::start_at(version)];
-        let [source, target] = servers.each_ref().map(Server::client);
-        let versioned = |id: &str, number: u64| format!("/shop/_doc/{id}?version={number}&version_type=external");
-        for id in ["higher", "lower", "deleted", "edited", "edited-late", "untouched"] {
-            source.put(&versioned(id, 5), json!({"price": 1})).ok();
-        }
-        for id in ["edited", "edited-late", "untouched"] {
-            target.put(&format!("/shop/_doc/{id}"), json!({"price": 0})).ok();
-        }
-        // The first is before any bulk, and the second between a document's lookup and its replacement.
-        let (before_bulks, before_replacement) = (Once::new(), Once::new());
-        let has_looked = AtomicBool::new(false);
-        let write = |path: &str| {
-            if path.starts_with("/shop/_bulk") {
-                before_bulks.call_once(|| {
-                    target.put(&versioned("higher", 6), json!({"price": 2})).ok();
-                    target.put("/shop/_doc/lower", json!({"price": 2})).ok();
-                    target.put("/shop/_doc/edited", json!({"price": 2})).ok();
-                    target.delete(&versioned("deleted", 6)).expect(404);
-                });
-                if has_looked.load(Relaxed) {
-                    before_replacement
-                        .call_once(|| drop(target.put("/shop/_doc/edited-late", json!({"price": 2})).ok()));
-                }
-            }
-            has_looked.fetch_or(path.contains("/_mget"), Relaxed);
-            Fate::Pass
-        };
-        let output = through(&target, write, |url| copy(&source.url, &Client::new(url), &["shop", "--documents-only"]));
-        for id in ["higher", "lower", "edited", "edited-late"] {
-            assert_eq!(target.get(&format!("/shop/_source/{id}")).ok(), json!({"price": 2}), "{id}");
-        }
-        target.get("/shop/_doc/deleted").expect(404);
-        let untouched = target.get("/shop/_doc/untouched").ok();
-        assert_eq!((&untouched["_source"], &untouched["_version"]), (&json!({"price": 1}), &json!(5)));
-        assert!(complaint(output).contains("left out: 5"));
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let versioned = |id: &str, number: u64| format!("/shop/_doc/{id}?version={number}&version_type=external");
+    for id in ["higher", "lower", "deleted", "edited", "edited-late", "untouched"] {
+        source.put(&versioned(id, 5), json!({"price": 1})).ok();
     }
+    for id in ["edited", "edited-late", "untouched"] {
+        target.put(&format!("/shop/_doc/{id}"), json!({"price": 0})).ok();
+    }
+    // The first is before any bulk, and the second between a document's lookup and its replacement.
+    let (before_bulks, before_replacement) = (Once::new(), Once::new());
+    let has_looked = AtomicBool::new(false);
+    let write = |path: &str| {
+        if path.starts_with("/shop/_bulk") {
+            before_bulks.call_once(|| {
+                target.put(&versioned("higher", 6), json!({"price": 2})).ok();
+                target.put("/shop/_doc/lower", json!({"price": 2})).ok();
+                target.put("/shop/_doc/edited", json!({"price": 2})).ok();
+                target.delete(&versioned("deleted", 6)).expect(404);
+            });
+            if has_looked.load(Relaxed) {
+                before_replacement.call_once(|| drop(target.put("/shop/_doc/edited-late", json!({"price": 2})).ok()));
+            }
+        }
+        has_looked.fetch_or(path.contains("/_mget"), Relaxed);
+        Fate::Pass
+    };
+    let output = through(&target, write, |url| copy(&source.url, &Client::new(url), &["shop", "--documents-only"]));
+    for id in ["higher", "lower", "edited", "edited-late"] {
+        assert_eq!(target.get(&format!("/shop/_source/{id}")).ok(), json!({"price": 2}), "{id}");
+    }
+    target.get("/shop/_doc/deleted").expect(404);
+    let untouched = target.get("/shop/_doc/untouched").ok();
+    assert_eq!((&untouched["_source"], &untouched["_version"]), (&json!({"price": 1}), &json!(5)));
+    assert!(complaint(output).contains("left out: 5"));
 }

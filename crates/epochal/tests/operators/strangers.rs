@@ -62,11 +62,7 @@ fn a_restore_replaces_nothing_that_a_client_writes_meanwhile() {
 
 #[test]
 fn a_restore_or_a_copy_brings_back_nothing_that_a_client_deletes_meanwhile() {
-    [ClusterVersion::V7, ClusterVersion::NEWEST].into_iter().for_each(delete_during_each_command);
-}
-
-fn delete_during_each_command(version: ClusterVersion) {
-    let servers = [Server::start(), Server::start_at(version)];
+    let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
     let dir = tempfile::tempdir().unwrap();
     for (id, version) in [("same", 1), ("higher", 5), ("untouched", 5)] {
@@ -147,7 +143,7 @@ fn a_backup_knows_an_unfinished_index_though_its_gateway_is_of_the_last_release(
             return Fate::Pass;
         }
         let mut contents = client.get(path).ok();
-        let alias = epochal_model::Alias::name_in_restore(7, 1);
+        let alias = "~".repeat(43);
         contents["indexes"]["shop"]["definition"]["aliases"][alias] = json!({"is_write_index": true});
         Fate::Answer(contents.to_string())
     };
@@ -187,7 +183,7 @@ fn a_restore_does_not_try_again_what_a_client_has_written_first() {
 }
 
 #[test]
-fn an_index_that_takes_the_name_of_an_alias_costs_a_restore_or_a_copy_only_that_alias() {
+fn a_write_by_an_alias_waits_for_the_restore_or_the_copy_that_will_give_it() {
     let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
     let dir = tempfile::tempdir().unwrap();
@@ -196,21 +192,72 @@ fn an_index_that_takes_the_name_of_an_alias_costs_a_restore_or_a_copy_only_that_
     stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
     let from = format!("{}/shop", source.url);
     for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
+        let bulk = || target.post_lines("/live/_bulk", [json!({"index": {}}), json!({"price": 2})]).ok();
+        let replies = OnceLock::new();
         let write = |path: &str| {
             if path.starts_with("/shop/_bulk") {
-                target.put("/live/_doc/2", json!({"price": 2})).ok();
+                let others = [
+                    target.put("/live/_doc/2", json!({})),
+                    target.delete("/live/_doc/1"),
+                    target.put("/live", json!({})),
+                ];
+                replies.get_or_init(|| (bulk(), others));
             }
             Fate::Pass
         };
-        let said =
-            complaint(through(&target, write, |url| epochal().args(command).args(["--url", url]).output().unwrap()));
-        assert!(said.contains("but for the aliases live") && !said.contains("unfinished"), "{said}");
-        assert_eq!(target.get("/_alias").ok(), json!({"shop": {"aliases": {"other": {}}}, "live": {"aliases": {}}}));
-        assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
-        assert_eq!(target.get("/_count").ok()["count"], 2);
+        let run = |url: &str| epochal().args(command).args(["--url", url]).output().unwrap();
+        stdout(through(&target, write, run));
+        let (refused, others) = replies.into_inner().unwrap();
+        assert_eq!(refused["items"][0]["index"]["status"], 429);
+        for reply in others {
+            assert!(reply.status >= 400 && reply.text.contains("reserved as an alias of [shop]"), "{}", reply.text);
+        }
+        assert_eq!(target.get("/_alias").ok(), json!({"shop": {"aliases": {"live": {}, "other": {}}}}));
+        assert_eq!(bulk()["errors"], false);
+        assert_eq!(target.get("/shop/_count").ok()["count"], 2);
         target.delete("/shop").ok();
+
+        // An index that has the name already stops the command before it has made anything.
+        target.put("/live", json!({})).ok();
+        assert!(complaint(run(&target.url)).contains("live"));
+        target.get("/shop").expect(404);
         target.delete("/live").ok();
     }
+}
+
+#[test]
+fn a_restore_that_version_7_left_unfinished_stays_so_after_the_upgrade() {
+    let mut server = Server::start_at(ClusterVersion::V7);
+    let client = server.client();
+    let indexes =
+        [("closed", '$', Some(true)), ("rules_suspended", '=', Some(true)), ("open", '~', None), ("whole", '@', None)];
+    for (name, digit, takes_writes) in indexes {
+        let aliases = json!({format!("{}{digit}", "~".repeat(42)): {"is_write_index": takes_writes}});
+        client.put(&format!("/{name}"), json!({"mappings": {"dynamic": false}, "aliases": aliases})).ok();
+    }
+    let taken = |source: serde_json::Value| {
+        indexes.map(|(name, ..)| client.post(&format!("/{name}/_doc"), source.clone()).status == 201)
+    };
+    let assert_refusals = || {
+        assert_eq!(taken(json!({})), [false, true, true, true]);
+        assert_eq!(taken(json!({"colour": "red"})), [false, false, true, true]);
+    };
+    assert_refusals();
+    server.upgrade();
+    client.put("/whole/_doc/1", json!({})).ok();
+    assert_refusals();
+    let fills = ["closed", "rules_suspended", "open"]
+        .map(|it| json!({"index": it, "phase": it, "running": false, "aliases": {}}));
+    assert_eq!(client.get("/_epochal/fills").ok()["fills"], json!(fills));
+    client.get("/_alias/~~~*").expect(400);
+    assert!(client.put("/old", json!({"aliases": {"~".repeat(43): {}}})).text.contains("an earlier release"));
+
+    let dir = tempfile::tempdir().unwrap();
+    let backup = epochal().arg("backup").arg(dir.path()).args(["--url", &client.url]).output().unwrap();
+    let notes = String::from_utf8_lossy(&backup.stderr);
+    assert_eq!(indexes.map(|(name, ..)| notes.contains(&format!("not finished {name}"))), [true, true, true, false]);
+    client.delete("/_epochal/fills/closed").ok();
+    assert_eq!(taken(json!({"colour": "red"})), [true, false, true, true]);
 }
 
 #[test]
@@ -285,7 +332,8 @@ fn an_index_that_is_backed_up_during_a_copy_is_restored_as_unfinished() {
         let notes = String::from_utf8_lossy(&output.stderr).into_owned();
         assert!(output.status.success() && notes.contains("not finished shop") && !notes.contains("whole"), "{notes}");
     }
-    assert_eq!(Vec::from_iter(target.get("/_alias/~~~*").ok().as_object().unwrap().keys()), ["shop"]);
+    let fill = json!({"index": "shop", "phase": "rules_suspended", "running": false, "aliases": {}});
+    assert_eq!(target.get("/_epochal/fills").ok()["fills"], json!([fill]));
     assert_eq!(target.get("/live/_count").ok()["count"], 1);
     target.put("/shop/_doc/new", json!({"colour": "red"})).expect(400);
     target.put("/whole/_doc/new", json!({"colour": "red"})).ok();
@@ -293,12 +341,8 @@ fn an_index_that_is_backed_up_during_a_copy_is_restored_as_unfinished() {
 
 /// Restores and copies one index, and has something happen before each request in turn, until the command makes fewer.
 /// `check` is told whether the command succeeded.
-fn before_each_request(
-    version: ClusterVersion,
-    happen: impl Fn(&Client, bool) -> Fate + Sync,
-    check: impl Fn(&Client, bool),
-) {
-    let servers = [Server::start(), Server::start_at(version)];
+fn before_each_request(happen: impl Fn(&Client, bool) -> Fate + Sync, check: impl Fn(&Client, bool)) {
+    let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
     let dir = tempfile::tempdir().unwrap();
     let settings = json!({"mapping.total_fields.limit": 50});
@@ -332,7 +376,7 @@ fn before_each_request(
 
 fn assert_is_restored(client: &Client) {
     assert_eq!(client.get("/_alias").ok(), json!({"shop": {"aliases": {"live": {}}}}));
-    assert_eq!(client.get("/_alias/~~~*").ok(), json!({}));
+    assert_eq!(client.get("/_epochal/fills").ok()["fills"], json!([]));
     for (path, version) in [("1", 5), ("2?routing=r", 7), ("3", 1)] {
         let document = client.get(&format!("/shop/_doc/{path}")).ok();
         assert_eq!((&document["_version"], &document["_source"]), (&json!(version), &json!({"price": 1})));
@@ -350,7 +394,7 @@ fn a_restore_or_a_copy_changes_nothing_in_an_index_that_takes_the_name_of_its_ow
         }
         Fate::Pass
     };
-    before_each_request(ClusterVersion::NEWEST, replace, |client, has_succeeded| {
+    before_each_request(replace, |client, has_succeeded| {
         assert_eq!(client.get("/shop").ok(), *theirs.lock().unwrap());
         assert_eq!((&client.get("/shop/_count").ok()["count"], has_succeeded), (&json!(0), false));
     });
@@ -358,27 +402,25 @@ fn a_restore_or_a_copy_changes_nothing_in_an_index_that_takes_the_name_of_its_ow
 
 #[test]
 fn a_new_field_that_a_client_writes_during_a_restore_or_a_copy_is_found_or_refused() {
-    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
-        let is_taken = AtomicBool::new(false);
-        let write = |client: &Client, is_due| {
-            if is_due {
-                is_taken.store(false, Relaxed);
-            }
-            // A write would make the index, if the command has not.
-            if is_due && client.get("/shop").status == 200 {
-                let reply = client.put("/shop/_doc/new", json!({"price": 2, "colour": "red"}));
-                assert!(reply.status == 201 || reply.text.contains("is still being"), "{}", reply.text);
-                is_taken.store(reply.status == 201, Relaxed);
-            }
-            Fate::Pass
-        };
-        before_each_request(version, write, |client, has_succeeded| {
-            assert!(has_succeeded);
-            assert_eq!(client.get("/shop/_count?q=colour:red").ok()["count"], u64::from(is_taken.load(Relaxed)));
-            client.put("/shop/_doc/later", json!({"size": 7})).ok();
-            assert_eq!(client.get("/shop/_count?q=size:7").ok()["count"], 1);
-        });
-    }
+    let is_taken = AtomicBool::new(false);
+    let write = |client: &Client, is_due| {
+        if is_due {
+            is_taken.store(false, Relaxed);
+        }
+        // A write would make the index, if the command has not.
+        if is_due && client.get("/shop").status == 200 {
+            let reply = client.put("/shop/_doc/new", json!({"price": 2, "colour": "red"}));
+            assert!(reply.status == 201 || reply.text.contains("is still being"), "{}", reply.text);
+            is_taken.store(reply.status == 201, Relaxed);
+        }
+        Fate::Pass
+    };
+    before_each_request(write, |client, has_succeeded| {
+        assert!(has_succeeded);
+        assert_eq!(client.get("/shop/_count?q=colour:red").ok()["count"], u64::from(is_taken.load(Relaxed)));
+        client.put("/shop/_doc/later", json!({"size": 7})).ok();
+        assert_eq!(client.get("/shop/_count?q=size:7").ok()["count"], 1);
+    });
 }
 
 #[test]
@@ -390,7 +432,7 @@ fn a_restore_or_a_copy_undoes_no_rule_that_a_client_sets_meanwhile() {
         }
         Fate::Pass
     };
-    before_each_request(ClusterVersion::NEWEST, make_strict, |client, has_succeeded| {
+    before_each_request(make_strict, |client, has_succeeded| {
         let is_strict = client.get("/shop/_mapping").ok()["shop"]["mappings"]["dynamic"] == "strict";
         assert_eq!((is_strict, has_succeeded), (is_taken.load(Relaxed), true));
     });
@@ -432,9 +474,9 @@ fn a_restore_or_a_copy_lets_clients_write_what_needs_no_rule_of_the_index() {
 }
 
 #[test]
-fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_finished() {
+fn a_restore_or_a_copy_outlives_the_loss_of_any_answer() {
     let lose = |_: &Client, is_due| if is_due { Fate::HangUp } else { Fate::Pass };
-    before_each_request(ClusterVersion::V7, lose, |client, has_succeeded| {
+    before_each_request(lose, |client, has_succeeded| {
         assert!(has_succeeded);
         assert_is_restored(client);
     });
@@ -444,39 +486,37 @@ fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_fini
 /// is held up until the template has been deleted.
 #[test]
 fn a_request_of_a_restore_that_arrives_after_its_retry_undoes_nothing() {
-    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
-        let servers = [Server::start(), Server::start_at(version)];
-        let [source, target] = servers.each_ref().map(Server::client);
-        let dir = tempfile::tempdir().unwrap();
-        let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
-        let words = json!({"words": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}});
-        source.put("/shop", json!({"mappings": {"dynamic_templates": [words]}})).ok();
-        source.put("/shop/_doc/1", json!({"title": "oak"})).ok();
-        source.put("/_index_template/logs", json!({"index_patterns": ["logs-*"]})).ok();
-        stdout(run("backup", &source.url));
+    let servers = [Server::start(), Server::start()];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+    let words = json!({"words": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}});
+    source.put("/shop", json!({"mappings": {"dynamic_templates": [words]}})).ok();
+    source.put("/shop/_doc/1", json!({"title": "oak"})).ok();
+    source.put("/_index_template/logs", json!({"index_patterns": ["logs-*"]})).ok();
+    stdout(run("backup", &source.url));
 
-        let (hold, held) = channel();
-        let (held, is_retry, template) = (Mutex::new(held), AtomicBool::new(false), channel());
-        let decide = |path: &str| {
-            if path.contains("/_count") {
-                let late: Vec<Delivery> = held.lock().unwrap().try_iter().collect();
-                late.into_iter().rev().for_each(|deliver| drop(deliver()));
-            }
-            let is_template = path.starts_with("/_index_template/logs");
-            let is_change = is_template || path.contains("/_mapping") || path.starts_with("/_aliases");
-            match is_change && !is_retry.fetch_not(Relaxed) {
-                true => Fate::HoldUp(if is_template { template.0.clone() } else { hold.clone() }),
-                false => Fate::Pass,
-            }
-        };
-        stdout(through(&target, decide, |url| run("restore", url)));
-        assert_eq!(target.get("/shop/_mapping").ok(), source.get("/shop/_mapping").ok());
-        assert_eq!(target.get("/_alias/~~~*").ok(), json!({}));
+    let (hold, held) = channel();
+    let (held, is_retry, template) = (Mutex::new(held), AtomicBool::new(false), channel());
+    let decide = |path: &str| {
+        if path.contains("/_count") {
+            let late: Vec<Delivery> = held.lock().unwrap().try_iter().collect();
+            late.into_iter().rev().for_each(|deliver| drop(deliver()));
+        }
+        let is_template = path.starts_with("/_index_template/logs");
+        let is_change = is_template || path.contains("/_mapping") || path.starts_with("/_aliases");
+        match is_change && !is_retry.fetch_not(Relaxed) {
+            true => Fate::HoldUp(if is_template { template.0.clone() } else { hold.clone() }),
+            false => Fate::Pass,
+        }
+    };
+    stdout(through(&target, decide, |url| run("restore", url)));
+    assert_eq!(target.get("/shop/_mapping").ok(), source.get("/shop/_mapping").ok());
+    assert_eq!(target.get("/_epochal/fills").ok()["fills"], json!([]));
 
-        target.delete("/_index_template/logs").ok();
-        template.1.try_recv().unwrap()().ok();
-        target.get("/_index_template/logs").expect(404);
-    }
+    target.delete("/_index_template/logs").ok();
+    template.1.try_recv().unwrap()().ok();
+    target.get("/_index_template/logs").expect(404);
 }
 
 #[test]
@@ -489,37 +529,33 @@ fn a_restore_or_a_copy_replaces_no_write_of_a_client_at_any_moment() {
         }
         Fate::Pass
     };
-    before_each_request(ClusterVersion::V7, write, |client, _| {
+    before_each_request(write, |client, _| {
         for (path, is_written) in &documents {
             let price = if is_written.load(Relaxed) { 2 } else { 1 };
             assert_eq!(client.get(&format!("/shop/_source/{path}")).ok(), json!({"price": price}));
         }
-        assert_eq!(client.get("/_alias/~~~*").ok(), json!({}));
+        assert_eq!(client.get("/_epochal/fills").ok()["fills"], json!([]));
     });
 }
 
 #[test]
-fn a_restore_or_a_copy_changes_nothing_in_a_cluster_of_version_6() {
-    let servers = [Server::start(), Server::start()];
+fn a_restore_or_a_copy_changes_nothing_in_a_cluster_of_version_7() {
+    let servers = [Server::start(), Server::start_at(ClusterVersion::V7)];
     let [source, target] = servers.each_ref().map(Server::client);
     let dir = tempfile::tempdir().unwrap();
     source.put("/shop/_doc/1", json!({"price": 1})).ok();
     stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
-    let mut status = target.get("/_epochal/status").ok();
-    status["cluster_version"] = json!(6);
-    let as_old =
-        |path: &str| if path.starts_with("/_epochal/status") { Fate::Answer(status.to_string()) } else { Fate::Pass };
     let from = format!("{}/shop", source.url);
     for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
         let run = |url: &str| epochal().args(command).args(["--url", url]).output().unwrap();
-        assert!(complaint(through(&target, as_old, run)).contains("the cluster is at version 6"));
+        assert!(complaint(run(&target.url)).contains("the cluster is at version 7"));
         target.get("/shop").expect(404);
     }
 }
 
 #[test]
 fn the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it() {
-    let server = Server::start();
+    let server = Server::start_at(ClusterVersion::V7);
     let client = server.client();
     let alias = format!("~~~{}", "=@$~".repeat(10));
     client.put("/shop", json!({"aliases": {&alias: {}, "~~~of-a-client": {}}})).ok();
@@ -537,15 +573,15 @@ fn the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it() {
 }
 
 #[test]
-fn a_restore_or_a_copy_that_loses_its_alias_before_an_upgrade_is_finished_is_complete_or_fails() {
+fn a_restore_or_a_copy_whose_fill_is_cancelled_is_complete_or_fails() {
     let remove = |client: &Client, is_due| {
         if is_due {
-            client.delete("/*/_alias/*");
+            client.delete("/_epochal/fills/shop");
         }
         Fate::Pass
     };
-    before_each_request(ClusterVersion::V7, remove, |client, has_succeeded| {
-        assert_eq!(client.get("/_alias/~~~*").ok(), json!({}));
+    before_each_request(remove, |client, has_succeeded| {
+        assert_eq!(client.get("/_epochal/fills").ok()["fills"], json!([]));
         assert_eq!(client.get("/_cat/indices?h=index").text.trim(), "shop");
         if has_succeeded {
             assert_is_restored(client);

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
-    Account, Alias, Document, Epoch, Error, ErrorKind, Found, Fuzzy, GroupId, Hit, Index, IndexId, PartitionId,
+    Account, Alias, Document, Epoch, Error, ErrorKind, Fill, Found, Fuzzy, GroupId, Hit, Index, IndexId, PartitionId,
     Partitioning, Query, ReplicaSet, Search, Seq, Slot, SourceFilter, Term, WallTime,
 };
 use epochal_platform::Deadline;
@@ -439,6 +439,16 @@ impl Reader {
     /// Every alias, with its index.
     pub fn aliases(&self) -> impl Iterator<Item = (&Alias, IndexId)> {
         self.catalog.aliases_at(self.epoch)
+    }
+
+    /// Every restore's or copy's hold on an index.
+    pub fn fills(&self) -> impl Iterator<Item = (&Fill, &Index)> {
+        self.catalog.fills_at(self.epoch)
+    }
+
+    /// The indexes that a restore or a copy has made, and not completed.
+    pub fn unfinished(&self) -> std::collections::BTreeSet<IndexId> {
+        self.catalog.unfinished_at(self.epoch)
     }
 
     pub(crate) fn has_index(&self, id: IndexId) -> bool {

@@ -6,7 +6,7 @@
 
 use crate::messages::{OldDocuments, Page, Wanted};
 use bytes::Bytes;
-use epochal_model::{Alias, Change, ColumnId, Document, Epoch, LogTime, Seq, SourceFilter, Written};
+use epochal_model::{Change, ColumnId, Document, Epoch, Fill, LogTime, Seq, SourceFilter, Written};
 use epochal_platform::in_proportion_to;
 use epochal_source::Projection;
 use epochal_store::{ChangeWriter, Row, Snapshot};
@@ -101,7 +101,7 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
         None => {
             let until = now + TOMBSTONE_TTL;
             rows.number(DELETED_UNTIL, until.0 as i64);
-            rows.expires(if is_being_filled { now + Alias::DELETIONS_KEPT } else { until });
+            rows.expires(if is_being_filled { now + Fill::DELETIONS_KEPT } else { until });
         }
     }
 }

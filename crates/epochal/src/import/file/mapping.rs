@@ -2,7 +2,7 @@
 
 use super::table::keys;
 use crate::client::{Gateways, new_key, segment};
-use crate::own_index::destination;
+use crate::fill::destination;
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use epochal_model::{FieldKind, Pattern};

@@ -1,0 +1,87 @@
+//! Which indexes are being restored or copied at an epoch. `state/fills.rs` makes the changes.
+
+use super::names::LATEST;
+use super::{Catalog, Entry, Target};
+use epochal_model::{Epoch, Error, ErrorKind, Fill, FillPhase, FillToken, Filling, Index, IndexId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A fill over a span of epochs. No read depends on its earlier tokens and phases, so only the latest are kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FillSpan {
+    pub fill: Fill,
+    pub began: Epoch,
+    pub ended: Option<Epoch>,
+}
+
+impl Entry {
+    pub fn fills_at(&self, epoch: Epoch) -> impl Iterator<Item = &FillSpan> {
+        let exists = move |span: &&FillSpan| span.began <= epoch && span.ended.is_none_or(|ended| epoch < ended);
+        self.fills.0.iter().filter(exists).filter(move |_| self.exists_at(epoch))
+    }
+}
+
+impl Catalog {
+    /// Every fill at an epoch, with its index.
+    pub fn fills_at(&self, epoch: Epoch) -> impl Iterator<Item = (&Fill, &Index)> {
+        self.entries.iter().flat_map(move |entry| entry.fills_at(epoch).map(|span| (&span.fill, &*entry.index)))
+    }
+
+    /// The indexes that a restore or a copy had made by an epoch, and not completed.
+    pub fn unfinished_at(&self, epoch: Epoch) -> BTreeSet<IndexId> {
+        self.phases_at(epoch).filter(|&(_, phase, _)| phase != FillPhase::Replacing).map(|(id, ..)| id).collect()
+    }
+
+    /// Whether a fill has suspended the rules of a target's index, and the target is not a fill's own token.
+    pub fn lacks_its_rules(&self, target: &Target) -> bool {
+        self.phases_at(LATEST).any(|(id, phase, _)| id == target.index && phase.suspends_rules())
+            && FillToken::parse(&target.name).is_none()
+            && !epochal_model::Alias::is_of_a_restore(&target.name)
+    }
+
+    /// Whether an index is [closed](FillPhase::Closed) to clients' documents.
+    pub fn bars_documents(&self, index: IndexId) -> bool {
+        self.phases_at(LATEST).any(|(id, phase, _)| id == index && phase == FillPhase::Closed)
+    }
+
+    /// See [`EpochHead::being_filled`](epochal_model::EpochHead::being_filled).
+    pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Filling> {
+        let mut indexes = BTreeMap::<_, Filling>::new();
+        for (id, phase, running_since) in self.phases_at(LATEST) {
+            // An abandoned fill needs no deletions kept, but partitions must still refuse what its index would ignore.
+            if is_wanted(id) && (running_since.is_some() || phase.suspends_rules()) {
+                let filling = indexes.entry(id).or_default();
+                filling.replaces_before =
+                    running_since.filter(|_| phase == FillPhase::Replacing).max(filling.replaces_before);
+                filling.suspends_rules |= phase.suspends_rules();
+            }
+        }
+        indexes
+    }
+
+    /// Each fill's index and phase, and its first epoch unless it is abandoned. It includes the aliases of version 7.
+    fn phases_at(&self, epoch: Epoch) -> impl Iterator<Item = (IndexId, FillPhase, Option<Epoch>)> {
+        let fills = self.entries.iter().flat_map(move |entry| {
+            entry.fills_at(epoch).map(|span| (entry.index.id, span.fill.phase, span.fill.token.and(Some(span.began))))
+        });
+        let links = self.links.iter().filter(move |link| link.exists_at(epoch));
+        fills.chain(links.filter_map(|link| Some((link.index, link.alias.fill_phase()?, Some(link.added)))))
+    }
+
+    /// The index that a name stands for, if that name is a fill's token.
+    pub(super) fn entry_filled_as(&self, name: &str, epoch: Epoch) -> Option<&Entry> {
+        let token = FillToken::parse(name)?;
+        self.entries.iter().find(|entry| entry.fills_at(epoch).any(|span| span.fill.token == Some(token)))
+    }
+
+    /// Refuses a name that a fill has reserved for an alias, with an error of this kind.
+    pub(crate) fn check_unreserved(&self, name: &str, kind: ErrorKind) -> Result<(), Error> {
+        match self.fills_at(LATEST).find(|(fill, _)| fill.aliases.iter().any(|alias| alias.name == name)) {
+            Some((_, index)) => Err(kind.because(format!(
+                "[{name}] is reserved as an alias of [{}], which is still being restored or copied; see GET /_epochal/fills",
+                index.name
+            ))),
+            None => Ok(()),
+        }
+    }
+}
