@@ -259,8 +259,7 @@ impl Gateways {
     ) -> Result<Vec<u8>> {
         let joint = if path.contains('?') { '&' } else { '?' };
         let path = format!("{path}{joint}timeout={}s", LONG_TIMEOUT.as_secs());
-        let began = Instant::now();
-        let mut pause = FIRST_PAUSE;
+        let mut backoff = Backoff::new();
         loop {
             leave()?;
             let error = match self.present().call(method, &path, key, body, LONG_TIMEOUT + Duration::from_secs(1)) {
@@ -271,13 +270,8 @@ impl Gateways {
             if error.downcast_ref().is_some_and(is_final) {
                 return Err(error);
             }
-            // The time is looked at last: this process may have been stopped for longer than the key is remembered.
-            std::thread::sleep(pause.mul_f64(0.5 + fastrand::f64()));
-            if began.elapsed() > PATIENCE {
-                return Err(error.context(format!("giving up after {} s", began.elapsed().as_secs())));
-            }
+            backoff.pause_after(error)?;
             self.next += 1;
-            pause = (2 * pause).min(MAX_PAUSE);
         }
     }
 
@@ -292,6 +286,29 @@ impl Gateways {
         match self.ask::<IgnoredAny>("GET", &format!("/{}/_settings", segment(name)), "") {
             Err(error) if error.downcast_ref().is_some_and(|refused: &Refused| refused.status == 404) => Ok(false),
             answer => answer.map(|_| true),
+        }
+    }
+}
+
+/// Ever longer pauses between attempts, for some minutes in all.
+pub struct Backoff {
+    began: Instant,
+    pause: Duration,
+}
+
+impl Backoff {
+    pub fn new() -> Backoff {
+        Backoff { began: Instant::now(), pause: FIRST_PAUSE }
+    }
+
+    /// Gives the error back once the time is up.
+    pub fn pause_after(&mut self, error: anyhow::Error) -> Result<()> {
+        // The time is looked at last: this process may have been stopped for longer than a key is remembered.
+        std::thread::sleep(self.pause.mul_f64(0.5 + fastrand::f64()));
+        self.pause = (2 * self.pause).min(MAX_PAUSE);
+        match self.began.elapsed() {
+            waited if waited > PATIENCE => Err(error.context(format!("giving up after {} s", waited.as_secs()))),
+            _ => Ok(()),
         }
     }
 }

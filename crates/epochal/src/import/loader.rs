@@ -2,16 +2,16 @@
 //!
 //! An id always takes the same lane, and a lane sends a batch only when the one before has been answered. So if a file
 //! has an id twice, the later line wins. Each batch has its own `Idempotency-Key`, which makes retrying it safe even
-//! if the cluster makes up its ids. Items that were too much for one request had no effect, and are sent again in smaller ones.
+//! if the cluster makes up its ids. Items that get a 429 had no effect, and are sent again: in smaller bulks, and then alone after pauses.
 //!
 //! Documents that may bring new [`fields`](super::fields) go in one bulk, with no other under way.
 
 use super::fields::{Field, KnownFields};
 use super::line::{self, Action, Line, Reading};
 use super::records::{Place, Record, Records};
-use crate::client::{Gateways, Refused, new_key, segment};
+use crate::client::{Backoff, Gateways, Refused, new_key, segment};
 use crate::fill::{OwnIndex, deleted, destination};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -97,6 +97,7 @@ struct Item {
 
 #[derive(Deserialize)]
 struct Outcome {
+    status: u16,
     result: Option<String>,
     error: Option<Cause>,
 }
@@ -108,6 +109,9 @@ struct Cause {
     /// The gateway refused the request, and did not say for which of its items.
     #[serde(skip)]
     is_of_request: bool,
+    /// The item got a 429, so nothing is wrong with its document.
+    #[serde(skip)]
+    is_temporary: bool,
 }
 
 impl Cause {
@@ -122,9 +126,9 @@ impl Cause {
         Some((epoch.parse().ok()?, seq_no.parse().ok()?))
     }
 
-    /// A gateway of cluster version 7 gives an item without room the type of any other illegal argument.
+    /// Whether the document may be taken in another bulk.
     fn may_be_of_bulk(&self) -> bool {
-        self.is_of_request || self.reason.contains("send smaller bulks")
+        self.is_of_request || self.is_temporary
     }
 }
 
@@ -384,8 +388,19 @@ impl<'a> Loader<'a> {
     fn try_alone(&self, gateways: &mut Gateways, document: &Document) -> Result<Option<Cause>> {
         let path =
             if self.is_of_backup { format!("/_epochal/restore/{}", segment(self.index)) } else { self.path_of_bulks() };
-        let _turn = self.last_try.lock().expect("a lane does not panic");
-        Ok(self.send(gateways, &path, std::slice::from_ref(document))?.remove(0))
+        let mut backoff = Backoff::new();
+        loop {
+            let turn = self.last_try.lock().expect("a lane does not panic");
+            let cause = self.send(gateways, &path, std::slice::from_ref(document))?.remove(0);
+            drop(turn);
+            match cause {
+                Some(cause) if cause.is_temporary => {
+                    self.progress.set_message(format!(", waiting: {}", cause.reason));
+                    backoff.pause_after(anyhow!("{}: {}", document.place, cause.reason))?;
+                }
+                cause => return Ok(cause),
+            }
+        }
     }
 
     fn only_creates(&self) -> bool {
@@ -467,14 +482,23 @@ impl<'a> Loader<'a> {
         let answer = match gateways.insist_while(leave, "POST", path, Some(&new_key()?), &body) {
             Ok(answer) => answer,
             Err(error) => {
-                let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
-                let cause = || Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true };
-                return Ok(documents.iter().map(|_| Outcome { result: None, error: Some(cause()) }).collect());
+                let Some(Refused { status: status @ (400 | 413), kind, reason }) = error.downcast_ref() else {
+                    return Err(error);
+                };
+                let cause =
+                    || Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true, is_temporary: false };
+                return Ok(documents
+                    .iter()
+                    .map(|_| Outcome { status: *status, result: None, error: Some(cause()) })
+                    .collect());
             }
         };
-        let Answer { items } = serde_json::from_slice(&answer)?;
+        let Answer { mut items } = serde_json::from_slice(&answer)?;
         let sent = documents.len();
         ensure!(items.len() == sent, "{sent} documents were sent, and {} answered", items.len());
+        for Item { index: Outcome { status, error, .. } } in &mut items {
+            error.iter_mut().for_each(|cause| cause.is_temporary = *status == 429);
+        }
         let created = items.iter().filter(|item| item.index.result.as_deref() == Some("created"));
         self.created.fetch_add(created.count() as u64, Relaxed);
         Ok(items.into_iter().map(|item| item.index).collect())

@@ -321,6 +321,27 @@ fn documents_alone_spare_one_that_a_client_updates_to_what_it_is() {
 }
 
 #[test]
+fn an_item_is_sent_again_for_its_status_and_never_for_its_words() {
+    let server = Server::start();
+    let client = shop(&server);
+    for (status, kind, reason, count) in [
+        (400, "mapper_parsing_exception", "failed to parse [send smaller bulks]", 0),
+        (429, "rejected_execution_exception", "no room", 1),
+        (429, "cluster_block_exception", "not yet", 2),
+    ] {
+        let refusal = json!({"items": [{"index": {"status": status, "error": {"type": kind, "reason": reason}}}]});
+        let bulks = std::sync::atomic::AtomicUsize::new(0);
+        let refuse = |path: &str| match path.starts_with("/shop/_bulk") && bulks.fetch_add(1, Relaxed) < 4 {
+            true => Fate::Answer(refusal.to_string()),
+            false => Fate::Pass,
+        };
+        let output = through(&client, refuse, |url| import(url, "{\"price\": 1}\n", &[]));
+        assert_eq!((output.status.success(), bulks.into_inner()), if status == 429 { (true, 5) } else { (false, 1) });
+        assert_eq!(client.get("/shop/_count").ok()["count"], count);
+    }
+}
+
+#[test]
 fn a_copy_bypasses_the_default_search_pipeline_of_its_source() {
     let servers = [Server::start(), Server::start()];
     let [source, target] = servers.each_ref().map(Server::client);
@@ -618,8 +639,10 @@ fn a_line_that_is_sent_again_in_a_smaller_bulk_does_not_replace_a_later_one() {
             return Fate::Pass;
         }
         client.put("/shop/_doc/1", json!({"price": 2})).ok();
-        let error = json!({"type": "illegal_argument_exception", "reason": "not applied: send smaller bulks"});
-        Fate::Answer(json!({"items": [{"index": {"error": error}}, {"index": {}}]}).to_string())
+        let error = json!({"type": "rejected_execution_exception", "reason": "not applied"});
+        Fate::Answer(
+            json!({"items": [{"index": {"status": 429, "error": error}}, {"index": {"status": 201}}]}).to_string(),
+        )
     };
     let lines = "{\"_id\": 1, \"price\": 1}\n{\"_id\": 1, \"price\": 2}\n";
     let output = through(&client, take_the_second, |url| import(url, lines, &[]));
