@@ -17,6 +17,8 @@ const WRITES_AN_EPOCH: usize = 8192;
 const MEMTABLE_BYTES: usize = 512 << 20;
 const VERSIONS_A_RANGE: u64 = 500_000;
 const MAX_RANGES: u64 = 128;
+/// What is being merged is on the disk twice.
+const MAX_BYTES_MERGED_AT_ONCE: u64 = 25 << 30;
 
 /// Leaves a directory for each store in `path`. Gives what loading took the groups that are held.
 pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Result<Upkeep> {
@@ -83,7 +85,9 @@ fn merge(stores: &[Kept], timed: usize) -> Result<Duration> {
             time += times.sum::<Result<Duration, _>>()?;
         }
     };
-    Ok(stores.par_iter().map(of_store).collect::<Result<Vec<_>>>()?[..timed].iter().sum())
+    let bytes: u64 = stores.iter().map(|store| store.jobs.store().export().space().current_bytes).sum();
+    let in_turn = if bytes > MAX_BYTES_MERGED_AT_ONCE { stores.len() } else { 1 };
+    Ok(stores.par_iter().with_min_len(in_turn).map(of_store).collect::<Result<Vec<_>>>()?[..timed].iter().sum())
 }
 
 /// Gives the stores' files second names, but for names that are taken. A store never changes a file that it has written.
