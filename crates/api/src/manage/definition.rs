@@ -68,7 +68,8 @@ impl Draft {
         }
         let filters =
             settings.remove("common_filters").map_or(Ok(Vec::new()), |it| json::strings("common_filters", it))?;
-        if is_restored {
+        // An operator may make an index by hand from its definition in a backup.
+        if is_restored || settings.contains_key(settings::ANALYSIS_RULES) {
             rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
         }
         let Changes { kept, analysis } = Changes::parse(settings, copies, warnings)?;
