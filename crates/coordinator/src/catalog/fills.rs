@@ -74,10 +74,16 @@ impl Catalog {
         self.entries.iter().find(|entry| entry.fills_at(epoch).any(|span| span.fill.token == Some(token)))
     }
 
+    /// The indexes whose fills have reserved a name for an alias.
+    pub fn reserving(&self, name: &str) -> impl Iterator<Item = &Index> {
+        let fills = self.fills_at(LATEST).filter(move |(fill, _)| fill.aliases.iter().any(|alias| alias.name == name));
+        fills.map(|(_, index)| index)
+    }
+
     /// Refuses a name that a fill has reserved for an alias, with an error of this kind.
     pub(crate) fn check_unreserved(&self, name: &str, kind: ErrorKind) -> Result<(), Error> {
-        match self.fills_at(LATEST).find(|(fill, _)| fill.aliases.iter().any(|alias| alias.name == name)) {
-            Some((_, index)) => Err(kind.because(format!(
+        match self.reserving(name).next() {
+            Some(index) => Err(kind.because(format!(
                 "[{name}] is reserved as an alias of [{}], which is still being restored or copied; see GET /_epochal/fills",
                 index.name
             ))),

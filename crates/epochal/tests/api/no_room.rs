@@ -140,3 +140,21 @@ fn an_item_that_has_to_wait_for_a_restore_gets_a_429_with_the_later_ones_of_its_
     assert_eq!(ship(&client, "rest", &items[..4]), [201, 200, 200, 200]);
     assert_eq!(client.get("/shop/_count?q=colour:red").ok()["count"], 1);
 }
+
+#[test]
+fn no_item_passes_one_of_its_document_that_was_sent_to_a_reserved_alias() {
+    let server = Server::start();
+    let client = server.client();
+    for (name, token, alias) in [("shop", "fill:1-1", "live"), ("outlet", "fill:1-2", "sale")] {
+        let fill = json!({"token": token, "phase": "open", "aliases": {alias: {}}});
+        client.put(&format!("/{name}"), json!({"fill": fill})).ok();
+    }
+    let items = [("sale", "1", 1), ("live", "1", 1), ("shop", "1", 2), ("shop", "2", 2), ("other", "1", 2)]
+        .map(|(name, id, price)| index(name, id, json!({"price": price})));
+    assert_eq!(statuses(&send(&client, &items)), [429, 429, 429, 201, 201]);
+
+    let finish = json!({"tokens": ["fill:1-1", "fill:1-2"], "unfinished": [], "aliases": true});
+    client.post("/_epochal/fills", json!({"finish": finish})).ok();
+    assert_eq!(ship(&client, "rest", &items[..3]), [201, 201, 200]);
+    assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": 2}));
+}

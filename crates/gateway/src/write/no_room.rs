@@ -22,8 +22,11 @@ impl Targets {
             let in_any_index = || held_back.get(&(None, id)).filter(|error| error.kind == ErrorKind::NoRoom);
             if let Some(error) = held_back.get(&(index, id)).or_else(in_any_index) {
                 self.refusals.insert(position, error.clone());
-            } else if let Some(error) = self.refusals.get(&position).filter(|error| error.kind.is_temporary()) {
-                held_back.insert((index, id), error.clone());
+            }
+            if let Some(error) = self.refusals.get(&position).filter(|error| error.kind.is_temporary()) {
+                // A reserved alias will lead to an index that already takes writes by its own name.
+                let later = self.reserved.get(&write.index).into_iter().flatten().copied().map(Some);
+                held_back.extend(later.chain([index]).map(|index| ((index, id), error.clone())));
             }
         }
     }

@@ -12,8 +12,8 @@ use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
 use epochal_model::{
-    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Unmappable, Update,
-    Write, check_index_name,
+    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding, Unmappable,
+    Update, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -40,6 +40,8 @@ const MAX_BYTES_IN_A_WAVE: usize = 128 << 10;
 pub(crate) struct Targets {
     /// By the name that the writes give. For an alias, with the name of its index.
     pub by_name: BTreeMap<String, (Target, Option<String>)>,
+    /// The names that are reserved for aliases, with the indexes that will get them.
+    pub reserved: BTreeMap<String, Vec<IndexId>>,
     /// The writes that go nowhere, by position.
     pub refusals: BTreeMap<u32, Error>,
     /// The patches that fail if they meet the version that was read, by position.
@@ -258,7 +260,11 @@ async fn survey(
     let mut needs = Vec::from_iter(missing.into_iter().map(create).take_while(until_full(MAX_BYTES_OF_NEW_INDEXES)));
     let mut by_name = BTreeMap::new();
     let mut amplifying = BTreeMap::new();
+    let mut reserved = BTreeMap::new();
     for (name, lookup) in found {
+        if lookup.as_ref().is_err_and(|error| error.kind == ErrorKind::Blocked) {
+            reserved.insert(name.into(), catalog.reserving(name).map(|index| index.id).collect());
+        }
         let Ok((target, index, discovery)) = lookup else { continue };
         amplifying.extend(may_amplify(&index.schema).then_some((name, &index.schema)));
         needs.extend(discovery.finish().map(|change| Intent::Remap(target.clone(), change)));
@@ -266,7 +272,7 @@ async fn survey(
         by_name.insert(target.name.clone(), (target, aliased));
     }
     let is_amplified = needs.is_empty() && is_amplified(writes, &amplifying, scratch);
-    Ok((Targets { by_name, refusals, is_amplified, lasting, ..Targets::default() }, needs))
+    Ok((Targets { by_name, reserved, refusals, is_amplified, lasting, ..Targets::default() }, needs))
 }
 
 /// The mapping of the index that a write copies its document from, if it does.
