@@ -128,7 +128,9 @@ fn count_titles(rows: &[Row]) -> usize {
         let is_remark = row.cell(0).starts_with(b"#") || row.cell(0).ends_with(b":");
         let stands_apart = next.line > row.line + 1 && row.width() < next.width();
         let is_odd = 2 * filled <= fullest || is_remark || stands_apart || row.filled().any(|(_, it)| is_value(it));
-        row.fault.is_none() && filled < fullest && is_odd
+        // R and pandas give the first column no name.
+        let lacks_only_first = row.cell(0).is_empty() && filled + 1 == fullest;
+        row.fault.is_none() && filled < fullest && is_odd && !lacks_only_first
     };
     let titles = rows.iter().zip(rows.iter().skip(1)).take_while(is_title).count();
     // If data comes next, the last of them was a header with gaps.

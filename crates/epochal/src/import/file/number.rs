@@ -83,16 +83,16 @@ impl<'a> Number<'a> {
         (!self.has_fraction()).then_some(if self.sign == Some('-') { -size } else { size })
     }
 
-    /// Whether its spelling matters, as in `007`, `+4930123456`, `12E4` or more digits than a `long` holds.
+    /// Whether its spelling matters, as in `007`, `01.11`, `+4930123456`, `12E4` or more digits than a `long` holds.
     pub fn is_code(&self) -> bool {
         let length = self.whole.len();
         let is_too_long = || length > 18 && self.to_whole().is_none_or(|it| i64::try_from(it).is_err());
-        !self.has_mark()
-            && self.unit.is_empty()
-            && (length > 1 && self.whole.starts_with('0')
-                || self.sign == Some('+') && length >= DIGITS_OF_TELEPHONE
+        let is_whole_code = || {
+            self.sign == Some('+') && length >= DIGITS_OF_TELEPHONE
                 || self.exponent.starts_with(|it: char| it.is_ascii_digit())
-                || is_too_long())
+                || is_too_long()
+        };
+        self.unit.is_empty() && (length > 1 && self.whole.starts_with('0') || !self.has_mark() && is_whole_code())
     }
 
     /// Whether it is what a spreadsheet leaves of a barcode, such as `2.10001E+12`.

@@ -9,6 +9,7 @@ use memchr::{memchr, memchr_iter, memchr2, memchr2_iter, memchr3};
 use std::io::Read;
 
 const READ_BYTES: usize = 256 << 10;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Quoting {
@@ -149,7 +150,8 @@ impl Row {
     fn parse(&mut self, bytes: &[u8], is_all: bool, delimiter: u8, has_quotes: bool) -> Result<usize, Obstacle> {
         self.text.clear();
         self.ends.clear();
-        let mut at = 0;
+        // Files that were joined have the byte order mark of each.
+        let mut at = if bytes.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
         loop {
             at += bytes[at..].iter().take_while(|&&byte| byte == b' ' && byte != delimiter).count();
             let is_quoted = has_quotes && bytes.get(at) == Some(&b'"');

@@ -53,6 +53,7 @@ fn a_table_gives_the_same_however_it_was_saved() {
         &clean.replacen('\n', ",\n", 1),
         &clean.replace('\n', "\n \n,,\n"),
         &clean.replace("NA,", "sku,title,price\nNA,"),
+        &clean.replace("NA,", "\u{feff}\"sku\",title,price\nNA,"),
         &format!("\u{feff}Spring catalogue\n{clean}"),
         &format!("Catalogue, spring\n\n{clean}"),
         &format!("Catalogue,,\nExported,2024-01-31,\n,,\n{clean}"),
@@ -201,4 +202,22 @@ fn json_gets_its_types_from_all_documents_and_is_sent_as_it_is() {
         assert_eq!(read(lines(values), "--type a.v=text").unwrap().0, "text");
     }
     assert_eq!(read(r#"[{"_id": 1, "v": 1}, {"_id": 2, "_source": {"v": 1.5}}]"#, "").unwrap().0, "float");
+}
+
+#[test]
+fn a_code_with_a_point_loses_no_leading_zero_unasked() {
+    let cells = "9403.61|0101.21";
+    for doubt in [column(cells, "").unwrap_err(), read(r#"[{"v": "47.19"}, {"v": "01.11"}]"#, "").unwrap_err()] {
+        assert!(doubt.to_string().contains("--type v=text"), "{doubt}");
+    }
+    assert_eq!(column(cells, "--type v=text").unwrap(), r#"text "9403.61" "0101.21""#);
+    assert_eq!(column(cells, "--type v=double").unwrap(), "double 9403.61 101.21");
+}
+
+#[test]
+fn a_header_without_its_first_name_is_no_title() {
+    let text = "\"\",\"colour\"\noak,red\nelm,blue\n";
+    assert!(read(text, "").unwrap_err().to_string().contains("--column 1=NAME"));
+    let documents = [r#"{"wood":"oak","colour":"red"}"#, r#"{"wood":"elm","colour":"blue"}"#];
+    assert_eq!(read(text, "--column 1=wood").unwrap().1, documents);
 }
