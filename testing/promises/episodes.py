@@ -281,7 +281,7 @@ def pages_come_in_random_order(stage):
 def a_copy_meets_a_document_that_does_not_fit(stage):
     source = stage.create("from", mapping(size=KEYWORD), {size: {"size": size} for size in [*map(str, range(20)), "large"]})
     dest = stage.create("to", mapping(size=LONG))
-    call = stage.client.call("costly", "POST", "/_reindex", {"source": {"index": source}, "dest": {"index": dest}}, timeout=15, may=[400])   # A 504 is right too.
+    call = stage.client.call("costly", "POST", "/_reindex", {"source": {"index": source}, "dest": {"index": dest}}, timeout=15, may=[400])   # A 500 is right too.
     if call["status"] in (400, *REFUSED):
         stage.count(dest, 0)
 
@@ -329,3 +329,41 @@ def a_mapping_is_read_while_it_changes(stage):
     with stage.beside(lambda twin: twin.call("mapping", "GET", f"/{index}/_mapping")):
         for number in range(2, 20):
             stage.change("PUT", f"/{index}/_mapping", step(number))
+
+
+# Items that have to be sent again.
+
+def priced(*writes):
+    return [line for name, id, price in writes for line in bulk(name, {id: {"price": price}})]
+
+
+def items(*statuses):
+    return [{"index": {"status": status}} for status in statuses]
+
+
+@episode("no-room-in-order")
+def a_bulk_has_one_name_too_many(stage):
+    """A request takes 256 names. That is the cheapest way to leave a sound item without room."""
+    aliases = [f"{stage.name}a{number}" for number in range(256)]
+    index = stage.create(1, {**mapping(price=LONG), "aliases": dict.fromkeys(aliases, {})})
+    first, late = [(name, "1", 0) for name in [index, *aliases[:-1]]], [(aliases[-1], "1", 1), (index, "1", 2)]
+    stage.write("POST", "/_bulk", priced(*first, *late, (index, "2", 0)), keep_body=False, **stage.expect(items=items(201, *[200] * 255, 429, 429, 201)))
+    stage.count(index, 2, price=0)
+    stage.write("POST", "/_bulk", priced(*late), **stage.expect(items=items(200, 200)))
+    stage.read("GET", f"/{index}/_doc/1", **stage.expect(_version=258, _source={"price": 2}))
+
+
+@episode("fill-reserves-aliases")
+def a_write_by_an_alias_meets_a_fill(stage):
+    """It sends what `epochal restore` does."""
+    alias, token = stage.name, f"fill:{stage.client.unique()}-1"
+    index = stage.create(1, {**mapping(price=LONG), "fill": {"token": token, "phase": "open", "aliases": {alias: {}}}})
+    early = [(alias, "1", 1), (index, "1", 2)]
+    stage.write("POST", "/_bulk", priced(*early, (index, "2", 0)), **stage.expect(items=items(429, 429, 201)))
+    stage.read("POST", f"/{alias}/_count", **stage.expect(404))
+    finish = {"finish": {"tokens": [token], "unfinished": [], "aliases": True}}
+    stage.write("POST", "/_epochal/fills", finish, **stage.expect(acknowledged=True))
+    stage.write("POST", "/_bulk", priced(*early), **stage.expect(items=items(201, 200)))
+    of_the_fill = [{"index": {"_index": token, "_id": "1", "require_alias": True}}, {"price": 3}]
+    stage.write("POST", "/_bulk", of_the_fill, **stage.expect(items=items(404)))
+    stage.read("GET", f"/{alias}/_doc/1", **stage.expect(_index=index, _source={"price": 2}))
