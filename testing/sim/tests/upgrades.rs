@@ -2,16 +2,18 @@
 
 use epochal_compat::{ClusterVersion, Supported};
 use epochal_gateway::{Gateway, ReadOptions, Reader};
-use epochal_model::{Action, NodeState, Order, Schema, Write};
+use epochal_model::{Action, ErrorKind, IdempotencyKey, NodeState, Order, Schema, UnknownFields, Update, Write};
 use epochal_model::{Query, Search, SortBy, SortKey, SourceFilter};
-use epochal_sim::{Condition, PREVIOUS_BUILD, Shape, Simulation};
-use futures::future::join;
+use epochal_sim::{Cluster, Condition, PREVIOUS_BUILD, Shape, Simulation};
+use futures::future::{join, join_all};
 use std::{num::NonZeroU32, time::Duration};
 use tokio::time::sleep;
 
 const THREADS: u64 = 4;
 const ZONES: [&str; 4] = ["gcdt", "gcdt gdt", "gc d t", "gcd t t"];
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Of one large document, and more than an epoch pays for.
+const PATCHES: u64 = 40;
 
 /// Set `SEEDS` to try more.
 #[test]
@@ -131,5 +133,54 @@ fn a_reissued_hit_keeps_its_place_among_ties_through_an_upgrade() {
             write(id, Action::Reissue).await;
             assert_eq!(cluster.run_on(0, list).unwrap().await.unwrap(), "cba");
         }
+    });
+}
+
+fn write_to_large(action: Action) -> Vec<Write> {
+    vec![Write { action, ..Write::reissue("large", "1".into()) }]
+}
+
+async fn put_large(cluster: &Cluster) {
+    let put = async |gateway: Gateway| {
+        let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+        gateway.create_index("large", 1, schema, PATIENCE).await?;
+        let source = format!(r#"{{"picture":"{}"}}"#, "x".repeat(3 << 20));
+        gateway.write(write_to_large(Action::Index(source.into())), None, PATIENCE).await
+    };
+    cluster.run_on(0, put).unwrap().await.unwrap().unwrap()[0].result.clone().unwrap();
+}
+
+/// Sends the same patches each time, at once and each with its key. Gives the versions that they made.
+async fn patch_large(cluster: &Cluster, gateway: usize) -> Vec<Result<u64, ErrorKind>> {
+    let patch = async |gateway: Gateway, number: u64| {
+        let update = Update { patch: format!(r#"{{"n":{number}}}"#).into(), upsert: None, detect_noop: false };
+        let key = IdempotencyKey::new(&number.to_le_bytes(), &[]).of(1);
+        let outcomes = gateway.write(write_to_large(Action::Update(update)), Some(key), PATIENCE).await.unwrap();
+        outcomes[0].result.as_ref().map(|written| written.version).map_err(|error| error.kind)
+    };
+    let all = |gateway: Gateway| join_all((0..PATCHES).map(move |number| patch(gateway.clone(), number)));
+    let results = cluster.run_on(gateway, all).unwrap().await.unwrap();
+    let mut versions = Vec::from_iter(results.iter().flatten().copied());
+    versions.sort();
+    assert_eq!(versions, Vec::from_iter((2..).take(versions.len())), "each patch is applied once");
+    results
+}
+
+#[test]
+fn a_gateway_that_hears_of_the_upgrade_only_during_a_retry_finds_its_second_try() {
+    Simulation::run(0, Shape::new(["gcdt g", "gcdt", "gcdt"]).of_previous_build(), async |simulation| {
+        let (cluster, late) = (&simulation.cluster, 1);
+        cluster.shape.nodes().for_each(|node| cluster.install(node, Supported::BUILD));
+        cluster.await_serving().await;
+        put_large(cluster).await;
+        let cut_off = cluster.impose(&[late], &Condition::apart_from(&cluster.shape.except(&[late])));
+        cluster.finish_upgrade(0).await.unwrap().unwrap();
+        let first = patch_large(cluster, 0).await;
+        assert!(first.iter().all(Result::is_ok), "{first:?}");
+        let heal = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.lift(cut_off);
+        };
+        assert_eq!(join(patch_large(cluster, late), heal).await.0, first);
     });
 }

@@ -99,7 +99,7 @@ fn patterns_that_choose_indexes_and_aliases_are_tried_only_until_the_timeout() {
     let stars = vec!["*a".repeat(28) + "*b*"; 1000].join(",");
     for path in [format!("/{stars}/_search"), format!("/_alias/{stars}"), format!("/_cat/aliases/{stars}")] {
         let began = Instant::now();
-        assert_eq!(client.get(&format!("{path}?timeout=100ms")).status, 429);
+        refused(client.get(&format!("{path}?timeout=100ms")), 429, "rejected_execution_exception", "[timeout]");
         assert!(began.elapsed() < Duration::from_secs(10), "{:?} for {path:.20}", began.elapsed());
     }
     assert_eq!(

@@ -3,7 +3,7 @@
 //! If this fails, a format has changed: see `docs/changing-formats.md`. `tools/formats release` writes a version's
 //! directory, once.
 
-use crate::harness::{Server, copy_files, wait_until};
+use crate::harness::{Server, copy_files, epochal, stdout, wait_until};
 use epochal_compat::{ClusterVersion, Supported};
 use serde_json::{Value, json};
 use std::ops::Range;
@@ -42,6 +42,60 @@ fn a_directory_of_each_version_is_searched_written_to_and_upgraded() {
 #[test]
 fn a_directory_that_has_been_upgraded_before_is_too() {
     search_write_and_upgrade(&fixture(ClusterVersion::V6).with_file_name("6-from-5"), ClusterVersion::V6);
+}
+
+/// `de33e19` wrote this directory. In `shop`, both `n` and the nested `parts.n` have the `null_value` 7, and both `blob` and a
+/// dynamic template for `raw` are disabled objects. Its documents are:
+///
+/// ```text
+/// old     {"n": "", "parts": [{"n": ""}, {"n": 7}]}
+/// dotted  {"raw.colour": "red", "raw.size.unit": 1}
+/// ```
+fn with_the_rules_of_version_6() -> Server {
+    Server::start_from(&fixture(ClusterVersion::V6).with_file_name("6-old-rules"))
+}
+
+#[test]
+fn fields_of_version_6_get_the_present_rules_and_its_documents_keep_theirs_until_they_are_written() {
+    for is_finished in [false, true] {
+        let mut server = with_the_rules_of_version_6();
+        if is_finished {
+            server.upgrade();
+        }
+        let client = server.client();
+        let search = |query| client.post("/shop/_search", json!({"query": query})).ok()["hits"].take();
+        let sevens = || search(json!({"term": {"n": 7}}));
+        // That release mapped the dotted key in spite of the template, and found the document by it.
+        assert_eq!(search(json!({"multi_match": {"query": "red"}}))["total"]["value"], 1);
+        client.put("/shop/_doc/new", json!({"n": ""})).ok();
+        client.put("/shop/_doc/dotted", json!({"blob.colour": "red", "raw.weight": 2})).ok();
+        assert_eq!((&sevens()["total"]["value"], &sevens()["hits"][0]["_id"]), (&json!(1), &json!("new")));
+
+        // Inner hits come of reading the source again, which must give what it gave at first.
+        let nested = json!({"nested": {"path": "parts", "query": {"term": {"parts.n": 7}}, "inner_hits": {}}});
+        let parts =
+            || search(nested.clone())["hits"][0]["inner_hits"]["parts"]["hits"]["hits"].as_array().unwrap().len();
+        assert_eq!(parts(), 1);
+        client.post("/shop/_update_by_query", json!({})).ok();
+        assert_eq!((&sevens()["total"]["value"], parts()), (&json!(2), 2));
+    }
+}
+
+#[test]
+fn an_empty_number_of_version_6_is_restored_as_it_would_be_written_now() {
+    let mut server = with_the_rules_of_version_6();
+    server.upgrade();
+    let client = server.client();
+    let sevens = || client.get("/shop/_count?q=n:7").ok()["count"].take();
+    assert_eq!(sevens(), 0);
+
+    let dir = tempfile::tempdir().unwrap();
+    let run = |verb| stdout(epochal().arg(verb).arg(dir.path()).args(["--url", &client.url]).output().unwrap());
+    run("backup");
+    client.delete("/shop").ok();
+    run("restore");
+    let restored = client.get("/shop/_doc/old").ok();
+    assert_eq!((sevens(), &restored["_source"]["n"], &restored["_version"]), (json!(1), &json!(""), &json!(1)));
 }
 
 fn search_write_and_upgrade(directory: &Path, version: ClusterVersion) {

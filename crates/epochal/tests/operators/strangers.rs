@@ -504,7 +504,7 @@ fn a_request_of_a_restore_that_arrives_after_its_retry_undoes_nothing() {
             late.into_iter().rev().for_each(|deliver| drop(deliver()));
         }
         let is_template = path.starts_with("/_index_template/logs");
-        let is_change = is_template || path.contains("/_mapping") || path.starts_with("/_aliases");
+        let is_change = is_template || path.contains("/_mapping") || path.starts_with("/_epochal/fills");
         match is_change && !is_retry.fetch_not(Relaxed) {
             true => Fate::HoldUp(if is_template { template.0.clone() } else { hold.clone() }),
             false => Fate::Pass,
