@@ -40,6 +40,12 @@ impl Bounds {
         self.min = self.min.min(value);
         self.max = self.max.max(value);
     }
+
+    /// Those of the rows of both.
+    #[inline]
+    pub(crate) fn union(self, other: Bounds) -> Bounds {
+        Bounds { min: self.min.min(other.min), max: self.max.max(other.max), missing: self.missing | other.missing }
+    }
 }
 
 /// What can be told of a column without reading its rows. Searches choose their shortcuts by it.

@@ -80,8 +80,8 @@ pub use interner::Key;
 pub use maintain::ByHand;
 pub use mask::{Mask, Masks, Verdict};
 pub use read::{
-    GlobalOrdinals, Interval, Keywords, Liveness, Numbers, OrdinalMap, Part, Postings, Row, Snapshot, Superblock,
-    TermCursor,
+    Companion, Followed, Frequency, GlobalOrdinals, Interval, Keywords, Liveness, Numbers, OrdinalMap, Part, Postings,
+    Row, Snapshot, Superblock, TermCursor,
 };
 pub use read::{OutOfTime, count_values, read_within, rows_read};
 pub use segment::{Footprint, Soundness, check_file};

@@ -52,6 +52,13 @@ impl Masks {
         self.0.iter().rfold(0, |bits, &mask| bits << 1 | u32::from(mask != 0))
     }
 
+    /// The places from the first block with a bit set to the last.
+    #[inline]
+    pub(crate) fn span(&self) -> Range<usize> {
+        let occupied = self.occupied();
+        (occupied.trailing_zeros() % u32::BITS) as usize..(u32::BITS - occupied.leading_zeros()) as usize
+    }
+
     /// Clears the bits that some masks lack, which are those of the blocks from a place on.
     #[inline(never)]
     pub(crate) fn keep(&mut self, first: usize, masks: &[Mask]) {
@@ -88,7 +95,7 @@ impl Masks {
 
     /// Visits its postings in order, by their places in the superblock.
     #[inline]
-    pub(crate) fn each_place(&self, mut each: impl FnMut(usize)) {
+    pub fn each_place(&self, mut each: impl FnMut(usize)) {
         for (block, mask) in self.blocks() {
             for (word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
                 ones(word).for_each(|bit| each(block * BLOCK + start + bit as usize));

@@ -9,7 +9,7 @@ use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable};
 use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
-use crate::segment::{self, Allowance, Soundness};
+use crate::segment::{self, Allowance, Format, Soundness};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host, is_damage};
@@ -111,6 +111,7 @@ pub(crate) struct Generation {
     /// The last of the epochs, once it is frozen.
     pub epoch: Epoch,
     pub time: LogTime,
+    pub format: Format,
     pub memtables: BTreeMap<IndexId, Vec<Arc<Memtable>>>,
     pub dropped: Vec<IndexId>,
     pub bytes: usize,
@@ -406,7 +407,8 @@ impl Store {
         state.horizon = state.horizon.max(head.horizon);
         if freeze {
             let generation = std::mem::take(active);
-            state.frozen.push_back(Generation { epoch: head.epoch, time: head.time, ..generation });
+            let format = Format::after(head);
+            state.frozen.push_back(Generation { epoch: head.epoch, time: head.time, format, ..generation });
             writer.active_since = head.time;
         }
         state.pins.extend(head.pinned.then_some(head.epoch));

@@ -41,3 +41,18 @@ pub mod counting {
     /// map.
     pub const POSTINGS_PER_DELETE: usize = 24;
 }
+
+/// What lists have beside their postings.
+pub mod covering {
+    /// A shorter list has its rows read in little more time than its planes would take to find.
+    pub const MIN_LONG_POSTINGS: usize = 1024;
+    /// A shorter covering list has its records read one by one, and would lose too many bytes to padding.
+    pub const MIN_LONG_COVERING_POSTINGS: usize = 256;
+    /// A keyword column is taken for a facet, whose short lists are covering too, if it has so many rows for each value.
+    pub const MIN_ROWS_PER_FACET_VALUE: usize = 8;
+    /// What a posting may spend on making its codes exact. The columns that do not fit are read from the rows.
+    pub const MAX_REMAINDER_BITS: u32 = 96;
+    /// A feature has a plane if one posting in so many has it. There a plane takes twice the bytes of keys, and a tenth of
+    /// the time.
+    pub const MAX_POSTINGS_PER_PLANE_BIT: usize = 16;
+}

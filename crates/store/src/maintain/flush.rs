@@ -43,8 +43,8 @@ impl Shared {
                 let rows = contents.ranks.rows;
                 let mut dropped = contents.unseen(generation.epoch, &pins);
                 expire(source, rows, generation.time, &mut dropped);
-                let segment =
-                    self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest, &breaks)?;
+                let input = Input { source, format: generation.format, base: memtable.base, rows, dropped: &dropped };
+                let segment = self.build(&[input], newest, &breaks)?;
                 if !pins.is_empty() {
                     let rewinds = source.rewinds(&self.dir, segment.id, &pins, &breaks)?;
                     let segment = segment.clone();

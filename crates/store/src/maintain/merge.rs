@@ -106,6 +106,7 @@ impl Shared {
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
         let inputs = claim.sources.iter().map(|Settled { segment, dead, .. }| Input {
             source: &**segment,
+            format: segment.rows.format,
             base: segment.rows.seqs().start,
             rows: segment.rows.len(),
             dropped: dead,

@@ -129,8 +129,14 @@ impl<'a> Numbers<'a> {
 
     /// How long lists have its values beside their postings, if they do.
     pub(super) fn encoding(&self) -> Option<&'a Encoding> {
+        self.in_segment()?.layout.encoding.as_ref()
+    }
+
+    /// The column, if the part is a segment.
+    #[inline]
+    pub(super) fn in_segment(&self) -> Option<Cells<'a>> {
         let Of::Segment(cells) = self.0 else { return None };
-        cells.layout.encoding.as_ref()
+        Some(cells)
     }
 
     /// The memtable and the column's place there, if the part is one.

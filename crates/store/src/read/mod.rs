@@ -18,6 +18,7 @@ mod term_cursor;
 mod tests;
 mod time_limit;
 mod values;
+mod words;
 
 pub use columns::{Keywords, Numbers, rows_read};
 pub use counting::Liveness;
@@ -29,6 +30,7 @@ pub use term_cache::TermCache;
 pub use term_cursor::TermCursor;
 pub use time_limit::{OutOfTime, count_values, read_within};
 pub use values::Interval;
+pub use words::{Companion, Followed, Frequency};
 
 use crate::column::ColumnKey;
 use crate::memtable::Extent;

@@ -104,6 +104,38 @@ impl<'a> Part<'a> {
         Numbers::new(self.kind, ColumnKey::Keywords(column)).map(Keywords)
     }
 
+    /// Appends the values at some places of one of its lists, in any order, in a column where no row has several.
+    pub fn append_values(
+        &self,
+        postings: &Postings<'a>,
+        numbers: Numbers<'a>,
+        places: &[u32],
+        out: &mut Vec<Option<i64>>,
+    ) {
+        let in_rows = |places: &[u32]| {
+            let mut seqs = Vec::new();
+            postings.append_seqs(places, &mut seqs);
+            self.values_in_rows(numbers, &seqs)
+        };
+        let Some(values) = postings.values(numbers) else { return out.extend(in_rows(places)) };
+        let start = out.len();
+        let mut outliers = Vec::new();
+        values.append(places, out, |outlier| outliers.push(outlier));
+        if !outliers.is_empty() {
+            let values = in_rows(&Vec::from_iter(outliers.iter().map(|&outlier| places[outlier])));
+            outliers.into_iter().zip(values).for_each(|(outlier, value)| out[start + outlier] = value);
+        }
+    }
+
+    /// The first value of each of some postings' rows.
+    pub(super) fn values_in_rows(&self, numbers: Numbers<'a>, seqs: &[Seq]) -> Vec<Option<i64>> {
+        let mut rows = Vec::with_capacity(seqs.len());
+        self.each_row(seqs, |row| rows.push(row));
+        let mut values = Vec::new();
+        numbers.lowest(&rows, &mut values);
+        values
+    }
+
     /// Appends a row's blob.
     pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
         match self.kind {

@@ -4,7 +4,7 @@ use super::Numbers;
 use crate::codec::{bisect, gallop, prefetch};
 use crate::column::Bounds;
 use crate::memtable::{Extent, Memtable, TermId, is_repeated, offset};
-use crate::segment::{Decoded, Extremes, List, Payload};
+use crate::segment::{Decoded, Extremes, Features, List, ListValues, Payload};
 use crate::{BLOCK, Key, Mask, SUPERBLOCK, mask};
 use epochal_model::Seq;
 use std::hint::select_unpredictable;
@@ -59,6 +59,22 @@ impl<'a> Postings<'a> {
     pub(super) fn payload(&self) -> Option<Payload<'a>> {
         let Of::Segment(list) = self.of else { return None };
         Some(list.payload())
+    }
+
+    #[inline]
+    pub(super) fn features(&self) -> Option<Features<'a>> {
+        let Of::Segment(list) = self.of else { return None };
+        list.features()
+    }
+
+    /// Whether the list has a column's exact values, so that they can be read without any row.
+    pub fn covers(&self, numbers: Numbers<'a>) -> bool {
+        self.values(numbers).is_some()
+    }
+
+    #[inline]
+    pub(super) fn values(&self, numbers: Numbers<'a>) -> Option<ListValues<'a>> {
+        ListValues::new(self.payload()?, numbers.in_segment()?.layout)
     }
 
     /// The term's number, if the part is a memtable.
@@ -127,8 +143,20 @@ impl<'a> Postings<'a> {
     /// Starts loading what it takes to find the blocks of a superblock.
     pub(super) fn prefetch_skips(&self, superblock: usize) {
         if let Of::Segment(list) = self.of {
-            list.prefetch_skips(superblock * SUPERBLOCK..self.blocks().min((superblock + 1) * SUPERBLOCK));
+            list.prefetch_skips(self.blocks_of(superblock));
         }
+    }
+
+    /// Starts loading the bounds of a superblock's blocks in a column.
+    pub(super) fn prefetch_bounds(&self, numbers: Numbers<'a>, superblock: usize) {
+        if let Of::Segment(list) = self.of {
+            list.bounds(numbers.key()).inspect(|bounds| bounds.prefetch(self.blocks_of(superblock)));
+        }
+    }
+
+    #[inline]
+    pub(super) fn blocks_of(&self, superblock: usize) -> Range<usize> {
+        superblock * SUPERBLOCK..self.blocks().min((superblock + 1) * SUPERBLOCK)
     }
 
     /// Starts loading a block.
@@ -149,6 +177,23 @@ impl<'a> Postings<'a> {
         match self.base() {
             Some(base) => seqs.extend(offsets.map(|&offset| base + Seq::from(offset))),
             None => seqs.extend(offsets.map(|&offset| self.seq(offset))),
+        }
+    }
+
+    /// Appends the seqs at some places of the list. Each run of places in one block has that decoded once.
+    pub fn append_seqs(&self, places: &[u32], seqs: &mut Vec<Seq>) {
+        let runs = places.chunk_by(|a, b| *a as usize / BLOCK == *b as usize / BLOCK);
+        let blocks = runs.clone().map(|run| run[0] as usize / BLOCK);
+        if let Of::Segment(list) = self.of {
+            blocks.clone().for_each(|block| list.prefetch_skips(block..block + 1));
+        }
+        let mut ahead = blocks.clone();
+        ahead.by_ref().take(STRIDE).for_each(|block| self.prefetch_block(block));
+        let mut decoded = [0; BLOCK];
+        for (run, block) in runs.zip(blocks) {
+            ahead.next().inspect(|&block| self.prefetch_block(block));
+            let offsets = self.offsets(block, &mut decoded);
+            seqs.extend(run.iter().map(|&place| self.seq(offsets[place as usize % BLOCK])));
         }
     }
 
@@ -210,10 +255,39 @@ impl<'a> Postings<'a> {
     /// The bounds of some blocks together.
     pub fn bounds(&self, numbers: Numbers<'a>, blocks: Range<usize>) -> Bounds {
         let mut all = Bounds::EMPTY;
-        self.each_bounds(numbers, blocks, |_, Bounds { min, max, missing }| {
-            all = Bounds { min: all.min.min(min), max: all.max.max(max), missing: all.missing | missing };
-        });
+        self.each_bounds(numbers, blocks, |_, bounds| all = all.union(bounds));
         all
+    }
+
+    /// Visits some superblocks with their bounds in a column.
+    #[inline]
+    pub fn each_superblock_bounds(
+        &self,
+        numbers: Numbers<'a>,
+        superblocks: Range<usize>,
+        mut each: impl FnMut(usize, Bounds),
+    ) {
+        if let Of::Segment(list) = self.of
+            && let Some(bounds) = list.summarized_bounds(numbers.key())
+        {
+            bounds.prefetch(superblocks.clone());
+            return bounds.each(superblocks, each);
+        }
+        superblocks.for_each(|superblock| each(superblock, self.bounds(numbers, self.blocks_of(superblock))));
+    }
+
+    /// Visits some superblocks with a frequency that none in them is higher than.
+    pub fn each_superblock_frequency(&self, superblocks: Range<usize>, mut each: impl FnMut(usize, u32)) {
+        if let Of::Segment(list) = self.of
+            && list.summarized_frequencies(superblocks.clone(), &mut each).is_some()
+        {
+            return;
+        }
+        for superblock in superblocks {
+            let mut highest = [0; SUPERBLOCK];
+            self.max_frequencies(self.blocks_of(superblock), &mut highest);
+            each(superblock, highest.into_iter().fold(0, u32::max));
+        }
     }
 
     /// For each of these ascending seqs that is in the list, dead or alive, raises the same place of `out` to its

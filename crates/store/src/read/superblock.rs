@@ -1,17 +1,17 @@
 //! Tests up to 4,096 postings of one list at once, by the cheapest means that the list has.
 //!
-//! Those of columns are in [`values`](super::values). Tests know nothing of deletions.
+//! Those of columns are in [`values`](super::values), and those of words in [`words`](super::words). Tests know nothing of deletions.
 
 use super::columns::Numbers;
-use super::{Part, Postings};
+use super::{Companion, Part, Postings};
 use crate::column::ColumnKey;
 use crate::mask::{self, Masks};
 use crate::rank::ones;
-use crate::segment::{CONTENT_BYTES, Decoded, Payload, Slice};
-use crate::{BLOCK, Mask, RowId, SUPERBLOCK};
+use crate::segment::{CONTENT_BYTES, Decoded, FeatureReader, Payload, Slice};
+use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::{ColumnId, FieldId, Mark, Seq, Signature};
 use smallvec::SmallVec;
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
 /// Some consecutive blocks of one term's postings in one part. Each method looks only at the postings that are `wanted`.
 pub struct Superblock<'a> {
@@ -31,6 +31,11 @@ pub struct Superblock<'a> {
     pub(super) buffer: Vec<u8>,
     /// What this superblock has had read of its payload, and so what the next is likely to.
     slices_read: SmallVec<[Slice; 16]>,
+    pub(super) bounds_read: Cell<Option<Numbers<'a>>>,
+    pub(super) features: Option<FeatureReader<'a>>,
+    pub(super) followed: Vec<Companion>,
+    /// No posting's is higher, once it has been read.
+    pub(super) max_frequency: Option<u32>,
 }
 
 impl<'a> Superblock<'a> {
@@ -48,6 +53,10 @@ impl<'a> Superblock<'a> {
             planes: Vec::new(),
             buffer: Vec::new(),
             slices_read: SmallVec::new(),
+            bounds_read: Cell::new(None),
+            features: postings.features().map(FeatureReader::new),
+            followed: Vec::new(),
+            max_frequency: None,
         }
     }
 
@@ -57,6 +66,7 @@ impl<'a> Superblock<'a> {
         if number != self.number {
             self.number = number;
             self.is_decoded = 0;
+            self.max_frequency = None;
             self.planes.clear();
             self.are_signatures_read = Masks::NONE;
         }
@@ -71,6 +81,8 @@ impl<'a> Superblock<'a> {
     /// for memory several times in each, since what it reads depends on what it has just read.
     pub fn prefetch(&mut self, number: usize) {
         self.postings.prefetch_skips(number);
+        self.bounds_read.take().inspect(|&numbers| self.postings.prefetch_bounds(numbers, number));
+        self.features.iter_mut().for_each(|features| features.prefetch(number));
         let Some(payload) = self.postings.payload() else { return };
         for slice in self.slices_read.drain(..) {
             payload.prefetch_like(slice, number);
@@ -92,7 +104,7 @@ impl<'a> Superblock<'a> {
     /// The numbers in the list of its blocks.
     #[inline]
     pub fn blocks(&self) -> Range<usize> {
-        self.number * SUPERBLOCK..self.postings.blocks().min((self.number + 1) * SUPERBLOCK)
+        self.postings.blocks_of(self.number)
     }
 
     /// Its postings that are within a range of seqs, and in a range of the list's blocks.
@@ -177,6 +189,9 @@ impl<'a> Superblock<'a> {
 
     /// The postings whose rows have a mark.
     pub fn marked(&mut self, mark: Mark, wanted: Masks) -> Masks {
+        if self.postings.payload().is_some_and(|payload| mark.place() >= payload.rows.mark_bits) {
+            return Masks::NONE;
+        }
         let plane = |payload: Payload<'a>| Some((payload, payload.mark_plane(self.number, mark.place())?));
         if let Some((payload, plane)) = self.postings.payload().and_then(plane) {
             return self.in_planes(&payload, [plane].into_iter(), wanted);
@@ -215,6 +230,14 @@ impl<'a> Superblock<'a> {
         }
     }
 
+    /// Appends their places in the list.
+    pub fn append_places(&self, wanted: &Masks, places: &mut Vec<u32>) {
+        for (block, mask) in wanted.blocks() {
+            let first = (self.number * SUPERBLOCK + block) * BLOCK;
+            mask::extend(places, mask, |place| (first + place) as u32);
+        }
+    }
+
     /// Appends their frequencies.
     pub fn append_frequencies(&self, wanted: &Masks, frequencies: &mut Vec<u32>) {
         let first = self.blocks().start;
@@ -229,7 +252,7 @@ impl<'a> Superblock<'a> {
         wanted: Masks,
     ) -> Masks {
         let mut passing = wanted;
-        let mut blocks = span(&wanted);
+        let mut blocks = wanted.span();
         // A plane may well be asked for again, about other postings.
         let is_kept = blocks.len() >= self.blocks().len() / 2;
         if is_kept {
@@ -264,12 +287,8 @@ impl<'a> Superblock<'a> {
 
     /// Each posting's value in a column where no row has several.
     pub(super) fn read_rows(&mut self, numbers: Numbers<'a>, wanted: &Masks) -> Vec<Option<i64>> {
-        let mut seqs = Vec::new();
-        self.append_seqs(wanted, &mut seqs);
-        let mut rows: Vec<RowId> = Vec::with_capacity(seqs.len());
-        self.part.each_row(&seqs, |row| rows.push(row));
         let mut values = Vec::new();
-        numbers.lowest(&rows, &mut values);
+        self.append_values(numbers, wanted, &mut values);
         values
     }
 
@@ -323,11 +342,4 @@ impl<'a> Superblock<'a> {
         }
         &self.offsets[place]
     }
-}
-
-/// The places from the first block with a wanted posting to the last.
-#[inline]
-fn span(wanted: &Masks) -> Range<usize> {
-    let occupied = wanted.occupied();
-    (occupied.trailing_zeros() % u32::BITS) as usize..(u32::BITS - occupied.leading_zeros()) as usize
 }

@@ -1,7 +1,8 @@
 //! Tests and reads the values that a superblock's postings have in a column.
 //!
 //! A column is judged by the bounds of the whole part, then by those of each block, and then by the codes in the list's
-//! payload. A list without codes has the extremes of its blocks, and only what those leave open has its rows read.
+//! payload. A list without codes has the extremes of its blocks. What those leave open is read from a covering list's own
+//! records, and otherwise from the rows.
 
 use super::{Numbers, Superblock};
 use crate::column::Bounds;
@@ -41,6 +42,7 @@ impl<'a> Superblock<'a> {
     #[inline]
     pub fn each_bounds(&self, numbers: Numbers<'a>, mut each: impl FnMut(usize, Bounds)) {
         let first = self.blocks().start;
+        self.bounds_read.set(self.bounds_read.get().or(Some(numbers)));
         self.postings.each_bounds(numbers, self.blocks(), |block, bounds| each(block - first, bounds));
     }
 
@@ -83,10 +85,23 @@ impl<'a> Superblock<'a> {
         verdict
     }
 
-    /// The postings that pass, in a column where no row has several values. Only what the codes leave open has its rows read.
+    /// The postings that pass, in a column where no row has several values. Only what the codes leave open has its values read.
     pub fn exactly_within(&mut self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Masks {
         let Verdict { certain, possible } = self.within(numbers, interval, wanted);
         if possible == certain { certain } else { certain | self.within_by_rows(numbers, interval, possible - certain) }
+    }
+
+    /// Appends the postings' values in a column where no row has several. No row is read if the list
+    /// [covers](super::Postings::covers) it.
+    pub fn append_values(&mut self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<Option<i64>>) {
+        if self.postings.covers(numbers) {
+            let mut places = Vec::with_capacity(wanted.len());
+            self.append_places(wanted, &mut places);
+            return self.part.append_values(&self.postings, numbers, &places, out);
+        }
+        let mut seqs = Vec::new();
+        self.append_seqs(wanted, &mut seqs);
+        out.extend(self.part.values_in_rows(numbers, &seqs));
     }
 
     /// Appends the postings' codes in a column, and tells whether the list has any. The code of a keyword is one more than

@@ -5,10 +5,8 @@
 
 use super::blobs::Codebook;
 use super::dictionary::{Dictionary, DictionaryWriter};
-use super::file::Soundness;
-use super::{
-    Segment, file::Output, file_names, list_writer::ListWriter, payload::MIN_LONG_POSTINGS, rows::Rows, rows_writer,
-};
+use super::file::{Format, Soundness};
+use super::{Segment, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
 use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks};
 use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
@@ -25,6 +23,10 @@ pub trait Source {
     /// Its rows, if their blobs are stored with this codebook.
     fn stored_blobs(&self, _codebook: Option<&Codebook>) -> Option<&Rows> {
         None
+    }
+    /// What it adds to the record of which words the numbers in features stand for. A segment keeps these bytes as they are.
+    fn vocabulary_changes(&self) -> Vec<u8> {
+        Vec::new()
     }
     fn source_terms(&self) -> impl SourceTerms;
 }
@@ -50,6 +52,8 @@ pub trait SourceTerms {
 /// A source, and what to take from it.
 pub struct Input<'a, S> {
     pub source: &'a S,
+    /// The oldest that can hold it.
+    pub format: Format,
     pub base: Seq,
     pub rows: u32,
     pub dropped: &'a RowSet,
@@ -76,11 +80,13 @@ pub fn build<S: Source>(
 ) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
     let usual_codebook = relative.and_then(|it| it.rows.codebook());
-    rows_writer::write(Output::create(dir, &rows_name, breaks)?, inputs, usual_codebook)?;
+    let format = inputs.iter().map(|input| input.format).max().unwrap_or_default();
+    let vocabulary_changes = Vec::from_iter(inputs.iter().flat_map(|input| input.source.vocabulary_changes()));
+    rows_writer::write(Output::create(dir, &rows_name, format, breaks)?, inputs, usual_codebook, &vocabulary_changes)?;
     let mut rows = Rows::open(dir, &rows_name, Soundness::Whole)?;
     rows.share_codebook(usual_codebook);
-    let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, breaks)?);
-    write_terms(ListWriter::new(&rows, dictionary, dir.limit(MIN_LONG_POSTINGS)), inputs)?;
+    let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
+    write_terms(ListWriter::new(&rows, dictionary, dir), inputs)?;
     Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, Soundness::Whole)?))
 }
 

@@ -11,6 +11,8 @@ use std::ops::{Range, RangeInclusive};
 
 /// The values that one byte can tell apart.
 const BYTE_CODES: usize = u8::MAX as usize;
+/// See [`even_cuts`].
+const EVEN_BITS: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
 pub enum Encoding {
@@ -27,8 +29,9 @@ pub struct CodeRanges {
 }
 
 impl Encoding {
-    /// For a column in which no row has several values. There is none for too many keywords.
-    pub fn choose(key: ColumnKey, bounds: Bounds, sample: impl FnOnce() -> Vec<i64>) -> Option<Encoding> {
+    /// For a column in which no row has several values. There is none for too many keywords. If it is quantized, a code
+    /// begins at each of the `cuts`.
+    pub fn choose(key: ColumnKey, bounds: Bounds, cuts: &[i64], sample: impl FnOnce() -> Vec<i64>) -> Option<Encoding> {
         let span = bounds.max.abs_diff(bounds.min);
         match key {
             _ if span < BYTE_CODES as u64 => Some(Encoding::Exact { width: 1 }),
@@ -36,8 +39,10 @@ impl Encoding {
             _ => {
                 let mut sample = sample();
                 sample.sort_unstable();
-                let quantiles = (1..BYTE_CODES).filter_map(|code| sample.get(code * sample.len() / BYTE_CODES));
-                let mut lowest: Vec<i64> = [bounds.min].into_iter().chain(quantiles.copied()).collect();
+                let codes = BYTE_CODES - cuts.len();
+                let quantiles = (1..codes).filter_map(|code| sample.get(code * sample.len() / codes));
+                let mut lowest: Vec<i64> = [bounds.min].iter().chain(quantiles).chain(cuts).copied().collect();
+                lowest.sort_unstable();
                 lowest.dedup();
                 Some(Encoding::Quantiles(lowest))
             }
@@ -49,6 +54,13 @@ impl Encoding {
             Encoding::Exact { width } => *width,
             Encoding::Quantiles(_) => 1,
         }
+    }
+
+    /// The greatest distance between two values of one code.
+    pub fn widest(&self, column: Bounds) -> u64 {
+        let Encoding::Quantiles(lowest) = self else { return 0 };
+        let ranges = (1..=lowest.len() as u32).map(|code| self.values(column, code));
+        ranges.map(|values| values.end().abs_diff(*values.start())).fold(0, u64::max)
     }
 
     /// For a value within the column's bounds.
@@ -88,6 +100,14 @@ impl Encoding {
     }
 }
 
+/// Values that cut a column's range into equal parts. With them, a code tells a value's first [`EVEN_BITS`] however skewed
+/// the column is, so its [remainder](super::covered) is shorter by as many. They also tell the few highest prices apart.
+pub fn even_cuts(Bounds { min, max, .. }: Bounds, divisor: u64) -> Vec<i64> {
+    let steps = max.abs_diff(min) / divisor;
+    let shift = (u64::BITS - steps.leading_zeros()).saturating_sub(EVEN_BITS);
+    (1..=steps >> shift).map(|cut| min.wrapping_add_unsigned((cut << shift) * divisor)).collect()
+}
+
 /// Gives a column's codes straight from the fields of its records.
 pub enum Coder {
     Exact {
@@ -106,6 +126,13 @@ impl Coder {
                 Coder::Quantiles(Box::new(std::array::from_fn(field)), lowest.len())
             }
         }
+    }
+
+    /// The lowest field that has a quantized code.
+    #[inline]
+    pub fn lowest_field(&self, code: u8) -> u64 {
+        let Coder::Quantiles(lowest, _) = self else { unreachable!("an exact code leaves no remainder") };
+        code.checked_sub(1).map_or(0, |place| lowest[usize::from(place)])
     }
 
     /// Appends the code of each field.
@@ -131,11 +158,13 @@ proptest::proptest! {
         values in proptest::collection::vec(-400..400i64, 1..600),
         low in -420..420i64,
         high in -420..420i64,
+        is_cut: bool,
     ) {
         let mut bounds = Bounds::EMPTY;
         values.iter().for_each(|&value| bounds.include(value));
         let sample = || values.iter().copied().step_by(3).collect();
-        let encoding = Encoding::choose(ColumnKey::Expiry, bounds, sample).unwrap();
+        let cuts = if is_cut { even_cuts(bounds, 1) } else { Vec::new() };
+        let encoding = Encoding::choose(ColumnKey::Expiry, bounds, &cuts, sample).unwrap();
         let CodeRanges { certain, possible } = encoding.codes(bounds, &(low..=high));
         for &value in &values {
             let code = encoding.code(bounds, value);

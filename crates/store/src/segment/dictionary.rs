@@ -3,8 +3,8 @@
 //! ```text
 //! body  = (list* zero* page)* (start and end of a page)* slot*
 //! page  = (bytes since its first list) count entry*            16 entries, but for the last page
-//! entry = front-coded-bytes shape list-size?                   see `codec`
-//! list-size = bytes of its list << 2 | what its payload has
+//! entry = front-coded-bytes shape list-size? feature-bytes?    see `codec`
+//! list-size = bytes of its list, above a bit for each optional part that it has
 //! ```
 //!
 //! A slot is a `u32`: zero, or some bits of a term's hash above the number of its page plus one. Probing is linear.
@@ -13,7 +13,7 @@
 //! The hash has no secret, so clients can choose terms that fill one long run of slots. Writing takes no longer for
 //! that, and a lookup that does not soon end gives up on the slots and bisects the pages.
 
-use super::file::{self, Array, Opened, Output, Soundness};
+use super::file::{self, Array, Format, Opened, Output, Soundness};
 use super::lines::{CONTENT_BYTES, Lines, Seed};
 use super::payload::Contents;
 use crate::codec::{Reader, Shape, bisect, common_prefix, put_term, put_varint};
@@ -43,10 +43,22 @@ struct Footer {
     debt_bytes: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+struct ListParts {
+    /// How many bits of an entry say which optional parts its list has. A later build may know of more.
+    flags: u32,
+}
+
+/// The flags of format 3, and those of format 4.
+const OLD_FLAGS: u32 = 2;
+const FLAGS: u32 = Contents::BITS + 1;
+const HAS_FEATURES: u64 = 1 << Contents::BITS;
+
 pub struct Dictionary {
     pub file: Lines,
     pub checksum: u64,
     footer: Footer,
+    flags: u32,
     /// The [`head_of`] each page's first term, or zero until a seek has read it. Pages lie far apart in the file.
     heads: OnceLock<Box<[AtomicU64]>>,
 }
@@ -59,6 +71,8 @@ pub struct Entry {
     pub start: usize,
     pub end: usize,
     pub payload: Contents,
+    /// So many of the last bytes are its features.
+    pub feature_bytes: usize,
 }
 
 /// Where a hash is looked for first.
@@ -93,8 +107,13 @@ fn page_mask(pages: usize) -> u32 {
 
 impl Dictionary {
     pub fn open(dir: &Dir, name: &str, soundness: Soundness) -> io::Result<Dictionary> {
-        let Opened { file, footer, checksum } = file::open(dir, name, soundness)?;
-        Ok(Dictionary { file, checksum, footer, heads: OnceLock::new() })
+        let Opened { file, footer, supplement, checksum, .. } = file::open(dir, name, soundness)?;
+        let flags = supplement.map_or(OLD_FLAGS, |ListParts { flags }| flags);
+        if flags > FLAGS {
+            let cause = format!("the lists in {name} have parts that this build does not know");
+            return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+        }
+        Ok(Dictionary { file, checksum, footer, flags, heads: OnceLock::new() })
     }
 
     /// Takes the place of one that cannot be opened. Every lookup meets damage.
@@ -102,7 +121,13 @@ impl Dictionary {
         let mut bad_line = Seed::of(name).seal(0, &[0; CONTENT_BYTES]);
         bad_line[0] ^= 1;
         let footer = Footer { pages: Array::default(), slots: Array { start: 0, len: 1, width: 4 }, debt_bytes: 0 };
-        Dictionary { file: Lines::new(name, bad_line.to_vec().into()), checksum: 0, footer, heads: OnceLock::new() }
+        Dictionary {
+            file: Lines::new(name, bad_line.to_vec().into()),
+            checksum: 0,
+            footer,
+            flags: FLAGS,
+            heads: OnceLock::new(),
+        }
     }
 
     /// The bytes spent on terms that have no postings here and a negative net. Each cancels an older segment's entry.
@@ -170,7 +195,13 @@ impl Dictionary {
     }
 
     pub fn cursor(&self) -> Cursor<'_> {
-        let entry = Entry { shape: Shape::List { len: 0, net: 0 }, start: 0, end: 0, payload: Contents::default() };
+        let entry = Entry {
+            shape: Shape::List { len: 0, net: 0 },
+            start: 0,
+            end: 0,
+            payload: Contents::default(),
+            feature_bytes: 0,
+        };
         Cursor { dictionary: self, page: Page::default(), bytes: Vec::new(), next_page: 0, term: Vec::new(), entry }
     }
 
@@ -224,7 +255,7 @@ impl Dictionary {
         self.file.read(range.clone(), |bytes| {
             let mut reader = Reader(bytes);
             let next_list = range.start - reader.varint()? as usize;
-            Some(look(Page { left: reader.byte()?, at: 0, next_list }, reader.0))
+            Some(look(Page { left: reader.byte()?, at: 0, next_list, flags: self.flags }, reader.0))
         })
     }
 }
@@ -237,6 +268,7 @@ struct Page {
     at: usize,
     /// In the file.
     next_list: usize,
+    flags: u32,
 }
 
 impl Page {
@@ -249,9 +281,15 @@ impl Page {
         let shape = reader.shape()?;
         let start = self.next_list;
         let list = if let Shape::List { len: 1.., .. } = shape { reader.varint()? } else { 0 };
-        self.next_list += (list >> Contents::BITS) as usize;
+        self.next_list += (list >> self.flags) as usize;
+        let flags = list & ((1 << self.flags) - 1);
+        let feature_bytes = if flags & HAS_FEATURES != 0 { reader.varint()? as usize } else { 0 };
         self.at = bytes.len() - reader.0.len();
-        Some((shared, rest, Entry { shape, start, end: self.next_list, payload: Contents::from_bits(list) }))
+        Some((
+            shared,
+            rest,
+            Entry { shape, start, end: self.next_list, payload: Contents::from_bits(flags), feature_bytes },
+        ))
     }
 
     /// Finds a term without rebuilding those before it.
@@ -349,7 +387,7 @@ impl<'a> DictionaryWriter<'a> {
     }
 
     /// Adds the next term, whose list has been appended. A term with no postings and no net is left out.
-    pub fn add(&mut self, term: &[u8], shape: Shape, payload: Contents) -> io::Result<()> {
+    pub fn add(&mut self, term: &[u8], shape: Shape, payload: Contents, feature_bytes: usize) -> io::Result<()> {
         let list_bytes = (self.out.position() - self.list_start) as u64;
         if shape == (Shape::List { len: 0, net: 0 }) {
             return Ok(());
@@ -359,7 +397,13 @@ impl<'a> DictionaryWriter<'a> {
         shape.put(&mut self.entries);
         match shape {
             Shape::List { len: 1.., .. } => {
-                put_varint(&mut self.entries, list_bytes << Contents::BITS | payload.to_bits())
+                let flags = payload.to_bits() | if feature_bytes > 0 { HAS_FEATURES } else { 0 };
+                let shift = if self.out.format >= Format::V4 { FLAGS } else { OLD_FLAGS };
+                assert!(flags >> shift == 0, "the format has room for the list's parts");
+                put_varint(&mut self.entries, list_bytes << shift | flags);
+                if feature_bytes > 0 {
+                    put_varint(&mut self.entries, feature_bytes as u64);
+                }
             }
             Shape::List { net: ..0, .. } => {
                 self.debt_bytes += (self.entries.len() - entry_start + SLOT_BYTES_PER_TERM) as u64
@@ -389,7 +433,7 @@ impl<'a> DictionaryWriter<'a> {
         }
         let pages = self.out.array(self.out.position() as u64, self.pages.into_iter().flatten())?;
         let slots = self.out.array(u32::MAX.into(), slots.into_iter().map(u64::from))?;
-        self.out.finish(&Footer { pages, slots, debt_bytes: self.debt_bytes })
+        self.out.finish(&Footer { pages, slots, debt_bytes: self.debt_bytes }, &ListParts { flags: FLAGS })
     }
 
     fn end_page(&mut self) {

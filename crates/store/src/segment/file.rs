@@ -2,17 +2,20 @@
 //!
 //! ```text
 //! file     = line* checksum:u64
-//! contents = "EPSG" version:u32 body footer zero* footer-position:u64
+//! contents = "EPSG" version:u32 body footer supplement? zero* footer-position:u64
 //! ```
 //!
 //! The contents are cut into [`lines`](super::lines), and the zeros fill the last. The footer is a structure in
-//! `postcard`'s encoding, which says where things are in the body. The checksum is the XXH3 of all that precedes it.
+//! `postcard`'s encoding, which says where things are in the body. From format 4 on, another follows it. The checksum is the
+//! XXH3 of all that precedes it.
 
 use super::lines::{CONTENT_BYTES, LINE_BYTES, Lines, Seed, Window};
 use crate::codec::{damaged, fixed_at, put_fixed, u64_at, width_of};
 use crate::damage::Damage;
 use crate::maintain::Breaks;
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
+use epochal_model::EpochHead;
 use epochal_platform::{Dir, FileWriter};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, Write};
@@ -20,10 +23,28 @@ use std::ops::Range;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const MAGIC: &[u8; 4] = b"EPSG";
+/// The oldest that is read.
 const VERSION: u32 = 3;
 const HEADER: usize = 8;
 const TRAILER: usize = 16;
 const BUFFER: usize = 256 << 10;
+
+/// The layout of a segment's files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u32)]
+pub enum Format {
+    #[default]
+    V3 = VERSION,
+    /// Adds covering lists, and the bounds of superblocks. It can hold all that the other can, so the two can be merged.
+    V4,
+}
+
+impl Format {
+    /// For what is flushed once this epoch has been applied. Peers copy segments, so all must be able to read it.
+    pub fn after(head: &EpochHead) -> Format {
+        if head.cluster_version.0 >= ClusterVersion::V8 { Format::V4 } else { Format::V3 }
+    }
+}
 
 /// What a file must be in order to be opened.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,14 +55,20 @@ pub enum Soundness {
     InPart,
 }
 
-pub struct Opened<Footer> {
+pub struct Opened<Footer, Supplement> {
     pub file: Lines,
+    pub format: Format,
     pub footer: Footer,
+    pub supplement: Option<Supplement>,
     pub checksum: u64,
 }
 
 /// Maps a file, checks it and reads its footer.
-pub fn open<Footer: DeserializeOwned>(dir: &Dir, name: &str, soundness: Soundness) -> io::Result<Opened<Footer>> {
+pub fn open<Footer: DeserializeOwned, Supplement: DeserializeOwned>(
+    dir: &Dir,
+    name: &str,
+    soundness: Soundness,
+) -> io::Result<Opened<Footer, Supplement>> {
     let bytes = dir.map_resident(name)?;
     let checksum = match bytes.last_chunk() {
         Some(checksum) if soundness == Soundness::InPart && bytes.len() > LINE_BYTES => {
@@ -54,18 +81,23 @@ pub fn open<Footer: DeserializeOwned>(dir: &Dir, name: &str, soundness: Soundnes
         return Err(damaged(format!("{name} is not a segment's file")));
     }
     let version = fixed_at(&bytes, MAGIC.len(), 4);
-    if version != VERSION.into() {
-        let cause = format!("{name} has format version {version}; this build reads version {VERSION}");
+    let Some(format) = [Format::V3, Format::V4].into_iter().find(|&format| format as u64 == version) else {
+        let newest = Format::V4 as u32;
+        let cause = format!("{name} has format version {version}; this build reads versions {VERSION} to {newest}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
-    }
+    };
     if bytes.len() < LINE_BYTES {
         return Err(damaged(format!("{name} is cut short")));
     }
     let file = Lines::new(name, bytes);
     let end = file.len() - size_of::<u64>();
     let start = file.number(end, size_of::<u64>()) as usize;
-    let footer = file.read(start.min(end)..end, |footer| postcard::from_bytes(footer).ok());
-    Ok(Opened { file, checksum, footer: footer.ok_or_else(|| damaged(format!("{name} has a malformed footer")))? })
+    let footer = file.read(start.min(end)..end, |bytes| match format {
+        Format::V3 => postcard::from_bytes(bytes).map(|footer| (footer, None)),
+        Format::V4 => postcard::from_bytes(bytes).map(|(footer, supplement)| (footer, Some(supplement))),
+    });
+    let (footer, supplement) = footer.map_err(|_| damaged(format!("{name} has a malformed footer")))?;
+    Ok(Opened { file, format, footer, supplement, checksum })
 }
 
 /// Checks every byte of one of an [`Export`](crate::Export)'s files, as it is on the disk.
@@ -141,6 +173,7 @@ impl Array {
 pub struct Output<'a> {
     /// Append here, and call `drain` now and then.
     pub buffer: Vec<u8>,
+    pub format: Format,
     file: FileWriter,
     /// The contents that have left the buffer, which are whole lines.
     drained: usize,
@@ -151,10 +184,11 @@ pub struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    pub fn create(dir: &Dir, name: &str, breaks: &'a Breaks<'a>) -> io::Result<Output<'a>> {
-        let buffer = [*MAGIC, VERSION.to_le_bytes()].concat();
+    pub fn create(dir: &Dir, name: &str, format: Format, breaks: &'a Breaks<'a>) -> io::Result<Output<'a>> {
+        let buffer = [*MAGIC, (format as u32).to_le_bytes()].concat();
         Ok(Output {
             buffer,
+            format,
             file: dir.create(name)?,
             drained: 0,
             seed: Seed::of(name),
@@ -195,9 +229,12 @@ impl<'a> Output<'a> {
     }
 
     /// Completes the file and syncs it.
-    pub fn finish(mut self, footer: &impl Serialize) -> io::Result<()> {
+    pub fn finish(mut self, footer: &impl Serialize, supplement: &impl Serialize) -> io::Result<()> {
         let position = self.position() as u64;
         self.buffer.extend(postcard::to_stdvec(footer).map_err(io::Error::other)?);
+        if self.format >= Format::V4 {
+            self.buffer.extend(postcard::to_stdvec(supplement).map_err(io::Error::other)?);
+        }
         self.pad_to(CONTENT_BYTES, size_of_val(&position));
         self.buffer.extend(position.to_le_bytes());
         self.write_buffer()?;

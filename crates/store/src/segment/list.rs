@@ -4,19 +4,23 @@
 //! have an item for each block, so that a search can judge a block without reading it:
 //!
 //! ```text
-//! list   = payload? (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* extremes? map? block*
+//! list   = payload? (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* summary? extremes? map? block* features?
 //! bounds = (lowest highest (some row has none:u8)?)*          for each bounded column, as distances from its minimum
+//! summary = (highest frequency:u8)* bounds*                   the same for each superblock, from format 4 on
 //! ```
 //!
-//! A very common term also has a [`map`]. One without codes has [`extremes`]. A list of any length may have a [`payload`](super::payload).
+//! A very common term also has a [`map`]. One without codes has [`extremes`]. A list of any length may have a [`payload`](super::payload)
+//! and [`features`](super::features).
 
 use super::block::{Block, Decoded, Finder, OVERREAD};
 use super::dictionary::Entry;
 use super::extremes::{self, Extremes};
+use super::features::Features;
+use super::file::Format;
 use super::lines::{Lines, Window};
 use super::map;
 use super::payload::{Contents, Payload};
-use super::rows::{Cells, Layout, Rows};
+use super::rows::{Cells, Rows};
 use crate::codec::{Shape, fixed_at, gallop};
 use crate::column::{Bounds, ColumnKey};
 use crate::{BLOCK, Mask, RowId, SUPERBLOCK};
@@ -32,8 +36,9 @@ const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
 pub const SKIP_BYTES: usize = 9;
 
-fn bounds_bytes(layout: &Layout) -> usize {
-    2 * layout.value_width() + usize::from(layout.bounds.missing)
+/// Whether a list of so many postings has a summary.
+pub fn has_summary(len: usize, rows: &Rows) -> bool {
+    len > SUPERBLOCK * BLOCK && rows.format >= Format::V4
 }
 
 #[derive(Clone, Copy)]
@@ -43,9 +48,10 @@ pub struct List<'a> {
     file: &'a Lines,
     payload: Contents,
     payload_start: usize,
-    /// Where what follows the payload starts.
+    /// Where what follows the payload starts, and where the blocks end.
     start: usize,
     end: usize,
+    feature_bytes: usize,
     /// The only posting, if the dictionary has it.
     inline: Option<u32>,
 }
@@ -56,14 +62,15 @@ impl<'a> List<'a> {
     pub(super) fn new(
         rows: &'a Rows,
         file: &'a Lines,
-        Entry { shape, start, end, payload }: Entry,
+        Entry { shape, start, end, payload, feature_bytes }: Entry,
     ) -> Option<List<'a>> {
         let (len, inline) = match shape {
             Shape::One { posting, .. } => (1, Some(posting)),
             Shape::List { len: 0, .. } => return None,
             Shape::List { len, .. } => (len as usize, None),
         };
-        let list = List { rows, len, file, payload, payload_start: start, start, end, inline };
+        let end = end - feature_bytes;
+        let list = List { rows, len, file, payload, payload_start: start, start, end, feature_bytes, inline };
         Some(List { start: start + list.payload().bytes(), ..list })
     }
 
@@ -71,6 +78,12 @@ impl<'a> List<'a> {
     pub fn payload(&self) -> Payload<'a> {
         let List { payload: contents, rows, file, payload_start: start, len: postings, .. } = *self;
         Payload { contents, rows, file, start, postings }
+    }
+
+    #[inline]
+    pub fn features(&self) -> Option<Features<'a>> {
+        let List { file, end: start, feature_bytes, len: postings, .. } = *self;
+        (feature_bytes > 0).then_some(Features { file, start, end: start + feature_bytes, postings })
     }
 
     #[inline]
@@ -127,15 +140,35 @@ impl<'a> List<'a> {
         }
     }
 
+    /// Visits some superblocks with a frequency that none in them is above, if the list has a summary.
+    pub fn summarized_frequencies(&self, superblocks: Range<usize>, mut each: impl FnMut(usize, u32)) -> Option<()> {
+        let start = self.summary_start()?;
+        self.file.prefetch_range(start + superblocks.start..start + superblocks.end);
+        let mut window = self.file.window();
+        for superblock in superblocks {
+            let highest = window.number(start + superblock, 1) as u8;
+            each(superblock, if highest == u8::MAX { u32::MAX } else { highest.into() });
+        }
+        Some(())
+    }
+
     /// The bounds of each block in a column, if they are stored.
     pub fn bounds(&self, key: ColumnKey) -> Option<ListBounds<'a>> {
-        let mut before = SKIP_BYTES;
-        for Cells { layout, .. } in self.rows.bounded_columns().filter(|_| self.len > BLOCK) {
+        (self.len > BLOCK).then(|| self.bounds_among(key, self.start + SKIP_BYTES * self.blocks(), self.blocks()))?
+    }
+
+    /// Likewise those of each superblock.
+    pub fn summarized_bounds(&self, key: ColumnKey) -> Option<ListBounds<'a>> {
+        self.bounds_among(key, self.summary_start()? + self.superblocks(), self.superblocks())
+    }
+
+    /// Finds a column's bounds, where each bounded column in turn has so many.
+    fn bounds_among(&self, key: ColumnKey, mut start: usize, len: usize) -> Option<ListBounds<'a>> {
+        for Cells { layout, .. } in self.rows.bounded_columns() {
             if layout.key == key {
-                let start = self.start + before * self.blocks();
                 return Some(ListBounds { file: self.file, start, width: layout.value_width(), column: layout.bounds });
             }
-            before += bounds_bytes(layout);
+            start += len * layout.bounds_bytes();
         }
         None
     }
@@ -197,17 +230,19 @@ impl<'a> List<'a> {
     }
 
     /// Its bytes, by what they are for.
-    pub fn footprint(&self) -> [(&'static str, usize); 5] {
+    pub fn footprint(&self) -> impl Iterator<Item = (&'static str, usize)> {
         let blocks_start = self.block_range(0).start;
         let map_start = self.map().unwrap_or(blocks_start);
         let extremes_start = if self.len > BLOCK { self.extremes_start() } else { self.start };
         [
-            ("payloads", self.start - self.payload_start),
             ("skips and bounds", extremes_start - self.start),
             ("extremes", map_start - extremes_start),
             ("maps", blocks_start - map_start),
             ("postings", self.end - blocks_start),
+            ("features", self.feature_bytes),
         ]
+        .into_iter()
+        .chain(self.payload().footprint())
     }
 
     fn columns_with_extremes(&self) -> impl Iterator<Item = (Cells<'a>, usize)> {
@@ -215,9 +250,21 @@ impl<'a> List<'a> {
         extremes::columns(self.rows).take_while(move |_| has_extremes)
     }
 
+    fn superblocks(&self) -> usize {
+        self.blocks().div_ceil(SUPERBLOCK)
+    }
+
+    fn summary_start(&self) -> Option<usize> {
+        has_summary(self.len, self.rows).then(|| self.bounds_end())
+    }
+
+    fn bounds_end(&self) -> usize {
+        self.start + (SKIP_BYTES + self.rows.bounds_bytes) * self.blocks()
+    }
+
     fn extremes_start(&self) -> usize {
-        let bounds = self.rows.bounded_columns().map(|cells| bounds_bytes(cells.layout));
-        self.start + (SKIP_BYTES + bounds.sum::<usize>()) * self.blocks()
+        let summarized = if has_summary(self.len, self.rows) { self.superblocks() } else { 0 };
+        self.bounds_end() + (1 + self.rows.bounds_bytes) * summarized
     }
 
     /// Where its map is, if it has one.
@@ -358,7 +405,7 @@ impl<'a> List<'a> {
     }
 }
 
-/// One column's bounds in each block of a list.
+/// One column's bounds in each block of a list, or in each superblock.
 #[derive(Clone, Copy)]
 pub struct ListBounds<'a> {
     file: &'a Lines,
@@ -368,6 +415,12 @@ pub struct ListBounds<'a> {
 }
 
 impl ListBounds<'_> {
+    #[inline]
+    pub fn prefetch(&self, blocks: Range<usize>) {
+        let stride = 2 * self.width + usize::from(self.column.missing);
+        self.file.prefetch_range(self.start + blocks.start * stride..self.start + blocks.end * stride);
+    }
+
     #[inline]
     pub fn each(&self, blocks: Range<usize>, mut each: impl FnMut(usize, Bounds)) {
         let ListBounds { file, start, width, column } = *self;

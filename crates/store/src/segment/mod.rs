@@ -9,8 +9,10 @@ mod block;
 mod block_rows;
 mod build;
 mod codes;
+mod covered;
 mod dictionary;
 mod extremes;
+mod features;
 mod file;
 mod footprint;
 mod lines;
@@ -22,6 +24,7 @@ mod live_postings;
 mod map;
 mod outliers;
 mod payload;
+mod payload_writer;
 mod ranks;
 mod rewinds;
 mod rows;
@@ -30,9 +33,11 @@ mod rows_writer;
 pub use block::Decoded;
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
 pub use codes::{CodeRanges, Encoding};
+pub use covered::ListValues;
 pub use dictionary::{Cursor as DictionaryCursor, Entry as Located};
 pub use extremes::Extremes;
-pub use file::{Soundness, check_file, copy_stored};
+pub use features::{Feature, FeatureReader, Features};
+pub use file::{Format, Soundness, check_file, copy_stored};
 pub use footprint::Footprint;
 pub use lines::CONTENT_BYTES;
 pub use list::List;
@@ -53,6 +58,7 @@ use bytes::Bytes;
 use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq, Signature};
 use epochal_platform::Dir;
+use features::{CHUNK, Unpacked};
 use live_docs::LiveDocs;
 use live_postings::LivePostings;
 use rows::Rows;
@@ -223,6 +229,10 @@ impl Source for Segment {
         (self.rows.codebook().map(Arc::as_ref) == codebook).then_some(&self.rows)
     }
 
+    fn vocabulary_changes(&self) -> Vec<u8> {
+        self.rows.vocabulary_changes()
+    }
+
     fn source_terms(&self) -> impl SourceTerms {
         SegmentTerms {
             segment: self,
@@ -230,6 +240,7 @@ impl Source for Segment {
             decoded: [0; _],
             frequencies: Vec::new(),
             signatures: Vec::new(),
+            features: Unpacked::default(),
         }
     }
 }
@@ -242,6 +253,8 @@ struct SegmentTerms<'a> {
     frequencies: Vec<u32>,
     /// Those of its superblock.
     signatures: Vec<u64>,
+    /// Those of its chunk.
+    features: Unpacked,
 }
 
 impl SourceTerms for SegmentTerms<'_> {
@@ -260,7 +273,13 @@ impl SourceTerms for SegmentTerms<'_> {
     fn offer(&mut self, base: Seq, out: &mut ListWriter<'_>) -> io::Result<()> {
         let Some(list) = self.segment.list_at(self.cursor.entry) else { return Ok(()) };
         let rows = &self.segment.rows;
+        let mut has_features = false;
         for block in 0..list.blocks() {
+            let in_chunk = block % (CHUNK / BLOCK);
+            if in_chunk == 0 {
+                let chunk = list.features().and_then(|features| features.chunk(block * BLOCK / CHUNK));
+                has_features = chunk.inspect(|chunk| chunk.unpack(&mut self.features)).is_some();
+            }
             if block % SUPERBLOCK == 0 {
                 self.signatures.clear();
                 list.payload().append_signatures(block / SUPERBLOCK, &mut self.signatures);
@@ -269,11 +288,19 @@ impl SourceTerms for SegmentTerms<'_> {
             self.frequencies.clear();
             list.decode_with(block, &mut self.decoded, |_, packed| packed.append_frequencies(&mut self.frequencies));
             let postings = self.decoded.iter().zip(&self.frequencies).enumerate();
-            out.offer(postings.map(|(place, (&offset, &frequency))| Posting {
+            let postings = postings.map(|(place, (&offset, &frequency))| Posting {
                 seq: if rows.is_vast() { rows.seq(offset) } else { base + Seq::from(offset) },
                 frequency,
                 signature: signatures.get(place).copied().unwrap_or(Signature::FULL.0),
-            }))?;
+            });
+            if !has_features {
+                out.offer(postings)?;
+                continue;
+            }
+            out.offer_carried(postings, self.features.unknown[in_chunk])?;
+            if in_chunk + 1 == self.features.unknown.len() {
+                out.carry(&self.features);
+            }
         }
         Ok(())
     }

@@ -4,51 +4,45 @@
 //! only the lists that are likely to drive a search have one, and only long ones have all of it:
 //!
 //! ```text
-//! short payload = signature:u64*
+//! short payload = (signature:u64*)? record*
 //! long payload  = superblock*
-//! superblock    = (signature plane)*64? (mark plane)* codes*
+//! superblock    = (signature plane)*64? (mark plane)* codes* record*
 //! plane         = (one bit of each of a block's postings:u128)*
 //! codes         = (one column's code for each posting, padded to whole blocks)
 //! ```
 //!
-//! Planes are bit slices: to test three bits of 4,096 signatures is to read three planes of 512 bytes. Marks and
-//! [`codes`](super::codes) are copies of what the rows have. A signature is kept nowhere else.
+//! Planes are bit slices: to test three bits of 4,096 signatures is to read three planes of 512 bytes. Marks,
+//! [`codes`](super::codes) and a [covering](super::covered) list's records are copies of what the rows have. A signature is kept nowhere else.
 
-use super::block_rows::BlockRows;
-use super::codes::Coder;
 use super::lines::Lines;
-use super::rows::{Cells, Rows};
+use super::rows::Rows;
 use crate::column::ColumnKey;
-use crate::{BLOCK, Mask, RowId, SUPERBLOCK};
-use epochal_model::{ColumnId, Signature, Term};
+use crate::{BLOCK, Mask, SUPERBLOCK};
 use std::ops::Range;
 
 pub const SIGNATURE_PLANES: usize = u64::BITS as usize;
 /// As many as there are marks. A segment has planes only up to the highest that is in use.
 const MAX_MARK_PLANES: usize = 32;
-/// A shorter list has its rows read in little more time than its planes would take to find.
-pub const MIN_LONG_POSTINGS: usize = 1024;
-/// A term that is in fewer than one of so many rows has so few postings, even in a table of hundreds of millions, that a
-/// search can afford to send them all. It gets no signatures, and if it has one posting, that stays in the dictionary.
-const MAX_ROWS_PER_SIGNATURE: usize = 1 << 18;
 
 /// What one list's payload has.
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
 pub struct Contents {
     pub has_signatures: bool,
     pub is_long: bool,
+    /// Whether it has records. Not before format 4.
+    pub has_values: bool,
 }
 
 impl Contents {
-    pub const BITS: u32 = 2;
+    pub const BITS: u32 = 3;
 
     pub fn to_bits(self) -> u64 {
-        u64::from(self.has_signatures) | u64::from(self.is_long) << 1
+        u64::from(self.has_signatures) | u64::from(self.is_long) << 1 | u64::from(self.has_values) << 2
     }
 
     #[inline]
     pub fn from_bits(bits: u64) -> Contents {
-        Contents { has_signatures: bits & 1 != 0, is_long: bits & 2 != 0 }
+        Contents { has_signatures: bits & 1 != 0, is_long: bits & 2 != 0, has_values: bits & 4 != 0 }
     }
 }
 
@@ -78,14 +72,35 @@ impl Slice {
     }
 }
 
+/// Where the same item is for each posting of the list.
+#[derive(Clone, Copy)]
+pub struct Stride {
+    start: usize,
+    bytes_per_block: usize,
+    blocks: usize,
+    /// As in a [`Slice`].
+    before: usize,
+    pub width: usize,
+}
+
+impl Stride {
+    #[inline]
+    pub fn position(&self, place: u32) -> usize {
+        let first_block = place as usize / BLOCK / SUPERBLOCK * SUPERBLOCK;
+        let blocks = SUPERBLOCK.min(self.blocks - first_block);
+        let slice_start = self.start + first_block * self.bytes_per_block + blocks * self.before;
+        slice_start + (place as usize - first_block * BLOCK) * self.width
+    }
+}
+
 impl Payload<'_> {
     #[inline]
     pub fn bytes(&self) -> usize {
-        match self.contents {
-            Contents { is_long: true, .. } => self.postings.div_ceil(BLOCK) * self.bytes_per_block(),
-            Contents { has_signatures: true, .. } => self.postings * size_of::<u64>(),
-            _ => 0,
+        if !self.contents.is_long {
+            return self.short_signature_bytes() + self.postings * self.record_bytes();
         }
+        let blocks = self.postings.div_ceil(BLOCK);
+        blocks * self.bytes_per_block() - (blocks * BLOCK - self.postings) * self.record_bytes()
     }
 
     /// Appends the signatures of a superblock's postings, if the list has any. A long payload's are padded to whole blocks.
@@ -94,7 +109,7 @@ impl Payload<'_> {
             return;
         }
         if !self.contents.is_long {
-            return self.file.read(self.start..self.start + self.bytes(), |bytes| {
+            return self.file.read(self.start..self.start + self.short_signature_bytes(), |bytes| {
                 out.extend(bytes.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes)));
             });
         }
@@ -122,14 +137,46 @@ impl Payload<'_> {
     }
 
     pub fn codes(&self, superblock: usize, key: ColumnKey) -> Option<Slice> {
-        let mut before = (self.signature_planes() + mark_planes(self.rows)) * size_of::<Mask>();
+        self.code_stride(key).map(|Stride { before, width, .. }| self.slice(superblock, before, BLOCK * width))
+    }
+
+    /// Where a column's codes are, if it has any.
+    #[inline]
+    pub fn code_stride(&self, key: ColumnKey) -> Option<Stride> {
+        let mut before = self.plane_bytes();
         for (cells, encoding) in self.rows.coded_columns().filter(|_| self.contents.is_long) {
             if cells.layout.key == key {
-                return Some(self.slice(superblock, before, BLOCK * encoding.width()));
+                return Some(self.stride(before, encoding.width()));
             }
             before += BLOCK * encoding.width();
         }
         None
+    }
+
+    /// Where the records are, if the list is covering.
+    #[inline]
+    pub fn record_stride(&self) -> Option<Stride> {
+        let width = self.record_bytes();
+        match self.contents {
+            Contents { has_values: false, .. } => None,
+            Contents { is_long: true, .. } => Some(self.stride(self.bytes_per_block() - BLOCK * width, width)),
+            _ => Some(Stride { start: self.start + self.short_signature_bytes(), ..self.stride(0, width) }),
+        }
+    }
+
+    /// Its bytes, by what they are for.
+    pub fn footprint(&self) -> [(&'static str, usize); 4] {
+        let padded = if self.contents.is_long { self.postings.next_multiple_of(BLOCK) } else { 0 };
+        let marks = padded * mark_planes(self.rows) / 8;
+        let codes = padded * self.rows.code_bytes;
+        let values = self.postings * self.record_bytes();
+        [("signatures", self.bytes() - marks - codes - values), ("marks", marks), ("codes", codes), ("values", values)]
+    }
+
+    #[inline]
+    fn stride(&self, before: usize, width: usize) -> Stride {
+        let blocks = self.postings.div_ceil(BLOCK);
+        Stride { start: self.start, bytes_per_block: self.bytes_per_block(), blocks, before, width }
     }
 
     /// The item that comes after so many bytes for each block.
@@ -158,144 +205,34 @@ impl Payload<'_> {
     }
 
     #[inline]
+    fn short_signature_bytes(&self) -> usize {
+        self.postings * self.signature_planes() / 8
+    }
+
+    /// For each block.
+    #[inline]
+    fn plane_bytes(&self) -> usize {
+        (self.signature_planes() + mark_planes(self.rows)) * size_of::<Mask>()
+    }
+
+    #[inline]
+    fn record_bytes(&self) -> usize {
+        if self.contents.has_values { self.rows.covered.record(self.contents.is_long).bytes } else { 0 }
+    }
+
+    #[inline]
     fn bytes_per_block(&self) -> usize {
-        (self.signature_planes() + mark_planes(self.rows)) * size_of::<Mask>() + BLOCK * self.rows.code_bytes
+        self.plane_bytes() + BLOCK * (self.rows.code_bytes + self.record_bytes())
     }
 }
 
 #[inline]
-fn mark_planes(rows: &Rows) -> usize {
+pub fn mark_planes(rows: &Rows) -> usize {
     rows.mark_bits.min(MAX_MARK_PLANES)
 }
 
-/// Encodes payloads, one after another. It holds one superblock at a time, since a payload may be hundreds of megabytes.
-pub struct PayloadWriter<'a> {
-    rows: &'a Rows,
-    min_long_postings: usize,
-    /// Whether the list is to have a long payload even without signatures.
-    drives_often: bool,
-    /// Settled by the list's first superblock.
-    contents: Option<Contents>,
-    signatures: Vec<u64>,
-    postings: Vec<RowId>,
-    block_rows: BlockRows<'a>,
-    /// Each coded column, with a buffer for its codes.
-    coded: Vec<(Cells<'a>, Coder, Vec<u8>)>,
-}
-
-impl<'a> PayloadWriter<'a> {
-    pub fn new(rows: &'a Rows, min_long_postings: usize) -> PayloadWriter<'a> {
-        assert!(min_long_postings <= SUPERBLOCK * BLOCK, "the first superblock must tell whether a list is long");
-        PayloadWriter {
-            rows,
-            min_long_postings,
-            drives_often: false,
-            contents: None,
-            signatures: Vec::new(),
-            postings: Vec::new(),
-            block_rows: BlockRows::new(rows),
-            coded: rows.coded_columns().map(|(cells, it)| (cells, Coder::new(cells.layout, it), Vec::new())).collect(),
-        }
-    }
-
-    /// Takes a block's postings, and appends a superblock to `out` if they complete one.
-    #[inline]
-    pub fn add(&mut self, term: &[u8], rows: &[RowId], signatures: &[u64], out: &mut Vec<u8>) {
-        if self.contents == Some(Contents::default()) {
-            return;
-        }
-        if self.contents.is_none() && self.postings.len() + rows.len() >= self.min_long_postings {
-            self.drives_often = self.is_of_a_facet_or_no_field(term);
-        }
-        self.postings.extend_from_slice(rows);
-        self.signatures.extend_from_slice(signatures);
-        if self.postings.len() == SUPERBLOCK * BLOCK {
-            self.write(out);
-        }
-    }
-
-    /// Whether the list is known by now to have a long payload.
-    pub fn is_long(&self) -> bool {
-        self.contents.is_some_and(|contents| contents.is_long)
-    }
-
-    /// Appends what is left of the payload, and starts the next.
-    #[inline]
-    pub fn finish(&mut self, out: &mut Vec<u8>) -> Contents {
-        if !self.postings.is_empty() {
-            self.write(out);
-        }
-        self.drives_often = false;
-        self.contents.take().unwrap_or_default()
-    }
-
-    /// A listing has one category, and is once among all documents. It has dozens of tags, whose lists do without.
-    fn is_of_a_facet_or_no_field(&self, term: &[u8]) -> bool {
-        Term::field_of(term).is_none_or(|field| {
-            self.rows.coded_columns().any(|(cells, _)| cells.layout.key == ColumnKey::Keywords(field.column()))
-        })
-    }
-
-    fn write(&mut self, out: &mut Vec<u8>) {
-        let contents = *self.contents.get_or_insert_with(|| {
-            let useful = self.signatures.iter().filter(|&&signature| signature != Signature::FULL.0).count();
-            let is_rare =
-                self.postings.len() < self.min_long_postings.min(self.rows.len() as usize / MAX_ROWS_PER_SIGNATURE);
-            let has_signatures = !is_rare && 2 * useful >= self.signatures.len();
-            let is_long = self.postings.len() >= self.min_long_postings && (has_signatures || self.drives_often);
-            Contents { has_signatures, is_long }
-        });
-        match contents {
-            Contents { is_long: true, has_signatures } => self.write_superblock(has_signatures, out),
-            Contents { has_signatures: true, .. } => out.extend(self.signatures.iter().flat_map(|it| it.to_le_bytes())),
-            _ => {}
-        }
-        self.postings.clear();
-        self.signatures.clear();
-    }
-
-    fn write_superblock(&mut self, has_signatures: bool, out: &mut Vec<u8>) {
-        let padded = self.postings.len().next_multiple_of(BLOCK);
-        if has_signatures {
-            self.signatures.resize(padded, 0);
-            put_planes(&self.signatures, SIGNATURE_PLANES, out);
-        }
-
-        let mark_cells = self.rows.column(ColumnKey::Numbers(ColumnId::MARKS)).filter(|_| mark_planes(self.rows) > 0);
-        let mut marks = Vec::with_capacity(padded);
-        for rows in self.postings.chunks(BLOCK) {
-            self.block_rows.seek(rows);
-            if let Some(cells) = mark_cells {
-                let fields = self.block_rows.fields(&cells);
-                marks.extend(fields.iter().map(|&field| cells.layout.value(field).unwrap_or(0) as u64));
-            }
-            for (cells, coder, codes) in &mut self.coded {
-                coder.put(cells.layout, self.block_rows.fields(cells), codes);
-            }
-        }
-
-        marks.resize(padded, 0);
-        put_planes(&marks, mark_planes(self.rows), out);
-        for (_, _, codes) in &mut self.coded {
-            codes.resize(codes.len() / self.postings.len() * padded, 0);
-            out.append(codes);
-        }
-    }
-}
-
-/// Appends the planes of the lowest so many bits of whole blocks of words.
-fn put_planes(words: &[u64], planes: usize, out: &mut Vec<u8>) {
-    if planes == 0 {
-        return;
-    }
-    let halves: Vec<[u64; 64]> = words.as_chunks().0.iter().map(|&half| transposed(half)).collect();
-    for plane in 0..planes {
-        out.extend(halves.iter().flat_map(|half| half[plane].to_le_bytes()));
-    }
-}
-
 /// Mirrors a square of bits, by swapping its off-diagonal quarters at each scale.
-fn transposed(mut square: [u64; 64]) -> [u64; 64] {
+pub fn transposed(mut square: [u64; 64]) -> [u64; 64] {
     let mut low = u64::MAX >> 32;
     for size in [32, 16, 8, 4, 2, 1] {
         for rows in square.chunks_exact_mut(2 * size) {

@@ -8,8 +8,7 @@
 //! ```
 
 use super::dictionary::{Dictionary, DictionaryWriter};
-use super::file::Output;
-use super::file::Soundness;
+use super::file::{Format, Output, Soundness};
 use crate::Key;
 use crate::codec::{Reader, Shape, put_signed, put_varint};
 use crate::maintain::Breaks;
@@ -36,7 +35,7 @@ impl Rewinds {
         steps: impl Fn(T, &mut Vec<(usize, i64)>),
         breaks: &Breaks,
     ) -> io::Result<Rewinds> {
-        let mut out = DictionaryWriter::new(Output::create(dir, &Rewinds::file_name(segment), breaks)?);
+        let mut out = DictionaryWriter::new(Output::create(dir, &Rewinds::file_name(segment), Format::V3, breaks)?);
         let mut found = Vec::new();
         for (text, term) in terms {
             steps(term, &mut found);
@@ -45,7 +44,7 @@ impl Rewinds {
                 put_varint(&mut out.out.buffer, pins as u64);
                 put_signed(&mut out.out.buffer, difference);
             }
-            out.add(text, Shape::List { len, net: 0 }, Default::default())?;
+            out.add(text, Shape::List { len, net: 0 }, Default::default(), 0)?;
         }
         out.finish()?;
         Rewinds::open(dir, segment)

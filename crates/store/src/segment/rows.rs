@@ -1,7 +1,7 @@
 //! A segment's rows.
 //!
 //! ```text
-//! body = blob* ranks (keyword* keyword-positions | list-values)* record* outliers*
+//! body = blob* ranks (keyword* keyword-positions | list-values)* record* outliers* vocabulary
 //! ```
 //!
 //! A search reads several columns of rows that are far apart, so a row's columns lie side by side in a fixed-size
@@ -15,7 +15,8 @@
 
 use super::blobs::{self, Codebook};
 use super::codes::Encoding;
-use super::file::{self, Array, Opened, Soundness};
+use super::covered::Covered;
+use super::file::{self, Array, Format, Opened, Soundness};
 use super::lines::{Lines, Window};
 use super::outliers::Outliers;
 use super::rows_writer::RECORDS_AT_ONCE;
@@ -45,6 +46,15 @@ pub struct Footer {
     pub blobs_start: usize,
     /// Without one, blobs are stored as they are.
     pub codebook: Option<Arc<Codebook>>,
+}
+
+/// What format 4 adds to that.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Covering {
+    /// Those whose exact values are in the covering lists.
+    pub columns: Vec<ColumnKey>,
+    /// Where it is said what the numbers in their features stand for.
+    pub vocabulary: Range<usize>,
 }
 
 /// Some of the bits of each record. They lie within eight bytes, so that one load gets them.
@@ -127,16 +137,25 @@ impl Layout {
     pub fn value_width(&self) -> usize {
         width_of(self.bounds.max.abs_diff(self.bounds.min))
     }
+
+    /// The bytes that a list takes for the bounds of one block.
+    pub fn bounds_bytes(&self) -> usize {
+        2 * self.value_width() + usize::from(self.bounds.missing)
+    }
 }
 
 pub struct Rows {
     pub file: Lines,
     pub checksum: u64,
+    pub format: Format,
     footer: Footer,
+    pub covered: Covered,
+    vocabulary: Range<usize>,
     /// Those of the columns, apart from the layouts so that finding one touches a single line of the cache.
     keys: Box<[ColumnKey]>,
-    /// The places of the columns that are `bounded`.
+    /// The places of the columns that are `bounded`, and the bytes of all their bounds.
     bounded: Vec<usize>,
+    pub bounds_bytes: usize,
     /// Likewise of those that have an `encoding`, and the bytes of all their codes.
     coded: Vec<usize>,
     pub code_bytes: usize,
@@ -146,15 +165,32 @@ pub struct Rows {
 
 impl Rows {
     pub fn open(dir: &Dir, name: &str, soundness: Soundness) -> io::Result<Rows> {
-        let Opened { file, footer, checksum } = file::open::<Footer>(dir, name, soundness)?;
+        let Opened { file, format, footer, supplement, checksum } =
+            file::open::<Footer, Covering>(dir, name, soundness)?;
+        let Covering { columns, vocabulary } = supplement.unwrap_or_default();
+        let covered = Covered::new(footer.columns.iter().filter(|layout| columns.contains(&layout.key)));
         let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
+        let bounds_bytes = footer.columns.iter().filter(|layout| layout.bounded).map(Layout::bounds_bytes).sum();
         let coded = (0..footer.columns.len()).filter(|&place| footer.columns[place].encoding.is_some()).collect();
         let code_bytes = footer.columns.iter().flat_map(|layout| &layout.encoding).map(Encoding::width).sum();
         let marks =
             footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list().is_none());
         let mark_bits = marks.map_or(0, |marks| (i64::BITS - marks.bounds.max.leading_zeros()) as usize);
         let keys = footer.columns.iter().map(|layout| layout.key).collect();
-        Ok(Rows { file, checksum, footer, keys, bounded, coded, code_bytes, mark_bits })
+        Ok(Rows {
+            file,
+            checksum,
+            format,
+            footer,
+            covered,
+            vocabulary,
+            keys,
+            bounded,
+            bounds_bytes,
+            coded,
+            code_bytes,
+            mark_bits,
+        })
     }
 
     pub fn len(&self) -> u32 {
@@ -303,6 +339,11 @@ impl Rows {
         let keywords = self.footer.columns.iter().map(|layout| layout.keywords.len).max().unwrap_or(0);
         let run_of_rows = self.file.len() / (self.len() as usize).div_ceil(RECORDS_AT_ONCE as usize).max(1);
         BYTES_FOR_A_KEYWORD * keywords + run_of_rows
+    }
+
+    /// See [`Source::vocabulary_changes`](super::Source::vocabulary_changes).
+    pub fn vocabulary_changes(&self) -> Vec<u8> {
+        self.file.read(self.vocabulary.clone(), <[u8]>::to_vec)
     }
 
     pub fn has_blobs(&self) -> bool {

@@ -1,11 +1,12 @@
 //! Writes the file that [`rows`](super::rows) describes.
 
 use super::blobs::{BlobWriter, Codebook};
-use super::codes::Encoding;
-use super::file::{Array, Output};
+use super::codes::{Encoding, even_cuts};
+use super::covered;
+use super::file::{Array, Format, Output};
 use super::outliers::{OutliersWriter, Widths, choose_widths};
 use super::ranks::Ranks;
-use super::rows::{Field, Footer, Layout, Overflow};
+use super::rows::{Covering, Field, Footer, Layout, Overflow};
 use super::{Input, Source, SourceColumn};
 use crate::RowId;
 use crate::codec::put_fixed;
@@ -31,6 +32,7 @@ pub fn write<S: Source>(
     mut out: Output<'_>,
     inputs: &[Input<'_, S>],
     usual_codebook: Option<&Arc<Codebook>>,
+    vocabulary_changes: &[u8],
 ) -> io::Result<()> {
     let rows: u32 = inputs.iter().map(Input::kept_len).sum();
     let start = kept_seqs(inputs).next().unwrap_or(inputs[0].base);
@@ -69,7 +71,7 @@ pub fn write<S: Source>(
     };
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
     bounded.take(MAX_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
-    choose_encodings(&mut columns, &sampled);
+    choose_encodings(&mut columns, &sampled, out.format);
 
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
@@ -92,7 +94,12 @@ pub fn write<S: Source>(
         }
     }
 
-    out.finish(&Footer {
+    let covering = Covering {
+        columns: covered::choose(columns.iter().map(|column| &column.layout)),
+        vocabulary: out.position()..out.position() + vocabulary_changes.len(),
+    };
+    out.buffer.extend_from_slice(vocabulary_changes);
+    let footer = Footer {
         seqs: start..end,
         rows,
         ranks,
@@ -102,29 +109,31 @@ pub fn write<S: Source>(
         blob_field,
         blobs_start,
         codebook: blobs.codebook,
-    })
+    };
+    out.finish(&footer, &covering)
 }
 
 /// Gives the first few columns that searches could test by codes an encoding.
-fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &[Vec<RowId>]) {
+fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &[Vec<RowId>], format: Format) {
     let mut numbers_left = MAX_CODED_NUMBERS;
     let mut keywords_left = MAX_CODED_KEYWORDS;
     for column in columns.iter_mut().filter(|column| column.layout.list().is_none()) {
-        let Layout { key, bounds, bounded, .. } = column.layout;
+        let Layout { key, bounds, bounded, divisor, .. } = column.layout;
         let left = match key {
             ColumnKey::Numbers(_) if bounded => &mut numbers_left,
             ColumnKey::Keywords(_) => &mut keywords_left,
             _ => continue,
         };
         if *left > 0 {
-            column.layout.encoding = Encoding::choose(key, bounds, || column.sample(sampled));
+            let cuts = if format >= Format::V4 { even_cuts(bounds, divisor) } else { Vec::new() };
+            column.layout.encoding = Encoding::choose(key, bounds, &cuts, || column.sample(sampled));
             *left -= usize::from(column.layout.encoding.is_some());
         }
     }
 }
 
 /// Records at the end of a buffer, whose fields are zero until they are set.
-struct Records<'a> {
+pub struct Records<'a> {
     buffer: &'a mut Vec<u8>,
     start: usize,
     record_bytes: usize,
@@ -132,14 +141,14 @@ struct Records<'a> {
 
 impl<'a> Records<'a> {
     /// A field is set by way of a whole word, so the buffer has one more until the records are dropped.
-    fn append(buffer: &'a mut Vec<u8>, len: usize, record_bytes: usize) -> Records<'a> {
+    pub fn append(buffer: &'a mut Vec<u8>, len: usize, record_bytes: usize) -> Records<'a> {
         let start = buffer.len();
         buffer.resize(start + len * record_bytes + size_of::<u64>(), 0);
         Records { buffer, start, record_bytes }
     }
 
     #[inline]
-    fn set(&mut self, place: usize, field: Field, value: u64) {
+    pub fn set(&mut self, place: usize, field: Field, value: u64) {
         let at = self.start + place * self.record_bytes + field.at;
         let word = self.buffer[at..].first_chunk_mut().expect("there is a word to spare");
         *word = (u64::from_le_bytes(*word) | value << field.shift).to_le_bytes();

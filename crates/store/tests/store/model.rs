@@ -1,10 +1,11 @@
 //! The store's slow twin: a random history, and a comparison of every read with what the history says.
 
 use bytes::Bytes;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_store::{
-    BLOCK, Bounds, ChangeWriter, Interval, Key, Liveness, Mask, Masks, Numbers, Part, Postings, SUPERBLOCK, Snapshot,
-    Superblock,
+    BLOCK, Bounds, ChangeWriter, Followed, Frequency, Interval, Key, Liveness, Mask, Masks, Numbers, Part, Postings,
+    SUPERBLOCK, Snapshot, Superblock,
 };
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,8 @@ pub struct History {
     /// The most rows in one set of changes, and the widest usual gap between seqs.
     scale: (usize, u64),
     has_wide_rows: bool,
+    /// The first of the newest cluster version.
+    upgrade: Epoch,
     tables: BTreeMap<IndexId, Table>,
     pub indexes: Vec<IndexId>,
     pub pins: BTreeSet<Epoch>,
@@ -48,6 +51,7 @@ impl History {
             rng,
             scale,
             has_wide_rows: false,
+            upgrade: Epoch([0, 15, 60][seed as usize % 3]),
             tables: Default::default(),
             indexes: vec![IndexId(0), IndexId(1)],
             pins: Default::default(),
@@ -71,6 +75,7 @@ impl History {
         let time = LogTime(last.time.0 + self.rng.u64(..20));
         let horizon = last.horizon.max(Epoch(epoch.0.saturating_sub(self.rng.u64(..12))));
         let mut head = EpochHead { epoch, time, horizon, pinned: self.rng.u8(..10) == 0, ..Default::default() };
+        head.cluster_version = Since(if epoch < self.upgrade { ClusterVersion::V7 } else { ClusterVersion::NEWEST });
         head.unpinned = self.pins.iter().copied().filter(|_| self.rng.u8(..15) == 0).collect();
         self.pins.retain(|pin| !head.unpinned.contains(pin));
         self.pins.extend(head.pinned.then_some(epoch));
@@ -360,6 +365,19 @@ fn check_superblocks<'a>(
             assert_eq!(superblock.alive(wanted), wanted & masks(&|place| alive.contains_key(&seqs[place])));
             assert_eq!(liveness.alive(&mut superblock, wanted), superblock.alive(wanted));
             assert_eq!(superblock.repeating(wanted), wanted & masks(&|place| frequencies[place] > 1));
+            for times in [1, 2, 3, 5, 300] {
+                let expected = wanted & masks(&|place| frequencies[place] >= times);
+                assert_eq!(superblock.has(Followed::OWN, times, wanted).certain, expected);
+                assert!(expected.is_empty() || superblock.may_have(Followed::OWN, times));
+            }
+            let mut times = Vec::new();
+            superblock.append_times(Followed::OWN, &wanted, &mut times);
+            assert!(times.into_iter().eq(chosen.1.iter().copied().map(Frequency::exactly)));
+            let (mut backwards, mut their_seqs) = (Vec::new(), Vec::new());
+            superblock.append_places(&wanted, &mut backwards);
+            backwards.reverse();
+            postings.append_seqs(&backwards, &mut their_seqs);
+            assert!(their_seqs.iter().eq(chosen.0.iter().rev()));
 
             for column in 0..NUMBER_COLUMNS {
                 let Some(numbers) = part.numbers(ColumnId(column)) else { continue };
@@ -367,6 +385,17 @@ fn check_superblocks<'a>(
                 superblock.each_bounds(numbers, |block, bounds| {
                     assert!((block * BLOCK..seqs.len()).take(BLOCK).all(|place| covers(bounds, values(place))));
                 });
+                postings.each_superblock_bounds(numbers, number..number + 1, |_, bounds| {
+                    assert!((0..seqs.len()).all(|place| covers(bounds, values(place))));
+                });
+                if !numbers.is_multi_valued() {
+                    let (mut by_mask, mut by_place) = (Vec::new(), Vec::new());
+                    superblock.append_values(numbers, &wanted, &mut by_mask);
+                    part.append_values(&postings, numbers, &backwards, &mut by_place);
+                    let places = (0..seqs.len()).filter(|&place| is_wanted(place));
+                    assert_eq!(by_mask, Vec::from_iter(places.map(|place| values(place).first().copied())));
+                    assert!(by_place.iter().eq(by_mask.iter().rev()), "column {column}");
+                }
                 let some = values(seqs.len() / 2).first().copied().unwrap_or(-100);
                 for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
                     let passes = |place: usize| match &values(place)[..] {

@@ -1,0 +1,135 @@
+//! The exact values that a *covering* list has beside its postings, so that a search of it reads no row.
+//!
+//! Each posting has a *record* in the list's [payload](super::payload), with a [`Field`] for each covered column. In a short
+//! list, that holds what a row's field does. A long list has [codes](super::codes), which decide nearly all tests, so its
+//! record holds only the *remainder*: the value's distance from the lowest of its code, over the column's divisor.
+//! An exact code leaves none, and a column without codes leaves all.
+
+use super::codes::Encoding;
+use super::payload::{Payload, Stride};
+use super::rows::{Field, Layout, Overflow};
+use crate::column::ColumnKey;
+use crate::tuning::covering::MAX_REMAINDER_BITS;
+use epochal_model::ColumnId;
+
+/// How many postings ahead the cache misses of a value are started.
+const AHEAD: usize = 24;
+
+/// The columns that a segment's covering lists are to have: what every hit needs, and those with codes while they fit.
+pub fn choose<'a>(columns: impl Iterator<Item = &'a Layout>) -> Vec<ColumnKey> {
+    let mut bits_left = MAX_REMAINDER_BITS;
+    let mut is_chosen = |layout: &Layout| match layout.key {
+        _ if layout.list().is_some() => false,
+        ColumnKey::Numbers(ColumnId::SLOT | ColumnId::SEQ_NO | ColumnId::MARKS) => true,
+        _ if layout.encoding.is_none() => false,
+        _ => bits_left.checked_sub(remainder_bits(layout)).map(|left| bits_left = left).is_some(),
+    };
+    columns.filter(|layout| is_chosen(layout)).map(|layout| layout.key).collect()
+}
+
+/// What the records of a segment's covering lists hold.
+#[derive(Default)]
+pub struct Covered {
+    pub short: RecordLayout,
+    pub long: RecordLayout,
+}
+
+#[derive(Default)]
+pub struct RecordLayout {
+    pub fields: Vec<(ColumnKey, Field)>,
+    pub bytes: usize,
+}
+
+impl Covered {
+    pub fn new<'a>(columns: impl Iterator<Item = &'a Layout> + Clone) -> Covered {
+        // A long list has planes for those.
+        let unmarked = columns.clone().filter(|layout| layout.key != ColumnKey::Numbers(ColumnId::MARKS));
+        Covered { short: RecordLayout::new(columns, whole_bits), long: RecordLayout::new(unmarked, remainder_bits) }
+    }
+
+    #[inline]
+    pub fn record(&self, is_long: bool) -> &RecordLayout {
+        if is_long { &self.long } else { &self.short }
+    }
+}
+
+impl RecordLayout {
+    fn new<'a>(columns: impl Iterator<Item = &'a Layout>, bits: fn(&Layout) -> u32) -> RecordLayout {
+        let mut record_bits = 0;
+        let fields = columns.map(|layout| (layout.key, Field::append(&mut record_bits, bits(layout)))).collect();
+        RecordLayout { fields, bytes: record_bits.div_ceil(8) }
+    }
+}
+
+/// Whether a field of all ones only says that the row must be read. That suits the few versions that were reissued.
+fn leaves_outliers_in_rows(layout: &Layout) -> bool {
+    layout.key == ColumnKey::Numbers(ColumnId::SEQ_NO) && matches!(layout.overflow, Overflow::Outliers(_))
+}
+
+fn whole_bits(layout: &Layout) -> u32 {
+    bits_of(if leaves_outliers_in_rows(layout) { layout.field.mask } else { layout.field_from(layout.bounds.max) })
+}
+
+fn remainder_bits(layout: &Layout) -> u32 {
+    match &layout.encoding {
+        None => whole_bits(layout),
+        Some(encoding) => bits_of(encoding.widest(layout.bounds) / layout.divisor),
+    }
+}
+
+fn bits_of(highest: u64) -> u32 {
+    u64::BITS - highest.leading_zeros()
+}
+
+/// One column's exact values in one list.
+#[derive(Clone, Copy)]
+pub struct ListValues<'a> {
+    payload: Payload<'a>,
+    layout: &'a Layout,
+    codes: Option<Stride>,
+    /// Unless the codes say all, or all rows have the same value.
+    records: Option<(Stride, Field)>,
+}
+
+impl<'a> ListValues<'a> {
+    /// `None` unless the list covers the column.
+    pub fn new(payload: Payload<'a>, layout: &'a Layout) -> Option<ListValues<'a>> {
+        let codes = payload.code_stride(layout.key);
+        let is_constant = layout.list().is_none() && layout.field.width == 0;
+        if is_constant || codes.is_some() && matches!(layout.encoding, Some(Encoding::Exact { .. })) {
+            return Some(ListValues { payload, layout, codes, records: None });
+        }
+        let stride = payload.record_stride()?;
+        let fields = &payload.rows.covered.record(payload.contents.is_long).fields;
+        let &(_, field) = fields.iter().find(|(key, _)| *key == layout.key)?;
+        Some(ListValues { payload, layout, codes, records: (field.width > 0).then_some((stride, field)) })
+    }
+
+    /// Appends the values at some places in the list. Where only the row has one, `in_row` is told which of the places that is.
+    pub fn append(&self, places: &[u32], out: &mut Vec<Option<i64>>, mut in_row: impl FnMut(usize)) {
+        let ListValues { payload: Payload { file, .. }, layout, codes, records } = *self;
+        let prefetch = |&place: &u32| {
+            codes.inspect(|codes| file.prefetch(codes.position(place), 1));
+            records.inspect(|(records, field)| file.prefetch(records.position(place) + field.at, 1));
+        };
+        let mut ahead = places.iter();
+        ahead.by_ref().take(AHEAD).for_each(prefetch);
+        let outlier = records.filter(|_| leaves_outliers_in_rows(layout)).map(|(_, field)| field.mask);
+        let (mut code_window, mut record_window) = (file.window(), file.window());
+        out.extend(places.iter().enumerate().map(|(number, &place)| {
+            ahead.next().map(prefetch);
+            let recorded = records.map_or(0, |(records, field)| {
+                field.extract(record_window.number(records.position(place) + field.at, field.width))
+            });
+            let Some((codes, encoding)) = codes.zip(layout.encoding.as_ref()) else {
+                if Some(recorded) == outlier {
+                    in_row(number);
+                }
+                return layout.value(recorded);
+            };
+            let code = code_window.number(codes.position(place), codes.width) as u32;
+            let lowest = (code > 0).then(|| *encoding.values(layout.bounds, code).start())?;
+            Some(lowest.wrapping_add_unsigned(recorded.wrapping_mul(layout.divisor)))
+        }));
+    }
+}

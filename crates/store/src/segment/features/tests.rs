@@ -1,0 +1,155 @@
+//! Long lists with features, flushed, merged and read back.
+
+use super::{CHUNK, Feature, FeatureReader};
+use crate::column::{Column, ColumnKey};
+use crate::deletes::RowSet;
+use crate::maintain::Breaks;
+use crate::segment::{Format, Input, ListWriter, Posting, Segment, Source, SourceColumn, SourceTerms, build};
+use crate::{BLOCK, Key, Mask, Masks, RowId, SUPERBLOCK};
+use epochal_model::{Seq, Signature};
+use epochal_platform::sim::World;
+use fastrand::Rng;
+use std::{io, ops::Range};
+
+const TERM: &[u8] = b"lamp";
+/// From words that most versions have to those that a few have.
+const WORDS: [(u32, u32); 6] = [(0, 2), (1, 15), (2, 17), (900, 300), (901, 20_000), (Feature::WORDS - 1, 70)];
+
+/// How often a version has the list's own term, and its other words unless those are unknown.
+fn version(seq: Seq) -> (u32, Option<Vec<(u32, u32)>>) {
+    let mut rng = Rng::with_seed(seq);
+    let times = |rng: &mut Rng| if rng.u8(..8) == 0 { 1 + (rng.u32(..34) >> rng.u8(..6)) } else { 1 };
+    let words = Vec::from_iter(WORDS.into_iter().filter(|&(_, rarity)| rng.u32(..rarity) == 0));
+    let words = words.into_iter().map(|(word, _)| (word, times(&mut rng)));
+    let words = Vec::from_iter(words.chain([(1000 + seq as u32 % 5000, 1)]));
+    let is_known = match seq / 80_000 {
+        0 => true,
+        1 | 2 => false,
+        _ => rng.u8(..40) > 0,
+    };
+    (times(&mut rng), is_known.then_some(words))
+}
+
+/// Versions that all have the term.
+struct Versions(Range<Seq>);
+
+impl Source for Versions {
+    fn offsets(&self) -> impl Iterator<Item = u64> {
+        0..self.0.end - self.0.start
+    }
+
+    fn column_keys(&self) -> impl Iterator<Item = ColumnKey> {
+        std::iter::empty()
+    }
+
+    fn source_column(&self, _: ColumnKey) -> Option<impl SourceColumn> {
+        None::<&Column>
+    }
+
+    fn has_blobs(&self) -> bool {
+        false
+    }
+
+    fn append_blob(&self, _: RowId, _: &mut Vec<u8>) {}
+
+    fn source_terms(&self) -> impl SourceTerms {
+        OneTerm { seqs: self.0.clone().collect(), is_passed: false }
+    }
+}
+
+struct OneTerm {
+    seqs: Vec<Seq>,
+    is_passed: bool,
+}
+
+impl SourceTerms for OneTerm {
+    fn advance(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_passed, true)
+    }
+
+    fn term(&self) -> &[u8] {
+        TERM
+    }
+
+    fn net(&self) -> i64 {
+        0
+    }
+
+    fn offer(&mut self, _: Seq, list: &mut ListWriter<'_>) -> io::Result<()> {
+        self.seqs.chunks(100).try_for_each(|seqs| {
+            let posting = |&seq: &Seq| Posting { seq, frequency: version(seq).0, signature: Signature::FULL.0 };
+            list.offer_accompanied(seqs.iter().map(posting), |place| version(seqs[place]).1.map(Vec::into_iter))
+        })
+    }
+}
+
+fn check(segment: &Segment, seqs: &[Seq]) {
+    let list = segment.list(Key::new(TERM)).unwrap();
+    assert_eq!(list.len, seqs.len());
+    let mut reader = list.features().map(FeatureReader::new);
+    let mut superblocks = Vec::from_iter(seqs.chunks(SUPERBLOCK * BLOCK).enumerate());
+    Rng::with_seed(1).shuffle(&mut superblocks);
+    for (number, seqs) in superblocks {
+        let can_be_said = |words: &Vec<(u32, u32)>| words.iter().all(|&(_, times)| times <= Feature::MAX_TIMES);
+        let (own, words): (Vec<_>, Vec<_>) =
+            seqs.iter().map(|&seq| version(seq)).map(|(own, words)| (own, words.filter(can_be_said))).unzip();
+        let knows = reader.as_mut().is_some_and(|reader| reader.knows(number));
+        let Some(reader) = reader.as_mut().filter(|_| knows) else {
+            assert!(words.iter().all(Option::is_none), "superblock {number} has lost its features");
+            continue;
+        };
+        let masks = |has: &dyn Fn(usize) -> bool| {
+            let mut masks = Masks::NONE;
+            let wanted = (seqs.len() / 20..seqs.len()).filter(|place| place % 7 != 3);
+            wanted.for_each(|place| masks.0[place / BLOCK] |= Mask::from(has(place)) << (place % BLOCK));
+            masks
+        };
+        let mut compare = |feature, expected: Masks| {
+            assert_eq!(reader.having(number, feature, &masks(&|_| true)), expected, "{feature:?} in {number}");
+            assert!(expected.is_empty() || reader.may_have(number, feature));
+        };
+        compare(Feature::UNKNOWN, masks(&|place| words[place].is_none()));
+        for times in (2..=Feature::MAX_OWN_TIMES).filter(|_| list.len > BLOCK) {
+            compare(Feature::own(times), masks(&|place| own[place] >= times));
+        }
+        for word in WORDS.map(|(word, _)| word).into_iter().chain([3, 1000, 1001, 5999, 6000]) {
+            for times in [1, 2, 3, 16, Feature::MAX_TIMES] {
+                let has = |place: usize| words[place].iter().flatten().any(|it| it.0 == word && it.1 >= times);
+                compare(Feature::word(word, times).unwrap(), masks(&has));
+            }
+        }
+    }
+}
+
+#[test]
+fn repeats_are_exact_and_unknown_postings_stay_so_through_flushes_and_merges() {
+    const FULL: u64 = CHUNK as u64;
+    let short = [1, 1, 5, 121, 1, 300];
+    let long = [FULL, 1, FULL + 127, 100_000, 2 * FULL, 3];
+    for (lengths, dead_share) in [(short, 0.0), (short, 0.3), (long, 0.0), (long, 0.1), (long, 0.97)] {
+        World::run(0, async move |world| {
+            let host = world.machine("a").boot();
+            let closed = Default::default();
+            let breaks = Breaks::new(&host, &closed, &|| 0);
+            let mut rng = Rng::with_seed(2);
+            let (mut sources, mut kept, mut base) = (Vec::new(), Vec::new(), 0);
+            for (len, id) in lengths.into_iter().zip(1..) {
+                let source = &Versions(base..base + len);
+                let input = Input { source, format: Format::V4, base, rows: len as u32, dropped: &RowSet::default() };
+                let segment = build(&host.dir(), id, &[input], None, &breaks).unwrap();
+                check(&segment, &Vec::from_iter(source.0.clone()));
+                let mut dead = RowSet::default();
+                for row in 0..len {
+                    if rng.f64() < dead_share { dead.insert(row as RowId) } else { kept.push(base + row) }
+                }
+                sources.push((segment, dead));
+                base += len;
+            }
+            let inputs = sources.iter().map(|(source, dropped)| {
+                let rows = &source.rows;
+                Input { source, format: rows.format, base: rows.seqs().start, rows: rows.len(), dropped }
+            });
+            check(&build(&host.dir(), 0, &Vec::from_iter(inputs), None, &breaks).unwrap(), &kept);
+        });
+    }
+}

@@ -1,0 +1,231 @@
+//! Gathers a list's features, and packs them a chunk at a time.
+
+use super::{CHUNK, END_BYTES, Feature, GROUP_KEYS, KEY_BYTES, KEYS_PER_SKIP, PLACE_BITS, SKIP_BYTES};
+use super::{Unpacked, place_bits};
+use crate::codec::{put_fixed, put_varint};
+use crate::tuning::covering::MAX_POSTINGS_PER_PLANE_BIT;
+use crate::{BLOCK, Mask};
+use std::ops::Range;
+
+/// With fewer, a feature's keys are hardly more than the name and the padding of a plane.
+const MIN_PLANE_BITS: usize = 32;
+
+/// For one list after another. It holds the facts of two chunks at most, and the finished chunks, which are packed.
+#[derive(Default)]
+pub struct FeatureWriter {
+    /// How many postings the list has so far, and how many of those are known.
+    len: usize,
+    known: usize,
+    /// Those of the first chunk that is not finished, and of the next. Each feature's places ascend.
+    facts: [Vec<u64>; 2],
+    // These two are only of such chunks too.
+    unknown: Vec<Range<usize>>,
+    /// The places where the list's own term is repeated, each with its frequency.
+    repeats: Vec<(usize, u32)>,
+    ends: Vec<usize>,
+    chunks: Vec<u8>,
+    directory: Vec<u8>,
+    planes: Vec<u8>,
+}
+
+impl FeatureWriter {
+    /// In place of the new place of a posting that a merge has left out.
+    pub const LEFT_OUT: u32 = u32::MAX;
+
+    /// Adds so many postings of whose other words nothing is known.
+    #[inline]
+    pub fn add_unknown(&mut self, postings: usize) {
+        match self.unknown.last_mut() {
+            Some(last) if last.end == self.len => last.end += postings,
+            _ => self.unknown.push(self.len..self.len + postings),
+        }
+        self.len += postings;
+    }
+
+    /// Adds a posting that has the words of these numbers so many times.
+    #[inline]
+    pub fn add(&mut self, words: impl Iterator<Item = (u32, u32)>) {
+        let facts = &mut self.facts[self.len / CHUNK - self.ends.len()];
+        let before = facts.len();
+        for (number, times) in words {
+            for times in 1..=times {
+                let Some(feature) = Feature::word(number, times) else {
+                    facts.truncate(before);
+                    return self.add_unknown(1);
+                };
+                facts.push(feature.at(self.len as u16));
+            }
+        }
+        self.add_carried();
+    }
+
+    /// Adds a known posting, whose features are yet to be [carried](Self::carry) over. Returns its place.
+    #[inline]
+    pub fn add_carried(&mut self) -> u32 {
+        self.known += 1;
+        self.len += 1;
+        self.len as u32 - 1
+    }
+
+    /// Takes over the features of another list's chunk, given the new place of each of its postings.
+    pub fn carry(&mut self, Unpacked { facts, .. }: &Unpacked, places: &[u32]) {
+        let first = (self.ends.len() * CHUNK) as u32;
+        let of_words = &facts[facts.partition_point(|&fact| Feature::of(fact) < Feature::FIRST_WORD)..];
+        let reached = (self.len - first as usize).div_ceil(CHUNK);
+        for (out, first) in self.facts[..reached].iter_mut().zip((first..).step_by(CHUNK)) {
+            let mut len = out.len();
+            out.resize(len + of_words.len(), 0);
+            // Which postings were left out cannot be predicted, so each fact is written, and then kept or not.
+            for &fact in of_words {
+                let place = places[usize::from(fact as u16)].wrapping_sub(first);
+                out[len] = Feature::of(fact).at(place as u16);
+                len += usize::from((place as usize) < CHUNK);
+            }
+            out.truncate(len);
+        }
+    }
+
+    /// Takes the frequencies of the list's own term in one of its blocks.
+    pub fn note_repeats(&mut self, block: usize, frequencies: &[u32]) {
+        let all = (block * BLOCK..).zip(frequencies.iter().copied());
+        self.repeats.extend(all.filter(|&(_, frequency)| frequency > 1));
+    }
+
+    /// Whether that is so of at least half of the postings so far.
+    pub fn is_mostly_known(&self) -> bool {
+        self.known > 0 && 2 * self.known >= self.len
+    }
+
+    /// Packs the chunks that lie within so many blocks. All of their features must have been given.
+    #[inline]
+    pub fn settle(&mut self, blocks: usize) {
+        while (self.ends.len() + 1) * CHUNK <= blocks * BLOCK {
+            self.end_chunk();
+        }
+    }
+
+    /// Appends the list's features, if it has any, and starts the next.
+    #[inline]
+    pub fn finish(&mut self, out: &mut Vec<u8>) {
+        if self.has_any() {
+            while self.ends.len() * CHUNK < self.len {
+                self.end_chunk();
+            }
+            self.ends.pop();
+            self.ends.iter().for_each(|&end| put_fixed(out, end as u64, END_BYTES));
+            out.append(&mut self.chunks);
+        }
+        (self.len, self.known) = (0, 0);
+        self.ends.clear();
+        self.unknown.clear();
+        self.repeats.clear();
+    }
+
+    pub fn has_any(&self) -> bool {
+        self.known > 0
+    }
+
+    fn end_chunk(&mut self) {
+        let start = self.ends.len() * CHUNK;
+        let end = self.len.min(start + CHUNK);
+        let unknown = self.unknown.iter().map(|places| places.start.max(start)..places.end.min(end));
+        let unknown_len: usize = unknown.clone().map(|places| places.len()).sum();
+        let repeats = self.repeats.partition_point(|&(place, _)| place < end);
+        if unknown_len < end - start {
+            let facts = &mut self.facts[0];
+            facts.extend(unknown.flatten().map(|place| Feature::UNKNOWN.at(place as u16)));
+            for times in 2..=Feature::MAX_OWN_TIMES {
+                let repeats = self.repeats[..repeats].iter().filter(|&&(_, frequency)| frequency >= times);
+                facts.extend(repeats.map(|&(place, _)| Feature::own(times).at(place as u16)));
+            }
+            // The stable sort merges the runs that are in order already, of which each source gives one.
+            facts.sort();
+            self.pack(end - start, unknown_len > 0);
+        }
+        self.repeats.drain(..repeats);
+        self.unknown.retain(|places| places.end > end);
+        self.ends.push(self.chunks.len());
+        self.facts[0].clear();
+        if end < self.len {
+            self.facts.swap(0, 1);
+        }
+    }
+
+    fn pack(&mut self, postings: usize, has_unknown: bool) {
+        self.take_planes(postings);
+        let (facts, out) = (&self.facts[0], &mut self.chunks);
+        put_varint(out, facts.len() as u64);
+        put_varint(out, (self.directory.len() as u64 / 4) << 1 | u64::from(has_unknown));
+        out.append(&mut self.directory);
+        let skips_start = out.len();
+        let groups_start = skips_start + facts.len().saturating_sub(1) / KEYS_PER_SKIP * SKIP_BYTES;
+        out.resize(groups_start, 0);
+        let bits = place_bits(postings);
+        let mut lowest = 0u64;
+        for (run, facts) in facts.chunks(KEYS_PER_SKIP).enumerate() {
+            if let Some(skip) = run.checked_sub(1) {
+                let both = u128::from(lowest) | ((out.len() - groups_start) as u128) << (8 * KEY_BYTES);
+                out[skips_start + skip * SKIP_BYTES..][..SKIP_BYTES].copy_from_slice(&both.to_le_bytes()[..SKIP_BYTES]);
+            }
+            for facts in facts.chunks(GROUP_KEYS) {
+                let mut gaps = [0; GROUP_KEYS];
+                for (gap, &fact) in gaps.iter_mut().zip(facts) {
+                    let key = fact >> PLACE_BITS << bits | u64::from(fact as u16);
+                    *gap = key - std::mem::replace(&mut lowest, key + 1);
+                }
+                put_group(out, gaps, facts.len());
+            }
+        }
+        out.append(&mut self.planes);
+    }
+
+    /// Takes the features that many postings have out of the sorted facts.
+    fn take_planes(&mut self, postings: usize) {
+        let facts = &mut self.facts[0];
+        let enough = MIN_PLANE_BITS.max(postings / MAX_POSTINGS_PER_PLANE_BIT);
+        // Such a feature has two neighbours among the facts that are half as far apart.
+        let stride = enough / 2;
+        let (mut kept, mut unmoved, mut next) = (0, 0, 0);
+        while next + stride < facts.len() {
+            let feature = Feature::of(facts[next]);
+            if Feature::of(facts[next + stride]) != feature {
+                next += stride;
+                continue;
+            }
+            let start = unmoved + facts[unmoved..next].partition_point(|&fact| Feature::of(fact) < feature);
+            next += facts[next..].partition_point(|&fact| Feature::of(fact) == feature);
+            if next - start < enough {
+                continue;
+            }
+            self.directory.extend(feature.0.to_le_bytes());
+            let plane_start = self.planes.len();
+            self.planes.resize(plane_start + postings.div_ceil(BLOCK) * size_of::<Mask>(), 0);
+            for place in facts[start..next].iter().map(|&fact| usize::from(fact as u16)) {
+                self.planes[plane_start + place / 8] |= 1 << (place % 8);
+            }
+            facts.copy_within(unmoved..start, kept);
+            kept += start - unmoved;
+            unmoved = next;
+        }
+        facts.drain(kept..unmoved);
+    }
+}
+
+/// Appends the first so many gaps. The others are zero.
+#[inline]
+fn put_group(out: &mut Vec<u8>, gaps: [u64; GROUP_KEYS], len: usize) {
+    let bits = (u64::BITS - gaps.iter().fold(0, |all, gap| all | gap).leading_zeros()) as usize;
+    let start = out.len();
+    out.extend_from_slice(&[0; 64]);
+    let group: &mut [u8; 64] = out.last_chunk_mut().expect("they were just added");
+    group[0] = bits as u8;
+    // What is left over of the last whole byte is stored again with the next gap.
+    let mut pending = 0;
+    for (place, gap) in gaps.into_iter().enumerate() {
+        let bit = place * bits;
+        pending |= gap << (bit % 8);
+        group[1 + bit / 8..][..8].copy_from_slice(&pending.to_le_bytes());
+        pending >>= (bit % 8 + bits) & !7;
+    }
+    out.truncate(start + 1 + (len * bits).div_ceil(8));
+}
