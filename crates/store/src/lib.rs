@@ -21,7 +21,7 @@
 //! }
 //! let (before, after) = (store.snapshot(index, Epoch(1))?, store.snapshot(index, Epoch(2))?);
 //! assert!(store.read(|| before.find(b"lamp").is_some() && after.find(b"lamp").is_none())?);
-//! # anyhow::Ok(()) }).unwrap();
+//! # Ok::<_, Box<dyn std::error::Error>>(()) }).unwrap();
 //! ```
 //!
 //! # Parts
