@@ -66,8 +66,13 @@ pub mod scan {
     pub const CODES_PER_ROW: u64 = 32;
     /// Likewise, how many are counted by their codes.
     pub const COUNTED_PER_ROW: u64 = 12;
-    /// The ranking scan gathers so many candidates before it reads their rows, so that the cache misses overlap.
-    pub const MIN_RANKED_BATCH: usize = 64;
+    /// If a test leaves no more than so many postings of a covering list's superblock, they become candidates at once. A
+    /// test of a superblock waits for memory however few it is for, and candidates wait together.
+    pub const FEW_POSTINGS: usize = 16;
+    /// So many of those are gathered, so that their cache misses overlap.
+    pub const GATHERED: usize = 192;
+    /// One that has been found competitive counts as so many, since it will raise the threshold.
+    pub const WEIGHT_OF_COMPETITIVE: usize = 6;
     /// The share of postings that the counting scan expects to be alive.
     pub const LIVE_SHARE: f64 = 0.8;
 }

@@ -4,47 +4,36 @@ use super::columns;
 use crate::condition::ListId;
 use crate::step::List;
 use epochal_model::{ColumnId, Seq, SortMode};
-use epochal_store::{Part, RowId};
+use epochal_store::{Frequency, Masks, Part, Postings, RowId, Superblock};
 use std::borrow::Cow;
+use std::sync::OnceLock;
 
-/// Some of the driver's postings in one part.
+/// Some postings of one of the driver's lists. Their seqs and rows are looked up only if something asks for them.
 pub struct Candidates<'a> {
     pub part: Part<'a>,
+    pub postings: Postings<'a>,
+    /// Whether values lie beside those.
+    pub is_covering: bool,
     /// Those of the pass.
     pub lists: &'a [List],
-    pub seqs: Vec<Seq>,
-    /// Empty until [`Candidates::drop_deleted`] has found them.
-    pub rows: Vec<RowId>,
+    /// Among the `postings`.
+    pub places: Vec<u32>,
+    seqs: OnceLock<Vec<Seq>>,
+    rows: OnceLock<Vec<RowId>>,
+    /// Whether all are known to be.
+    pub are_alive: bool,
     /// For each of the `lists`, unless nothing more is to be decided.
     pub frequencies: Vec<Values<Frequency>>,
     /// Whether each is known to pass the clauses that name no list.
     pub is_filtered: Values<bool>,
     /// Upper bounds, which are exact once all frequencies are. They are zero until they have been worked out.
     pub scores: Values<f64>,
-    /// For some columns, the codes that lay beside the postings. They spare reading the rows.
-    pub codes: Vec<(ColumnId, Vec<u32>)>,
 }
 
-/// How often a document has a list's term, as far as is known.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Frequency {
-    pub min: u32,
-    pub max: u32,
-}
-
-impl Frequency {
-    pub const UNKNOWN: Frequency = Frequency { min: 0, max: u32::MAX };
-
-    #[inline]
-    pub fn exactly(frequency: u32) -> Frequency {
-        Frequency { min: frequency, max: frequency }
-    }
-
-    /// Whether the list must be probed for what the search wants to know.
-    #[inline]
-    pub fn is_open(self, list: &List) -> bool {
-        (self.min < self.max) & (list.is_scored | (self.min == 0))
-    }
+/// Whether a list must be probed for what the search wants to know of a frequency.
+#[inline]
+pub fn is_open(frequency: Frequency, list: &List) -> bool {
+    (frequency.min < frequency.max) & (list.is_scored | (frequency.min == 0))
 }
 
 /// A value for each candidate. Often it is the same for all, and then it costs nothing.
@@ -55,43 +44,76 @@ pub enum Values<T> {
 }
 
 impl<'a> Candidates<'a> {
-    pub fn new(part: Part<'a>, lists: &'a [List]) -> Candidates<'a> {
+    pub fn new(part: Part<'a>, postings: Postings<'a>, is_covering: bool, lists: &'a [List]) -> Candidates<'a> {
         Candidates {
             part,
+            postings,
+            is_covering,
             lists,
-            seqs: Vec::new(),
-            rows: Vec::new(),
+            places: Vec::new(),
+            seqs: Vec::new().into(),
+            rows: OnceLock::new(),
+            are_alive: true,
             frequencies: Vec::new(),
             is_filtered: Values::Same(true),
             scores: Values::Same(0.0),
-            codes: Vec::new(),
+        }
+    }
+
+    /// Leaves none.
+    pub fn take(&mut self) -> Candidates<'a> {
+        std::mem::replace(self, Candidates::new(self.part, self.postings, self.is_covering, self.lists))
+    }
+
+    /// Adds some postings of its list. If they have been found to be alive, their blocks are at hand, and give their seqs.
+    pub fn append(&mut self, superblock: &mut Superblock<'a>, postings: &Masks, are_alive: bool) {
+        superblock.append_places(postings, &mut self.places);
+        self.are_alive &= are_alive;
+        match self.seqs.get_mut() {
+            Some(seqs) if are_alive || !self.is_covering => superblock.append_seqs(postings, seqs),
+            _ => self.seqs = OnceLock::new(),
         }
     }
 
     pub fn len(&self) -> usize {
-        self.seqs.len()
+        self.places.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.seqs.is_empty()
+        self.places.is_empty()
     }
 
-    /// What clients see as their `_seq_no`s. Their rows must have been found.
+    pub fn seqs(&self) -> &[Seq] {
+        self.seqs.get_or_init(|| {
+            let mut seqs = Vec::with_capacity(self.len());
+            self.postings.append_seqs(&self.places, &mut seqs);
+            seqs
+        })
+    }
+
+    /// A dead candidate has the part's first.
+    pub fn rows(&self) -> &[RowId] {
+        self.rows.get_or_init(|| self.living_rows().iter().map(|row| row.unwrap_or(0)).collect())
+    }
+
+    fn living_rows(&self) -> Vec<Option<RowId>> {
+        let mut rows = Vec::new();
+        self.part.rows(self.seqs(), &mut rows);
+        rows
+    }
+
+    /// What clients see as their `_seq_no`s.
     pub fn seq_nos(&self) -> Cow<'_, [Seq]> {
         if self.part.numbers(ColumnId::SEQ_NO).is_none() {
-            return Cow::Borrowed(&self.seqs);
+            return Cow::Borrowed(self.seqs());
         }
-        let kept = columns::numbers(self.part, ColumnId::SEQ_NO, SortMode::Min, &self.rows);
-        self.seqs.iter().enumerate().map(|(place, &seq)| kept[place].map_or(seq, |it| it as Seq)).collect()
+        let kept = columns::numbers(self, ColumnId::SEQ_NO, SortMode::Min);
+        self.seqs().iter().zip(kept).map(|(&seq, kept)| kept.map_or(seq, |it| it as Seq)).collect()
     }
 
     pub fn frequencies_of(&self, id: ListId) -> &Values<Frequency> {
         let place = self.lists.binary_search_by_key(&id, |list| list.id).ok();
         place.and_then(|place| self.frequencies.get(place)).unwrap_or(&Values::Same(Frequency::UNKNOWN))
-    }
-
-    pub fn codes_of(&self, column: ColumnId) -> Option<&[u32]> {
-        self.codes.iter().find(|(id, _)| *id == column).map(|(_, codes)| &codes[..])
     }
 
     /// Whether each candidate has a frequency that a probe would tell more of.
@@ -104,25 +126,25 @@ impl<'a> Candidates<'a> {
         let lists = self.lists.iter().zip(&self.frequencies).filter(|(list, _)| is_meant(list));
         lists.fold(Values::Same(false), |any, (list, frequencies)| match any {
             Values::Same(true) => any,
-            _ => any.zip(frequencies, |any, frequency| any | frequency.is_open(list)),
+            _ => any.zip(frequencies, |any, frequency| any | is_open(frequency, list)),
         })
     }
 
-    /// Looks up the rows, and drops the candidates that were deleted by the snapshot's epoch.
+    /// Drops those that were deleted by the snapshot's epoch. They must be in order.
     pub fn drop_deleted(&mut self) {
-        let mut rows = Vec::new();
-        self.part.rows(&self.seqs, &mut rows);
-        self.rows = rows.iter().map(|row| row.unwrap_or(0)).collect();
-        self.retain(&Values::Each(rows.iter().map(Option::is_some).collect()));
-    }
-
-    /// The same without finding the rows, for candidates of which only the seqs and the codes are wanted.
-    pub fn drop_deleted_quickly(&mut self) {
-        assert!(self.rows.is_empty() && self.frequencies.is_empty(), "nothing else is known of them");
+        if std::mem::replace(&mut self.are_alive, true) || self.is_empty() {
+            return;
+        }
         let mut are_alive = Vec::new();
-        self.part.alive(&self.seqs, &mut are_alive);
-        compact(&mut self.seqs, &are_alive);
-        self.codes.iter_mut().for_each(|(_, codes)| compact(codes, &are_alive));
+        if self.is_covering {
+            self.part.alive(self.seqs(), &mut are_alive);
+        } else {
+            // The rows will be wanted, and finding them tells this too.
+            let rows = self.living_rows();
+            are_alive.extend(rows.iter().map(Option::is_some));
+            self.rows = Vec::from_iter(rows.iter().map(|row| row.unwrap_or(0))).into();
+        }
+        self.retain(&Values::Each(are_alive));
     }
 
     pub fn retain(&mut self, keep: &Values<bool>) {
@@ -154,10 +176,10 @@ impl<'a> Candidates<'a> {
 
     /// Puts them in the order of their seqs.
     pub fn sort(&mut self) {
-        if !self.seqs.is_sorted() {
+        if !self.places.is_sorted() {
             let mut places: Vec<u32> = (0..self.len() as u32).collect();
             // The stable sort merges runs that are in order already.
-            places.sort_by_key(|&place| self.seqs[place as usize]);
+            places.sort_by_key(|&place| self.places[place as usize]);
             *self = self.pick(&places);
         }
     }
@@ -165,12 +187,12 @@ impl<'a> Candidates<'a> {
     /// The candidates at some places, in that order.
     pub fn pick(&self, places: &[u32]) -> Candidates<'a> {
         Candidates {
-            seqs: pick(&self.seqs, places),
-            rows: if self.rows.is_empty() { Vec::new() } else { pick(&self.rows, places) },
+            places: pick(&self.places, places),
+            seqs: self.seqs.get().map_or_else(OnceLock::new, |seqs| pick(seqs, places).into()),
+            rows: self.rows.get().map_or_else(OnceLock::new, |rows| pick(rows, places).into()),
             frequencies: self.frequencies.iter().map(|frequencies| frequencies.pick(places)).collect(),
             is_filtered: self.is_filtered.pick(places),
             scores: self.scores.pick(places),
-            codes: self.codes.iter().map(|(column, codes)| (*column, pick(codes, places))).collect(),
             ..*self
         }
     }
@@ -178,17 +200,6 @@ impl<'a> Candidates<'a> {
 
 fn pick<T: Copy>(values: &[T], places: &[u32]) -> Vec<T> {
     places.iter().map(|&place| values[place as usize]).collect()
-}
-
-/// Like `Vec::retain`, but without a branch.
-fn compact<T: Copy>(values: &mut Vec<T>, keep: &[bool]) {
-    let slice = &mut values[..keep.len()];
-    let mut kept = 0;
-    for (place, &keep) in keep.iter().enumerate() {
-        slice[kept] = slice[place];
-        kept += usize::from(keep);
-    }
-    values.truncate(kept);
 }
 
 /// It has no branch on the flags, which would be mispredicted half of the time.

@@ -1,75 +1,82 @@
-//! Reading the covered values of some rows of one part.
+//! Reading the values of candidates: from their list where that covers the column, and otherwise from their rows.
 
+use super::candidates::Candidates;
 use crate::condition::Predicate;
 use crate::order::{self, NormalizedKey};
 use crate::spelling::Speller;
 use epochal_model::{ColumnId, DistanceSort, SortKey, SortMode, Value, number};
-use epochal_store::{Keywords, Numbers, Part, RowId};
+use epochal_store::{Keywords, Numbers};
 use foldhash::HashMap;
 use std::ops::RangeBounds;
 
-/// Whether each row has a value that passes.
-pub fn test(part: Part, column: ColumnId, predicate: &Predicate, rows: &[RowId]) -> Vec<bool> {
-    match (predicate, part.numbers(column), part.keywords(column)) {
-        (Predicate::Exists, Some(numbers), _) => any_number(numbers, rows, |_| true),
-        (Predicate::Exists, _, Some(keywords)) => any_number(keywords.ordinals(), rows, |_| true),
+/// Whether each candidate has a value that passes.
+pub fn test(of: &Candidates, column: ColumnId, predicate: &Predicate) -> Vec<bool> {
+    match (predicate, of.part.numbers(column), of.part.keywords(column)) {
+        (Predicate::Exists, Some(numbers), _) => any_number(numbers, of, |_| true),
+        (Predicate::Exists, _, Some(keywords)) => any_number(keywords.ordinals(), of, |_| true),
         (Predicate::Numbers(wanted), Some(numbers), _) => {
-            any_number(numbers, rows, |number| wanted.binary_search(&number).is_ok())
+            any_number(numbers, of, |number| wanted.binary_search(&number).is_ok())
         }
         (&Predicate::NumberRange(low, high), Some(numbers), _) => {
-            any_number(numbers, rows, |number| (low <= number) & (number <= high))
+            any_number(numbers, of, |number| (low <= number) & (number <= high))
         }
         (Predicate::Within(area), Some(numbers), _) => {
             let band = area.numbers();
-            any_number(numbers, rows, |number| band.contains(&number) && area.contains(number))
+            any_number(numbers, of, |number| band.contains(&number) && area.contains(number))
         }
         // Look up the wanted keywords or the rows' own, whichever are fewer.
-        (Predicate::Keywords(wanted), _, Some(keywords)) if have_so_many(keywords, rows, wanted.len()) => {
+        (Predicate::Keywords(wanted), _, Some(keywords)) if have_so_many(keywords, of, wanted.len()) => {
             let ordinals = wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes()));
             let mut ordinals: Vec<i64> = ordinals.map(i64::from).collect();
             ordinals.sort_unstable();
-            any_number(keywords.ordinals(), rows, |ordinal| ordinals.binary_search(&ordinal).is_ok())
+            any_number(keywords.ordinals(), of, |ordinal| ordinals.binary_search(&ordinal).is_ok())
         }
-        (Predicate::Keywords(wanted), _, Some(keywords)) => any_keyword(keywords, rows, |keyword| {
+        (Predicate::Keywords(wanted), _, Some(keywords)) => any_keyword(keywords, of, |keyword| {
             wanted.binary_search_by(|wanted| wanted.as_bytes().cmp(keyword)).is_ok()
         }),
         (Predicate::KeywordRange(from, to), _, Some(keywords)) => {
             let range = (from.as_ref().map(String::as_bytes), to.as_ref().map(String::as_bytes));
-            any_keyword(keywords, rows, |keyword| RangeBounds::<[u8]>::contains(&range, keyword))
+            any_keyword(keywords, of, |keyword| RangeBounds::<[u8]>::contains(&range, keyword))
         }
         (Predicate::Near(fuzzy), _, Some(keywords)) => {
             let mut speller = Speller::new(fuzzy);
-            any_keyword(keywords, rows, |keyword| speller.is_near(keyword))
+            any_keyword(keywords, of, |keyword| speller.is_near(keyword))
         }
-        _ => vec![false; rows.len()],
+        _ => vec![false; of.len()],
     }
 }
 
 /// Whether some rows have at least so many keywords between them, or are so many. One row may have a great many.
-fn have_so_many(keywords: Keywords, rows: &[RowId], least: usize) -> bool {
+fn have_so_many(keywords: Keywords, of: &Candidates, least: usize) -> bool {
     let mut count = 0;
-    if rows.len() < least && keywords.ordinals().is_multi_valued() {
-        keywords.ordinals().each(rows, |_, _| count += 1);
+    if of.len() < least && keywords.ordinals().is_multi_valued() {
+        keywords.ordinals().each(of.rows(), |_, _| count += 1);
     }
-    rows.len().max(count) >= least
+    of.len().max(count) >= least
 }
 
-fn any_number(numbers: Numbers, rows: &[RowId], passes: impl Fn(i64) -> bool) -> Vec<bool> {
+fn any_number<'a>(numbers: Numbers<'a>, of: &Candidates<'a>, passes: impl Fn(i64) -> bool) -> Vec<bool> {
     if numbers.is_multi_valued() {
-        let mut passed = vec![false; rows.len()];
-        numbers.each(rows, |place, number| passed[place] |= passes(number));
+        let mut passed = vec![false; of.len()];
+        numbers.each(of.rows(), |place, number| passed[place] |= passes(number));
         passed
     } else {
-        pick(numbers, SortMode::Min, rows).into_iter().map(|number| number.is_some_and(&passes)).collect()
+        pick(numbers, SortMode::Min, of).into_iter().map(|number| number.is_some_and(&passes)).collect()
     }
 }
 
-fn any_keyword(keywords: Keywords, rows: &[RowId], passes: impl FnMut(&[u8]) -> bool) -> Vec<bool> {
+fn any_keyword<'a>(keywords: Keywords<'a>, of: &Candidates<'a>, passes: impl FnMut(&[u8]) -> bool) -> Vec<bool> {
     let mut verdict = once_for_each_keyword(keywords, passes);
-    let mut passed = vec![false; rows.len()];
+    if !keywords.ordinals().is_multi_valued() {
+        return pick(keywords.ordinals(), SortMode::Min, of)
+            .into_iter()
+            .map(|it| it.is_some_and(&mut verdict))
+            .collect();
+    }
+    let mut passed = vec![false; of.len()];
     let mut ordinals = Vec::new();
     let at_once = rows_at_once(keywords);
-    for (rows, passed) in rows.chunks(at_once).zip(passed.chunks_mut(at_once)) {
+    for (rows, passed) in of.rows().chunks(at_once).zip(passed.chunks_mut(at_once)) {
         keywords.ordinals().each(rows, |place, ordinal| ordinals.push((place, ordinal)));
         ordinals.drain(..).for_each(|(place, ordinal)| passed[place] |= verdict(ordinal));
     }
@@ -96,18 +103,18 @@ fn once_for_each_keyword<T: Copy>(keywords: Keywords, mut f: impl FnMut(&[u8]) -
     }
 }
 
-/// Each row's lowest or highest number.
-pub fn numbers(part: Part, column: ColumnId, mode: SortMode, rows: &[RowId]) -> Vec<Option<i64>> {
-    part.numbers(column).map_or_else(|| vec![None; rows.len()], |numbers| pick(numbers, mode, rows))
+/// Each candidate's lowest or highest number.
+pub fn numbers(of: &Candidates, column: ColumnId, mode: SortMode) -> Vec<Option<i64>> {
+    of.part.numbers(column).map_or_else(|| vec![None; of.len()], |numbers| pick(numbers, mode, of))
 }
 
-/// A function of all of each row's numbers, which ascend.
-pub fn map_numbers<T: Clone>(part: Part, column: ColumnId, rows: &[RowId], f: impl Fn(&[i64]) -> T) -> Vec<T> {
-    let mut results = vec![f(&[]); rows.len()];
-    let Some(numbers) = part.numbers(column) else { return results };
+/// A function of all of each candidate's numbers, which ascend.
+pub fn map_numbers<T: Clone>(of: &Candidates, column: ColumnId, f: impl Fn(&[i64]) -> T) -> Vec<T> {
+    let mut results = vec![f(&[]); of.len()];
+    let Some(numbers) = of.part.numbers(column) else { return results };
     let mut row = Vec::new();
     let mut current = 0;
-    numbers.each(rows, |place, number| {
+    numbers.each(of.rows(), |place, number| {
         if place != current && !row.is_empty() {
             results[current] = f(&row);
             row.clear();
@@ -121,28 +128,29 @@ pub fn map_numbers<T: Clone>(part: Part, column: ColumnId, rows: &[RowId], f: im
     results
 }
 
-/// Each row's distance, as a sort value.
-pub fn distances(part: Part, sort: &DistanceSort, rows: &[RowId]) -> Vec<Option<i64>> {
-    map_numbers(part, sort.field.column(), rows, |points| sort.value(points).map(number::from_f64))
+/// Each candidate's distance, as a sort value.
+pub fn distances(of: &Candidates, sort: &DistanceSort) -> Vec<Option<i64>> {
+    map_numbers(of, sort.field.column(), |points| sort.value(points).map(number::from_f64))
 }
 
-fn pick(numbers: Numbers, mode: SortMode, rows: &[RowId]) -> Vec<Option<i64>> {
-    let mut picked = Vec::with_capacity(rows.len());
+pub fn pick<'a>(numbers: Numbers<'a>, mode: SortMode, of: &Candidates<'a>) -> Vec<Option<i64>> {
+    let mut picked = Vec::with_capacity(of.len());
     match mode {
-        SortMode::Min => numbers.lowest(rows, &mut picked),
-        SortMode::Max => numbers.highest(rows, &mut picked),
+        _ if of.postings.covers(numbers) => of.part.append_values(&of.postings, numbers, &of.places, &mut picked),
+        SortMode::Min => numbers.lowest(of.rows(), &mut picked),
+        SortMode::Max => numbers.highest(of.rows(), &mut picked),
     }
     picked
 }
 
-/// Each row's lowest or highest value, of whichever kind the column holds.
-pub fn values(part: Part, column: ColumnId, mode: SortMode, rows: &[RowId]) -> Vec<Option<Value>> {
-    match part.keywords(column) {
+/// Each candidate's lowest or highest value, of whichever kind the column holds.
+pub fn values(of: &Candidates, column: ColumnId, mode: SortMode) -> Vec<Option<Value>> {
+    match of.part.keywords(column) {
         Some(keywords) => {
-            let ordinals = pick(keywords.ordinals(), mode, rows);
+            let ordinals = pick(keywords.ordinals(), mode, of);
             ordinals.into_iter().map(|ordinal| Some(keyword_value(keywords, ordinal?))).collect()
         }
-        None => numbers(part, column, mode, rows).into_iter().map(|number| number.map(Value::Number)).collect(),
+        None => numbers(of, column, mode).into_iter().map(|number| number.map(Value::Number)).collect(),
     }
 }
 
@@ -153,13 +161,13 @@ fn keyword_value(keywords: Keywords, ordinal: i64) -> Value {
 }
 
 /// The normalized keys of [`values`].
-pub fn keys(part: Part, column: ColumnId, mode: SortMode, by: &SortKey, rows: &[RowId]) -> Vec<NormalizedKey> {
-    match part.keywords(column) {
+pub fn keys(of: &Candidates, column: ColumnId, mode: SortMode, by: &SortKey) -> Vec<NormalizedKey> {
+    match of.part.keywords(column) {
         Some(keywords) => {
             let mut key = once_for_each_keyword(keywords, |keyword| order::keyword_key(by, keyword));
-            let ordinals = pick(keywords.ordinals(), mode, rows);
+            let ordinals = pick(keywords.ordinals(), mode, of);
             ordinals.into_iter().map(|ordinal| ordinal.map_or(order::number_key(by, None), &mut key)).collect()
         }
-        None => numbers(part, column, mode, rows).into_iter().map(|number| order::number_key(by, number)).collect(),
+        None => numbers(of, column, mode).into_iter().map(|number| order::number_key(by, number)).collect(),
     }
 }

@@ -1,16 +1,17 @@
 //! Probes for the counting scan's postings a superblock at a time, without making candidates of them.
 //!
-//! Most postings that a signature leaves open turn out not to match. To make a candidate of each, with its frequencies and
-//! codes, costs more than its probe. So the superblock is put aside, with only the masks of what its signatures tell. The
-//! probes' answers are written into those masks, and it is then counted and ranked as if its signatures had been exact.
+//! Most postings that a list leaves open turn out not to match. To make a candidate of each, with its frequencies, costs
+//! more than its probe. So the superblock is put aside, with only the masks of what the list tells. The probes' answers
+//! are written into those masks, and it is then counted and ranked as if the list had covered the search.
 
 use super::Peers;
-use super::pass::Execution;
-use super::prefilter::{Prefiltered, Presence};
+use super::pass::{Execution, Purpose};
+use super::prefilter::Prefiltered;
 use super::scan::Source;
 use super::verify::{Answers, Question};
+use super::window::{Presence, Window};
 use epochal_model::Seq;
-use epochal_store::{Masks, Superblock, Verdict};
+use epochal_store::{Masks, Verdict};
 
 /// A superblock that waits for probes.
 pub struct Deferred<'a> {
@@ -40,15 +41,15 @@ pub struct Routes {
 }
 
 impl Asked {
-    fn new(presence: &mut Presence, test: usize, superblock: &mut Superblock, open: Masks) -> Asked {
-        let Verdict { certain, possible } = presence.of(test, superblock, open);
+    fn new(presence: &mut Presence, test: usize, window: &mut Window, open: Masks) -> Asked {
+        let Verdict { certain, possible } = presence.of(test, window, open);
         let postings = match presence.tests[test].is_scored {
             true if presence.is_probed(test) => Masks::NONE,
             true => possible,
             false => possible - certain,
         };
         let mut seqs = Vec::new();
-        superblock.append_seqs(&postings, &mut seqs);
+        window.superblock.append_seqs(&postings, &mut seqs);
         Asked { postings, seqs }
     }
 }
@@ -77,8 +78,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let Prefiltered { matching: Verdict { certain, possible }, filtered } = self.probe_here(source, prefiltered);
         let open = possible - certain;
         let tests = if open.is_empty() { 0..0 } else { 0..self.presence.tests.len() };
-        let asked =
-            Vec::from_iter(tests.map(|test| Asked::new(&mut self.presence, test, &mut source.superblock, open)));
+        let asked = Vec::from_iter(tests.map(|test| Asked::new(&mut self.presence, test, &mut source.window, open)));
         let probes: usize = asked.iter().map(|asked| asked.seqs.len()).sum();
         if probes == 0 {
             return Prefiltered { matching: Verdict { certain, possible }, filtered };
@@ -89,9 +89,9 @@ impl<'a, P: Peers> Execution<'a, P> {
 
         // If the certain ones wait too, the codes are read only once. But they would be missed as a first threshold.
         let postings = if self.pass.count_limit == u64::MAX && !self.is_scored() { possible } else { open };
-        let number = source.superblock.number();
+        let number = source.window.superblock.number();
         let presence = self.presence.clone();
-        self.deferred.push(Deferred { source: source.place, number, postings, filtered, presence, asked });
+        self.deferred.push(Deferred { source: source.window.source, number, postings, filtered, presence, asked });
         Prefiltered { matching: Verdict::exactly(possible - postings), filtered }
     }
 
@@ -102,10 +102,11 @@ impl<'a, P: Peers> Execution<'a, P> {
             let local = self.local_lists.iter().find(|(place, _)| *place == test.place);
             let Some((_, reader)) = local.filter(|_| certain != possible) else { continue };
             let Asked { postings, seqs } =
-                Asked::new(&mut self.presence, number, &mut source.superblock, possible - certain);
+                Asked::new(&mut self.presence, number, &mut source.window, possible - certain);
             self.presence.learn(number, postings, &reader.probe(&seqs));
             self.add_work(test.place, seqs.len() as u64);
-            prefiltered = self.prefilter_again(source, possible, prefiltered.filtered);
+            prefiltered =
+                source.prefilter.again(&mut source.window, &mut self.presence, possible, prefiltered.filtered);
         }
         prefiltered
     }
@@ -135,7 +136,6 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Counts and ranks the matches in those superblocks, given the answers.
     pub async fn resume(&mut self, deferred: Vec<Deferred<'a>>, routes: &[Routes], answers: &mut [Answers]) {
         let mut frequencies: Vec<Vec<u32>> = routes.iter().map(|routes| routes.gather(answers)).collect();
-        let mut source: Option<Source<'a>> = None;
         for Deferred { source: place, number, postings, filtered, presence, asked } in deferred {
             self.presence = presence;
             for (test, (asked, frequencies)) in asked.iter().zip(&mut frequencies).enumerate() {
@@ -143,12 +143,13 @@ impl<'a, P: Peers> Execution<'a, P> {
                 self.presence.learn(test, asked.postings, &frequencies[older..]);
                 frequencies.truncate(older);
             }
-            source.take_if(|source| source.place != place);
-            let source = source.get_or_insert_with(|| self.whole_source(place));
-            source.superblock.seek(number);
-            let prefiltered = self.prefilter_again(source, postings, filtered);
-            self.count_and_rank(source, prefiltered);
+            let mut source = self.open(place);
+            source.window.superblock.seek(number);
+            let prefiltered = source.prefilter.again(&mut source.window, &mut self.presence, postings, filtered);
+            self.count_and_rank(&mut source.window, &prefiltered);
+            self.put_back(source, Purpose::Rank);
             self.pause_if_due().await;
         }
+        self.refine_gathered(Purpose::Rank);
     }
 }

@@ -1,9 +1,9 @@
-//! Evaluates conditions, scores and sort keys over candidates whose rows have been found.
+//! Evaluates conditions, scores and sort keys over candidates.
 //!
 //! A frequency that is still open leaves a condition undecided, and makes a score an upper bound. With all of them known,
 //! the same code gives the exact answer.
 
-use super::candidates::{Candidates, Frequency, Values};
+use super::candidates::{Candidates, Values};
 use super::columns;
 use crate::condition::{Condition, Truth};
 use crate::functions::{self, Clause, Functions};
@@ -12,7 +12,7 @@ use crate::order::{self, NormalizedKey};
 use crate::score::{Bm25, PhraseScore, Score, blend, times};
 use epochal_model::{FieldId, Function, SortBy, SortKey, SortMode, Value};
 use epochal_source::Objects;
-use std::ops::RangeInclusive;
+use epochal_store::Frequency;
 
 /// Whether each candidate meets all of some clauses.
 pub fn all<'c>(clauses: impl IntoIterator<Item = &'c Condition>, candidates: &Candidates) -> Values<Truth> {
@@ -32,10 +32,10 @@ fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
     match condition {
         Condition::In(list) => candidates.frequencies_of(*list).map(|it| Truth::between(it.min > 0, it.max > 0)),
         Condition::Column { column, predicate, .. } => {
-            Values::Each(columns::test(candidates.part, *column, predicate, &candidates.rows)).map(decided)
+            Values::Each(columns::test(candidates, *column, predicate)).map(decided)
         }
         Condition::Among(seqs) => {
-            Values::Each(candidates.seqs.iter().map(|seq| decided(seqs.binary_search(seq).is_ok())).collect())
+            Values::Each(candidates.seqs().iter().map(|seq| decided(seqs.binary_search(seq).is_ok())).collect())
         }
         Condition::Reaches(score, min) => {
             let mut lists = Vec::new();
@@ -48,7 +48,7 @@ fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
         }
         Condition::Nested(nested) => {
             let matches = |objects: Objects| decided(nested::score_of_parent(nested, objects).is_some());
-            Values::Each(map_records(candidates.part, &candidates.rows, matches))
+            Values::Each(map_records(candidates.part, candidates.rows(), matches))
         }
         Condition::Not(inner) => truth(inner, candidates).map(|it| Truth::between(it == Truth::No, it != Truth::Yes)),
         Condition::All(clauses) => all(clauses, candidates),
@@ -68,13 +68,13 @@ pub fn keys(by: &SortKey, candidates: &Candidates) -> Vec<NormalizedKey> {
     match by.by {
         SortBy::Score => candidates.scores.map(|score| order::score_key(by, score)).into_vec(candidates.len()),
         SortBy::Distance(ref sort) => {
-            let distances = columns::distances(candidates.part, sort, &candidates.rows);
+            let distances = columns::distances(candidates, sort);
             distances.into_iter().map(|distance| order::number_key(by, distance)).collect()
         }
-        SortBy::Seq => candidates.seqs.iter().map(|&seq| order::seq_key(by, seq)).collect(),
+        SortBy::Seq => candidates.seqs().iter().map(|&seq| order::seq_key(by, seq)).collect(),
         SortBy::SeqNo => candidates.seq_nos().iter().map(|&seq_no| order::seq_key(by, seq_no)).collect(),
-        SortBy::Field(field, mode) => columns::keys(candidates.part, field.column(), mode, by, &candidates.rows),
-        SortBy::Objects(ref sort) => map_records(candidates.part, &candidates.rows, |objects| {
+        SortBy::Field(field, mode) => columns::keys(candidates, field.column(), mode, by),
+        SortBy::Objects(ref sort) => map_records(candidates.part, candidates.rows(), |objects| {
             order::value_key(by, &nested::sort_value(sort, objects))
         }),
     }
@@ -85,43 +85,20 @@ pub fn scores(score: &Score, candidates: &Candidates) -> Values<f64> {
     Scorer { candidates, norms: Vec::new() }.of(score)
 }
 
-/// Upper bounds of the candidates' keys that take no row, if the order is by a column whose codes they have.
-pub fn key_bounds(by: &SortKey, candidates: &Candidates) -> Option<impl Fn(usize) -> NormalizedKey> {
-    let SortBy::Field(field, _) = by.by else { return None };
-    let codes = candidates.codes_of(field.column())?;
-    let decode = candidates.part.numbers(field.column())?.decoder()?;
-    let best = |values: RangeInclusive<i64>| if by.descending { *values.end() } else { *values.start() };
-    Some(move |place: usize| order::number_key(by, decode(codes[place]).map(best)))
-}
-
 fn norms(term: &Bm25, candidates: &Candidates) -> Vec<f32> {
-    let column = term.field.column();
-    let norm = |length: Option<i64>| term.norm(length.unwrap_or(i64::MAX));
-    let lengths = candidates.part.numbers(column);
-    // A length is one byte, so its code is exact unless a part has every length that there is.
-    let decoder = lengths.filter(|it| it.bounds().max < u8::MAX.into()).and_then(|lengths| lengths.decoder());
-    match candidates.codes_of(column).zip(decoder) {
-        Some((codes, decode)) => {
-            let highest = codes.iter().copied().max().unwrap_or(0);
-            let norms: Vec<f32> = (0..=highest).map(|code| norm(decode(code).map(|it| *it.start()))).collect();
-            codes.iter().map(|&code| norms[code as usize]).collect()
-        }
-        None => {
-            columns::numbers(candidates.part, column, SortMode::Min, &candidates.rows).into_iter().map(norm).collect()
-        }
-    }
+    let lengths = columns::numbers(candidates, term.field.column(), SortMode::Min);
+    lengths.iter().map(|length| term.norm(length.unwrap_or(i64::MAX))).collect()
 }
 
 /// The candidates' values of a score function.
 fn values(clause: &Clause, candidates: &Candidates) -> Values<f64> {
-    let Candidates { part, rows, .. } = candidates;
     Values::Each(match &clause.function {
         Function::Constant(value) => return Values::Same(functions::usable(*value)),
         Function::Value(field, factor) => {
-            let numbers = columns::numbers(*part, field.column(), SortMode::Min, rows).into_iter();
+            let numbers = columns::numbers(candidates, field.column(), SortMode::Min).into_iter();
             numbers.map(|number| functions::of_value(factor, number.map(|it| clause.decode(it)))).collect()
         }
-        Function::Decay(field, decay) => columns::map_numbers(*part, field.column(), rows, |numbers| {
+        Function::Decay(field, decay) => columns::map_numbers(candidates, field.column(), |numbers| {
             functions::of_distances(decay, numbers.iter().map(|&number| clause.distance(decay.origin, number)))
         }),
         Function::Random(None, seed) => {
@@ -133,7 +110,7 @@ fn values(clause: &Clause, candidates: &Candidates) -> Values<f64> {
                 Some(Value::Keyword(keyword)) => functions::random(*seed, keyword.as_bytes()),
                 None => functions::random(*seed, &[]),
             };
-            columns::values(*part, field.column(), SortMode::Min, rows).into_iter().map(random).collect()
+            columns::values(candidates, field.column(), SortMode::Min).into_iter().map(random).collect()
         }
     })
 }
@@ -182,13 +159,13 @@ impl Scorer<'_, '_> {
             Score::Nested { nested, boost, highest } => {
                 let boosted = |score| times(score, f64::from(*boost)).min(f64::from(*highest));
                 let score = |objects: Objects| nested::score_of_parent(nested, objects).map_or(0.0, boosted);
-                Values::Each(map_records(candidates.part, &candidates.rows, score))
+                Values::Each(map_records(candidates.part, candidates.rows(), score))
             }
             Score::Phrase(phrase) => self.phrase(phrase),
             Score::Listed(scores, _) => {
                 let find =
                     |seq| scores.binary_search_by_key(seq, |&(seq, _)| seq).map_or(0.0, |at| scores[at].1.into());
-                Values::Each(candidates.seqs.iter().map(find).collect())
+                Values::Each(candidates.seqs().iter().map(find).collect())
             }
         }
     }

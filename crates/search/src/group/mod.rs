@@ -14,7 +14,9 @@ mod probe;
 mod pruning;
 mod ranges;
 mod scan;
+mod score_bounds;
 mod verify;
+mod window;
 
 pub use filter_cache::FilterCache;
 

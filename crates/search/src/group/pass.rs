@@ -14,17 +14,17 @@
 //! The candidates of the counting scan are the *sample*. A score is *weighed* once the document frequencies of all its terms
 //! are known, which may take the first round of probes. A candidate is *open* while a probe has still to decide something of it.
 
-use super::candidates::{Candidates, Frequency, Values, places_where};
+use super::candidates::{Candidates, Values, is_open, places_where};
 use super::collect::{Collector, Counters, KthBest, Memory, TopK, is_foregone};
 use super::deferred::Deferred;
 use super::evaluate;
-use super::prefilter::{ListTest, Presence};
 use super::probe::ListReader;
 use super::pruning::Pruner;
-use super::scan::Cursor;
+use super::scan::{Cursor, Sources};
+use super::window::{Presence, Tests};
 use super::{Peers, dictionary, ranges};
 use crate::condition::{Condition, Truth};
-use crate::order::{self, Threshold};
+use crate::order::Threshold;
 use crate::score::Score;
 use crate::step::{List, ListStatistics, Pass, PassResults, Reply};
 use crate::tuning::rounds::{
@@ -32,7 +32,7 @@ use crate::tuning::rounds::{
     STANDARD_ERRORS,
 };
 use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
-use epochal_store::Snapshot;
+use epochal_store::{Frequency, Snapshot};
 
 pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &impl Peers) -> Result<Reply, Error> {
     let malformed = || ErrorKind::IllegalArgument.because("a pass lacks its driver or its sort key");
@@ -54,7 +54,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     {
         return Ok(Reply::Passed(Box::new(results)));
     }
-    let tests = ListTest::all(pass, |list| peers.filters().look_up(peers.index(), list, snapshot.epoch()));
+    let tests = Tests::new(pass, |list| peers.filters().look_up(peers.index(), list, snapshot.epoch()));
     let memory = Memory::new(peers.account());
     let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers, &memory);
     execution.results.statistics = statistics;
@@ -68,7 +68,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 /// The count, if every posting is a match and their number tells all that is wanted.
 fn count_from_statistics(pass: &Pass, driver: &List, reader: &ListReader, statistics: &ListStatistics) -> Option<u64> {
     let is_one_bucket =
-        |counted| driver.is_disjoint && reader.postings.iter().all(|&(part, _)| is_foregone(counted, part));
+        |counted| driver.is_disjoint && reader.postings.iter().all(|&(part, ..)| is_foregone(counted, part));
     let has_buckets_to_count = !pass.goal.aggregations.iter().all(is_one_bucket);
     if pass.condition != Condition::TRUE || pass.seqs != (0..Seq::MAX) || has_buckets_to_count {
         return None;
@@ -106,10 +106,9 @@ pub struct Execution<'a, P> {
     /// The other lists that are whole in this group, by their places. They are probed at once.
     pub local_lists: Vec<(usize, ListReader<'a>)>,
     by: &'a SortKey,
-    /// Whether some clause that names a list reads a column too.
-    lists_need_rows: bool,
     /// `None` if the order has no use for scores.
     score: Option<Score>,
+    pub sources: Sources<'a>,
     pub presence: Presence<'a>,
     pub pruner: Pruner<'a>,
     pub counters: Counters<'a>,
@@ -121,6 +120,8 @@ pub struct Execution<'a, P> {
     /// How many candidates and postings those are, and how many of them are to be counted.
     pub sample_len: usize,
     pub uncounted: usize,
+    /// Whether any of them waits for more than the weights.
+    pub is_sample_open: bool,
     /// The best candidates of the ranking scan, which wait for probes too.
     pub nominees: KthBest<'a>,
     /// By list, the work that it has taken in this group, and how much of all that came before the last pause.
@@ -138,7 +139,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         driver: usize,
         by: &'a SortKey,
         reader: &'a ListReader<'a>,
-        tests: &'a [ListTest],
+        tests: &'a Tests<'a>,
         peers: &'a P,
         memory: &'a Memory,
     ) -> Execution<'a, P> {
@@ -155,9 +156,9 @@ impl<'a, P: Peers> Execution<'a, P> {
             reader,
             local_lists: local_lists.map(|(place, list)| (place, ListReader::new(snapshot, list))).collect(),
             by,
-            lists_need_rows: pass.condition.clauses().iter().any(|it| it.names_lists() && it.column_reads() > 0),
             score: is_scored.then(|| pass.score.clone()),
-            presence: Presence::new(tests),
+            sources: Sources::new(tests),
+            presence: Presence::new(&tests.lists),
             pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), pass),
             counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint, memory),
             top_k,
@@ -165,6 +166,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             deferred: Vec::new(),
             sample_len: 0,
             uncounted: 0,
+            is_sample_open: false,
             nominees: KthBest::new(0, by, &pass.goal.sort, None),
             work: vec![0; pass.lists.len()],
             work_since_pause: 0,
@@ -181,8 +183,9 @@ impl<'a, P: Peers> Execution<'a, P> {
         let mut sampled = 0;
         let mut counted = 0;
         let mut is_ranked = depth == 0;
+        let mut samples = 0;
 
-        for round in 0.. {
+        loop {
             let was_weighed = self.is_weighed();
             let wanted = match was_weighed {
                 _ if self.are_bounds_all_equal() => u64::MAX,
@@ -192,7 +195,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             let is_sample_full = self.scan_to_count(&mut cursor, wanted, match_rate).await;
             is_ranked |= cursor.is_at_end(self.reader);
             // A full sample means that the counting scan has far to go, and may well leave nothing to be ranked.
-            let must_wait = is_sample_full || round == 0 && self.should_sample_first(cursor);
+            let must_wait = is_sample_full || samples == 0 && self.should_sample_first(cursor);
             let ranks = !is_ranked && was_weighed && !must_wait;
             if ranks {
                 let matching = (sampled > 0).then(|| (counted + 1) as f64 / (sampled + 1) as f64);
@@ -201,11 +204,14 @@ impl<'a, P: Peers> Execution<'a, P> {
                 self.scan_to_rank(cursor).await?;
             }
 
-            sampled += self.uncounted;
-            let missing = self.counters.total.missing();
+            let (uncounted, missing) = (self.uncounted, self.counters.total.missing());
             self.verify().await?;
-            counted += missing - self.counters.total.missing();
-            match_rate = CAUTION.powi(round) * at_least_expected(counted) / sampled.max(1) as f64;
+            if uncounted > 0 {
+                sampled += uncounted;
+                counted += missing - self.counters.total.missing();
+                match_rate = CAUTION.powi(samples) * at_least_expected(counted) / sampled as f64;
+                samples += 1;
+            }
             is_ranked |= ranks && self.top_k.exact_threshold() >= self.nominees.threshold;
 
             let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end(self.reader);
@@ -282,7 +288,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             Some((documents, dictionary::field_statistics(self.snapshot, term.field)))
         });
         if score.is_weighed() {
-            self.pruner.set_score(self.pass, score, &self.presence);
+            self.pruner.set_score(self.pass, score, self.presence.tests);
         }
     }
 
@@ -294,29 +300,35 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.score.as_ref().is_none_or(Score::is_weighed)
     }
 
-    /// What a candidate of the ranking scan needs to be of any interest.
-    pub fn ranking_threshold(&self) -> Threshold {
-        self.top_k.threshold().max(self.nominees.threshold)
+    /// What a candidate needs to be of any interest for the page.
+    pub fn threshold(&self, purpose: Purpose) -> Threshold {
+        self.top_k.threshold().max(if purpose == Purpose::Nominate { self.nominees.threshold } else { Threshold::NONE })
     }
 
     /// Decides all that can be decided in this group, and collects the candidates that need nothing more.
-    pub fn refine(&mut self, mut candidates: Candidates<'a>, purpose: Purpose) {
+    pub fn refine(&mut self, mut candidates: Candidates<'a>, mut purpose: Purpose) {
         if candidates.is_empty() {
             return;
         }
         self.add_work(self.driver, candidates.len() as u64);
+        // The cheapest go first. Values lie beside the postings, whereas to tell whether one is alive takes its seq.
+        if purpose != Purpose::Count && candidates.is_covering {
+            self.keep_competitive(&mut candidates, purpose);
+        }
         candidates.sort();
-        // Most of a large sample fails its probes, so finding the rows can wait, unless they have something to decide.
-        if purpose != Purpose::Count || self.lists_need_rows || candidates.is_filtered != Values::Same(true) {
+        if candidates.is_covering {
+            self.filter(&mut candidates);
+        }
+        // Most of a large sample fails its probes, so its deaths can wait, unless the rows are wanted anyway.
+        if purpose != Purpose::Count || candidates.is_filtered != Values::Same(true) {
             candidates.drop_deleted();
             self.filter(&mut candidates);
         }
-        if purpose == Purpose::Nominate && !self.local_lists.is_empty() && order::is_led_by_score(&self.pass.goal.sort)
-        {
-            let threshold = self.ranking_threshold();
-            self.score(&mut candidates);
-            let keys = evaluate::keys(self.by, &candidates).into_iter().zip(&candidates.seqs);
-            candidates.retain(&Values::Each(keys.map(|(key, &seq)| threshold.admits(key, seq)).collect()));
+        if purpose == Purpose::Nominate && !candidates.is_covering && !self.local_lists.is_empty() {
+            self.keep_competitive(&mut candidates, purpose);
+        }
+        if candidates.is_empty() {
+            return;
         }
         self.probe_local_lists(&mut candidates);
 
@@ -325,17 +337,29 @@ impl<'a, P: Peers> Execution<'a, P> {
             candidates.retain(&truths.map(|truth| truth != Truth::No));
             truths = self.truths(&candidates);
         }
-        let mut are_open = truths.map(|truth| truth != Truth::Yes || !self.is_weighed());
+        let mut are_open = truths.map(|truth| truth != Truth::Yes);
         if self.score.is_some() {
             are_open = are_open.zip(&candidates.have_open_frequencies(), |a, b| a | b);
         }
+        let is_any_open = (0..candidates.len()).any(|place| are_open.get(place));
+        if !self.is_weighed() {
+            are_open = Values::Same(true);
+        } else if !is_any_open {
+            return self.collect(candidates, purpose);
+        }
         let mut open = candidates.extract(&are_open);
         self.collect(candidates, purpose);
+        if purpose == Purpose::Count && !is_any_open {
+            open.drop_deleted();
+            self.counters.collect(&mut open);
+            purpose = Purpose::Rank;
+        }
 
         if open.is_empty() {
             return;
         }
         if purpose != Purpose::Nominate {
+            self.is_sample_open |= is_any_open;
             self.sample_len += open.len();
             self.uncounted += if purpose == Purpose::Count { open.len() } else { 0 };
             self.sample.push((purpose, open));
@@ -350,6 +374,19 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
     }
 
+    /// Drops the candidates whose keys are too low, if those are cheap to tell.
+    fn keep_competitive(&self, candidates: &mut Candidates<'a>, purpose: Purpose) {
+        let least = self.threshold(purpose).least_key(candidates.part.seqs().end);
+        match self.by.by {
+            _ if least == Threshold::NONE.key => return,
+            SortBy::Score if self.by.descending && self.is_weighed() => self.score(candidates),
+            SortBy::Field(..) => {}
+            _ => return,
+        }
+        let keys = evaluate::keys(self.by, candidates);
+        candidates.retain(&Values::Each(keys.iter().map(|&key| key >= least).collect()));
+    }
+
     /// Whether each candidate meets the clauses that name some list.
     pub fn truths(&self, candidates: &Candidates<'a>) -> Values<Truth> {
         evaluate::all(self.pass.condition.clauses().iter().filter(|clause| clause.names_lists()), candidates)
@@ -360,15 +397,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         if matches.is_empty() {
             return;
         }
-        if matches.rows.is_empty() {
-            let ranks_by_codes = self.score.is_none() && evaluate::key_bounds(self.by, &matches).is_some();
-            if self.counters.need_rows(&matches) || self.pass.goal.depth > 0 && !ranks_by_codes {
-                matches.drop_deleted();
-            } else {
-                matches.frequencies.clear();
-                matches.drop_deleted_quickly();
-            }
-        }
+        matches.drop_deleted();
         if purpose == Purpose::Count {
             self.counters.collect(&mut matches);
         }
@@ -377,23 +406,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         self.score(&mut matches);
         matches.frequencies.clear();
-        let Some(bound) = evaluate::key_bounds(self.by, &matches) else { return self.top_k.collect(&matches) };
-        // Each share raises the threshold for the next, so that most matches never have their rows read.
-        let mut share = self.first_share();
-        let mut end = matches.len();
-        while end > 0 {
-            let threshold = self.top_k.threshold();
-            let competitive = (0..end).rev().filter(|&place| threshold.admits(bound(place), matches.seqs[place]));
-            let places: Vec<u32> = competitive.take(share).map(|place| place as u32).collect();
-            end = if places.len() < share { 0 } else { places[share - 1] as usize };
-            let mut competitive = matches.pick(&places);
-            if competitive.rows.is_empty() {
-                competitive.sort();
-                competitive.drop_deleted();
-            }
-            self.top_k.collect(&competitive);
-            share = share.saturating_mul(2);
-        }
+        self.top_k.collect(&matches);
     }
 
     /// So many candidates are enough for a first threshold.
@@ -414,11 +427,16 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     /// Drops the candidates that fail a clause which names no list. Only those that the prefilter left open are tested.
     fn filter(&self, candidates: &mut Candidates<'a>) {
-        let Values::Each(mut passes) = std::mem::replace(&mut candidates.is_filtered, Values::Same(true)) else {
-            return;
+        let filters = self.pass.condition.clauses().iter().filter(|clause| !clause.names_lists());
+        let mut passes = match std::mem::replace(&mut candidates.is_filtered, Values::Same(true)) {
+            _ if candidates.is_empty() => return,
+            Values::Same(true) => return,
+            Values::Same(false) => {
+                return candidates.retain(&evaluate::all(filters, candidates).map(|it| it == Truth::Yes));
+            }
+            Values::Each(passes) => passes,
         };
         let places = places_where(&passes, false);
-        let filters = self.pass.condition.clauses().iter().filter(|clause| !clause.names_lists());
         let truths = evaluate::all(filters, &candidates.pick(&places));
         places
             .into_iter()
@@ -431,9 +449,12 @@ impl<'a, P: Peers> Execution<'a, P> {
         for (place, reader) in &self.local_lists {
             let list = &self.pass.lists[*place];
             let len = candidates.len();
+            let open = Vec::from_iter((0..len).filter(|&it| is_open(candidates.frequencies[*place].get(it), list)));
+            if open.is_empty() {
+                continue;
+            }
+            let seqs: Vec<Seq> = open.iter().map(|&candidate| candidates.seqs()[candidate]).collect();
             let frequencies = candidates.frequencies[*place].each_mut(len);
-            let open: Vec<usize> = (0..len).filter(|&candidate| frequencies[candidate].is_open(list)).collect();
-            let seqs: Vec<Seq> = open.iter().map(|&candidate| candidates.seqs[candidate]).collect();
             for (candidate, frequency) in open.into_iter().zip(reader.probe(&seqs)) {
                 frequencies[candidate] = Frequency::exactly(frequency);
             }

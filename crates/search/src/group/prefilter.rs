@@ -1,182 +1,26 @@
 //! Evaluates a condition over a superblock of the driver, by what lies beside its postings.
 //!
-//! It decides most postings without their rows, and never decides one wrongly. A signature can rule a word out, but not in.
-//! So under a `Not` it can make a posting certain, but never rules one out.
+//! It decides most postings without their rows, and never decides one wrongly. What is only possible stays so under a `Not`.
 
-use super::candidates::{Frequency, Values};
-use super::filter_cache::CachedList;
-use crate::condition::{Condition, ListId, Predicate};
-use crate::step::{List, Pass};
-use epochal_model::{ColumnId, Mark, Signature, SignedWord, WordWeight};
-use epochal_store::{Interval, Masks, Numbers, Part, Superblock, Verdict};
-use smallvec::SmallVec;
+use super::window::{ListTest, Presence, Window};
+use crate::condition::{Condition, Predicate};
+use epochal_model::ColumnId;
+use epochal_store::{Interval, Masks, Numbers, Part, Verdict};
 use std::ops::RangeInclusive;
 
-/// Each takes a few planes for every superblock, and a frequency for every candidate.
-const MAX_TESTED_LISTS: usize = 64;
-/// A filter on more values than this is cheaper by the rows.
+/// A filter on more values than this is cheaper by the candidates' own.
 const MAX_TESTED_VALUES: usize = 8;
 /// Of the table that counts how many clauses hold.
 const MAX_COUNTING_CELLS: usize = 256;
 
-/// How the driver's postings tell of another list.
-pub struct ListTest {
-    /// Among the pass's lists.
-    pub place: usize,
-    pub id: ListId,
-    pub is_scored: bool,
-    mark: Option<Mark>,
-    cached: Option<CachedList>,
-    /// One for each of its terms, if signatures cover them.
-    terms: SmallVec<[(SignedWord, WordWeight); 1]>,
-    /// Set if signatures cover its word, and that is scored.
-    pub repeated: Option<Signature>,
-}
-
-impl ListTest {
-    /// For a pass's other lists. If they are too many, it is only for some that its driver's postings tell of.
-    pub fn all(pass: &Pass, cached: impl Fn(&List) -> Option<CachedList>) -> Vec<ListTest> {
-        let others = pass.lists.iter().enumerate().filter(|(_, list)| list.id != pass.driver);
-        let are_few = pass.lists.len() <= 1 + MAX_TESTED_LISTS;
-        let tests = others.map(|(place, list)| ListTest::new(place, list, are_few.then(|| cached(list)).flatten()));
-        tests.filter(|test| are_few || test.mark.is_some() || !test.terms.is_empty()).take(MAX_TESTED_LISTS).collect()
-    }
-
-    fn new(place: usize, list: &List, cached: Option<CachedList>) -> ListTest {
-        let terms = if list.weights.len() == list.terms.len() { &list.terms[..] } else { &[] };
-        let repeated = match terms {
-            [word] if list.is_scored => Some(Signature::of_repeated(word.as_bytes())),
-            _ => None,
-        };
-        let terms =
-            terms.iter().map(|term| SignedWord::new(term.as_bytes())).zip(list.weights.iter().copied()).collect();
-        ListTest { place, id: list.id, is_scored: list.is_scored, mark: list.mark, cached, terms, repeated }
-    }
-
-    fn presence(&self, superblock: &mut Superblock, wanted: Masks) -> Verdict {
-        match (self.mark, &self.cached) {
-            // Without planes, a mark is read from each posting's row. A signature spares most of those.
-            (Some(mark), _) if self.terms.len() == 1 && !superblock.has_codes() => {
-                let passing = may_have(self.terms[0], superblock, wanted);
-                Verdict::exactly(superblock.marked(mark, passing))
-            }
-            (Some(mark), _) => Verdict::exactly(superblock.marked(mark, wanted)),
-            (None, Some(cached)) => cached.test(superblock, wanted),
-            (None, None) if self.terms.is_empty() => Verdict::at_most(wanted),
-            (None, None) if self.terms.len() == 1 => Verdict::at_most(may_have(self.terms[0], superblock, wanted)),
-            (None, None) => {
-                let passing = self.terms.iter().map(|&term| may_have(term, superblock, wanted));
-                Verdict::at_most(passing.fold(Masks::NONE, |any, passing| any | passing))
-            }
-        }
-    }
-}
-
-/// The postings whose signatures have all the bits that a word is sure to have set in them.
-fn may_have((word, weight): (SignedWord, WordWeight), superblock: &mut Superblock, wanted: Masks) -> Masks {
-    let mut seqs = superblock.part().seqs();
-    // The superblock's own range takes a read, which few parts repay.
-    if weight.changes_in(&seqs) {
-        seqs = superblock.seqs();
-    }
-    superblock.signed_with(word.signature(weight.bits_in(&seqs)), wanted)
-}
-
-/// What is known of which lists one superblock's postings are in, so that no posting is tested twice.
-#[derive(Clone)]
-pub struct Presence<'t> {
-    pub tests: &'t [ListTest],
-    /// For each test, the postings that have been tested, and the outcome.
-    verdicts: Vec<Option<(Masks, Verdict)>>,
-    /// The scored lists that have been probed: each one's test, the postings that were asked about, and their frequencies.
-    probed: Vec<(usize, Masks, Vec<u32>)>,
-}
-
-impl<'t> Presence<'t> {
-    pub fn new(tests: &'t [ListTest]) -> Presence<'t> {
-        Presence { tests, verdicts: vec![None; tests.len()], probed: Vec::new() }
-    }
-
-    /// Before another superblock.
-    pub fn forget(&mut self) {
-        self.verdicts.iter_mut().for_each(|verdict| *verdict = None);
-        self.probed.clear();
-    }
-
-    /// Takes in the frequencies that a probe has found in a test's list. The postings must have been tested.
-    pub fn learn(&mut self, test: usize, asked: Masks, frequencies: &[u32]) {
-        let Some((_, known)) = self.verdicts[test].as_mut().filter(|_| !asked.is_empty()) else { return };
-        let present = asked.filter(frequencies.iter().map(|&frequency| frequency > 0));
-        *known =
-            Verdict { certain: known.certain | present, possible: (known.possible - asked) | known.certain | present };
-        if self.tests[test].is_scored {
-            self.probed.push((test, asked, frequencies.to_vec()));
-        }
-    }
-
-    /// Whether a scored list has been probed for some postings.
-    pub fn is_probed(&self, test: usize) -> bool {
-        self.probed.iter().any(|(probed, ..)| *probed == test)
-    }
-
-    pub fn of(&mut self, test: usize, superblock: &mut Superblock, wanted: Masks) -> Verdict {
-        let Some((tested, known)) = &mut self.verdicts[test] else {
-            let verdict = self.tests[test].presence(superblock, wanted);
-            self.verdicts[test] = Some((wanted, verdict));
-            return verdict;
-        };
-        let untested = wanted - *tested;
-        if !untested.is_empty() {
-            let Verdict { certain, possible } = self.tests[test].presence(superblock, untested);
-            *tested = *tested | untested;
-            *known = Verdict { certain: known.certain | certain, possible: known.possible | possible };
-        }
-        Verdict { certain: known.certain & wanted, possible: known.possible & wanted }
-    }
-
-    /// Adds the bounds of some postings' frequencies to those of `len` earlier candidates.
-    pub fn append_frequencies(
-        &mut self,
-        superblock: &mut Superblock,
-        wanted: Masks,
-        len: usize,
-        frequencies: &mut [Values<Frequency>],
-    ) {
-        for (number, test) in self.tests.iter().enumerate() {
-            let Verdict { certain, possible } = self.of(number, superblock, wanted);
-            let probed = self.probed.iter().find(|(probed, ..)| *probed == number);
-            let unprobed = probed.map_or(possible, |&(_, asked, _)| possible - asked);
-            let repeating = test.repeated.map_or(unprobed, |repeated| superblock.signed_with(repeated, unprobed));
-            let unbounded = match test.repeated {
-                Some(_) => superblock.signed_with(Signature::REPEATS_OFTEN, repeating),
-                None => unprobed,
-            };
-            let frequencies = &mut frequencies[test.place];
-            if certain.is_empty() && unbounded == wanted && *frequencies == Values::Same(Frequency::UNKNOWN) {
-                continue;
-            }
-            let frequencies = frequencies.each_mut(len);
-            possible.append(&wanted, frequencies, |is_possible| Frequency { min: 0, max: is_possible.into() });
-            let appended = &mut frequencies[len..];
-            certain.each_among(&wanted, |place| appended[place].min = 1);
-            repeating.each_among(&wanted, |place| appended[place].max = 2);
-            unbounded.each_among(&wanted, |place| appended[place].max = u32::MAX);
-            if let Some((_, asked, found)) = probed {
-                let mut exact = Vec::new();
-                (possible & *asked).each_among(asked, |place| exact.push(Frequency::exactly(found[place])));
-                let mut exact = exact.into_iter();
-                (possible & *asked)
-                    .each_among(&wanted, |place| appended[place] = exact.next().expect("each was asked about"));
-            }
-        }
-    }
-}
-
-/// A pass's condition, made ready for one part.
+/// A pass's condition, made ready for one part. Its clauses are in three stages, of which the cheapest is first.
 pub struct Prefilter<'a> {
-    /// The clauses that name some list, and the others.
-    with_lists: Vec<Test<'a>>,
+    /// Those that name some list. Each takes a bit or less for a posting.
+    lists: Vec<Test<'a>>,
+    /// Those that name none.
     filters: Vec<Test<'a>>,
+    /// Those that name a copied list, for which each posting that is left must be decoded.
+    copies: Vec<Test<'a>>,
 }
 
 /// What a [`Prefilter`] found.
@@ -197,40 +41,72 @@ enum Test<'a> {
 
 impl<'a> Prefilter<'a> {
     pub fn new(condition: &Condition, lists: &[ListTest], part: Part<'a>) -> Prefilter<'a> {
-        let tests = |names_lists: bool| {
-            let clauses = condition.clauses().iter().filter(|clause| clause.names_lists() == names_lists);
-            clauses.map(|clause| Test::new(clause, lists, part)).collect()
-        };
-        let mut with_lists: Vec<_> = tests(true);
-        // The test of a copied list decodes every posting that is left.
-        with_lists.sort_by_key(|test| matches!(test, Test::In(list) if lists[*list].cached.is_some()));
-        Prefilter { with_lists, filters: tests(false) }
+        let mut prefilter = Prefilter { lists: Vec::new(), filters: Vec::new(), copies: Vec::new() };
+        for clause in condition.clauses() {
+            let test = Test::new(clause, lists, part);
+            match if let Test::Not(inner) = &test { inner } else { &test } {
+                Test::In(list) if lists[*list].cached.is_some() => prefilter.copies.push(test),
+                _ if clause.names_lists() => prefilter.lists.push(test),
+                _ => prefilter.filters.push(test),
+            }
+        }
+        prefilter
     }
 
-    pub fn apply(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Prefiltered {
-        // Signatures go first, since they take the fewest bytes and rule out the most.
-        let by_lists = self.apply_lists(superblock, presence, wanted);
-        let Verdict { certain: filtered, possible } = narrow(&self.filters, superblock, presence, by_lists.possible);
-        Prefiltered { matching: Verdict { certain: by_lists.certain & filtered, possible }, filtered }
+    /// Whether the superblock may have each of the required words at all.
+    pub fn may_pass(&self, window: &mut Window<'a>, lists: &[ListTest]) -> bool {
+        self.lists.iter().all(|test| !matches!(test, Test::In(list) if !window.may_be_in(&lists[*list])))
     }
 
-    /// Tests only the clauses that name some list.
-    pub fn apply_lists(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
-        narrow(&self.with_lists, superblock, presence, wanted)
+    /// The first stage.
+    pub fn begin(&self, window: &mut Window<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
+        let mut verdict = Verdict::exactly(wanted);
+        narrow(&self.lists, window, presence, &mut verdict);
+        verdict
+    }
+
+    /// The other two.
+    pub fn finish(&self, window: &mut Window<'a>, presence: &mut Presence, mut matching: Verdict) -> Prefiltered {
+        let mut filtered = matching.possible;
+        if !self.filters.is_empty() {
+            let mut by_filters = Verdict::exactly(matching.possible);
+            narrow(&self.filters, window, presence, &mut by_filters);
+            filtered = by_filters.certain;
+            matching = Verdict { certain: matching.certain & filtered, possible: by_filters.possible };
+        }
+        narrow(&self.copies, window, presence, &mut matching);
+        Prefiltered { matching, filtered }
+    }
+
+    /// Those of some postings that are certain to pass the clauses that name no list, if none of these is tested.
+    pub fn unfiltered<'m>(&self, postings: &'m Masks) -> &'m Masks {
+        if self.filters.is_empty() { postings } else { &Masks::NONE }
+    }
+
+    /// For postings that have passed it before, now that probes have told more of them.
+    pub fn again(
+        &self,
+        window: &mut Window<'a>,
+        presence: &mut Presence,
+        postings: Masks,
+        filtered: Masks,
+    ) -> Prefiltered {
+        let mut matching = self.begin(window, presence, postings);
+        narrow(&self.copies, window, presence, &mut matching);
+        matching.certain = matching.certain & filtered;
+        Prefiltered { matching, filtered }
     }
 }
 
 /// Applies tests that must all pass, each to the postings that the earlier ones have left.
-fn narrow<'a>(tests: &[Test<'a>], superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
-    let mut all = Verdict::exactly(wanted);
+fn narrow<'a>(tests: &[Test<'a>], window: &mut Window<'a>, presence: &mut Presence, all: &mut Verdict) {
     for test in tests {
         if all.possible.is_empty() {
             break;
         }
-        let Verdict { certain, possible } = test.apply(superblock, presence, all.possible);
-        all = Verdict { certain: all.certain & certain, possible };
+        let Verdict { certain, possible } = test.apply(window, presence, all.possible);
+        *all = Verdict { certain: all.certain & certain, possible };
     }
-    all
 }
 
 impl<'a> Test<'a> {
@@ -266,16 +142,19 @@ impl<'a> Test<'a> {
         }
     }
 
-    fn apply(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
+    fn apply(&self, window: &mut Window<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
         match self {
-            Test::In(test) => presence.of(*test, superblock, wanted),
-            Test::Within(numbers, interval) => superblock.within(*numbers, interval, wanted),
+            Test::In(test) => presence.of(*test, window, wanted),
+            Test::Within(numbers, interval) if window.postings.covers(*numbers) => {
+                Verdict::exactly(window.superblock.exactly_within(*numbers, interval, wanted))
+            }
+            Test::Within(numbers, interval) => window.superblock.within(*numbers, interval, wanted),
             Test::Not(inner) => {
-                let Verdict { certain, possible } = inner.apply(superblock, presence, wanted);
+                let Verdict { certain, possible } = inner.apply(window, presence, wanted);
                 Verdict { certain: wanted - possible, possible: wanted - certain }
             }
             Test::AtLeast(1, tests) => tests.iter().fold(Verdict::exactly(Masks::NONE), |any, test| {
-                let Verdict { certain, possible } = test.apply(superblock, presence, wanted);
+                let Verdict { certain, possible } = test.apply(window, presence, wanted);
                 Verdict { certain: any.certain | certain, possible: any.possible | possible }
             }),
             Test::AtLeast(needed, tests) if needed.saturating_mul(tests.len().max(1)) <= MAX_COUNTING_CELLS => {
@@ -283,7 +162,7 @@ impl<'a> Test<'a> {
                 let mut passed = vec![Verdict::exactly(Masks::NONE); needed + 1];
                 passed[0] = Verdict::exactly(wanted);
                 for test in tests {
-                    let this = test.apply(superblock, presence, wanted);
+                    let this = test.apply(window, presence, wanted);
                     for count in (1..=*needed).rev() {
                         passed[count] = Verdict {
                             certain: passed[count].certain | passed[count - 1].certain & this.certain,

@@ -4,7 +4,7 @@ use super::dictionary;
 use crate::condition::ListId;
 use crate::packing::PackedFrequencies;
 use crate::step::{Probe, ProbedList, Reply};
-use epochal_model::{Error, GroupId, Seq};
+use epochal_model::{Error, GroupId, Seq, Term};
 use epochal_store::{BLOCK, Part, Postings, Snapshot};
 
 /// So many seqs are walked through in the time that it takes to look one posting up among them.
@@ -14,14 +14,16 @@ const SEQS_PER_LOOKUP: usize = 16;
 pub struct ListReader<'a> {
     is_scored: bool,
     /// Those of each term in each part that has any, the newest part first.
-    pub postings: Vec<(Part<'a>, Postings<'a>)>,
+    pub postings: Vec<(Part<'a>, Postings<'a>, &'a Term)>,
 }
 
 impl<'a> ListReader<'a> {
-    pub fn new(snapshot: &'a Snapshot, list: &ProbedList) -> ListReader<'a> {
-        let found = list.terms.iter().flat_map(|term| snapshot.postings(term.as_bytes()));
-        let mut postings: Vec<_> = found.filter_map(|(part, postings)| Some((part, postings?))).collect();
-        postings.sort_by_key(|(part, _)| std::cmp::Reverse(part.seqs().start));
+    pub fn new(snapshot: &'a Snapshot, list: &'a ProbedList) -> ListReader<'a> {
+        let of_term = |term: &'a Term| {
+            snapshot.postings(term.as_bytes()).filter_map(move |(part, postings)| Some((part, postings?, term)))
+        };
+        let mut postings: Vec<_> = list.terms.iter().flat_map(of_term).collect();
+        postings.sort_by_key(|(part, ..)| std::cmp::Reverse(part.seqs().start));
         ListReader { is_scored: list.is_scored, postings }
     }
 
@@ -59,7 +61,7 @@ impl<'a> ListReader<'a> {
         let ends = seqs.first().copied().zip(seqs.last().copied());
         let is_reached =
             move |part: &Part| ends.is_some_and(|(first, last)| part.seqs().start <= last && first < part.seqs().end);
-        let reached = self.postings.iter().filter(move |(part, _)| is_reached(part)).map(|(_, postings)| postings);
+        let reached = self.postings.iter().filter(move |(part, ..)| is_reached(part)).map(|(_, postings, _)| postings);
         reached.clone().for_each(Postings::prefetch);
         reached
     }

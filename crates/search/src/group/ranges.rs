@@ -20,7 +20,7 @@ pub async fn run_side_by_side(
     driver: &ListReader<'_>,
     peers: &impl Peers,
 ) -> Result<Option<PassResults>, Error> {
-    let postings: usize = driver.postings.iter().map(|(_, postings)| postings.len()).sum();
+    let postings: usize = driver.postings.iter().map(|(_, postings, _)| postings.len()).sum();
     let Some(range_postings) = pass.range_postings else { return Ok(None) };
     let ranges = postings.div_ceil(range_postings.max(1) as usize).min(MAX_RANGES);
     if ranges < 2 {
@@ -71,7 +71,7 @@ pub async fn run_side_by_side(
 
 /// About the seq of the posting that so many come before.
 fn seq_at(list: &ListReader<'_>, mut before: usize) -> Option<Seq> {
-    list.postings.iter().rev().find_map(|(_, postings)| match before.checked_sub(postings.len()) {
+    list.postings.iter().rev().find_map(|(_, postings, _)| match before.checked_sub(postings.len()) {
         Some(left) => {
             before = left;
             None

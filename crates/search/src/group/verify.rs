@@ -1,14 +1,23 @@
 //! One round of a [pass](super::pass): probes the other groups for its candidates, all at once, and collects the matches.
 
-use super::candidates::{Candidates, Frequency, Values, places_where};
+use super::candidates::{Candidates, Values, is_open, places_where};
 use super::pass::{Execution, Purpose};
 use super::{Peers, probe};
 use crate::condition::Truth;
 use crate::packing::PackedSeqs;
-use crate::step::{List, Probe, ProbedList, Reply, Request, Step, unexpected};
+use crate::step::{List, Pass, Probe, ProbedList, Reply, Request, Step, unexpected};
 use epochal_model::{Error, ErrorKind, GroupId, Seq};
+use epochal_store::{Frequency, Snapshot};
 use futures::future::{try_join, try_join_all};
 use std::collections::BTreeMap;
+
+/// Where a pass runs. The steps that it sends side by side share this.
+pub struct Site<'a, P> {
+    pub snapshot: &'a Snapshot,
+    pub group: GroupId,
+    pub pass: &'a Pass,
+    pub peers: &'a P,
+}
 
 /// Asks one group about some ascending seqs, however many.
 pub struct Question {
@@ -76,6 +85,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let deferred = std::mem::take(&mut self.deferred);
         self.sample_len = 0;
         self.uncounted = 0;
+        self.is_sample_open = false;
         if batches.is_empty() && deferred.is_empty() {
             return Ok(());
         }
@@ -116,8 +126,10 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Has the questions answered, and the statistics of all scored lists fetched.
     async fn ask(&mut self, questions: &[Question]) -> Result<Vec<Answers>, Error> {
         let mut parcels = self.parcels(questions);
-        let steps = parcels.iter_mut().map(|(group, parcel)| send(self, *group, std::mem::take(&mut parcel.probes)));
-        let (replies, ()) = try_join(try_join_all(steps.collect::<Vec<_>>()), self.copy_a_chunk(questions)).await?;
+        let site = Site { snapshot: self.snapshot, group: self.group, pass: self.pass, peers: self.peers };
+        let steps = parcels.iter_mut().map(|(group, parcel)| site.send(*group, std::mem::take(&mut parcel.probes)));
+        let (replies, ()) =
+            try_join(try_join_all(steps.collect::<Vec<_>>()), site.copy_a_chunk(self.reader, questions)).await?;
 
         let mut answers: Vec<Answers> = questions.iter().map(|it| vec![Vec::new(); it.lists.len()]).collect();
         for (&(group, ref parcel), reply) in parcels.iter().zip(replies) {
@@ -172,7 +184,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let mut all = BTreeMap::<GroupId, Addresses>::new();
         // Batches come newest first, and seldom overlap. Taken in this order, their seqs hardly need sorting.
         let mut order: Vec<usize> = (0..batches.len()).collect();
-        order.sort_by_key(|&batch| batches[batch].seqs.first());
+        order.sort_by_key(|&batch| batches[batch].seqs().first());
 
         for (place, list) in self.pass.lists.iter().enumerate() {
             let groups = list.place.groups();
@@ -201,23 +213,26 @@ impl Parcel {
     }
 }
 
-async fn send<P: Peers>(pass: &Execution<'_, P>, group: GroupId, probes: Vec<Probe>) -> Result<Reply, Error> {
-    if group == pass.group {
-        return probe::answer(pass.snapshot, group, &probes);
+impl<P: Peers> Site<'_, P> {
+    async fn send(&self, group: GroupId, probes: Vec<Probe>) -> Result<Reply, Error> {
+        if group == self.group {
+            return probe::answer(self.snapshot, group, &probes);
+        }
+        Ok(self.peers.ask(group, Step(Request::Probe(probes))).await?.0)
     }
-    Ok(pass.peers.ask(group, Step(Request::Probe(probes))).await?.0)
 }
 
 /// Adds each candidate whose frequency in a list is open to the share of the group that can tell it.
 fn deal_out(batch: &Candidates, number: u32, list: usize, groups: &[GroupId], shares: &mut [Vec<Address>]) {
     let frequencies = &batch.frequencies[list];
     let list = &batch.lists[list];
-    let places = match frequencies.map(|frequency| frequency.is_open(list)) {
+    let places = match frequencies.map(|frequency| is_open(frequency, list)) {
         Values::Same(false) => return,
         Values::Same(true) => (0..batch.len() as u32).collect(),
         Values::Each(are_open) => places_where(&are_open, true),
     };
-    let addresses = places.into_iter().map(|place| Address { seq: batch.seqs[place as usize], batch: number, place });
+    let seqs = batch.seqs();
+    let addresses = places.into_iter().map(|place| Address { seq: seqs[place as usize], batch: number, place });
     if let [only] = shares {
         return only.extend(addresses);
     }
@@ -234,7 +249,7 @@ fn raise(batches: &mut [Candidates], list: usize, candidates: &[Address], found:
     let mut found = found.iter();
     for run in candidates.chunk_by(|a, b| a.batch == b.batch) {
         let batch = &mut batches[run[0].batch as usize];
-        let frequencies = batch.frequencies[list].each_mut(batch.seqs.len());
+        let frequencies = batch.frequencies[list].each_mut(batch.places.len());
         for (address, &found) in run.iter().zip(&mut found) {
             let frequency = &mut frequencies[address.place as usize];
             *frequency = Frequency::exactly(found.max(frequency.min));

@@ -5,10 +5,10 @@ use super::meter::{Memory, Meter};
 use crate::arithmetic::Summary;
 use crate::buckets::Buckets;
 use crate::group::candidates::Candidates;
-use crate::group::columns::rows_at_once;
+use crate::group::columns::{self, rows_at_once};
 use crate::nested::{each_selected, map_records, values_of};
 use crate::step::{Counted, CountedObjects, PassResults};
-use epochal_model::{Arithmetic, ColumnId, FieldKind, histogram_bucket, number};
+use epochal_model::{Arithmetic, FieldKind, SortMode, histogram_bucket, number};
 use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Snapshot, Superblock};
 use foldhash::HashMap;
 use std::ops::RangeInclusive;
@@ -74,17 +74,6 @@ impl<'a> Aggregator<'a> {
         }
     }
 
-    /// The column whose ordinals would spare it the rows of a part.
-    pub fn wanted_column(&self, part: Part<'a>) -> Option<ColumnId> {
-        part.keywords(self.counted.column).filter(|_| !is_foregone(self.counted, part)).map(|_| self.counted.column)
-    }
-
-    pub fn needs_rows(&self, candidates: &Candidates<'a>) -> bool {
-        let Counted { column, .. } = *self.counted;
-        let has_ordinals = candidates.part.keywords(column).is_some() && candidates.codes_of(column).is_some();
-        !has_ordinals && !is_foregone(self.counted, candidates.part)
-    }
-
     pub fn can_count_in_place(&self, part: Part<'a>, superblock: &Superblock<'a>) -> bool {
         let has_ordinals = |keywords: Keywords<'a>| superblock.has_codes_of(keywords.ordinals());
         is_foregone(self.counted, part)
@@ -120,12 +109,27 @@ impl<'a> Aggregator<'a> {
         self.with_required += matches;
     }
 
-    /// Counts rows that have one number at most.
-    fn add_numbers(&mut self, numbers: Numbers, rows: &[RowId]) {
+    /// Counts matches that have one number at most.
+    fn add_numbers(&mut self, numbers: Numbers<'a>, matches: &Candidates<'a>) {
         let counted = self.counted;
+        let numbers = columns::pick(numbers, SortMode::Min, matches).into_iter().flatten();
         match &counted.arithmetic {
-            None => numbers.each_distinct(rows, |number| self.numbers.push(number)),
-            Some((kind, arithmetic)) => numbers.each(rows, |_, number| self.calculate(*kind, arithmetic, &[number])),
+            None => self.numbers.extend(numbers),
+            Some((kind, arithmetic)) => numbers.for_each(|number| self.calculate(*kind, arithmetic, &[number])),
+        }
+    }
+
+    fn add_keywords(&mut self, keywords: Keywords<'a>, matches: &Candidates<'a>) {
+        let code = |ordinal: i64| ordinal as u32 + 1;
+        let mut codes = Vec::with_capacity(matches.len());
+        if !keywords.ordinals().is_multi_valued() {
+            codes.extend(columns::pick(keywords.ordinals(), SortMode::Min, matches).into_iter().flatten().map(code));
+            return self.ordinals(matches.part, keywords).add(&codes);
+        }
+        for rows in matches.rows().chunks(rows_at_once(keywords)) {
+            codes.clear();
+            keywords.ordinals().each_distinct(rows, |ordinal| codes.push(code(ordinal)));
+            self.ordinals(matches.part, keywords).add(&codes);
         }
     }
 
@@ -254,28 +258,22 @@ impl<'a> Aggregator<'a> {
 impl<'a> Collector<'a> for Aggregator<'a> {
     /// A document that has a value twice counts once.
     fn collect(&mut self, matches: &Candidates<'a>) {
-        let Candidates { part, ref rows, .. } = *matches;
+        let part = matches.part;
         if self.meter.is_refused() {
             return;
         }
         if let Some(objects) = &self.counted.objects {
-            self.add_objects(part, rows, objects);
+            self.add_objects(part, matches.rows(), objects);
         } else if is_foregone(self.counted, part) {
             self.add_foregone(matches.len() as u64);
         } else if let Some(keywords) = part.keywords(self.counted.column) {
-            match matches.codes_of(self.counted.column) {
-                Some(codes) => self.ordinals(part, keywords).add(codes),
-                None => {
-                    let mut codes = Vec::with_capacity(rows.len());
-                    for rows in rows.chunks(rows_at_once(keywords)) {
-                        codes.clear();
-                        keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));
-                        self.ordinals(part, keywords).add(&codes);
-                    }
-                }
-            }
+            self.add_keywords(keywords, matches);
         } else if let Some(numbers) = part.numbers(self.counted.column) {
-            if numbers.is_multi_valued() { self.add_arrays(numbers, rows) } else { self.add_numbers(numbers, rows) }
+            if numbers.is_multi_valued() {
+                self.add_arrays(numbers, matches.rows())
+            } else {
+                self.add_numbers(numbers, matches)
+            }
         }
         if self.numbers.len() > MAX_UNCOUNTED_NUMBERS {
             self.count_numbers();

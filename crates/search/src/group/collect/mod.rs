@@ -12,11 +12,10 @@ pub use top_k::{KthBest, TopK};
 use super::candidates::Candidates;
 use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
-use epochal_model::ColumnId;
 use epochal_store::{Masks, Part, Snapshot, Superblock};
 use total::TotalCount;
 
-/// Takes matches a batch at a time, in any order. Their rows have been found, if it needs them.
+/// Takes matches a batch at a time, in any order.
 pub trait Collector<'a> {
     fn collect(&mut self, matches: &Candidates<'a>);
 
@@ -42,16 +41,6 @@ impl<'a> Counters<'a> {
                 .map(|counted| Aggregator::new(snapshot, counted, memory))
                 .collect(),
         }
-    }
-
-    /// The columns whose ordinals would spare the aggregators some rows of a part.
-    pub fn wanted_columns(&self, part: Part<'a>) -> impl Iterator<Item = ColumnId> {
-        self.aggregators.iter().filter_map(move |aggregator| aggregator.wanted_column(part))
-    }
-
-    /// Whether the codes that some candidates have are not enough to count them.
-    pub fn need_rows(&self, candidates: &Candidates<'a>) -> bool {
-        self.aggregators.iter().any(|aggregator| aggregator.needs_rows(candidates))
     }
 
     /// Counts matches, and drops those that were counted before.

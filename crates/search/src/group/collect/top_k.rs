@@ -120,7 +120,7 @@ impl<'a> KthBest<'a> {
     }
 
     fn tie_breakers<'c>(&self, candidates: &'c Candidates<'a>) -> Cow<'c, [Seq]> {
-        if self.ties_go_by_seq_no { candidates.seq_nos() } else { Cow::Borrowed(&candidates.seqs) }
+        if self.ties_go_by_seq_no { candidates.seq_nos() } else { Cow::Borrowed(candidates.seqs()) }
     }
 
     fn admitted(
@@ -195,9 +195,10 @@ impl<'a> TopK<'a> {
             return None;
         }
         let best = if self.by.descending { SortMode::Max } else { SortMode::Min };
-        let bounds = columns::keys(matches.part, sort.field.column(), best, self.by, &matches.rows);
+        let bounds = columns::keys(matches, sort.field.column(), best, self.by);
         let threshold = self.threshold();
-        let places = (0..).zip(bounds).filter(|&(place, bound)| threshold.admits(bound, matches.seqs[place as usize]));
+        let places =
+            (0..).zip(bounds).filter(|&(place, bound)| threshold.admits(bound, matches.seqs()[place as usize]));
         Some(matches.pick(&Vec::from_iter(places.map(|(place, _)| place))))
     }
 
@@ -236,8 +237,8 @@ impl<'a> Collector<'a> for TopK<'a> {
 
 /// None at all, if there is no memory for their sort values.
 fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
-    let Candidates { part, seqs, rows, scores, .. } = matches;
-    let slots = columns::numbers(*part, ColumnId::SLOT, SortMode::Min, rows);
+    let (seqs, scores) = (matches.seqs(), &matches.scores);
+    let slots = columns::numbers(matches, ColumnId::SLOT, SortMode::Min);
     let hit = |(&seq, slot): (&Seq, Option<i64>)| Hit {
         seq,
         slot: Slot(slot.unwrap_or(0) as u8),
@@ -252,12 +253,12 @@ fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
         let values: Vec<_> = match key.by {
             SortBy::Score => numbers(scores.map(order::score_number)).collect(),
             SortBy::Distance(ref sort) => {
-                columns::distances(*part, sort, rows).into_iter().map(|it| it.map(Value::Number)).collect()
+                columns::distances(matches, sort).into_iter().map(|it| it.map(Value::Number)).collect()
             }
             SortBy::Seq => numbers(Values::Each(seqs.iter().map(|&seq| seq as i64).collect())).collect(),
             SortBy::SeqNo => numbers(Values::Each(matches.seq_nos().iter().map(|&it| it as i64).collect())).collect(),
-            SortBy::Field(field, mode) => columns::values(*part, field.column(), mode, rows),
-            SortBy::Objects(ref sort) => map_records(*part, rows, |objects| sort_value(sort, objects)),
+            SortBy::Field(field, mode) => columns::values(matches, field.column(), mode),
+            SortBy::Objects(ref sort) => map_records(matches.part, matches.rows(), |objects| sort_value(sort, objects)),
         };
         meter.add(values.iter().flatten().map(Value::bytes).sum());
         hits.iter_mut().zip(values).for_each(|(hit, value)| hit.sort.push(value));

@@ -55,7 +55,7 @@ impl<'a> TotalCount<'a> {
 
     pub fn drop_duplicates(&mut self, matches: &mut Candidates) {
         if let Some(seen) = &mut self.seen {
-            matches.retain(&Values::Each(matches.seqs.iter().map(|&seq| seen.insert(seq)).collect()));
+            matches.retain(&Values::Each(matches.seqs().iter().map(|&seq| seen.insert(seq)).collect()));
         }
     }
 }
@@ -64,8 +64,8 @@ impl Collector<'_> for TotalCount<'_> {
     fn collect(&mut self, matches: &Candidates) {
         self.add(matches.len() as u64);
         if let Some(named) = self.matches.as_mut().filter(|_| !self.meter.is_refused()) {
-            self.meter.add(size_of_val(&matches.seqs[..]));
-            named.extend(&matches.seqs);
+            self.meter.add(size_of_val(matches.seqs()));
+            named.extend(matches.seqs());
         }
     }
 

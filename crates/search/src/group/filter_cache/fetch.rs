@@ -2,18 +2,18 @@
 
 use super::{Chunk, Fetch, postings_in};
 use crate::group::Peers;
-use crate::group::pass::Execution;
-use crate::group::verify::Question;
+use crate::group::probe::ListReader;
+use crate::group::verify::{Question, Site};
 use crate::step::{List, Reply, Request, Step, unexpected};
 use epochal_events::{Event, emit};
 use epochal_model::{Error, GroupId, Seq};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 
-impl<'a, P: Peers> Execution<'a, P> {
+impl<'a, P: Peers> Site<'a, P> {
     /// Fetches the next chunk of one of the lists that some questions are about, if the cache wants any.
-    pub async fn copy_a_chunk(&self, questions: &[Question]) -> Result<(), Error> {
-        let Some((list, fetch, end)) = self.chunk_to_copy(questions) else { return Ok(()) };
+    pub async fn copy_a_chunk(&self, driver: &ListReader<'_>, questions: &[Question]) -> Result<(), Error> {
+        let Some((list, fetch, end)) = self.chunk_to_copy(driver, questions) else { return Ok(()) };
         let seqs = fetch.from..end;
         let term = &list.terms[0];
         let groups = list.place.groups();
@@ -33,7 +33,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         Ok(())
     }
 
-    fn chunk_to_copy(&self, questions: &[Question]) -> Option<(&'a List, Fetch, Seq)> {
+    fn chunk_to_copy(&self, driver: &ListReader<'_>, questions: &[Question]) -> Option<(&'a List, Fetch, Seq)> {
         let mut probed = BTreeMap::<usize, u64>::new();
         for Question { lists, seqs, .. } in questions {
             let copied = lists.iter().filter(|&&list| super::is_copied(&self.pass.lists[list]));
@@ -41,7 +41,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         probed.into_iter().find_map(|(place, candidates)| {
             // Seqs grow with the epoch, so every version before one that the snapshot shows is in some group by now.
-            let (_, newest) = self.reader.postings.first()?;
+            let (_, newest, _) = driver.postings.first()?;
             let end = newest.last(newest.blocks() - 1) + 1;
             let list = &self.pass.lists[place];
             let fetch =

@@ -1,0 +1,358 @@
+//! Upper bounds of a score, for the postings of a superblock.
+//!
+//! For each word, masks tell which postings may have it at least once, twice, and so on. They split the postings into
+//! *classes*, a word at a time, and a class is dropped as soon as it cannot reach the threshold. Within a class only the
+//! length matters, so each has a longest competitive length. With score functions, it also has a range of competitive
+//! values in a column ([`factors`](super::factors)).
+//!
+//! A bound is computed just as the score is, so where a list covers the words it is the score, to the last bit.
+
+use super::factors::{FactorBounds, bounds_in};
+use super::window::{ListTest, Presence, Window};
+use crate::condition::ListId;
+use crate::order::{self, NormalizedKey, Threshold};
+use crate::score::{Bm25, Score};
+use crate::step::Pass;
+use crate::tuning::scan::FEW_POSTINGS;
+use epochal_model::{ColumnId, FieldId, Seq, SortKey};
+use epochal_store::{Bounds, Followed, Interval, Masks, Numbers, Part, Postings, Verdict};
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use std::ops::Range;
+
+/// Frequencies are told apart up to this. Beyond it, one more adds little to a score.
+const MAX_TIMES: u32 = 8;
+/// A signature tells them apart only up to this.
+const MAX_SIGNED_TIMES: u32 = 3;
+/// After each so many splits of a superblock, a class needs one more posting to be split. Many words make too many classes.
+const SPLITS_PER_POSTING: usize = 24;
+
+pub struct ScoreBounds<'a> {
+    by: &'a SortKey,
+    /// Without the `factors`.
+    score: Score,
+    /// Those of the functions that come last, if any do.
+    factors: Option<FactorBounds>,
+    /// Whether it has any functions. Then the bounds are those of a list of so many postings, in the part with these seqs.
+    has_functions: bool,
+    entered: (usize, Range<Seq>),
+    /// That of the `score`.
+    highest: f64,
+    /// The text whose lengths the bounds go by, and its scored words that the driver's postings tell of, by their ids.
+    text: Option<FieldId>,
+    words: SmallVec<[Word; 4]>,
+    /// Their places, the heaviest first.
+    by_weight: SmallVec<[usize; 4]>,
+    /// Those of the words in the superblock at hand.
+    levels: Vec<Masks>,
+    /// Its classes that may be competitive, together if they allow the same length.
+    by_length: Vec<(u8, Masks)>,
+    /// For some scores, by their bits, the key that was last asked about, and the values that reach it.
+    intervals: HashMap<u64, (NormalizedKey, Option<(ColumnId, Interval)>)>,
+}
+
+struct Word {
+    id: ListId,
+    weight: f32,
+    /// Its place among the tests of [`Presence`], unless it drives.
+    test: Option<usize>,
+    /// Every match has it so many times.
+    fewest: u32,
+    /// Among the levels, the postings that may have it once more than that, twice more, and so on.
+    levels: Range<usize>,
+    /// No posting of the class at hand has it more often.
+    times: u32,
+}
+
+/// What the classes of one superblock are held against.
+struct Bar {
+    least: NormalizedKey,
+    /// The codes of the part's shortest and longest texts.
+    shortest: u8,
+    longest: u8,
+    splits: usize,
+}
+
+impl Bar {
+    fn new(least: NormalizedKey, lengths: Bounds) -> Bar {
+        Bar { least, shortest: length_code(lengths.min), longest: length_code(lengths.max.max(lengths.min)), splits: 0 }
+    }
+}
+
+fn length_code(number: i64) -> u8 {
+    number.clamp(0, u8::MAX.into()) as u8
+}
+
+impl<'a> ScoreBounds<'a> {
+    pub fn new(by: &'a SortKey, pass: &Pass, score: &Score, tests: &[ListTest]) -> ScoreBounds<'a> {
+        let mut text = None;
+        let mut words = SmallVec::<[Word; 4]>::new();
+        score.for_each_term(&mut |&Bm25 { list: id, field, is_text, weight, .. }| {
+            let test = tests.iter().position(|test| test.id == id && test.is_word());
+            if is_text && (test.is_some() || id == pass.driver) && *text.get_or_insert(field) == field {
+                let is_required = test.is_none() || pass.condition.clauses().iter().any(|it| it.as_list() == Some(id));
+                words.push(Word { id, weight, test, fewest: is_required.into(), levels: 0..0, times: u32::MAX });
+            }
+        });
+        words.sort_by_key(|word| word.id);
+        words.dedup_by_key(|word| word.id);
+        let mut by_weight: SmallVec<[usize; 4]> = (0..words.len()).collect();
+        by_weight.sort_by(|&a, &b| words[b].weight.total_cmp(&words[a].weight));
+        let (inner, factors) = match score {
+            Score::Combined(inner, functions) => (&**inner, Some(FactorBounds::new((**functions).clone()))),
+            _ => (score, None),
+        };
+        ScoreBounds {
+            by,
+            score: inner.clone(),
+            factors,
+            has_functions: score.column_reads() > 0,
+            entered: (0, 0..0),
+            highest: inner.bound(&Bm25::max_score),
+            text,
+            words,
+            by_weight,
+            levels: Vec::new(),
+            by_length: Vec::new(),
+            intervals: HashMap::default(),
+        }
+    }
+
+    /// Visits some superblocks of a list, each with a key that none of its postings is above.
+    pub fn each_best_key(
+        &mut self,
+        part: Part<'a>,
+        postings: Postings<'a>,
+        superblocks: Range<usize>,
+        mut each: impl FnMut(usize, NormalizedKey),
+    ) {
+        self.enter(part, 0);
+        // With functions, to turn from one part to another is dear.
+        let Some(lengths) = self.lengths_of_a_lone_driver(part).filter(|_| !self.has_functions) else {
+            return superblocks.for_each(|number| each(number, self.key(self.highest)));
+        };
+        let mut frequencies = Vec::with_capacity(superblocks.len());
+        postings.each_superblock_frequency(superblocks.clone(), |_, highest| frequencies.push(highest));
+        postings.each_superblock_bounds(lengths, superblocks.clone(), |number, lengths| {
+            self.words[0].times = frequencies[number - superblocks.start];
+            each(number, self.key(self.bound(length_code(lengths.min))));
+        });
+    }
+
+    /// Drops whole blocks, as Block-Max WAND does (Ding and Suel, 2011): by their highest frequencies and shortest lengths.
+    pub fn skim(&mut self, window: &Window<'a>, least: NormalizedKey, mut wanted: Masks) -> Masks {
+        let Window { part, ref superblock, .. } = *window;
+        self.enter(part, window.postings.len());
+        if self.key(self.highest) < least {
+            return Masks::NONE;
+        }
+        if let Some((numbers, interval)) = self.interval(part, self.highest, least) {
+            wanted = superblock.skim(numbers, &interval, wanted);
+        }
+        let Some(lengths) = self.lengths_of_a_lone_driver(part).filter(|_| least > Threshold::NONE.key) else {
+            return wanted;
+        };
+        let bar = Bar::new(least, lengths.bounds());
+        let frequencies = superblock.max_frequencies();
+        // Most blocks have one of a few low frequencies.
+        let mut longest = [None; MAX_TIMES as usize];
+        superblock.each_bounds(lengths, |place, lengths| {
+            let frequency = frequencies[place];
+            self.words[0].times = frequency;
+            let find = || self.reaches(&bar, bar.shortest).then(|| self.longest(&bar));
+            let longest = longest.get_mut(frequency as usize).map_or_else(find, |it| *it.get_or_insert_with(find));
+            if longest.is_none_or(|longest| longest < length_code(lengths.min)) {
+                wanted.0[place] = 0;
+            }
+        });
+        wanted
+    }
+
+    /// The postings whose keys may be this high.
+    pub fn competitive(
+        &mut self,
+        window: &mut Window<'a>,
+        presence: &mut Presence,
+        least: NormalizedKey,
+        mut wanted: Masks,
+    ) -> Masks {
+        self.enter(window.part, window.postings.len());
+        if self.key(self.highest) < least {
+            return Masks::NONE;
+        }
+        let Some(lengths) = self.lengths(window.part) else {
+            return self.with_enough_factor(window, self.highest, least, wanted);
+        };
+        let mut bar = Bar::new(least, lengths.bounds());
+        self.words.iter_mut().for_each(|word| word.times = u32::MAX);
+        self.levels.clear();
+        for rank in 0..self.words.len() {
+            let word = self.by_weight[rank];
+            self.read_levels(word, window, presence, &wanted);
+            if !self.reaches(&bar, bar.shortest) {
+                return Masks::NONE;
+            }
+            // The lighter words need be read only for those who have enough of this one.
+            if let Some(level) = self.first_level_needed(word, &bar) {
+                wanted = self.levels[level];
+            }
+        }
+        self.by_length.clear();
+        self.split(window, &mut bar, 0, &wanted);
+
+        let mut competitive = Masks::NONE;
+        for &(longest, ref members) in &self.by_length {
+            // A document without the text may score by its other fields.
+            let interval = Interval { values: i64::MIN..=longest.into(), or_missing: true };
+            let can_wait = window.is_covering && members.len() <= FEW_POSTINGS / 2;
+            competitive = competitive
+                | if can_wait { *members } else { window.superblock.within(lengths, &interval, *members).possible };
+        }
+        competitive
+    }
+
+    /// Finds a word's levels among some postings, and its highest frequency.
+    fn read_levels(&mut self, word: usize, window: &mut Window<'a>, presence: &mut Presence, wanted: &Masks) {
+        let word = &mut self.words[word];
+        let followed = word.test.map_or(Followed::OWN, |test| window.word(&presence.tests[test]));
+        let first = self.levels.len();
+        word.times = word.fewest;
+        while word.times < u32::MAX && window.superblock.may_have(followed, word.times + 1) {
+            let among = *self.levels[first..].last().unwrap_or(wanted);
+            let Verdict { certain, possible } = match word.test.filter(|_| word.times == 0) {
+                Some(test) => presence.of(test, window, among),
+                None => window.superblock.has(followed, word.times + 1, among),
+            };
+            if possible.is_empty() {
+                break;
+            }
+            self.levels.push(possible);
+            word.times += 1;
+            if word.times == MAX_TIMES || word.times >= MAX_SIGNED_TIMES && certain.is_empty() {
+                word.times = u32::MAX;
+            }
+        }
+        word.levels = first..self.levels.len();
+    }
+
+    /// The level of a word that all competitive postings of the class are in, unless its fewest will do.
+    fn first_level_needed(&mut self, word: usize, bar: &Bar) -> Option<usize> {
+        let Word { fewest, ref levels, times: highest, .. } = self.words[word];
+        let too_few = levels.clone().zip(fewest..).take_while(|&(_, times)| {
+            self.words[word].times = times;
+            !self.reaches(bar, bar.shortest)
+        });
+        let needed = too_few.last().map(|(level, _)| level);
+        self.words[word].times = highest;
+        needed
+    }
+
+    /// Splits a class that may be competitive by the words from this rank on.
+    fn split(&mut self, window: &mut Window<'a>, bar: &mut Bar, rank: usize, members: &Masks) {
+        let len = members.len();
+        if len == 0 {
+            return;
+        }
+        let next = (rank..self.words.len()).find(|&rank| !self.words[self.by_weight[rank]].levels.is_empty());
+        let Some(rank) = next.filter(|_| len > bar.splits / SPLITS_PER_POSTING) else {
+            return self.add_class(window, bar, members);
+        };
+        bar.splits += 1;
+        let word = self.by_weight[rank];
+        let Word { fewest, levels: Range { start, end }, times: highest, .. } = self.words[word];
+        let needed = self.first_level_needed(word, bar);
+        let mut rest = needed.map_or(*members, |level| *members & self.levels[level]);
+        for level in needed.map_or(start, |level| level + 1)..end {
+            self.words[word].times = fewest + (level - start) as u32;
+            self.split(window, bar, rank + 1, &(rest - self.levels[level]));
+            rest = rest & self.levels[level];
+        }
+        self.words[word].times = highest;
+        self.split(window, bar, rank + 1, &rest);
+    }
+
+    fn add_class(&mut self, window: &mut Window<'a>, bar: &Bar, members: &Masks) {
+        let longest = self.longest(bar);
+        let members = match self.factors {
+            Some(_) => &self.with_enough_factor(window, self.bound(bar.shortest), bar.least, *members),
+            None => members,
+        };
+        match self.by_length.iter_mut().find(|(length, _)| *length == longest) {
+            Some((_, postings)) => *postings = *postings | *members,
+            None => self.by_length.push((longest, *members)),
+        }
+    }
+
+    fn enter(&mut self, part: Part, postings: usize) {
+        if !self.has_functions || self.entered.1 == part.seqs() && self.entered.0 >= postings {
+            return;
+        }
+        self.entered = (postings, part.seqs());
+        self.score.narrow(&|column| bounds_in(part, column));
+        self.factors.iter_mut().for_each(|factors| factors.enter(part, postings));
+        self.intervals.clear();
+        self.highest = self.score.bound(&Bm25::max_score);
+    }
+
+    /// The values in a column with which a score is competitive, if the functions make that depend on one.
+    fn interval(&mut self, part: Part<'a>, score: f64, least: NormalizedKey) -> Option<(Numbers<'a>, Interval)> {
+        let factors = self.factors.as_ref()?;
+        if self.intervals.get(&score.to_bits()).is_none_or(|(key, _)| *key != least) {
+            let interval =
+                factors.interval(|it| order::score_key(self.by, factors.functions.apply(score, it)) >= least);
+            self.intervals.insert(score.to_bits(), (least, interval));
+        }
+        let (column, interval) = self.intervals[&score.to_bits()].1.clone()?;
+        Some((part.numbers(column)?, interval))
+    }
+
+    /// Those of some postings whose factors may be high enough, if they score so much without.
+    fn with_enough_factor(
+        &mut self,
+        window: &mut Window<'a>,
+        score: f64,
+        least: NormalizedKey,
+        wanted: Masks,
+    ) -> Masks {
+        match self.interval(window.part, score, least) {
+            Some((numbers, interval)) => window.superblock.within(numbers, &interval, wanted).possible,
+            None => wanted,
+        }
+    }
+
+    fn lengths(&self, part: Part<'a>) -> Option<Numbers<'a>> {
+        part.numbers(self.text?.column())
+    }
+
+    /// Other words may be repeated any number of times, which leaves the driver's bounds nothing to decide.
+    fn lengths_of_a_lone_driver(&self, part: Part<'a>) -> Option<Numbers<'a>> {
+        matches!(self.words[..], [Word { test: None, .. }]).then(|| self.lengths(part))?
+    }
+
+    /// The highest length code at which the class is competitive. It must be so at the shortest.
+    fn longest(&self, bar: &Bar) -> u8 {
+        let (mut low, mut high) = (bar.shortest, bar.longest);
+        while low < high {
+            let middle = high - (high - low) / 2;
+            if self.reaches(bar, middle) { low = middle } else { high = middle - 1 }
+        }
+        low
+    }
+
+    fn reaches(&self, bar: &Bar, length: u8) -> bool {
+        self.key(self.bound(length)) >= bar.least
+    }
+
+    /// The highest score in the class before the `factors`, among texts whose length code is at least this.
+    fn bound(&self, length: u8) -> f64 {
+        self.score.bound(&|term| match self.words.binary_search_by_key(&term.list, |word| word.id) {
+            Ok(word) => term.score(self.words[word].times, term.norm(length.into())),
+            Err(_) => term.max_score(),
+        })
+    }
+
+    /// The best that the functions can make of a score.
+    fn key(&self, score: f64) -> NormalizedKey {
+        order::score_key(self.by, self.factors.as_ref().map_or(score, |it| it.functions.apply(score, it.highest)))
+    }
+}
