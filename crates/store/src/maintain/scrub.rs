@@ -18,9 +18,14 @@ use std::time::Duration;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::Xxh3Default;
 
-/// 16 MiB a second, so 100 GB take under two hours.
 const STEP_BYTES: usize = 4 << 20;
-const BETWEEN_STEPS: Duration = Duration::from_millis(250);
+/// 16 MiB a second, so 100 GB take under two hours.
+const MIN_PAUSE: Duration = Duration::from_millis(250);
+/// So many steps of a pass go at that pace, which sees a small store through in seconds.
+const BRISK_STEPS: u32 = 32;
+/// The others go at 1 MiB a second, or as much faster as it takes to be done in [`PASS_TIME`].
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+const PASS_TIME: Duration = Duration::from_secs(3600);
 const BETWEEN_PASSES: Duration = Duration::from_secs(5);
 /// The name of a file that is being written again, until it is whole and synced.
 const DRAFT: &str = "scrubbed.new";
@@ -35,7 +40,8 @@ impl Store {
     pub(super) async fn scrub(&self) -> Damage {
         loop {
             sleep(BETWEEN_PASSES).await;
-            if let Err(damage) = self.pass(BETWEEN_STEPS).await {
+            let bytes = self.export().files().iter().map(|(_, bytes)| bytes.len()).sum();
+            if let Err(damage) = self.pass(pause_for(bytes)).await {
                 return damage;
             }
         }
@@ -57,6 +63,13 @@ impl Store {
         }
         Ok(())
     }
+}
+
+/// The mean pause between the steps of a pass over so many bytes.
+fn pause_for(bytes: usize) -> Duration {
+    let steps = bytes.div_ceil(STEP_BYTES).max(1) as u32;
+    let time = MIN_PAUSE * steps.min(BRISK_STEPS) + MAX_PAUSE * steps.saturating_sub(BRISK_STEPS);
+    (time.min(PASS_TIME) / steps).max(MIN_PAUSE)
 }
 
 impl Shared {
@@ -137,4 +150,10 @@ impl Check {
         *budget -= taken;
         Ok(is_finished)
     }
+}
+
+#[test]
+fn a_pass_takes_seconds_for_a_small_store_and_under_two_hours_for_100_gb() {
+    let seconds = |mebibytes: usize| (pause_for(mebibytes << 20) * (mebibytes / 4) as u32).as_secs_f64().round();
+    assert_eq!([16, 128, 1024, 16 << 10, 100 << 10].map(seconds), [1.0, 8.0, 904.0, 3600.0, 6400.0]);
 }
