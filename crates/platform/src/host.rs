@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_compat::Supported;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::AbortHandle;
 
@@ -201,6 +202,26 @@ impl Host {
             .recv()
             .map_err(|_| io::Error::other("the process is ending"))?
             .unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    /// How many threads [`Host::in_parallel`] can use, the caller's included.
+    pub fn parallelism(&self) -> usize {
+        self.process.parallelism()
+    }
+
+    /// Does some computing for each item, and gives the results in the items' order. It blocks. Idle threads of the caller's
+    /// priority help, which pays only if an item takes a millisecond or so. A panic goes on in the caller.
+    pub fn in_parallel<I: Send, T: Send>(
+        &self,
+        items: impl IntoIterator<Item = I>,
+        work: impl Fn(I) -> T + Sync,
+    ) -> Vec<T> {
+        let slots = Vec::from_iter(items.into_iter().map(|item| Mutex::new((Some(item), None))));
+        self.process.run_in_parallel(slots.len(), &|place| {
+            let (item, result) = &mut *slots[place].lock();
+            *result = item.take().map(&work);
+        });
+        slots.into_iter().map(|slot| slot.into_inner().1.expect("each item is taken once")).collect()
     }
 
     /// How many jobs of [`Host::background`] and [`Host::steadily`] are under way.

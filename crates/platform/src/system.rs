@@ -41,6 +41,10 @@ pub(crate) trait Process: Send + Sync {
     fn run_unhindered(&self, job: Box<dyn FnOnce() + Send>) {
         job();
     }
+    /// See [`Host::parallelism`](crate::Host::parallelism).
+    fn parallelism(&self) -> usize;
+    /// Runs the job once for each number below `count`, in any order and on any threads, and waits for all.
+    fn run_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync));
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
 }

@@ -273,3 +273,13 @@ async fn any_part_of_a_file_is_read_past_the_page_cache() {
         assert_eq!(host.dir().read_uncached("file", offset as u64, max_len).unwrap(), expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn work_in_parallel_has_a_thread_for_each_worker_and_hands_a_panic_to_its_caller() {
+    let directory = tempfile::tempdir().unwrap();
+    let host = Host::real(directory.path()).unwrap();
+    let all_have_begun = std::sync::Barrier::new(3);
+    assert_eq!(host.in_parallel(0..3, |number| (all_have_begun.wait(), 2 * number).1), [0, 2, 4]);
+    let fail = || Ok(host.in_parallel(0..100, |number| assert!(number != 77, "no luck")));
+    assert_eq!(host.catch_panic(fail).unwrap_err().to_string(), "a panic: no luck");
+}

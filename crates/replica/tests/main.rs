@@ -1,5 +1,6 @@
 //! Tests of what a partition makes of its epochs.
 
 mod budget;
+mod chunks;
 mod determinism;
 mod partition;

@@ -1,11 +1,13 @@
 //! Measures the CPU time and bytes that one zone's replicas spend on a write, without a network or a log.
 //!
-//! `cargo run --release -p costs --bin edit_cost -- <listings> <edits> [<workload>]`
+//! `cargo run --release -p costs --bin edit_cost -- <listings> <edits> [<workload>]`. `--help` has the options.
 //!
 //! With `MIMALLOC_PURGE_DELAY=30000` it keeps freed memory as a node does.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
+use clap::Parser;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
     Action, Epoch, EpochHead, GroupId, Grouping, Index, IndexId, LogTime, Quota, Seq, Slot, Update, cost,
 };
@@ -19,32 +21,55 @@ use epochal_store::{Options, Store};
 use rayon::prelude::*;
 use referee::{history::Write, market::Market, state::State, wire, workload::Workload};
 use rustix::time::{ClockId, clock_gettime};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PEAK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../referee/workloads/peak.toml");
 const NODES: usize = 4;
-/// As in a cluster: the writes and the milliseconds of an epoch, while loading and at the peak.
-const LOADING: (usize, u64) = (4000, 20);
-const EDITING: (usize, u64) = (1500, 25);
+/// The milliseconds of an epoch, while loading and at the peak.
+const LOADING_MILLIS: u64 = 20;
+const EDITING_MILLIS: u64 = 25;
 const HORIZON_MILLIS: u64 = 7000;
 
-#[tokio::main]
-async fn main() -> Result<()> {
-    let argument = |place| std::env::args().nth(place).context("expected <listings> <edits> [<workload>]");
-    let listings = argument(1)?.parse()?;
-    let edits = argument(2)?.parse()?;
-    let workload = Workload::read(argument(3).unwrap_or(PEAK.into()).as_ref())?;
+#[derive(Parser)]
+struct Arguments {
+    listings: u64,
+    edits: u64,
+    #[arg(default_value = PEAK)]
+    workload: PathBuf,
+    /// The writes in an epoch of the load.
+    #[arg(long, default_value_t = 4000)]
+    loading: usize,
+    /// The writes in an epoch of edits.
+    #[arg(long, default_value_t = 1500)]
+    editing: usize,
+    /// How many threads a replica may use. What the others do for it counts as background.
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// The cluster version, whose rules apply.
+    #[arg(long, default_value_t = ClusterVersion::NEWEST.0)]
+    cluster_version: u16,
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(arguments.threads).enable_all().build()?;
+    runtime.block_on(run(arguments))
+}
+
+async fn run(Arguments { listings, edits, workload, loading, editing, cluster_version, .. }: Arguments) -> Result<()> {
+    let workload = Workload::read(&workload)?;
     let market = Market { workload: Workload { listings, ..workload } };
     rayon::ThreadPoolBuilder::new().num_threads(NODES).build_global()?;
 
     let directory = tempfile::tempdir()?;
-    let mut zone = Zone::open(&Host::real(directory.path())?).await?;
+    let mut zone = Zone::open(&Host::real(directory.path())?, ClusterVersion(cluster_version)).await?;
     let load = |id| item(id, Action::Index(wire::document(&market, id, 0).unwrap_or_default().into()));
-    zone.measure("load", (0..listings).into_par_iter().map(load).collect(), LOADING).await?;
+    zone.measure("load", (0..listings).into_par_iter().map(load).collect(), (loading, LOADING_MILLIS)).await?;
 
     let state = State::new(&market, 0);
     let writes = (0..edits).map(|_: u64| state.claim(&market)).inspect(|write| state.release(write.id, write.after));
@@ -56,7 +81,8 @@ async fn main() -> Result<()> {
         };
         item(write.id, action)
     };
-    zone.measure("edit", writes.collect::<Vec<_>>().into_par_iter().map(edit).collect(), EDITING).await
+    zone.measure("edit", writes.collect::<Vec<_>>().into_par_iter().map(edit).collect(), (editing, EDITING_MILLIS))
+        .await
 }
 
 fn item(id: u64, action: Action) -> Item {
@@ -64,6 +90,7 @@ fn item(id: u64, action: Action) -> Item {
 }
 
 struct Zone {
+    host: Host,
     index: Index,
     head: EpochHead,
     next_seq: Seq,
@@ -72,7 +99,7 @@ struct Zone {
 }
 
 impl Zone {
-    async fn open(host: &Host) -> Result<Zone> {
+    async fn open(host: &Host, version: ClusterVersion) -> Result<Zone> {
         let open = async |name: String, searched| {
             let options = Options {
                 searched,
@@ -102,7 +129,8 @@ impl Zone {
             common_words: Default::default(),
             splits_hot_terms: true,
         };
-        Ok(Zone { index, head: EpochHead::default(), next_seq: 0, partitions, groups })
+        let head = EpochHead { cluster_version: Since(version), ..EpochHead::default() };
+        Ok(Zone { host: host.clone(), index, head, next_seq: 0, partitions, groups })
     }
 
     /// Applies the items, flushes them, and prints the cost of each.
@@ -110,16 +138,18 @@ impl Zone {
         let count = items.len() as f64;
         let meter = Meter::default();
         let began = cpu_nanos(ClockId::ProcessCPUTime);
+        let (started, epochs) = (Instant::now(), items.len().div_ceil(writes).max(1) as u32);
         let mut items = items.into_iter();
         while items.len() > 0 {
             let epoch = self.head.epoch.next();
             let horizon = Epoch(epoch.0.saturating_sub(HORIZON_MILLIS / millis)).max(self.head.horizon);
-            self.head = EpochHead { epoch, horizon, time: LogTime(self.head.time.0 + millis), ..EpochHead::default() };
+            self.head = EpochHead { epoch, horizon, time: LogTime(self.head.time.0 + millis), ..self.head.clone() };
             self.apply(items.by_ref().take(writes), &meter)?;
         }
+        let epoch_time = started.elapsed() / epochs;
         let epoch = self.head.epoch.next();
         let time = self.head.time + Duration::from_secs(100);
-        self.head = EpochHead { epoch, horizon: epoch, time, ..EpochHead::default() };
+        self.head = EpochHead { epoch, horizon: epoch, time, ..self.head.clone() };
         self.apply([].into_iter(), &meter)?;
         while self.groups.iter().chain(self.partitions.iter().map(|it| &it.0)).any(|it| it.checkpoint() < epoch) {
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -129,13 +159,12 @@ impl Zone {
         let rest = all - partitions - groups;
         let bytes = meter.feed_bytes.into_inner() as f64 / count;
         println!("{name}: {all:.1} us = partitions {partitions:.1} + groups {groups:.1} + background {rest:.1}");
-        println!("{name}: {bytes:.0} bytes of feeds");
+        println!("{name}: {bytes:.0} bytes of feeds, and {epoch_time:.1?} for an epoch");
         Ok(())
     }
 
     fn apply(&mut self, items: impl Iterator<Item = Item>, meter: &Meter) -> Result<()> {
-        let index = &self.index;
-        let head = &self.head;
+        let (host, index, head) = (&self.host, &self.index, &self.head);
         let mut slices: [(Seq, Vec<Item>); NODES] = Default::default();
         items.for_each(|item| slices[usize::from(Slot::of(&item.id).0) % NODES].1.push(item));
         for (first_seq, items) in &mut slices {
@@ -150,9 +179,9 @@ impl Zone {
                 let mut budget = Budget::new(cost::reserve(NODES), u64::MAX);
                 let payer = budget.admit(cost::Grant { allowance: u64::MAX, ..Default::default() });
                 let items = Vec::from_iter(items.iter().map(|item| (item, payer)));
-                let edited = editor.edit(index, head, &before, first_seq, &items, &mut budget);
+                let edited = editor.edit(host, (index, head), &before, first_seq, &items, &mut budget);
                 edited.outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
-                store.apply(head, &[(index.id, edited.documents)])?;
+                store.apply(head, &Vec::from_iter(edited.documents.into_iter().map(|changes| (index.id, changes))))?;
                 Ok(edited.feeds)
             })
         });

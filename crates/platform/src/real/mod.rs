@@ -6,6 +6,7 @@ mod bus_errors;
 mod disk;
 mod maps;
 mod names;
+mod parallel;
 mod process;
 mod reaper;
 mod threads;

@@ -17,6 +17,7 @@ use tokio::runtime::{self, Handle, Runtime};
 use tokio::task::AbortHandle;
 
 use super::names::Names;
+use super::parallel::Pool;
 use super::threads::JOBS;
 use crate::system::{Listener, Priority, Process, Stream};
 use crate::tls::Tls;
@@ -54,6 +55,8 @@ pub(crate) struct RealProcess {
     draws: AtomicU64,
     tls: Option<Tls>,
     names: Names,
+    /// For callers of normal priority, and of lower. Each is started by its first.
+    pools: [OnceLock<Option<Pool>>; 2],
 }
 
 impl RealProcess {
@@ -64,6 +67,7 @@ impl RealProcess {
             draws: AtomicU64::new(0),
             tls,
             names: Names::default(),
+            pools: Default::default(),
         }
     }
 
@@ -104,6 +108,18 @@ impl Process for RealProcess {
         }
         // A worker starts it, since a thread that this one started would inherit its priority.
         self.runtime().spawn(async move { start_at_normal_priority(Handle::current(), job) });
+    }
+
+    fn parallelism(&self) -> usize {
+        self.runtime().metrics().num_workers()
+    }
+
+    fn run_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        let start = || Some(self.parallelism() - 1).filter(|&others| others > 0).and_then(Pool::new);
+        match self.pools[usize::from(IS_LOWERED.get())].get_or_init(start) {
+            Some(pool) => pool.run(count, job),
+            None => (0..count).for_each(job),
+        }
     }
 
     fn rest(&self, time: Duration) {

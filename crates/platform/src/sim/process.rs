@@ -151,6 +151,15 @@ impl Process for SimProcess {
         handle.abort_handle()
     }
 
+    /// Machines differ in this, so that replicas' digests compare what one thread makes with what several do.
+    fn parallelism(&self) -> usize {
+        1 + self.hardware.id % 2
+    }
+
+    fn run_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        (0..count).rev().for_each(job);
+    }
+
     fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
         let fate = &self.hardware.fate;
         *self.hardware.jobs_behind_reads.lock() += usize::from(matches!(priority, Priority::Reduced));

@@ -1,7 +1,9 @@
 //! Shares out what one epoch may cost at one partition. [`epochal_model::cost`] has the amounts.
 
+use super::chunks::MAX_CHUNKS;
 use super::prices::{DISTINCT_KEYWORD, FREE_DISTINCT_KEYWORDS};
-use epochal_model::{Error, ErrorKind, cost::Grant};
+use epochal_model::cost::{Grant, MAX_DOCUMENT_COST};
+use epochal_model::{Error, ErrorKind};
 
 /// Reissues are housekeeping, which clients' writes should hardly notice. One is let in whatever it costs.
 const MAX_REISSUE_COST: u64 = 24_000_000;
@@ -9,10 +11,14 @@ const MAX_REISSUE_COST: u64 = 24_000_000;
 /// With more requests than this, each still has this fraction of the shared part, for as long as that lasts.
 const MAX_SHARES: u64 = 128;
 
+/// A speculation must stop short of the limit for a document, beyond which some work is not metered.
+const MAX_SPECULATIVE_ITEM: u64 = MAX_DOCUMENT_COST / 16;
+
 /// What is left for the rest of an epoch.
 ///
 /// Its reserve has two parts. A third is shared out equally, so that costly requests cannot starve one that needs only
 /// a little more than its allowance. The rest goes to whoever comes first.
+#[derive(Clone)]
 pub struct Budget {
     /// The whole of the shared part.
     shared: u64,
@@ -25,8 +31,26 @@ pub struct Budget {
     has_given_up: bool,
     reissue_cost: u64,
     distinct_keywords: usize,
+    /// How many more of those cost nothing.
+    free_keywords: usize,
+    chunks: usize,
+    /// Only a [speculative](Self::speculative) budget keeps them.
+    bills: Option<Vec<Bill>>,
 }
 
+/// What one item has cost, whether or not it succeeded.
+#[derive(Clone, Copy)]
+pub(super) struct Bill {
+    pub payer: Payer,
+    /// With this much [available](Budget::available), or any more, it comes out the same.
+    pub needed: u64,
+    pub cost: u64,
+    /// How many of its keywords were new to their groups' columns. That is known too late to refuse the item, but counts
+    /// against the request's later ones.
+    pub distinct_keywords: usize,
+}
+
+#[derive(Clone)]
 struct Request {
     /// What it may still spend.
     grant: Grant,
@@ -52,7 +76,44 @@ impl Budget {
             has_given_up: false,
             reissue_cost: 0,
             distinct_keywords: 0,
+            free_keywords: FREE_DISTINCT_KEYWORDS,
+            chunks: 1,
+            bills: None,
         }
+    }
+
+    /// One for the same requests that refuses nothing, unless it gives up. It is not for reissues.
+    pub(super) fn speculative(&self, patience: u64) -> Budget {
+        let request = Request { grant: Grant { allowance: u64::MAX, ..Grant::default() }, shared_drawn: 0, spent: 0 };
+        Budget { requests: vec![request; self.requests.len()], bills: Some(Vec::new()), ..Budget::new(0, patience) }
+    }
+
+    /// Pays for all that was done on a speculative budget, or for nothing if any item would have come out otherwise.
+    pub(super) fn pay_for(&mut self, speculative: &Budget) -> bool {
+        let mut after = self.clone();
+        for bill in speculative.bills.iter().flatten() {
+            if after.has_given_up || bill.needed > after.available(bill.payer) {
+                return false;
+            }
+            after.pay(*bill);
+        }
+        *self = after;
+        true
+    }
+
+    /// Keywords are counted anew in each chunk, so more of them are free.
+    pub(super) fn begin_another_chunk(&mut self) {
+        if self.chunks < MAX_CHUNKS {
+            self.chunks += 1;
+            self.free_keywords += FREE_DISTINCT_KEYWORDS;
+        }
+    }
+
+    /// The most that all requests together can still spend.
+    pub(super) fn left(&self) -> u64 {
+        let sum = |part: fn(&Grant) -> u64| self.requests.iter().map(|it| part(&it.grant)).fold(0, u64::saturating_add);
+        let of_reserve = sum(|grant| grant.max_draw).min(self.shared_left + self.open_left);
+        sum(|grant| grant.allowance).saturating_add(of_reserve).min(self.patience)
     }
 
     /// Adds a request. All are added before any spends.
@@ -69,7 +130,7 @@ impl Budget {
 
     /// The most that a request's next item may cost.
     pub(super) fn available(&self, payer: Payer) -> u64 {
-        self.affordable(payer).min(self.patience)
+        self.patience.min(if self.bills.is_some() { MAX_SPECULATIVE_ITEM } else { self.affordable(payer) })
     }
 
     /// See [`Grant::outgrown`].
@@ -87,8 +148,17 @@ impl Budget {
         (share - self.requests[place].shared_drawn).min(self.shared_left)
     }
 
-    /// Pays for work that has been done, whether or not its item succeeded.
-    pub(super) fn spend(&mut self, payer: Payer, cost: u64) {
+    /// Pays for work that has been done.
+    pub(super) fn pay(&mut self, bill: Bill) {
+        if let Some(bills) = &mut self.bills {
+            bills.push(bill);
+        }
+        let free_keywords = bill.distinct_keywords.min(self.free_keywords);
+        self.free_keywords -= free_keywords;
+        self.distinct_keywords += bill.distinct_keywords;
+        let (payer, cost) =
+            (bill.payer, bill.cost + (DISTINCT_KEYWORD * (bill.distinct_keywords - free_keywords)) as u64);
+
         let share_left = self.share_left(payer);
         let Request { grant, shared_drawn, spent } = &mut self.requests[payer.0];
         *spent += cost;
@@ -112,13 +182,7 @@ impl Budget {
         self.requests.iter().map(|request| request.spent)
     }
 
-    /// The price of so many more keywords that were new to their groups' columns.
-    pub(super) fn add_distinct_keywords(&mut self, count: usize) -> u64 {
-        let before = self.cost_of_distinct_keywords();
-        self.distinct_keywords += count;
-        (self.cost_of_distinct_keywords() - before) as u64
-    }
-
+    /// What the keywords would cost if no more were free than in one chunk.
     pub(super) fn cost_of_distinct_keywords(&self) -> usize {
         DISTINCT_KEYWORD * self.distinct_keywords.saturating_sub(FREE_DISTINCT_KEYWORDS)
     }
@@ -126,7 +190,7 @@ impl Budget {
     /// Fails an item that costs more than is [available](Self::available). The request's later items then fail too, so
     /// that a client which sends them again finds its writes to a document in their order.
     pub(super) fn refuse(&mut self, payer: Payer) -> Error {
-        if self.patience < self.affordable(payer) {
+        if self.patience < self.affordable(payer) || self.bills.is_some() {
             self.has_given_up = true;
         }
         self.requests[payer.0].grant = Grant::default();

@@ -13,9 +13,10 @@ use crate::messages::{ItemRef, LARGE_SLICE_BYTES, Slice, SliceRequest};
 use crate::replica::Replica;
 use epochal_coordinator::Sealed;
 use epochal_model::cost::{ALLOWANCE_PER_BYTE, ALLOWANCE_PER_ITEM, Grant};
-use epochal_model::{Action, EpochHead, ErrorKind, Index, IndexId, Seq};
+use epochal_model::{Action, Epoch, EpochHead, ErrorKind, Index, IndexId, Seq};
 use epochal_store::Snapshot;
-use std::collections::BTreeMap;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::{io, sync::Arc};
 
 /// Enough to patch some 40 KB.
@@ -52,14 +53,42 @@ pub(super) fn ordinary_cost(request: &SliceRequest<ItemRef>, slice_bytes: usize)
     ORDINARY_FOR_A_REQUEST + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64
 }
 
+/// For each index, a cost that none of its versions exceeds. It spares most requests any lookup.
+#[derive(Default)]
+pub(super) struct Ceilings(Mutex<(Epoch, BTreeMap<IndexId, u64>)>);
+
+impl Ceilings {
+    /// The most that the old versions of some writes can have cost, as of an epoch that has been applied or a later one.
+    fn sum(&self, replica: &Replica, applied: Epoch, items: &[ItemRef]) -> io::Result<u64> {
+        let (epoch, by_index) = &mut *self.0.lock();
+        if *epoch < applied {
+            (*epoch, *by_index) = (applied, BTreeMap::new());
+        }
+        let mut sum = 0;
+        for items in items.chunk_by(|a, b| a.index == b.index) {
+            let ceiling = match by_index.entry(items[0].index) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(place) => *place.insert(replica.read_latest(items[0].index, documents::highest_cost)?),
+            };
+            sum += ceiling * items.len() as u64;
+        }
+        Ok(sum)
+    }
+}
+
 /// Looks only at the old versions.
-pub(super) fn glance(replica: &Replica, slice: &[u8]) -> io::Result<Finding> {
+pub(super) fn glance(replica: &Replica, ceilings: &Ceilings, slice: &[u8]) -> io::Result<Finding> {
+    let (applied, _) = replica.store.applied();
     find(slice, GREAT_EXCESS, |request| {
+        let ordinary = ordinary_cost(request, slice.len());
+        if ceilings.sum(replica, applied, &request.items)? <= ordinary {
+            return Ok(0);
+        }
         let mut cost = 0;
         for items in request.items.chunk_by(|a, b| a.index == b.index) {
             cost += cost_of_old_versions(replica, items[0].index, items.iter())?;
         }
-        Ok(cost.saturating_sub(ordinary_cost(request, slice.len())))
+        Ok(cost.saturating_sub(ordinary))
     })
 }
 
@@ -121,7 +150,9 @@ impl Suspects {
             // A reissue costs what its old version did.
             if let Some(suspect) = self.indexes.get(&index).filter(|_| items[0].0.action != Action::Reissue) {
                 let rehearse = |before: &Snapshot| {
-                    Editor::default().edit(suspect, &self.head, before, REHEARSAL_SEQ, &items, &mut budget).outcomes
+                    Editor::default()
+                        .edit(&replica.host, (suspect, &self.head), before, REHEARSAL_SEQ, &items, &mut budget)
+                        .outcomes
                 };
                 let outcomes = replica.read_latest(index, rehearse)?;
                 let no_room = ErrorKind::NoRoom.at(self.head.cluster_version.0);

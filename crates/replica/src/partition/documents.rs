@@ -147,6 +147,12 @@ pub(super) fn cost(row: &Row) -> u64 {
     row.number(COST).map_or(0, |steps| steps as u64 * COST_STEP)
 }
 
+/// No row has a higher [`cost`].
+pub(super) fn highest_cost(snapshot: &Snapshot) -> u64 {
+    let steps = snapshot.parts().filter_map(|part| Some(part.numbers(COST)?.bounds().max));
+    steps.fold(0, i64::max) as u64 * COST_STEP
+}
+
 /// The source of a row that a client's write made. Tombstones and reissued documents have none to give.
 pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a [u8]> {
     (row.number(DELETED_UNTIL).is_none() && row.number(WRITTEN_SEQ).is_none()).then(|| {

@@ -4,7 +4,7 @@
 //! input, since a write that stops one replica would stop them all. Whatever is wrong becomes that item's error.
 //! Nor may any input make it take long: each item is metered, and changes nothing until its request has paid in full.
 
-use super::budget::{Budget, Payer};
+use super::budget::{Bill, Budget, Payer};
 use super::costly::REHEARSAL_SEQ;
 use super::documents::{self, Stamp, Version, kept_deletion, store, stored};
 use super::prices::{self, GroupRows, Quote};
@@ -50,16 +50,17 @@ pub struct Editor {
 }
 
 /// What came of one epoch's writes to one index.
+#[derive(Default)]
 pub struct Edited {
     /// By item, with its document's source if it asked for that.
     pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
-    /// The changes to the partition's own store.
-    pub documents: Bytes,
-    /// The changes for each group that has any, and then their wide rows.
+    /// The changes to the partition's own store, chunk by chunk.
+    pub documents: Vec<Bytes>,
+    /// For each chunk, the changes for each group that has any, and then their wide rows.
     pub feeds: Vec<(GroupId, Bytes)>,
 }
 
-/// One epoch's writes to one index, so far.
+/// One chunk's writes, so far.
 struct Edit<'a> {
     index: &'a Index,
     head: &'a EpochHead,
@@ -91,8 +92,8 @@ enum Effect<'a> {
 }
 
 impl Editor {
-    /// Applies one epoch's writes to an index that was as `before`. The new versions are numbered from `next_seq`.
-    pub fn edit(
+    /// Like [`Editor::edit`], for the writes of one [chunk](super::chunks).
+    pub(super) fn edit_chunk(
         &mut self,
         index: &Index,
         head: &EpochHead,
@@ -126,7 +127,7 @@ impl Editor {
         }
         self.blob.clear();
         self.blob.shrink_to(MAX_RETAINED_BYTES);
-        Edited { outcomes, documents: edit.documents.finish(), feeds: edit.postings.finish() }
+        Edited { outcomes, documents: vec![edit.documents.finish()], feeds: edit.postings.finish() }
     }
 }
 
@@ -184,9 +185,16 @@ impl<'a> Edit<'a> {
             // They are far larger than their sources suggest, and would be kept until the partition's next write.
             (buffers.old, buffers.new) = Default::default();
         }
-        // This is known too late to refuse the item, but counts against the request's later ones.
-        let last_cost = self.budget.add_distinct_keywords(self.postings.distinct_keywords() - known_keywords);
-        self.budget.spend(payer, first_cost + meter.spent() + last_cost + self.surcharge);
+        self.budget.pay(Bill {
+            payer,
+            // An analyzer that has failed may have looked whether there was room for terms that it never charged for.
+            needed: match &outcome {
+                Err(error) if error.kind == ErrorKind::BadDocument => available,
+                _ => first_cost + meter.spent(),
+            },
+            cost: first_cost + meter.spent() + self.surcharge,
+            distinct_keywords: self.postings.distinct_keywords() - known_keywords,
+        });
         outcome
     }
 

@@ -133,9 +133,11 @@ fn rehearse(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: 
     };
     let mut footprint = Footprint::default();
     for (index, items) in indexes.iter().filter_map(|index| Some((index, items.get(&index.id)?))) {
-        let edit = |before: &Snapshot| Editor::default().edit(index, &head, before, REHEARSAL_SEQ, items, &mut budget);
+        let edit = |before: &Snapshot| {
+            Editor::default().edit(&replica.host, (index, &head), before, REHEARSAL_SEQ, items, &mut budget)
+        };
         let edited = replica.read_latest(index.id, edit)?;
-        footprint.documents += edited.documents.len() as u64;
+        footprint.documents += edited.documents.iter().map(|changes| changes.len() as u64).sum::<u64>();
         footprint.feeds += edited.feeds.iter().map(|(_, changes)| changes.len() as u64).sum::<u64>();
     }
     Ok((!budget.has_given_up()).then_some(footprint))

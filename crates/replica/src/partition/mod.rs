@@ -2,12 +2,13 @@
 //!
 //! Gateways first send it slices, which wait in [`staging`] if their [`footprint`] fits.
 //! Once their epoch is sealed, [`records`] joins them with
-//! it, and [`Partition::apply`] runs each write through [`edit`], within a [`budget`]. That stores the new
-//! [`documents`], and leaves in memory what others come to ask for: the groups their feeds, and the gateways their
+//! it, and [`Partition::apply`] runs each write through [`edit`], within a [`budget`], and many in parallel
+//! [`chunks`]. That stores the new [`documents`], and leaves in memory what others come to ask for: the groups their feeds, and the gateways their
 //! results. Both wait until [`digests`] show that a peer has come to the same. When the number of partitions changes,
 //! they [`transfer`] their rows.
 
 mod budget;
+mod chunks;
 mod costly;
 pub mod digests;
 mod documents;
@@ -43,7 +44,7 @@ use crate::decode;
 use crate::messages::*;
 use crate::replica::Replica;
 use bytes::Bytes;
-use costly::{Finding, GREAT_EXCESS, Suspects, ordinary_cost};
+use costly::{Ceilings, Finding, GREAT_EXCESS, Suspects, ordinary_cost};
 use digests::Digests;
 use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
@@ -89,6 +90,7 @@ pub(crate) struct Partition {
     suspects: Mutex<Suspects>,
     /// The latest batches that were found costly, and their excess. They ask often for their turn, and are not examined each time.
     found_costly: Mutex<VecDeque<(ProposalId, u64)>>,
+    ceilings: Ceilings,
     footprints: Footprints,
     transfer_pace: Mutex<TransferPace>,
     second_look: SecondLook,
@@ -130,7 +132,7 @@ impl Partition {
         incarnation: Incarnation,
     ) -> Partition {
         let transfer_pace = Mutex::new(TransferPace::new(staging.max_bytes));
-        let (recent, editor, second_look, suspects, found_costly, footprints) = Default::default();
+        let (recent, editor, second_look, suspects, found_costly, ceilings, footprints) = Default::default();
         Partition {
             id,
             replica,
@@ -143,6 +145,7 @@ impl Partition {
             second_look,
             suspects,
             found_costly,
+            ceilings,
             footprints,
         }
     }
@@ -235,7 +238,7 @@ impl Partition {
         patience: u64,
         editor: &mut Editor,
     ) -> io::Result<Option<Derived<'a>>> {
-        let (store, head) = (&self.replica.store, &sealed.head);
+        let (host, store, head) = (&self.replica.host, &self.replica.store, &sealed.head);
         let (mut budget, items) = admit(sealed, batches, patience);
         let mut changes = Vec::new();
         let mut feeds = Vec::new();
@@ -245,12 +248,12 @@ impl Partition {
             let Some(items) = items.get(&index.id) else { continue };
             // A store that is damaged fails the read, which tells its owner so.
             let before = store.snapshot(index.id, Epoch(head.epoch.0 - 1));
-            let edit = || before.map(|before| editor.edit(index, head, &before, first_seq, items, &mut budget));
+            let edit = || before.map(|before| editor.edit(host, (index, head), &before, first_seq, items, &mut budget));
             let edited = store.read(edit)?.map_err(io::Error::other)?;
             if budget.has_given_up() {
                 return Ok(None);
             }
-            changes.push((index.id, edited.documents));
+            changes.extend(edited.documents.into_iter().map(|documents| (index.id, documents)));
             feeds.push((index.id, edited.feeds));
             outcomes.insert(index.id, edited.outcomes.into_iter());
         }
@@ -399,7 +402,7 @@ impl Partition {
             let (suspects, replica, slice) = (self.suspects.lock().clone(), self.replica.clone(), stage.slice.clone());
             self.replica.jobs.run(move || replica.host.catch_panic(|| suspects.examine(&replica, &slice))).await
         } else if stage.slice.len() < LARGE_SLICE_BYTES {
-            costly::glance(&self.replica, &stage.slice)
+            costly::glance(&self.replica, &self.ceilings, &stage.slice)
         } else {
             return Ok(false);
         };

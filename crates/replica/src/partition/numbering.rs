@@ -28,6 +28,10 @@ struct Count {
 }
 
 impl Numbering {
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
+    }
+
     fn count_of(&mut self, item: &ItemRef) -> &mut Count {
         self.counts.entry((item.index, item.id.into())).or_default()
     }

@@ -14,16 +14,16 @@ pub(super) const SHOWN_BYTE: usize = 8;
 pub(super) const KEYS_AT_A_GLANCE: usize = 1024;
 const COVERED_VALUE: usize = 24;
 const COVERED_BYTE: usize = 4;
-/// A keyword that is new to a group's column in this epoch enters two hash tables: the feed's and the memtable's.
+/// A keyword that is new to a group's column in this chunk enters two hash tables: the feed's and the memtable's.
 pub(super) const DISTINCT_KEYWORD: usize = 300;
-/// So many are not charged for. In a small epoch nearly all are new, and their tables fit in the cache.
+/// So many for each chunk are not charged for. In a small one nearly all are new, and their tables fit in the cache.
 pub(super) const FREE_DISTINCT_KEYWORDS: usize = 64 << 10;
 /// Distinct keywords are known only once their row is made. So a row with more keywords than this pays beforehand too.
 const USUAL_KEYWORDS: usize = 1000;
 /// A group's changes have a place in every column for every row, with or without a value.
 const COLUMN_PLACE: usize = 10;
 
-/// Prices the rows of one epoch and index.
+/// Prices the rows of one [chunk](super::chunks).
 pub(super) struct GroupRows {
     /// How many it is searched in, and how many are being filled.
     groups: [usize; 2],

@@ -90,6 +90,18 @@ impl Uncertainty {
         self.is_incomplete(index) || self.findings.doubtful.get(&index).is_some_and(|ids| !ids.is_empty())
     }
 
+    /// Whether the present epoch's writes to an index must be shown to it.
+    pub fn has_a_say_in(&self, index: IndexId) -> bool {
+        self.affects(index) || self.fates.contains_key(&index) || !self.numbering.is_empty()
+    }
+
+    /// Takes note that the present epoch's writes to an index will come in this order.
+    pub fn reorder<'a>(&mut self, index: IndexId, places: impl Iterator<Item = &'a usize>) {
+        if let Some(fates) = self.fates.get_mut(&index) {
+            *fates = places.map(|&place| fates[place]).collect();
+        }
+    }
+
     fn is_doubtful(&self, item: &ItemRef) -> bool {
         self.findings.doubtful.get(&item.index).is_some_and(|ids| ids.contains_key(item.id))
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::Xxh3;
 
 pub struct Partition {
+    pub host: Host,
     pub store: Store,
     pub index: Index,
     pub head: EpochHead,
@@ -28,6 +29,8 @@ pub struct Applied {
     pub bytes: usize,
     /// How many pieces of memory are in the feeds of several groups.
     pub wide_rows: usize,
+    /// How many chunks the writes were cut into.
+    pub chunks: usize,
     /// A hash of the rows and the feeds.
     pub digest: u64,
 }
@@ -51,7 +54,7 @@ impl Partition {
             common_words: Default::default(),
             splits_hot_terms: true,
         };
-        Partition { store, index, head: EpochHead::default(), grant: None, _directory: directory }
+        Partition { host, store, index, head: EpochHead::default(), grant: None, _directory: directory }
     }
 
     pub fn apply(&mut self, requests: &[Vec<Item>]) -> Applied {
@@ -70,30 +73,32 @@ impl Partition {
         }
         let before = self.store.snapshot(self.index.id, self.head.epoch).unwrap();
         let head = EpochHead { epoch: self.head.epoch.next(), ..self.head.clone() };
-        let edited = Editor::default().edit(&self.index, &head, &before, head.epoch.0 << 20, &items, &mut budget);
+        let edited =
+            Editor::default().edit(&self.host, (&self.index, &head), &before, head.epoch.0 << 20, &items, &mut budget);
         if budget.has_given_up() {
             return None;
         }
         let shown = edited.outcomes.iter().flatten().flat_map(|(_, shown)| shown);
         let bytes = shown
             .chain(edited.feeds.iter().map(|(_, changes)| changes))
-            .chain([&edited.documents])
+            .chain(&edited.documents)
             .map(|made| made.len())
             .sum();
         let mut places = Vec::from_iter(edited.feeds.iter().map(|(_, changes)| changes.as_ptr()));
         places.sort_unstable();
         let wide_rows = places.chunk_by(|a, b| a == b).filter(|same| same.len() > 1).count();
         let mut digest = Xxh3::new();
-        digest.update(&edited.documents);
+        edited.documents.iter().for_each(|changes| digest.update(changes));
         for (group, changes) in &edited.feeds {
             digest.update(&group.0.to_le_bytes());
             digest.update(changes);
         }
-        self.store.apply(&head, &[(self.index.id, edited.documents)]).unwrap();
+        let changes = Vec::from_iter(edited.documents.into_iter().map(|changes| (self.index.id, changes)));
+        self.store.apply(&head, &changes).unwrap();
         self.head = head;
         let mut outcomes = edited.outcomes.into_iter().map(|it| it.map(|it| it.0.version).map_err(|error| error.kind));
         let outcomes = requests.iter().map(|request| outcomes.by_ref().take(request.len()).collect()).collect();
-        Some(Applied { outcomes, bytes, wide_rows, digest: digest.digest() })
+        Some(Applied { outcomes, bytes, wide_rows, chunks: changes.len(), digest: digest.digest() })
     }
 }
 

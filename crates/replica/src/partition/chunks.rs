@@ -1,0 +1,117 @@
+//! Applies a large epoch's writes on several threads, with the same outcome as on one.
+//!
+//! From cluster version 8, many writes to one index are cut into *chunks*. Each has its own seqs, rows and feeds, as if it
+//! were a partition of its own, and has all the writes to its documents. The cut depends on the record alone. By the rule,
+//! chunks are applied one after another, and share nothing but the epoch's [`Budget`].
+//!
+//! A node with several threads first *speculates*: it applies all chunks at once, each on a budget that only notes what is
+//! spent. Then it goes through them in order, and has the true budget pay. A chunk of which that would have refused any
+//! item is applied again by the rule.
+
+use super::budget::{Budget, Payer};
+use super::edit::{Edited, Editor};
+use crate::messages::ItemRef;
+use epochal_compat::ClusterVersion;
+use epochal_model::cost::{ALLOWANCE_PER_BYTE, ALLOWANCE_PER_ITEM};
+use epochal_model::{Action, EpochHead, Index, Seq};
+use epochal_platform::Host;
+use epochal_store::Snapshot;
+use hashbrown::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// The least [`weight`] of a chunk, on average: some 500 listings. Smaller ones share too few terms in their feeds.
+const CHUNK_WEIGHT: usize = 22_000_000;
+/// With the default of four partitions, this is work for 32 cores.
+pub(super) const MAX_CHUNKS: usize = 8;
+
+#[derive(Default)]
+struct Chunk<'a> {
+    first_seq: Seq,
+    items: Vec<(&'a ItemRef<'a>, Payer)>,
+    /// Of each of those among all the writes.
+    places: Vec<usize>,
+}
+
+impl Editor {
+    /// Applies one epoch's writes to an index that was as `before`. The new versions are numbered from `first_seq`.
+    pub fn edit(
+        &mut self,
+        host: &Host,
+        (index, head): (&Index, &EpochHead),
+        before: &Snapshot,
+        first_seq: Seq,
+        items: &[(&ItemRef, Payer)],
+        budget: &mut Budget,
+    ) -> Edited {
+        let Some(chunks) = cut(host, head, first_seq, items) else {
+            return self.edit_chunk(index, head, before, first_seq, items, budget);
+        };
+        self.uncertainty.reorder(index.id, chunks.iter().flat_map(|chunk| &chunk.places));
+        let apply = |editor: &mut Editor, chunk: &Chunk, budget: &mut Budget| {
+            editor.edit_chunk(index, head, before, chunk.first_seq, &chunk.items, budget)
+        };
+
+        // Together they spend no more than the epoch could, and none begins once one has found its part too small.
+        let patience = budget.left() / chunks.len() as u64;
+        let is_hopeless = AtomicBool::new(host.parallelism() == 1 || self.uncertainty.has_a_say_in(index.id));
+        let speculated = host.in_parallel(&chunks, |chunk| {
+            if is_hopeless.load(Relaxed) || chunk.items.iter().any(|(item, _)| item.action == Action::Reissue) {
+                return None;
+            }
+            let mut notes = budget.speculative(patience);
+            let edited = apply(&mut Editor::default(), chunk, &mut notes);
+            is_hopeless.fetch_or(notes.has_given_up(), Relaxed);
+            (!notes.has_given_up()).then_some((edited, notes))
+        });
+
+        let mut whole = Edited::default();
+        let mut outcomes = vec![None; items.len()];
+        for (number, (chunk, speculated)) in chunks.iter().zip(speculated).enumerate() {
+            if number > 0 {
+                budget.begin_another_chunk();
+            }
+            let paid = speculated.filter(|(_, notes)| budget.pay_for(notes));
+            let edited = paid.map_or_else(|| apply(self, chunk, budget), |(edited, _)| edited);
+            chunk.places.iter().zip(edited.outcomes).for_each(|(&place, outcome)| outcomes[place] = Some(outcome));
+            whole.documents.extend(edited.documents);
+            whole.feeds.extend(edited.feeds);
+        }
+        Edited { outcomes: outcomes.into_iter().map(|it| it.expect("each write is in a chunk")).collect(), ..whole }
+    }
+}
+
+/// About what a write is expected to cost.
+fn weight(item: &ItemRef) -> u64 {
+    ALLOWANCE_PER_ITEM + ALLOWANCE_PER_BYTE * item.action.bytes() as u64
+}
+
+/// `None` if the writes are one chunk. Otherwise each is a stretch of them, but for a document's later writes, which
+/// follow its first. So new documents get their seqs in the order in which they were sent.
+fn cut<'a>(
+    host: &Host,
+    head: &EpochHead,
+    mut next_seq: Seq,
+    items: &[(&'a ItemRef<'a>, Payer)],
+) -> Option<Vec<Chunk<'a>>> {
+    let total: u64 = items.iter().map(|(item, _)| weight(item)).sum();
+    // A simulation shrinks the limit for all of its nodes alike.
+    let count = (total / host.limit(CHUNK_WEIGHT) as u64).min(MAX_CHUNKS.min(items.len()) as u64);
+    if count < 2 || head.cluster_version.0 < ClusterVersion::V8 {
+        return None;
+    }
+    let mut chunks = Vec::from_iter((0..count).map(|_| Chunk::default()));
+    let mut homes = HashMap::with_capacity(items.len());
+    let mut passed = 0;
+    for (place, &(item, payer)) in items.iter().enumerate() {
+        let chunk = &mut chunks[*homes.entry(item.id).or_insert((passed * count / total) as usize)];
+        chunk.items.push((item, payer));
+        chunk.places.push(place);
+        passed += weight(item);
+    }
+    chunks.retain(|chunk| !chunk.items.is_empty());
+    for chunk in &mut chunks {
+        chunk.first_seq = next_seq;
+        next_seq += chunk.items.len() as Seq;
+    }
+    (chunks.len() > 1).then_some(chunks)
+}
