@@ -68,6 +68,7 @@ mod rank;
 mod read;
 mod segment;
 mod store;
+mod threads;
 mod tuning;
 mod usage;
 

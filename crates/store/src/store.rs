@@ -6,10 +6,11 @@ use crate::codec::damaged;
 use crate::commons::Commons;
 use crate::damage::Damage;
 use crate::maintain::{Maintenance, Policy};
-use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable};
+use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable, Portion};
 use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
 use crate::segment::{self, Allowance, Format, Soundness};
+use crate::threads::Threads;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host, is_damage};
@@ -225,13 +226,18 @@ impl Store {
     /// Applies the next epoch, in memory. An index may be listed several times, with seqs that ascend throughout.
     /// After an error, nothing has changed that a snapshot could show.
     pub fn apply(&self, head: &EpochHead, changes: &[(IndexId, Bytes)]) -> io::Result<()> {
-        let decoded = self.decode(changes)?;
+        // Where rows are only looked up, nearly all of the bytes are blobs, which are no work.
+        let bytes = changes.iter().filter(|_| self.0.options.searched).map(|(_, bytes)| bytes.len()).sum();
+        let threads = Threads::for_changes(&self.0.host, bytes);
+        let decoded = self.decode(changes, threads)?;
         let mut writer = self.0.writer.lock();
         self.check(&writer, head, &decoded)?;
         writer.is_torn = true;
         let bytes_before = writer.active.bytes;
-        for (index, changes) in &decoded {
-            self.read(|| self.insert(&mut writer, *index, changes, head.epoch))?;
+        let mut by_index = BTreeMap::<IndexId, Vec<&Changes>>::new();
+        decoded.iter().for_each(|(index, changes)| by_index.entry(*index).or_default().push(changes));
+        for (index, changes) in by_index {
+            self.read(|| self.insert(&mut writer, index, &changes, head.epoch, threads))?;
         }
         for (index, changes) in &decoded {
             writer.active.bytes += size_of_val(&changes.kills[..]);
@@ -300,11 +306,12 @@ impl Store {
         self.read(|| segment::copy_stored(name, file, range))
     }
 
-    fn decode<'a>(&self, changes: &'a [(IndexId, Bytes)]) -> io::Result<Vec<(IndexId, Changes<'a>)>> {
+    fn decode<'a>(&self, changes: &'a [(IndexId, Bytes)], threads: Threads) -> io::Result<Vec<(IndexId, Changes<'a>)>> {
+        let usual = threads.map(changes, |(_, bytes)| (!is_wide_row(bytes)).then(|| Changes::decode(bytes)));
         let mut decoded = Vec::<(IndexId, Changes)>::with_capacity(changes.len());
-        for (index, bytes) in changes {
-            if !is_wide_row(bytes) {
-                decoded.push((*index, Changes::decode(bytes)?));
+        for ((index, bytes), usual) in changes.iter().zip(usual) {
+            if let Some(changes) = usual {
+                decoded.push((*index, changes?));
                 continue;
             }
             let row = self.read(|| self.0.commons.wide_row(bytes))??;
@@ -358,19 +365,33 @@ impl Store {
         memtables[memtables.len() - 1].clone()
     }
 
-    fn insert(&self, writer: &mut Writer, index: IndexId, changes: &Changes<'_>, epoch: Epoch) {
-        let mut counts = self.has_counts(changes);
-        let mut done = 0;
-        // One round is enough, unless the seqs run past the span of the memtable, or a row is wide.
-        while counts || done < changes.seqs.len() {
-            let memtable = self.memtable_for(writer, index, changes, done);
-            let end = done + changes.seqs[done..].partition_point(|seq| seq - memtable.base < memtable::SPAN);
-            let end = changes.wide_row_from(done).map_or(end, |&(place, _)| end.min(place.max(done + 1)));
-            writer.active.bytes += memtable.insert(epoch, changes, done as u32..end as u32, counts);
-            writer.next_seqs.extend(changes.seqs[..end].last().map(|last| (index, last + 1)));
-            counts = false;
-            done = end;
+    fn insert(&self, writer: &mut Writer, index: IndexId, all: &[&Changes<'_>], epoch: Epoch, threads: Threads) {
+        let mut waiting = Vec::<(Arc<Memtable>, Vec<Portion>)>::new();
+        let insert = |(memtable, portions): (Arc<Memtable>, Vec<Portion>)| memtable.insert(epoch, &portions, threads);
+        for &changes in all {
+            let mut counts = self.has_counts(changes);
+            let mut done = 0;
+            // One round is enough, unless the seqs run past the span of the memtable, or a row is wide.
+            while counts || done < changes.seqs.len() {
+                let memtable = self.memtable_for(writer, index, changes, done);
+                let end = done + changes.seqs[done..].partition_point(|seq| seq - memtable.base < memtable::SPAN);
+                let wide = changes.wide_row_from(done).map(|&(place, _)| place);
+                let end = wide.map_or(end, |place| end.min(place.max(done + 1)));
+                let portion = Portion { changes, rows: done as u32..end as u32, counts };
+                match waiting.last_mut().filter(|(last, _)| Arc::ptr_eq(last, &memtable)) {
+                    Some((_, portions)) => portions.push(portion),
+                    None => waiting.push((memtable, vec![portion])),
+                }
+                // The next row must find the memtable taken.
+                if wide == Some(done) {
+                    writer.active.bytes += waiting.drain(..).map(insert).sum::<usize>();
+                }
+                writer.next_seqs.extend(changes.seqs[..end].last().map(|last| (index, last + 1)));
+                counts = false;
+                done = end;
+            }
         }
+        writer.active.bytes += waiting.into_iter().map(insert).sum::<usize>();
     }
 
     fn kill(&self, index: IndexId, mut seqs: &[Seq], epoch: Epoch) {

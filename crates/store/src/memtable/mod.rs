@@ -17,7 +17,7 @@ mod tests;
 mod wide_row;
 
 pub use stripes::{MIN_TERMS_PER_STRIPE, TermId};
-pub use terms::{is_repeated, offset};
+pub use terms::{Selection, is_repeated, offset};
 pub use wide_row::WideRow;
 
 use crate::RowId;
@@ -30,6 +30,7 @@ use crate::deletes::Deletes;
 use crate::interner::Key;
 use crate::rank::RankWords;
 use crate::read::OrdinalMaps;
+use crate::threads::Threads;
 use bytes::Bytes;
 use column_cache::ColumnCache;
 use epochal_model::{Epoch, Seq, Signature};
@@ -37,7 +38,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sorted_terms::SortedTerms;
 use std::{ops::Range, sync::Arc};
 use stripes::Stripes;
-use terms::{FREQUENCY_BITS, Selection};
+use terms::FREQUENCY_BITS;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The seqs that one memtable can cover.
@@ -84,6 +85,13 @@ impl Blob {
     }
 }
 
+/// What one memtable takes of some changes.
+pub struct Portion<'a> {
+    pub changes: &'a Changes<'a>,
+    pub rows: Range<u32>,
+    pub counts: bool,
+}
+
 /// How much of a memtable there was at some epoch.
 #[derive(Clone, Copy, Default, Hash)]
 pub struct Extent {
@@ -119,10 +127,25 @@ impl Memtable {
         self.read().wide_row.is_some()
     }
 
-    /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. A wide row must
-    /// come alone, to an empty memtable. Returns the memory that this took.
-    pub fn insert(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>, counts: bool) -> usize {
+    /// Adds some of the rows of each of one epoch's changes, which must be within the span, and the counts where asked to. A
+    /// wide row must come alone, to an empty memtable. Returns the memory that this took.
+    pub fn insert(&self, epoch: Epoch, portions: &[Portion<'_>], threads: Threads<'_>) -> usize {
         let bytes_before = self.bytes();
+        let mut selections = Vec::with_capacity(portions.len());
+        for &Portion { changes, ref rows, counts } in portions {
+            self.insert_rows(epoch, changes, rows.clone());
+            let Changes { terms, seqs, .. } = changes;
+            selections.push(Selection { terms, epoch, seqs, rows: rows.clone(), base: self.base, counts });
+        }
+        self.terms.insert(&selections, threads);
+
+        let bytes = self.bytes();
+        self.column_cache.follow(bytes);
+        // A column that turns sparse shrinks.
+        bytes.saturating_sub(bytes_before)
+    }
+
+    fn insert_rows(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>) {
         if let Some(last) = rows.clone().next_back() {
             self.make_room(rows.len());
             let mut contents = write(&self.contents);
@@ -136,12 +159,6 @@ impl Memtable {
             let extent = Extent { span, rows: contents.ranks.rows };
             contents.extents.push(Checked::new((epoch, extent)));
         }
-        self.terms.insert(&changes.terms, &Selection { epoch, seqs: &changes.seqs, rows, base: self.base, counts });
-
-        let bytes = self.bytes();
-        self.column_cache.follow(bytes);
-        // A column that turns sparse shrinks.
-        bytes.saturating_sub(bytes_before)
     }
 
     /// Enlarges the columns that so many more rows would be likely to outgrow.

@@ -8,6 +8,7 @@ use super::{read, renew, write};
 use crate::changes::TermChanges;
 use crate::codec::enlarged;
 use crate::interner::{Key, sorted_by_text};
+use crate::threads::Threads;
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -16,6 +17,8 @@ const STRIPE_BITS: u32 = 5;
 const MAX_STRIPES: usize = 1 << STRIPE_BITS;
 /// A stripe takes some kilobytes however empty it is, and a node may hold thousands of small memtables.
 pub const MIN_TERMS_PER_STRIPE: usize = 512;
+/// Sorting terms by their stripes copies them. So many take some 30 MB.
+const MAX_TERMS_COPIED: usize = 512 << 10;
 
 pub struct Stripes {
     /// Their number is a power of two.
@@ -95,15 +98,21 @@ impl Stripes {
         AllStripes(self.each().map(read).collect())
     }
 
-    /// Only one thread may do this at a time.
-    pub fn insert(&self, changes: &TermChanges, selection: &Selection<'_>) {
+    /// Only one caller may do this at a time. Each stripe gets the terms of many selections in one go, which finds those that
+    /// recur still in the cache.
+    pub fn insert(&self, selections: &[Selection<'_>], threads: Threads<'_>) {
         if let [only] = &*self.stripes {
-            return self.insert_into(&only.0, changes, 0..changes.len(), selection);
+            return selections.iter().for_each(|it| self.insert_into(&only.0, it.terms, 0..it.terms.len(), it));
         }
         let count = self.stripes.len();
-        let (by_stripe, runs) = changes.regrouped(count, |key| stripe_of(key, count));
-        for (stripe, run) in self.each().zip(runs) {
-            self.insert_into(stripe, &by_stripe, run, selection);
+        let most_terms = selections.iter().map(|it| it.terms.len()).fold(1, usize::max);
+        for selections in selections.chunks(MAX_TERMS_COPIED.div_ceil(most_terms)) {
+            let regrouped = threads.map(selections, |it| it.terms.regrouped(count, |key| stripe_of(key, count)));
+            threads.map(self.each().enumerate(), |(place, stripe)| {
+                for ((by_stripe, runs), selection) in regrouped.iter().zip(selections) {
+                    self.insert_into(stripe, by_stripe, runs[place].clone(), selection);
+                }
+            });
         }
     }
 

@@ -95,6 +95,7 @@ pub(super) struct Undo {
 
 /// What to take from some changes.
 pub struct Selection<'a> {
+    pub terms: &'a TermChanges,
     pub epoch: Epoch,
     /// Of all their rows.
     pub seqs: &'a [Seq],
