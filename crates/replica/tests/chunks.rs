@@ -23,7 +23,9 @@ fn requests(seed: u64) -> Vec<Vec<Item>> {
             }
         }
     };
-    [0..10, 10..6000, 6000..6001, 6001..9000].map(|numbers| numbers.map(write).collect()).into()
+    let small = (2000..2500).map(|request| 3 * request..3 * request + 3);
+    let all = [0..10, 10..6000].into_iter().chain(small).chain([7500..7501, 7501..9000]);
+    all.map(|numbers| numbers.map(write).collect()).collect()
 }
 
 fn apply(threads: usize, version: ClusterVersion, grant: Option<Grant>) -> Vec<Applied> {

@@ -23,6 +23,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 const CHUNK_WEIGHT: usize = 22_000_000;
 /// With the default of four partitions, this is work for 32 cores.
 pub(super) const MAX_CHUNKS: usize = 8;
+/// A request with up to so many writes here is never cut, and so numbers its versions consecutively. Larger ones would
+/// mostly have some document in common, and end up in one chunk.
+const MAX_UNCUT: usize = 32;
 
 #[derive(Default)]
 struct Chunk<'a> {
@@ -85,8 +88,8 @@ fn weight(item: &ItemRef) -> u64 {
     ALLOWANCE_PER_ITEM + ALLOWANCE_PER_BYTE * item.action.bytes() as u64
 }
 
-/// `None` if the writes are one chunk. Otherwise each is a stretch of them, but for a document's later writes, which
-/// follow its first. So new documents get their seqs in the order in which they were sent.
+/// `None` if the writes are one chunk. Otherwise each is a stretch of them, but for those that follow a [leader](leaders)
+/// to an earlier one. So new documents get their seqs in the order in which they were sent.
 fn cut<'a>(
     host: &Host,
     head: &EpochHead,
@@ -100,12 +103,13 @@ fn cut<'a>(
         return None;
     }
     let mut chunks = Vec::from_iter((0..count).map(|_| Chunk::default()));
-    let mut homes = HashMap::with_capacity(items.len());
+    let mut homes = Vec::with_capacity(items.len());
     let mut passed = 0;
-    for (place, &(item, payer)) in items.iter().enumerate() {
-        let chunk = &mut chunks[*homes.entry(item.id).or_insert((passed * count / total) as usize)];
-        chunk.items.push((item, payer));
-        chunk.places.push(place);
+    for (place, (&(item, payer), leader)) in items.iter().zip(leaders(items)).enumerate() {
+        let home = if leader < place { homes[leader] } else { (passed * count / total) as usize };
+        homes.push(home);
+        chunks[home].items.push((item, payer));
+        chunks[home].places.push(place);
         passed += weight(item);
     }
     chunks.retain(|chunk| !chunk.items.is_empty());
@@ -114,4 +118,26 @@ fn cut<'a>(
         next_seq += chunk.items.len() as Seq;
     }
     (chunks.len() > 1).then_some(chunks)
+}
+
+/// For each write, an earlier one that must be in the same chunk, or else itself. This is a union-find forest, which joins
+/// the writes of each document, and those of each small request.
+fn leaders(items: &[(&ItemRef, Payer)]) -> Vec<usize> {
+    let mut leaders = Vec::with_capacity(items.len());
+    for request in items.chunk_by(|a, b| a.1 == b.1) {
+        let first = leaders.len();
+        leaders.extend((first..first + request.len()).map(|own| if request.len() > MAX_UNCUT { own } else { first }));
+    }
+    let mut firsts = HashMap::with_capacity(items.len());
+    for (place, (item, _)) in items.iter().enumerate() {
+        let [a, b] = [*firsts.entry(item.id).or_insert(place), place].map(|mut root| {
+            while leaders[root] < root {
+                leaders[root] = leaders[leaders[root]];
+                root = leaders[root];
+            }
+            root
+        });
+        leaders[a.max(b)] = a.min(b);
+    }
+    leaders
 }
