@@ -64,12 +64,6 @@ pub(super) struct Stamp {
 }
 
 impl Stamp {
-    fn of(row: &Row) -> Stamp {
-        let [version, written_seq, epoch] = row.numbers([VERSION, WRITTEN_SEQ, EPOCH]);
-        let seq = written_seq.map_or(row.seq(), |seq| seq as Seq);
-        Stamp { number: required(version), seq, epoch: Epoch(required(epoch)) }
-    }
-
     pub(super) fn written(self, change: Change) -> Written {
         Written { change, version: self.number, seq: self.seq }
     }
@@ -106,32 +100,76 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
     }
 }
 
-/// The version in a row, unless that is a tombstone which has expired.
-pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Option<Version<'a>> {
-    let (routing, source) = match row.number(DELETED_UNTIL) {
-        // Replicas drop an expired tombstone at different times, so it must count for nothing while it is still here.
-        Some(until) if LogTime(until as u64) <= now => return None,
-        Some(_) => (None, None),
-        None => {
-            blob.clear();
-            row.blob(blob);
-            let (routing, source) = split(row, &blob[id.len()..]);
-            (routing, Some(Cow::Borrowed(source)))
-        }
-    };
-    Some(Version {
-        seq: row.seq(),
-        kept_seq: row.number(KEPT_SEQ).map(|seq| seq as Seq),
-        stamp: Stamp::of(row),
-        cost: cost(row),
-        routing: routing.map(Cow::Borrowed),
-        source,
-    })
+/// A row with its columns, which are read in one go.
+#[derive(Clone, Copy)]
+pub(super) struct Stored<'a> {
+    row: Row<'a>,
+    pub stamp: Stamp,
+    pub cost: u64,
+    kept_seq: Option<Seq>,
+    id_length: usize,
+    routing_length: usize,
+    deleted_until: Option<LogTime>,
 }
 
-/// The deletion in a row that is no longer [`stored`], if it has been kept for a restore or a copy.
-pub(super) fn kept_deletion(row: &Row, now: LogTime) -> Option<Stamp> {
-    row.expiry().filter(|&expiry| expiry > now).map(|_| Stamp::of(row))
+impl<'a> Stored<'a> {
+    pub fn of(row: Row<'a>) -> Stored<'a> {
+        let [version, epoch, id_length, routing_length, written_seq, steps, kept_seq] =
+            row.numbers([VERSION, EPOCH, ID_LENGTH, ROUTING_LENGTH, WRITTEN_SEQ, COST, KEPT_SEQ]);
+        let seq = written_seq.map_or(row.seq(), |seq| seq as Seq);
+        // No tombstone has a cost. That spares other rows a search of this sparse column.
+        let deleted_until = if steps.is_some() { None } else { row.number(DELETED_UNTIL) };
+        Stored {
+            row,
+            stamp: Stamp { number: required(version), seq, epoch: Epoch(required(epoch)) },
+            cost: cost_of(steps),
+            kept_seq: kept_seq.map(|seq| seq as Seq),
+            id_length: required(id_length) as usize,
+            routing_length: routing_length.unwrap_or(0) as usize,
+            deleted_until: deleted_until.map(|until| LogTime(until as u64)),
+        }
+    }
+
+    /// Its version, unless it is a tombstone which has expired.
+    pub fn version<'b>(&self, now: LogTime, blob: &'b mut Vec<u8>) -> Option<Version<'b>> {
+        // Replicas drop an expired tombstone at different times, so it must count for nothing while it is still here.
+        if self.deleted_until.is_some_and(|until| until <= now) {
+            return None;
+        }
+        let texts = self.texts(blob);
+        Some(Version {
+            seq: self.row.seq(),
+            kept_seq: self.kept_seq,
+            stamp: self.stamp,
+            cost: self.cost,
+            routing: texts.and_then(|texts| texts.routing).map(Cow::Borrowed),
+            source: texts.map(|texts| texts.source.into()),
+        })
+    }
+
+    /// The deletion in a row that has no [`version`](Self::version) any more, if it has been kept for a restore or a copy.
+    pub fn kept_deletion(&self, now: LogTime) -> Option<Stamp> {
+        self.row.expiry().filter(|&expiry| expiry > now).map(|_| self.stamp)
+    }
+
+    /// Reads its blob into a buffer, unless it is a tombstone.
+    fn texts<'b>(&self, blob: &'b mut Vec<u8>) -> Option<Texts<'b>> {
+        self.deleted_until.is_none().then(|| {
+            blob.clear();
+            self.row.blob(blob);
+            let (id, rest) = blob.split_at(self.id_length);
+            let (routing, source) = rest.split_at(self.routing_length);
+            Texts { id, routing: (!routing.is_empty()).then_some(routing), source }
+        })
+    }
+}
+
+/// The parts of a document's blob.
+#[derive(Clone, Copy)]
+struct Texts<'a> {
+    id: &'a [u8],
+    routing: Option<&'a [u8]>,
+    source: &'a [u8],
 }
 
 pub(super) fn id_length(row: &Row) -> usize {
@@ -140,11 +178,15 @@ pub(super) fn id_length(row: &Row) -> usize {
 
 /// When its version was written.
 pub(super) fn epoch(row: &Row) -> Epoch {
-    Stamp::of(row).epoch
+    Stored::of(*row).stamp.epoch
 }
 
 pub(super) fn cost(row: &Row) -> u64 {
-    row.number(COST).map_or(0, |steps| steps as u64 * COST_STEP)
+    cost_of(row.number(COST))
+}
+
+fn cost_of(steps: Option<i64>) -> u64 {
+    steps.map_or(0, |steps| steps as u64 * COST_STEP)
 }
 
 /// No row has a higher [`cost`].
@@ -155,11 +197,8 @@ pub(super) fn highest_cost(snapshot: &Snapshot) -> u64 {
 
 /// The source of a row that a client's write made. Tombstones and reissued documents have none to give.
 pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a [u8]> {
-    (row.number(DELETED_UNTIL).is_none() && row.number(WRITTEN_SEQ).is_none()).then(|| {
-        blob.clear();
-        row.blob(blob);
-        split(row, &blob[id_length(row)..]).1
-    })
+    let stored = Some(Stored::of(*row)).filter(|stored| stored.stamp.seq == row.seq())?;
+    Some(stored.texts(blob)?.source)
 }
 
 /// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`], or has done
@@ -247,14 +286,8 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
     let mut blob = Vec::new();
     let mut projected = Vec::new();
     move |row| {
-        let [deleted_until, id_length] = row.numbers([DELETED_UNTIL, ID_LENGTH]);
-        if deleted_until.is_some() {
-            return None;
-        }
-        blob.clear();
-        row.blob(&mut blob);
-        let (id, rest) = blob.split_at(required(id_length) as usize);
-        let (routing, whole) = split(&row, rest);
+        let stored = Stored::of(row);
+        let Texts { id, routing, source: whole } = stored.texts(&mut blob)?;
         let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
         let cost = whole.len() * scans;
         work.set(work.get() + cost);
@@ -268,15 +301,9 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
             }
         };
         let source = (*filter != SourceFilter::Nothing).then(|| in_proportion_to(cost, project));
-        let Stamp { number: version, seq, epoch } = Stamp::of(&row);
+        let Stamp { number: version, seq, epoch } = stored.stamp;
         Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
     }
-}
-
-/// Cuts what follows the id in a row's blob into the routing and the source.
-fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
-    let (routing, source) = rest.split_at(row.number(ROUTING_LENGTH).unwrap_or(0) as usize);
-    ((!routing.is_empty()).then_some(routing), source)
 }
 
 fn number(row: &Row, column: ColumnId) -> u64 {

@@ -6,7 +6,7 @@
 
 use super::budget::{Bill, Budget, Payer};
 use super::costly::REHEARSAL_SEQ;
-use super::documents::{self, Stamp, Version, kept_deletion, store, stored};
+use super::documents::{Stamp, Stored, Version, store};
 use super::prices::{self, GroupRows, Quote};
 use super::uncertain::Uncertainty;
 use crate::messages::ItemRef;
@@ -22,8 +22,8 @@ use epochal_model::{
     Seq, Unmappable, Update, Written,
 };
 use epochal_source::{Analysis, Discovery, merge_metered};
-use epochal_store::{ChangeWriter, Row, Snapshot};
-use hashbrown::HashMap;
+use epochal_store::{ChangeWriter, Snapshot};
+use hashbrown::{HashMap, HashSet};
 use std::borrow::Cow;
 
 /// What a copy's original cost when it was accepted is not known. The rest of the limit is for the fields that differ.
@@ -64,7 +64,10 @@ pub struct Edited {
 struct Edit<'a> {
     index: &'a Index,
     head: &'a EpochHead,
+    /// The new versions that may be needed again.
     written: HashMap<&'a str, Version<'a>>,
+    /// Whether that of the present item is one of them.
+    is_needed_again: bool,
     /// The documents that have to wait for a restore, by request. Its later writes to them fail alike, to keep their order.
     held_back: HashMap<(Payer, &'a str), Error>,
     next_seq: Seq,
@@ -102,12 +105,12 @@ impl Editor {
         items: &[(&ItemRef, Payer)],
         budget: &mut Budget,
     ) -> Edited {
-        let written = HashMap::with_capacity(items.len());
         let documents = ChangeWriter::default();
         let mut edit = Edit {
             index,
             head,
-            written,
+            written: HashMap::new(),
+            is_needed_again: false,
             held_back: HashMap::new(),
             next_seq,
             budget,
@@ -117,9 +120,12 @@ impl Editor {
             surcharge: 0,
         };
         let mut outcomes = Vec::with_capacity(items.len());
+        let mut is_written_again = written_again(items).into_iter();
         for items in items.chunks(LOOKUPS) {
             let rows = before.find_all(items.iter().map(|(item, _)| item.id.as_bytes()));
-            outcomes.extend(items.iter().zip(rows).map(|(&(item, payer), row)| {
+            let rows = Vec::from_iter(rows.into_iter().map(|row| row.map(Stored::of)));
+            outcomes.extend(items.iter().zip(rows.iter().map(Option::as_ref)).map(|(&(item, payer), row)| {
+                edit.is_needed_again = is_written_again.next() == Some(true) || self.uncertainty.fate(item).is_some();
                 let outcome = edit.apply_in_order(item, payer, row, self);
                 edit.tell_salvage(outcome.as_ref().map(|(written, _)| written.change), item, row, self);
                 outcome.map_err(|error| error.at(head.cluster_version.0))
@@ -131,6 +137,14 @@ impl Editor {
     }
 }
 
+/// For each write, whether a later one has the same id.
+fn written_again(items: &[(&ItemRef, Payer)]) -> Vec<bool> {
+    let mut later = HashSet::with_capacity(items.len());
+    let mut answers = Vec::from_iter(items.iter().rev().map(|(item, _)| !later.insert(item.id)));
+    answers.reverse();
+    answers
+}
+
 impl<'a> Edit<'a> {
     /// Makes a write, unless an earlier one of its request and document is to be sent again. `row` is what the store had
     /// for this id before the epoch.
@@ -138,7 +152,7 @@ impl<'a> Edit<'a> {
         &mut self,
         item: &'a ItemRef<'a>,
         payer: Payer,
-        row: Option<Row>,
+        row: Option<&Stored>,
         buffers: &mut Editor,
     ) -> Result<(Written, Option<Bytes>), Error> {
         if let Some(error) = self.held_back.get(&(payer, item.id)) {
@@ -157,12 +171,12 @@ impl<'a> Edit<'a> {
         &mut self,
         item: &'a ItemRef<'a>,
         payer: Payer,
-        row: Option<Row>,
+        row: Option<&Stored>,
         buffers: &mut Editor,
     ) -> Result<(Written, Option<Bytes>), Error> {
         let old_cost = match self.written.get(item.id) {
             Some(old) => old.cost,
-            None => row.as_ref().map_or(0, documents::cost),
+            None => row.map_or(0, |row| row.cost),
         };
         // Reading the old version and removing its postings is about half the work of making it.
         let first_cost = prices::ITEM as u64 + old_cost.min(MAX_DOCUMENT_COST) / 2;
@@ -198,9 +212,15 @@ impl<'a> Edit<'a> {
         outcome
     }
 
-    fn tell_salvage(&self, outcome: Result<Change, &Error>, item: &ItemRef, row: Option<Row>, buffers: &mut Editor) {
+    fn tell_salvage(
+        &self,
+        outcome: Result<Change, &Error>,
+        item: &ItemRef,
+        row: Option<&Stored>,
+        buffers: &mut Editor,
+    ) {
         if buffers.uncertainty.fate(item).is_some() {
-            let stored = row.and_then(|row| stored(&row, item.id, self.head.time, &mut buffers.blob));
+            let stored = row.and_then(|row| row.version(self.head.time, &mut buffers.blob));
             buffers.uncertainty.conclude(self.head.epoch, item, outcome, self.written.get(item.id).or(stored.as_ref()));
         }
     }
@@ -208,7 +228,7 @@ impl<'a> Edit<'a> {
     fn write(
         &mut self,
         item: &'a ItemRef<'a>,
-        row: Option<Row>,
+        row: Option<&Stored>,
         buffers: &mut Editor,
         meter: &CostMeter,
         for_outgrown: Option<u64>,
@@ -221,13 +241,13 @@ impl<'a> Edit<'a> {
                 source: old.source.as_deref().map(Cow::Borrowed),
                 ..*old
             }),
-            None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
+            None => row.and_then(|row| row.version(self.head.time, &mut buffers.blob)),
         };
         buffers.uncertainty.admit(self.head.epoch, item, old.as_ref())?;
         let filling = self.head.being_filled.0.get(&self.index.id);
         let deletion = match &old {
             Some(old) => old.source.is_none().then_some(old.stamp),
-            None => row.and_then(|row| kept_deletion(&row, self.head.time)),
+            None => row.and_then(|row| row.kept_deletion(self.head.time)),
         };
         // A tombstone is an old version too, but not a live one.
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
@@ -349,7 +369,9 @@ impl<'a> Edit<'a> {
         }
         let version = Version { seq, kept_seq, stamp, cost, routing, source };
         store(&mut self.documents, id, &version, self.head.time, filling.is_some());
-        self.written.insert(id, version);
+        if self.is_needed_again {
+            self.written.insert(id, version);
+        }
         self.next_seq += 1;
         Ok((stamp.written(change), shown))
     }
