@@ -233,6 +233,16 @@ impl Column {
         start..start + len
     }
 
+    /// The rows right after this one that a sparse column has no value for. To ask about each would take a search.
+    #[inline]
+    pub fn gap_after(&self, row: RowId) -> Range<RowId> {
+        if self.owners.is_empty() {
+            return 0..0;
+        }
+        let next = self.owners.partition_point(|owner| owner.get() <= row);
+        row + 1..self.owners.get(next).map_or(RowId::MAX, Place::get)
+    }
+
     /// The bounds, given how many rows there are.
     pub fn bounds(&self, rows: u32) -> Bounds {
         Bounds { missing: self.rows_with_values < rows, ..self.bounds }

@@ -193,6 +193,13 @@ impl<T: Clone + Default> Interner<T> {
         prefetch(&self.entries, id as usize);
     }
 
+    /// Starts loading what [`text`](Self::text) reads of a short string.
+    #[inline]
+    pub fn prefetch_text(&self, id: u32) {
+        self.prefetch_entry(id);
+        prefetch(&self.parities, id as usize);
+    }
+
     #[inline(always)]
     fn is(&self, id: u32, key: Key<'_>) -> bool {
         // A string that has the hash and yet differs may be damaged, which reading it shows.

@@ -107,8 +107,12 @@ impl Source for Frozen<'_> {
 impl SourceColumn for &Column {
     #[inline(always)]
     fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        let mut gap = 0..0;
         for (place, &row) in rows.iter().enumerate() {
-            self.of(row).iter().for_each(|&value| each(place, value));
+            if !gap.contains(&row) {
+                self.of(row).iter().for_each(|&value| each(place, value));
+                gap = self.gap_after(row);
+            }
         }
     }
 
@@ -157,7 +161,7 @@ impl SourceTerms for SortedTerms<'_> {
         // In this order, the entries and their lists are all over memory.
         if let [_, _, _, near, _, _, _, middle, _, _, _, far, ..] = *self.ahead.as_slice() {
             let (terms, id) = self.terms.get(far);
-            terms.dictionary.prefetch_entry(id);
+            terms.prefetch(id);
             prefetch(self.list(middle), 0);
             self.prefetch_signatures(self.list(near));
         }

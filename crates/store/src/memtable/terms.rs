@@ -180,6 +180,13 @@ impl Terms {
         self.epochs.get(len - later).map_or(self.undos.len() as u32, |first| first.get().1)
     }
 
+    /// Starts loading a term's text and header, with their parities.
+    #[inline]
+    pub fn prefetch(&self, id: u32) {
+        self.dictionary.prefetch_text(id);
+        prefetch(&self.parities, id as usize);
+    }
+
     /// A term, whose summary and list are verified.
     #[inline]
     fn header(&self, id: u32) -> &Term {
