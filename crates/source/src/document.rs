@@ -305,10 +305,11 @@ impl<V: Visitor> Walk<'_, V> {
         let path = &self.buffers.path;
         // The last byte rules out most paths of the same length without a call.
         let is_here = |field: &Field| field.path.as_bytes().last() == path.as_bytes().last() && field.path == *path;
-        let fields = match &self.paths {
-            None => (0..).map(FieldId).zip(self.fields).filter(|(_, field)| is_here(field)).collect(),
-            Some(paths) => paths.fields.get(path.as_str()).cloned().unwrap_or_default(),
-        };
+        let mut fields = SmallVec::<[_; 4]>::new();
+        match &self.paths {
+            None => (0..).map(FieldId).zip(self.fields).filter(|(_, it)| is_here(it)).for_each(|it| fields.push(it)),
+            Some(paths) => fields.extend_from_slice(paths.fields.get(path.as_str()).map_or(&[], |it| it)),
+        }
         // The others are multi-fields, which read the same value again.
         if let Some((&first, others)) = fields.split_first() {
             let start = cursor.clone();

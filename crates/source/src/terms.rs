@@ -83,12 +83,10 @@ impl Terms {
         }
         let (prefix, prefix_len) = Term::prefix(field);
         let place = match Head::of(value.as_bytes()).after(prefix[0]).filter(|_| prefix_len == 1) {
-            Some(head) => {
-                let slot = self.search(self.hasher.hash_one(head), |found| found.head == head.to_bytes());
-                slot.unwrap_or_else(|slot| {
-                    self.add(Found { head: head.to_bytes(), long: 0..0, slot, field, frequency: 0 })
-                })
-            }
+            Some(head) => match self.search(self.hasher.hash_one(head), |found| found.head == head.to_bytes()) {
+                Ok(repeat) => repeat,
+                Err(slot) => self.add(Found { head: head.to_bytes(), long: 0..0, slot, field, frequency: 0 }),
+            },
             None => self.place_of_long(field, &prefix[..prefix_len], value),
         };
         &mut self.found[place].frequency

@@ -8,9 +8,10 @@ pub use string::{Quoted, without_lone_surrogates, write_key};
 use crate::excerpt;
 use epochal_compat::ClusterVersion;
 use epochal_model::{Error, ErrorKind};
+use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use std::{borrow::Cow, ops::Range};
-use string::{plain_prefix, unescape, unescape_lossy};
+use std::{borrow::Cow, hash::BuildHasher, ops::Range};
+use string::{plain_elements, plain_prefix, unescape, unescape_lossy};
 
 /// How deep objects and arrays may nest. All recursion over a source goes through a [`Cursor`], so this bounds it.
 const MAX_DEPTH: usize = 100;
@@ -118,12 +119,21 @@ impl<'a> Cursor<'a> {
         mut member: impl FnMut(&mut Self, &str) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut keys = SmallVec::<[Cow<str>; 32]>::new();
+        // A bit for each hash of a key. Most objects have none twice, and then need no sort.
+        let (mut seen, mut may_repeat) = ([0_u64; 16], false);
         self.object(|cursor, key| {
             let key = key.decode();
             member(cursor, &key)?;
+            let hash = FixedState::default().hash_one(&*key) as usize;
+            let (word, bit) = (&mut seen[hash / 64 % 16], 1 << (hash % 64));
+            may_repeat |= *word & bit != 0;
+            *word |= bit;
             keys.push(key);
             Ok(())
         })?;
+        if !may_repeat {
+            return Ok(());
+        }
         // Lengths go first because they are much cheaper to compare than bytes.
         keys.sort_unstable_by(|a, b| a.len().cmp(&b.len()).then_with(|| a.bytes().cmp(b.bytes())));
         match keys.windows(2).find(|pair| pair[0] == pair[1]) {
@@ -178,7 +188,10 @@ impl<'a> Cursor<'a> {
                     self.string(self.takes_lone_surrogates)?;
                     continue;
                 }
-                Some(b'{' | b'[') => open += 1,
+                Some(b'{' | b'[') => {
+                    open += 1;
+                    self.at += plain_elements(&self.rest()[1..]);
+                }
                 Some(b'}' | b']' | b',') | None if open == 0 => return Ok(self.text[start..self.at].trim_ascii_end()),
                 Some(b'}' | b']') => open -= 1,
                 Some(_) => {}
@@ -330,4 +343,18 @@ impl<'a> Cursor<'a> {
 #[cold]
 fn malformed(problem: &str, at: usize) -> Error {
     ErrorKind::BadDocument.because(format!("failed to parse: {problem} at byte {at}"))
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_skip_ends_with_its_value_whatever_the_strings_in_it_hold(
+        elements in proptest::collection::vec(r#""([a é,;=]|\\["\\n]|[\[\]{}]){0,3}[a-c]{0,30}"|"[a-z]{0,40}"|12|\n\[\]|\{"a":\["b"\]\}"#, 0..12),
+    ) {
+        let array = format!("[{}]", elements.join(","));
+        let text = format!(r#"{{"a":{array} ,"b":"more than a block of text follows"}}"#);
+        let mut values = Vec::new();
+        Cursor::at_object(text.as_bytes())?.object(|cursor, _| cursor.skip().map(|value| values.push(value)))?;
+        assert_eq!((values[0], values.len()), (&*array, 2));
+    }
 }

@@ -1,6 +1,9 @@
 //! JSON's string literals: finding where one ends, and undoing its escapes.
 
 use std::borrow::Cow;
+use wide::u8x16;
+
+const BLOCK: usize = size_of::<u8x16>();
 
 /// A valid string literal.
 #[derive(Clone, Copy)]
@@ -57,23 +60,46 @@ pub fn write_key(out: &mut Vec<u8>, key: Quoted) {
     out.extend_from_slice(b"\":");
 }
 
-/// Counts the bytes before the first quote, backslash or control character, eight at a time.
+/// A bit for each byte that is a quote, and one for each that is a backslash or a control character.
+#[inline(always)]
+fn quotes_and_escapes(block: u8x16) -> (u32, u32) {
+    let is = |byte: u8| block.simd_eq(u8x16::splat(byte));
+    (is(b'"').to_bitmask(), (is(b'\\') | block.min(u8x16::splat(0x1f)).simd_eq(block)).to_bitmask())
+}
+
+/// Counts the bytes before the first quote, backslash or control character.
 #[inline(always)]
 pub(super) fn plain_prefix(bytes: &[u8]) -> usize {
-    const ONES: u64 = u64::MAX / 0xff;
-    // Sets the high bit of the first byte that is below the limit. Later bytes may be marked wrongly.
-    let below = |word: u64, limit: u64| word.wrapping_sub(ONES * limit) & !word & (ONES * 0x80);
-    let equal = |word: u64, byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
-
-    let (words, tail) = bytes.as_chunks::<8>();
-    for (index, &word) in words.iter().enumerate() {
-        let word = u64::from_le_bytes(word);
-        let marks = equal(word, b'"') | equal(word, b'\\') | below(word, 0x20);
-        if marks != 0 {
-            return index * 8 + marks.trailing_zeros() as usize / 8;
+    let (blocks, tail) = bytes.as_chunks::<BLOCK>();
+    for (index, &block) in blocks.iter().enumerate() {
+        let (quotes, escapes) = quotes_and_escapes(block.into());
+        if quotes | escapes != 0 {
+            return index * BLOCK + (quotes | escapes).trailing_zeros() as usize;
         }
     }
-    words.len() * 8 + tail.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20)).count()
+    blocks.len() * BLOCK + tail.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20)).count()
+}
+
+/// From outside a string, counts some bytes that have no bracket, backslash or control character, and end outside a string.
+/// It takes no branch for each string, whose length no processor could guess.
+#[inline]
+pub(super) fn plain_elements(bytes: &[u8]) -> usize {
+    let (mut end, mut last_quote, mut count) = (0, 0, 0);
+    for &block in bytes.as_chunks::<BLOCK>().0 {
+        let (quotes, escapes) = quotes_and_escapes(block.into());
+        // Square brackets differ from curly ones in this bit alone.
+        let curled = u8x16::from(block) | u8x16::splat(b'{' ^ b'[');
+        let brackets = (curled.simd_eq(u8x16::splat(b'{')) | curled.simd_eq(u8x16::splat(b'}'))).to_bitmask();
+        let plain = (escapes | brackets | 1 << BLOCK).trailing_zeros() as usize;
+        let quotes = quotes & ((1 << plain) - 1);
+        last_quote = quotes.checked_ilog2().map_or(last_quote, |place| end + place as usize);
+        count += quotes.count_ones();
+        end += plain;
+        if plain < BLOCK {
+            break;
+        }
+    }
+    if count % 2 == 0 { end } else { last_quote }
 }
 
 /// The character and length of the escape that `bytes` start with. Half of a surrogate pair is no character.

@@ -50,6 +50,10 @@ fn cut(text: &str, mut each: impl FnMut(&str, bool)) {
 /// Lower-cases one character at a time, as Java does: there is no final sigma, and `İ` loses its dot.
 pub(crate) fn lower_case_into(word: &str, out: &mut String) {
     out.clear();
+    if word.is_ascii() {
+        out.push_str(word);
+        return out.make_ascii_lowercase();
+    }
     for character in word.chars() {
         out.extend(character.to_lowercase().next());
     }
