@@ -142,7 +142,8 @@ impl Host {
     /// Offers the rest of a request to another worker. One connection's requests are otherwise handled one after
     /// another, which is cheapest, and so is best where the other cores are not this process's to use.
     pub async fn spread(&self) {
-        let mut yields = self.has_own_cores;
+        // A process's calls to itself come from many tasks, and so are spread already.
+        let mut yields = self.has_own_cores && !crate::rpc::is_in_own_call();
         // Not `yield_now`, which wakes no other worker, and goes on only once this one has nothing else to do.
         poll_fn(|cx| match std::mem::take(&mut yields) {
             true => {

@@ -94,6 +94,28 @@ fn requests_arrive_in_order_even_if_nobody_waits_for_them() {
 }
 
 #[test]
+fn a_call_to_this_very_process_is_run_by_its_caller_but_not_for_ever() {
+    with_pair(async |world, a, _| {
+        a.introduce_as("a", None, 3);
+        a.serve(|Note(number)| async move { number });
+        let sent = world.machine("a").bytes_sent();
+        tokio::task::yield_now().await;
+        let mut calls = Vec::from_iter((0..1000).map(|number| a.call(&at(a), &Note(number))));
+        assert_eq!(calls.remove(0).now_or_never(), Some(Ok(0)));
+        let mut last = calls.pop().unwrap();
+        assert_eq!((&mut last).now_or_never(), None);
+        assert_eq!(last.await, Ok(999));
+        assert!(a.call(&at(a), &slow(60 * SECOND)).await.is_ok());
+        assert_eq!(world.machine("a").bytes_sent(), sent);
+
+        for other in [Peer::node("former", a.address()), Peer::member(0, a.address())] {
+            assert!(matches!(a.call(&other, &Note(0)).await, Err(Error::NotSent(_))));
+            assert!(!a.is_responsive(&other) && a.mismatch(&other).is_some());
+        }
+    });
+}
+
+#[test]
 fn what_cannot_be_served_is_refused() {
     #[derive(Serialize, Deserialize)]
     struct NotAnEcho;

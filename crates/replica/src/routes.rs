@@ -186,9 +186,9 @@ impl Routes {
             }
             if !idle.is_empty() {
                 let node = idle.remove(0);
+                sent.push(Instant::now());
                 calls.push(call(roster.peer(node)));
                 waiting.push(node);
-                sent.push(Instant::now());
                 untried = untried.saturating_sub(1);
             }
             let overdue = async {

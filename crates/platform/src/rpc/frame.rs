@@ -25,7 +25,7 @@ use crate::damage::damage;
 use crate::system::Stream;
 
 const MAGIC: [u8; 8] = *b"EPOCHRPC";
-const HEADER_BYTES: usize = 32;
+pub const HEADER_BYTES: usize = 32;
 /// An epoch that cannot be sent stops the cluster. Its feeds take at most a quarter of its cost, which is 2.5 GB at the most.
 const MAX_BODY_BYTES: usize = 3 << 30;
 const MAX_INTRODUCTION_BYTES: usize = 64 << 10;

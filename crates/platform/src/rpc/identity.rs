@@ -85,6 +85,20 @@ pub struct Introduction {
     pub seats: usize,
 }
 
+impl Introduction {
+    /// Says why this is not the peer that is meant, if it is not.
+    pub(super) fn check_is(&self, meant: &Peer) -> Result<(), String> {
+        let name = &self.name;
+        if let Some(meant) = meant.name().filter(|meant| meant != name) {
+            return Err(format!("{name} answers there, and not {meant}"));
+        }
+        if let Some(seat) = meant.seat.filter(|&seat| self.seat != Some(seat)) {
+            return Err(format!("{name} answers there, which is not seed {} by its own settings", seat + 1));
+        }
+        Ok(())
+    }
+}
+
 /// What a process knows of itself, and so expects of others.
 #[derive(Default)]
 pub struct Identity {
@@ -111,12 +125,7 @@ impl Identity {
             }
             self.hear(seat, met.cluster);
         }
-        if let Some(meant) = meant.name().filter(|meant| meant != name) {
-            return Err(format!("{name} answers there, and not {meant}"));
-        }
-        if let Some(seat) = meant.seat.filter(|&seat| met.seat != Some(seat)) {
-            return Err(format!("{name} answers there, which is not seed {} by its own settings", seat + 1));
-        }
+        met.check_is(meant)?;
         match (self.cluster(), met.cluster) {
             (Some(ours), Some(theirs)) if ours != theirs => {
                 let [theirs, ours] = [theirs, ours].map(cluster_uuid);

@@ -17,7 +17,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout, timeout_at};
 
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
-use super::{Error, Introduction, Peer, Request, Rpc, WRONG_PEER, body, server};
+use super::{Error, Introduction, Peer, Request, Rpc, WRONG_PEER, body};
 use crate::copying;
 use crate::damage::damage;
 use crate::system::Stream;
@@ -33,7 +33,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const TICK: Duration = Duration::from_millis(500);
 const SILENT_TICKS_TO_PING: u32 = 2;
 const SILENT_TICKS_TO_DROP: u32 = 6;
-const LOOPBACK_BUFFER_BYTES: usize = 256 << 10;
 
 type Answer = Result<Vec<u8>, Error>;
 
@@ -90,6 +89,20 @@ impl Link {
             let _ = sender.send(Err(Error::NotSent(cause)));
         }
         Call { link: self, id, answer, answered: false, request: PhantomData }
+    }
+
+    /// `None` unless the peer should be at this process's own address. Such a link has no task and no connection, and this
+    /// tells why the process is not the one that is meant, if it is not.
+    pub fn check_if_own(&self, rpc: &Rpc) -> Option<Result<(), Arc<str>>> {
+        if self.peer.address() != rpc.address() {
+            return None;
+        }
+        let checked = rpc.0.identity.read().own.check_is(&self.peer).map_err(|why| self.blame(why));
+        if checked.is_ok() != self.is_responsive() {
+            self.responsive.store(checked.is_ok(), Relaxed);
+            *self.mismatch.lock() = checked.clone().err();
+        }
+        Some(checked)
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -179,16 +192,8 @@ impl Link {
     /// Connects to whoever is at the peer's address.
     pub async fn meet(&self, rpc: &Rpc) -> io::Result<(Box<dyn Stream>, Introduction)> {
         let late = |cause| io::Error::new(io::ErrorKind::TimedOut, cause);
-        let host = &rpc.0.host;
-        let mut stream: Box<dyn Stream> = if self.peer.address() == rpc.address() {
-            let (near, far) = tokio::io::duplex(LOOPBACK_BUFFER_BYTES);
-            host.spawn(server::serve(rpc.clone(), Box::new(far), self.peer.to_string())).detach();
-            Box::new(near)
-        } else {
-            timeout(CONNECT_TIMEOUT, host.process.connect(self.peer.address()))
-                .await
-                .map_err(|_| late("connecting timed out"))??
-        };
+        let connected = timeout(CONNECT_TIMEOUT, rpc.0.host.process.connect(self.peer.address())).await;
+        let mut stream = connected.map_err(|_| late("connecting timed out"))??;
         let met = timeout(HELLO_TIMEOUT, frame::greet_as_caller(&mut *stream, rpc.versions()))
             .await
             .map_err(|_| late("connected, but got no hello"))??;

@@ -4,18 +4,23 @@
 //! Connections are made on first use and made again when they fail. A call has no timeout of its own, but a peer that
 //! is silent for about three seconds, even to pings, loses its connection and with it the calls that were waiting.
 //! Each call names its [`Peer`], and goes to no other process that may be at that one's address.
+//! A process's calls to itself take no connection, and their handlers begin to run inside the call.
 
 mod body;
 mod connection;
 mod frame;
 mod identity;
 mod link;
+mod own;
 mod server;
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
 
 use epochal_compat::{ClusterVersion, Supported};
 use foldhash::HashMap;
@@ -25,9 +30,8 @@ use serde::de::DeserializeOwned;
 
 use self::identity::Identity;
 pub use self::identity::{Introduction, Peer, cluster_uuid, keyed_hash};
-pub use self::link::Call;
 use self::link::Link;
-use self::server::Handler;
+pub(crate) use self::own::is_in_own_call;
 use crate::Host;
 
 /// A message that can be sent, and the type of its reply.
@@ -66,6 +70,27 @@ pub enum Error {
     Refused(Arc<str>),
 }
 
+/// A request that is on its way, and the future of its reply.
+pub struct Call<R: Request>(Way<R>);
+
+enum Way<R: Request> {
+    Own(own::Outcome<R::Reply>),
+    Sent(link::Call<R>),
+}
+
+impl<R: Request> Unpin for Call<R> {}
+
+impl<R: Request> Future for Call<R> {
+    type Output = Result<R::Reply, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+        match &mut self.0 {
+            Way::Own(outcome) => outcome.poll(cx),
+            Way::Sent(call) => Pin::new(call).poll(cx),
+        }
+    }
+}
+
 /// A process's endpoint, for both calling and answering. It listens for as long as the process runs.
 #[derive(Clone)]
 pub struct Rpc(Arc<Shared>);
@@ -76,7 +101,7 @@ struct Shared {
     identity: RwLock<Identity>,
     /// The oldest cluster version that a peer may stop at.
     oldest_version: AtomicU16,
-    handlers: RwLock<BTreeMap<u16, (&'static str, Handler)>>,
+    handlers: RwLock<BTreeMap<u16, Handlers>>,
     /// The methods that any cluster may call, for as long as this process knows of none.
     open_methods: RwLock<BTreeSet<u16>>,
     calls_served: AtomicU64,
@@ -86,6 +111,14 @@ struct Shared {
     upload_links: Links,
     download_links: Links,
     feed_links: Links,
+}
+
+/// The two ways to one handler.
+struct Handlers {
+    request_type: &'static str,
+    encoded: server::Handler,
+    /// An [`own::Handler`].
+    own: Arc<dyn Any + Send + Sync>,
 }
 
 type Links = RwLock<HashMap<Peer, Arc<Link>>>;
@@ -182,14 +215,19 @@ impl Rpc {
     /// Answers requests of one type from now on, in place of any earlier handler. Panics if another type has its
     /// number.
     ///
-    /// Until it first waits, a handler holds up the requests behind it on its connection.
+    /// Until it first waits, a handler holds up the requests behind it on its connection, or its caller if that is
+    /// this process. So nobody may make a call while holding a lock that its handler takes.
     pub fn serve<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
         &self,
         handler: impl Fn(R) -> F + Send + Sync + 'static,
     ) {
         let name = std::any::type_name::<R>();
-        let earlier = self.0.handlers.write().insert(R::METHOD, (name, server::erase(handler)));
-        if let Some((earlier, _)) = earlier {
+        let handler = Arc::new(handler);
+        let encoded = server::erase(handler.clone());
+        let own: own::Handler<R> = Box::new(move |request| Box::pin(handler(request)));
+        let handlers = Handlers { request_type: name, encoded, own: Arc::new(own) };
+        let earlier = self.0.handlers.write().insert(R::METHOD, handlers);
+        if let Some(Handlers { request_type: earlier, .. }) = earlier {
             assert_eq!(earlier, name, "two types of request have the number {}", R::METHOD);
         }
     }
@@ -236,12 +274,22 @@ impl Rpc {
     }
 
     fn call_on<R: Request>(&self, links: &Links, to: &Peer, request: &R) -> Call<R> {
-        self.link(links, to).call(self.cluster(), request)
+        let link = self.link(links, to);
+        Call(match link.check_if_own(self) {
+            None => Way::Sent(link.call(self.cluster(), request)),
+            Some(Ok(())) => Way::Own(own::call(self, request)),
+            Some(Err(cause)) => Way::Own(own::Outcome::Known(Some(Err(Error::NotSent(cause))))),
+        })
     }
 
     /// Whether a node is running where it should be, as a connection of its own shows.
     pub async fn finds_running(&self, node: &Peer) -> bool {
-        let Ok((_, met)) = Link::new(node.clone()).meet(self).await else { return false };
+        let met = if node.address() == self.address() {
+            self.0.identity.read().own.clone()
+        } else {
+            let Ok((_, met)) = Link::new(node.clone()).meet(self).await else { return false };
+            met
+        };
         // The address may still lead to a node that has taken another.
         (Some(&*met.name), &*met.address, met.cluster) == (node.name(), node.address(), self.cluster())
     }
@@ -253,7 +301,10 @@ impl Rpc {
 
     /// Reports a peer as slow. It is pinged, and is not responsive until it answers something.
     pub fn suspect(&self, peer: &Peer) {
-        self.link(&self.0.links, peer).suspect();
+        let link = self.link(&self.0.links, peer);
+        if link.check_if_own(self).is_none() {
+            link.suspect();
+        }
     }
 
     /// False while a peer is suspected or cannot be connected to. Such a peer is probed until it answers.
@@ -280,7 +331,9 @@ impl Rpc {
         let meant = aliases.get(peer).unwrap_or(peer);
         let start = || {
             let link = Arc::new(Link::new(meant.clone()));
-            self.0.host.spawn(link.clone().run(self.clone())).detach();
+            if meant.address() != self.address() {
+                self.0.host.spawn(link.clone().run(self.clone())).detach();
+            }
             link
         };
         let mut links = links.write();

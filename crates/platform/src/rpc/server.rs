@@ -21,7 +21,7 @@ use crate::{Host, copying};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long in handlers, a connection sends the replies that it has and lets other tasks run.
-const TIME_SLICE: Duration = Duration::from_millis(1);
+pub const TIME_SLICE: Duration = Duration::from_millis(1);
 /// A larger reply is encoded by a task of its own.
 const MAX_BYTES_AT_ONCE: usize = 16 << 20;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,7 +32,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub type Handler = Arc<dyn Fn(&[u8], Caller) -> Result<BoxFuture<'static, ()>, String> + Send + Sync>;
 
 pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
-    handler: impl Fn(R) -> F + Send + Sync + 'static,
+    handler: Arc<impl Fn(R) -> F + Send + Sync + 'static>,
 ) -> Handler {
     Arc::new(move |body, caller| {
         let reply = handler(body::decode(body)?);
@@ -203,6 +203,10 @@ fn handler(rpc: &Rpc, cluster: Option<u64>, header: Header) -> Result<Handler, S
         }
         _ => {}
     }
-    let handler = rpc.0.handlers.read().get(&header.method).map(|(_, handler)| handler.clone());
-    handler.ok_or_else(|| format!("it does not serve method {}", header.method))
+    let handler = rpc.0.handlers.read().get(&header.method).map(|handlers| handlers.encoded.clone());
+    handler.ok_or_else(|| not_served(header.method))
+}
+
+pub fn not_served(method: u16) -> String {
+    format!("it does not serve method {method}")
 }
