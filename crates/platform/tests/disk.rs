@@ -80,6 +80,67 @@ fn a_flipped_byte_never_silently_changes_a_log() {
     assert!(noticed.count() > 1900);
 }
 
+/// A log of small records in one long file, which has just been given zeros to spare.
+fn preallocated(dir: &Dir) -> Wal {
+    let log = Wal::open(dir.clone(), 1 << 20).unwrap();
+    log.append(0, &records(0..2000)).unwrap();
+    log.append(2000, &records(2000..2001)).unwrap();
+    assert!(dir.read(&dir.list().unwrap()[0]).unwrap().ends_with(&[0; 16 << 10]));
+    log
+}
+
+#[test]
+fn a_preallocated_log_keeps_what_it_promised_through_a_power_cut() {
+    for seed in 0..300 {
+        World::run(seed, async |world| {
+            let machine = world.machine("a");
+            let log = preallocated(&machine.boot().dir());
+            machine.crash_after(world.below(200));
+            let mut end = log.range().end;
+            while log.append(end, &records(end..end + 8)).is_ok() {
+                end += 8;
+                if world.below(60) == 0 && log.roll().is_err() {
+                    break;
+                }
+            }
+            machine.power_cut();
+            let host = machine.boot();
+            let log = Wal::open(host.dir(), 1 << 20).unwrap();
+            assert_eq!(log.read(0, usize::MAX).unwrap(), records(0..end.max(log.range().end)));
+            let scrub = tokio::time::timeout(Duration::from_secs(10), log.scrub(&host));
+            assert!(scrub.await.is_err() && host.damage_found() == 0, "there is no false alarm");
+        });
+    }
+}
+
+#[test]
+fn a_last_record_that_turns_to_zeros_does_not_pass_for_preallocated_space() {
+    World::run(0, async |world| {
+        let dir = world.machine("a").boot().dir();
+        preallocated(&dir).append(2001, &["the last".into()]).unwrap();
+        let name = &dir.list().unwrap()[0];
+        let mut bytes = dir.read(name).unwrap();
+        let at = bytes.windows(8).position(|bytes| bytes == b"the last").unwrap();
+        bytes[at - 12..at + 8].fill(0);
+        let mut file = dir.create(name).unwrap();
+        file.write_all(&bytes).and_then(|()| file.sync()).unwrap();
+        assert!(is_damage(&Wal::open(dir, 1 << 20).err().unwrap()));
+    });
+}
+
+#[test]
+fn a_log_takes_records_that_fit_on_the_disk_though_its_zeros_do_not() {
+    World::run(0, async |world| {
+        let machine = world.machine("a");
+        let dir = machine.boot().dir();
+        drop(preallocated(&dir));
+        let log = Wal::open(dir.clone(), 1 << 20).unwrap();
+        machine.set_disk_room(Some(4000));
+        (2001..2011).for_each(|next| log.append(next, &records(next..next + 1)).unwrap());
+        assert!(dir.free_bytes().unwrap() > 2000);
+    });
+}
+
 #[test]
 fn a_missing_log_file_is_damage() {
     World::run(0, async |world| {

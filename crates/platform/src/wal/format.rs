@@ -1,7 +1,7 @@
 //! The bytes of a log file.
 //!
 //! ```text
-//! file:    header, then records and seals
+//! file:    header, then records and seals, and in the last file perhaps zeros
 //! header:  an envelope around the number of the file's first record: u64
 //! record:  length: u32   | checksum: u64 | bytes
 //! seal:    "SEAL"        | checksum: u64                                  (little-endian)

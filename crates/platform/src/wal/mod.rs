@@ -1,6 +1,7 @@
 //! A write-ahead log: records are appended and synced at one end, and trimmed a file at a time from the other.
 
 mod format;
+mod preallocation;
 mod salvage;
 mod scrub;
 
@@ -39,7 +40,10 @@ struct Shared {
 struct LogFile {
     format: Format,
     file: Arc<dyn File>,
+    /// Up to the end of the last seal.
     len: u64,
+    /// With the zeros of its [`preallocation`]. Only the last file has any.
+    allocated: u64,
     /// Where each record is, prefix included.
     records: Vec<Range<u64>>,
 }
@@ -109,12 +113,19 @@ impl Wal {
             format.put_record(offset, record, &mut bytes);
             places.push(offset..start + bytes.len() as u64);
         }
-        let len = self.0.dir.at(&format.name(), |_| commit(format, &*file, start, &bytes))?;
+        let mut allocated = self.0.files.lock().back().map_or(0, |last| last.allocated);
+        let len = self.0.dir.at(&format.name(), |_| {
+            let end = start + bytes.len() as u64;
+            file.write_at(start, &bytes)?;
+            allocated = self.preallocate(&*file, start..end + PREFIX_BYTES as u64, allocated)?;
+            sync_and_seal(format, &*file, end)
+        })?;
         let mut files = self.0.files.lock();
         let last = files.back_mut().expect("trimming leaves the last file");
         assert_eq!(last.end(), first, "appends take turns, and leave no gap");
         last.records.extend(places);
         last.len = len;
+        last.allocated = allocated;
         Ok(())
     }
 
@@ -131,8 +142,7 @@ impl Wal {
             } else if len < *file_bytes || format.first == next {
                 return Ok((format, file, len));
             } else {
-                // Only the last file may have a torn tail, so this one's final seal must be durable first.
-                dir.at(&format.name(), |_| file.sync())?;
+                self.finish_last_file()?;
             }
         }
         self.begin_file(next)
@@ -145,10 +155,21 @@ impl Wal {
         if let Some(error) = &*failure {
             return Err(io::Error::new(error.kind(), format!("an earlier append failed: {error}")));
         }
-        let last = self.0.files.lock().back().map(|last| (last.format, last.file.clone(), last.end()));
-        let Some((format, file, end)) = last else { return Ok(()) };
-        let rolled = self.0.dir.at(&format.name(), |_| file.sync()).and_then(|()| self.begin_file(end));
+        let Some(end) = self.0.files.lock().back().map(LogFile::end) else { return Ok(()) };
+        let rolled = self.finish_last_file().and_then(|()| self.begin_file(end));
         rolled.map(drop).inspect_err(|error| *failure = Some(io::Error::new(error.kind(), error.to_string())))
+    }
+
+    /// Only the last file may have a torn tail. So before another follows it, it must durably end with its final seal.
+    fn finish_last_file(&self) -> io::Result<()> {
+        let last = self.0.files.lock().back().map(|last| (last.format, last.file.clone(), last.len, last.allocated));
+        let Some((format, file, len, allocated)) = last else { return Ok(()) };
+        self.0.dir.at(&format.name(), |_| {
+            if allocated > len {
+                file.truncate(len)?;
+            }
+            file.sync()
+        })
     }
 
     /// It takes the place of a last file that has no records.
@@ -160,7 +181,7 @@ impl Wal {
         let len = HEADER_BYTES as u64;
         let mut files = files.lock();
         files.retain(|file| file.format.first != next);
-        files.push_back(LogFile { format, file: file.clone(), len, records: Vec::new() });
+        files.push_back(LogFile { format, file: file.clone(), len, allocated: len, records: Vec::new() });
         Ok((format, file, len))
     }
 
@@ -216,6 +237,11 @@ impl Wal {
         runs
     }
 
+    /// How many bytes [`Wal::trim`] would free. It does not block.
+    pub fn trimmable_bytes(&self, before: u64) -> u64 {
+        self.0.files.lock().iter().rev().skip(1).filter(|file| file.end() <= before).map(|file| file.len).sum()
+    }
+
     /// Removes the files that hold only records below `before`, but never the last.
     pub fn trim(&self, before: u64) -> io::Result<()> {
         let _trimming = self.0.trimming.lock();
@@ -239,10 +265,8 @@ impl Wal {
 
 type Run = (Format, Arc<dyn File>, Vec<Range<u64>>);
 
-/// Writes `bytes` at `offset`, syncs them and seals them. The seal rides with the next sync. Returns the new length.
-fn commit(format: Format, file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<u64> {
-    let end = offset + bytes.len() as u64;
-    file.write_at(offset, bytes)?;
+/// Syncs the records up to `end`, and seals them. The seal rides with the next sync. Returns the new length.
+fn sync_and_seal(format: Format, file: &dyn File, end: u64) -> io::Result<u64> {
     file.sync()?;
     file.write_at(end, &format.seal(end))?;
     Ok(end + PREFIX_BYTES as u64)
@@ -252,7 +276,7 @@ impl LogFile {
     fn recover(format: Format, file: Arc<dyn File>, next: Option<&Format>) -> io::Result<LogFile> {
         let bytes = file.read_at(0, file.len()? as usize)?;
         let scan = format.scan(&bytes)?;
-        let mut this = LogFile { format, file, len: scan.intact as u64, records: scan.records };
+        let mut this = LogFile { format, file, len: scan.intact as u64, allocated: 0, records: scan.records };
         if let Some(next) = next {
             if this.end() != next.first {
                 let cause = format!("it ends before record {}, but the next file starts at {}", this.end(), next.first);
@@ -263,14 +287,17 @@ impl LogFile {
             this.len = bytes.len() as u64;
             return Ok(this);
         }
-        if scan.intact < bytes.len() {
+        if bytes[scan.intact..].iter().any(|&byte| byte != 0) {
             tracing::info!(file = format.name(), bytes = bytes.len() - scan.intact, "dropping the torn tail of a log");
             emit(Event::TornLog);
+        }
+        if scan.intact < bytes.len() {
             this.file.truncate(this.len)?;
         }
         if scan.sealed < scan.intact {
             // These records may exist only in the page cache, and after a failed sync it believes them written.
-            this.len = commit(format, &*this.file, scan.sealed as u64, &bytes[scan.sealed..scan.intact])?;
+            this.file.write_at(scan.sealed as u64, &bytes[scan.sealed..scan.intact])?;
+            this.len = sync_and_seal(format, &*this.file, this.len)?;
         }
         this.file.sync()?;
         Ok(this)

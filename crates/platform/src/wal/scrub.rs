@@ -88,7 +88,12 @@ impl Wal {
                 return Err(damage(cause));
             }
         };
-        self.0.files.lock().iter_mut().filter(|it| is_same(it)).for_each(|it| it.file = new.clone());
+        self.0
+            .files
+            .lock()
+            .iter_mut()
+            .filter(|it| is_same(it))
+            .for_each(|it| (it.file, it.allocated) = (new.clone(), it.len));
         tracing::error!("a file of a log was damaged, and has been written anew from memory: {fault}");
         host.count_damage();
         Ok(len)

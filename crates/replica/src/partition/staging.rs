@@ -249,20 +249,20 @@ impl StagingLog {
         let mut waiting = Vec::new();
         loop {
             tokio::select! {
-                            biased;
-                            error = &mut scrub => {
-                                tracing::error!("the staged slices will be written anew: {error}");
-            emit(Event::StagingMended);
-                                host.count_damage();
-                                self.rewrite(jobs, staging).await?;
-                                scrub.set(log.scrub(host));
-                            }
-                            count = timeout(IDLE_TRIM, self.unsynced.recv_many(&mut waiting, MAX_UNSYNCED)) => {
-                                if count == Ok(0) {
-                                    return Ok(());
-                                }
-                            }
-                        }
+                biased;
+                error = &mut scrub => {
+                    tracing::error!("the staged slices will be written anew: {error}");
+                    emit(Event::StagingMended);
+                    host.count_damage();
+                    self.rewrite(jobs, staging).await?;
+                    scrub.set(log.scrub(host));
+                }
+                count = timeout(IDLE_TRIM, self.unsynced.recv_many(&mut waiting, MAX_UNSYNCED)) => {
+                    if count == Ok(0) {
+                        return Ok(());
+                    }
+                }
+            }
             let (stages, waiters): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
             self.append(jobs, stages.into_iter().flatten().collect()).await?;
             for waiter in waiters {
@@ -270,7 +270,9 @@ impl StagingLog {
             }
 
             let released = self.records.iter().take_while(|&&(_, batch)| staging.slice(batch).is_none()).count();
-            if let Some((before, _)) = self.records.drain(..released).next_back() {
+            if let Some((before, _)) = self.records.drain(..released).next_back()
+                && log.trimmable_bytes(before) > 0
+            {
                 let log = self.log.clone();
                 jobs.run(move || log.trim(before)).await?;
             }
