@@ -1,5 +1,6 @@
 //! How any node talks to the coordinator's members: to register, propose, follow the sealed epochs and report.
 
+mod following;
 mod seats;
 
 use crate::messages::*;
@@ -8,7 +9,7 @@ use crate::roster::{Change, SpaceReport};
 use crate::tuning::client::{
     CALM_RETRY, EAGER_ATTEMPTS, HEDGE, HEDGE_FOR_A_BYTE, MAX_HEDGE_FOR_SIZE, RENEWAL_PATIENCE, RETRY,
 };
-use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict, majority};
+use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Verdict, majority};
 use epochal_compat::Supported;
 use epochal_model::{Epoch, Index, IndexId, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Peer, Request, Rpc};
@@ -41,6 +42,7 @@ pub struct Client {
     current_from: AtomicU64,
     sealed: watch::Sender<Epoch>,
     pause: Mutex<Pause>,
+    following: Mutex<following::Following>,
 }
 
 /// What was left of the leader's pause between epochs, when it last answered.
@@ -76,6 +78,7 @@ impl Client {
             current_from: AtomicU64::new(u64::MAX),
             sealed: Default::default(),
             pause,
+            following: Mutex::default(),
         })
     }
 
@@ -476,25 +479,6 @@ impl Client {
     fn responsive_from(&self, first: usize) -> usize {
         let mut members = (0..self.members.len()).map(|step| (first + step) % self.members.len());
         members.find(|&member| self.rpc.is_responsive(&self.members[member])).unwrap_or(first % self.members.len())
-    }
-
-    /// Waits for the sealed epochs from `first` on, from whichever member has them first.
-    /// `None` means that `first` is below the horizon, and the members have forgotten it.
-    pub async fn follow(&self, first: Epoch) -> Option<Vec<Arc<Sealed>>> {
-        let ask = |member| async move {
-            loop {
-                let most = self.sealed.borrow().0.saturating_sub(first.0) + 2;
-                match self.rpc.call(member, &Follow { first, most }).await {
-                    Ok(Followed::Epochs(epochs)) if epochs.is_empty() => {}
-                    Ok(Followed::Epochs(epochs)) => return Some(epochs),
-                    Ok(Followed::BelowHorizon) => return None,
-                    Err(_) => sleep(HEDGE).await,
-                }
-            }
-        };
-        let epochs = self.members.iter().map(ask).collect::<FuturesUnordered<_>>().next().await??;
-        self.learn_sealed(epochs.last()?.head.epoch);
-        Some(epochs)
     }
 
     /// Sends other nodes' reports to one member, and tells whether it took them.

@@ -41,6 +41,8 @@ pub mod client {
     /// How long a request for the leader may go unanswered before another member is asked as well, besides the leader's
     /// pause.
     pub const HEDGE: Duration = Duration::from_millis(80);
+    /// For one epoch in so many, a node asks all members at once, to see whether the leader is still the first to answer.
+    pub const EPOCHS_BETWEEN_RACES: u64 = 8;
     /// A proposal of this size may have to wait out a rest, and copies of it would fill the links meanwhile. So each byte
     /// adds to the time before the next, up to a bound.
     pub const LARGE_PROPOSAL_BYTES: usize = 16 << 10;
