@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub rpc: Rpc,
     pub coordinator: Arc<Client>,
     pub routes: Arc<Routes>,
+    /// Is notified when some replica has news for the coordinator.
+    pub progressed: tokio::sync::Notify,
     pub catch_up_throttle: CatchUpThrottle,
     /// Held by a replica that would be blamed if the process died now.
     pub suspect_turn: tokio::sync::Mutex<()>,

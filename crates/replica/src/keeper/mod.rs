@@ -1,7 +1,7 @@
 //! Keeps one replica, of either kind, up with the sealed epochs.
 //!
-//! For each epoch the keeper fetches a record, logs and applies it side by side, and reports to the coordinator once
-//! both are done. A replica that cannot go on this way is replaced by a [`copy`] of a peer's: one that has been left
+//! For each epoch the keeper fetches a record, logs and applies it side by side, and once both are done sees to the
+//! [`reporting`]. A replica that cannot go on this way is replaced by a [`copy`] of a peer's: one that has been left
 //! too far behind, is damaged, or has been outvoted by peers that are independent, as their [`lineage`] shows. An epoch
 //! that it cannot apply at all is [`poison`].
 
@@ -13,40 +13,34 @@ pub mod large;
 pub mod lineage;
 pub mod loans;
 pub mod poison;
+pub mod reporting;
 mod space;
 
 use crate::context::Context;
-use crate::group::relay::relay_of;
 use crate::home::Verdict;
 use crate::keeper::gap::GAP_PATIENCE;
 use crate::keeper::lagging::{FAR, Schedule};
 use crate::keeper::poison::Poison;
-use crate::messages::{PassOn, ReadLog, Refusal};
+use crate::messages::{ReadLog, Refusal};
 use crate::partition::digests::{Divergence, Doubt};
-use crate::replica::{Progress, Replica};
-use crate::routes::Hedge;
+use crate::replica::Replica;
 use crate::tuning::applying::{
     GROUP_INLINE_BYTES, HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, LONG_RECORD_BYTES, MAX_TIME_BEHIND_READS,
 };
 use bytes::Bytes;
 use epochal_compat::Since;
-use epochal_coordinator::{Incarnation, Receipt, Report};
+use epochal_coordinator::Incarnation;
 use epochal_model::{Epoch, ReplicaSet};
-use epochal_platform::rpc::Peer;
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// How many fetches may be applied before they are logged.
 const UNLOGGED_FETCHES: usize = 16;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
-/// A restarted member of the coordinator knows nothing, so reports are repeated even when there is no news.
-const REPORT_AGAIN: Duration = Duration::from_millis(500);
-/// A group that has a relay still reports for itself this often, to learn whether its incarnation has been superseded.
-const REPORT_PAST_RELAY: Duration = Duration::from_secs(5);
 
 /// Where a replica's records normally come from.
 pub(crate) trait Upstream: Send {
@@ -67,7 +61,6 @@ pub(crate) enum Halt {
     Judged(Verdict),
     /// A panic has left an epoch partly applied, which opening the files again will undo.
     Torn,
-    Superseded,
     Disk(io::Error),
 }
 
@@ -101,8 +94,6 @@ type Run = (Epoch, Vec<Bytes>);
 impl Keeper<'_> {
     pub async fn run(&self, upstream: impl Upstream) -> Halt {
         let (to_log, unlogged) = mpsc::channel(UNLOGGED_FETCHES);
-        let mut reporters: FuturesUnordered<_> =
-            self.context.coordinator.members().iter().map(|member| self.report_to(member)).collect();
         let chores = async {
             tokio::select! {
                 biased;
@@ -119,8 +110,7 @@ impl Keeper<'_> {
             biased;
             Err(halt) = self.follow(upstream, to_log) => halt,
             Err(error) = self.write_log(unlogged) => error.into(),
-            _ = reporters.next() => Halt::Superseded,
-            never = self.report_to_relay() => match never {},
+            never = self.tell_of_progress() => match never {},
             Some(error) = chores.next() => error.into(),
         }
     }
@@ -318,76 +308,5 @@ impl Keeper<'_> {
             self.replica.progress.send_modify(|progress| progress.logged = last);
         }
         Ok(())
-    }
-
-    /// Keeps one member of the coordinator told how far this replica has got. Returns once the node has been
-    /// registered again by somebody else.
-    async fn report_to(&self, member: &Peer) {
-        let mut registrations = 0;
-        loop {
-            let report = Report { registrations, ..self.report() };
-            let receipt = self.context.coordinator.report(member, &report).await;
-            registrations = receipt.as_ref().map_or(registrations, |receipt| receipt.registrations);
-            match receipt {
-                Ok(Receipt { superseded: true, .. }) => return,
-                Ok(Receipt { ceiling: Some(ceiling), .. }) if ceiling < self.replica.progress.borrow().owed => {
-                    self.replica.progress.send_modify(|progress| progress.owed = ceiling);
-                }
-                _ if self.relay().is_some() => _ = timeout(REPORT_PAST_RELAY, self.until_relayed(false)).await,
-                Ok(_) => self.news_since(report).await,
-                Err(_) => sleep(10 * RETRY).await,
-            }
-        }
-    }
-
-    async fn report_to_relay(&self) -> Infallible {
-        let Context { routes, coordinator, .. } = self.context;
-        loop {
-            let Some(relay) = self.relay() else {
-                self.until_relayed(true).await;
-                continue;
-            };
-            let report = self.report();
-            if let Ok(Some(answer)) = timeout(REPORT_AGAIN, routes.ask(relay, &PassOn(report), Hedge::Soon)).await {
-                coordinator.learn_sealed(answer.sealed);
-                coordinator.learn_roster(answer.roster);
-                self.news_since(report).await;
-            }
-        }
-    }
-
-    /// A group gains or loses its relay when the number of partitions changes, and must not fall silent in between.
-    async fn until_relayed(&self, is_relayed: bool) {
-        let mut rosters = self.context.coordinator.rosters();
-        while self.relay().is_some() != is_relayed {
-            rosters.changed().await.expect("the context keeps the sender");
-        }
-    }
-
-    fn relay(&self) -> Option<ReplicaSet> {
-        let ReplicaSet::Group(group) = self.set else { return None };
-        relay_of(&self.context.coordinator.roster(), group).map(ReplicaSet::Partition)
-    }
-
-    fn report(&self) -> Report {
-        let roster = self.context.coordinator.roster().version;
-        let Progress { applied, logged, .. } = *self.replica.progress.borrow();
-        Report {
-            set: self.set,
-            from: self.incarnation,
-            durable: self.replica.durable(),
-            max_reported: self.poison.max_reported(applied, logged),
-            poison: self.poison.epoch(),
-            registrations: 0,
-            roster,
-            applied: Since(*self.replica.fingerprint.lock()),
-        }
-    }
-
-    /// Waits until there is more to report, or it is time to repeat the same.
-    async fn news_since(&self, Report { durable, .. }: Report) {
-        let mut progress = self.replica.progress.subscribe();
-        let news = async { while self.replica.durable() == durable && progress.changed().await.is_ok() {} };
-        let _ = timeout(REPORT_AGAIN, news).await;
     }
 }

@@ -15,7 +15,8 @@
 //!   coordinator can show that no client has seen that epoch, and so may serve the one before.
 
 use crate::keeper::lagging::FAR;
-use crate::keeper::{Halt, Keeper, REPORT_AGAIN};
+use crate::keeper::reporting::REPORT_AGAIN;
+use crate::keeper::{Halt, Keeper};
 use bytes::Bytes;
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::{Dir, Host, is_damage};

@@ -1,6 +1,7 @@
-//! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`supervisor`]), and how it gets its
-//! requests.
+//! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`supervisor`]), how it gets its
+//! requests, and their [`reports`] to the coordinator.
 
+mod reports;
 mod supervisor;
 mod tenancy;
 
@@ -21,7 +22,6 @@ use epochal_coordinator::{Client, Headroom, Joined};
 use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, Pool, Quota, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_search::FilterCache;
-use parking_lot::RwLock;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -31,7 +31,7 @@ const FAR_BEHIND: u64 = 100;
 /// The replicas of one node.
 pub struct Replicas {
     context: Arc<Context>,
-    supervisors: Supervisors,
+    supervisors: Arc<Supervisors>,
     pool: Arc<Pool>,
     scheduler: Scheduler,
     filters: FilterCache,
@@ -51,6 +51,7 @@ impl Replicas {
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             routes: routes.clone(),
+            progressed: Default::default(),
             catch_up_throttle: Default::default(),
             suspect_turn: Default::default(),
             blame: Default::default(),
@@ -64,7 +65,7 @@ impl Replicas {
         let this = Arc::new(Replicas {
             context: Arc::new(context),
             pool: pool.clone(),
-            supervisors: RwLock::default(),
+            supervisors: Arc::default(),
             scheduler,
             filters,
         });

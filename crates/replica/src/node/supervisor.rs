@@ -240,10 +240,6 @@ impl Supervisor {
         loop {
             let Some(halt) = self.open_and_keep(home, &mut promised, doubt.take()).await else { return Ok(()) };
             let may_be_sound = match halt {
-                Halt::Superseded => {
-                    self.ending.end(Stopped::Superseded);
-                    return Ok(());
-                }
                 Halt::Disk(error) if !is_damage(&error) => return Err(error),
                 Halt::Torn => continue,
                 Halt::Doubted(new) => {

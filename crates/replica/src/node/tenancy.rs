@@ -2,6 +2,7 @@
 //! asks for their hand-over, and deletes those that have moved away.
 
 use crate::context::Context;
+use crate::node::reports::Reporter;
 use crate::node::supervisor::{Ending, Stopped, Supervisor};
 use epochal_coordinator::{Joined, Move, Roster};
 use epochal_events::{Event, emit};
@@ -23,7 +24,7 @@ pub(crate) type Supervisors = RwLock<Option<BTreeMap<ReplicaSet, Arc<Supervisor>
 
 pub(crate) struct Tenancy<'a> {
     context: &'a Arc<Context>,
-    supervisors: &'a Supervisors,
+    supervisors: &'a Arc<Supervisors>,
     joined: Joined,
     ending: Ending,
     /// Each resolves once nothing is using that replica's files.
@@ -31,7 +32,7 @@ pub(crate) struct Tenancy<'a> {
 }
 
 impl<'a> Tenancy<'a> {
-    pub fn new(context: &'a Arc<Context>, supervisors: &'a Supervisors, joined: Joined) -> Tenancy<'a> {
+    pub fn new(context: &'a Arc<Context>, supervisors: &'a Arc<Supervisors>, joined: Joined) -> Tenancy<'a> {
         Tenancy { context, supervisors, joined, ending: Ending::default(), running: BTreeMap::new() }
     }
 
@@ -49,6 +50,13 @@ impl<'a> Tenancy<'a> {
                 }
             })
         });
+        let reporter = Reporter {
+            context: self.context.clone(),
+            supervisors: self.supervisors.clone(),
+            incarnation: self.joined.incarnation,
+            ending: self.ending.clone(),
+        };
+        let _reporting = self.context.host.spawn(reporter.run());
         if let Err(error) = self.follow_roster().await {
             self.ending.end(Stopped::Disk(error.to_string()));
         }
