@@ -10,14 +10,16 @@ use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::rpc::{Peer, Request, Rpc};
 use epochal_platform::{DiskClaims, Host};
 use epochal_store::Commons;
-use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::atomic::AtomicBool;
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
-/// The second peer is asked this much later than the first, so that as a rule only one does the work.
-const STAGGER: Duration = Duration::from_millis(10);
 const PING: Duration = Duration::from_millis(150);
+/// So many bytes are a part of some answer, and not just refusals and pongs.
+const PROGRESS_BYTES: u64 = 1 << 10;
+/// They may be another replica's answers, so they excuse a peer for only so long.
+const MAX_EXCUSED: Duration = Duration::from_secs(5);
 
 pub(crate) struct Context {
     pub host: Host,
@@ -61,66 +63,83 @@ impl Context {
     }
 
     /// Asks each lender at most once. Without an answer, the refusal is `Collected` if any peer's was.
-    pub async fn ask_peers<T, R>(&self, set: ReplicaSet, me: NodeId, request: &R) -> Result<T, Refusal>
+    ///
+    /// A reply is sent even if it is no longer wanted, and then delays those behind it. So the next lender is asked only when
+    /// the last has refused or fallen silent, or with `patience`, when it has sent nothing for so long.
+    pub async fn ask_peers<T, R>(
+        &self,
+        set: ReplicaSet,
+        me: NodeId,
+        request: &R,
+        patience: Option<Duration>,
+    ) -> Result<T, Refusal>
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
-        let ask = |(peer, place): (Peer, u32)| async move {
-            if place > 0 {
-                sleep(STAGGER).await;
-            }
-            self.ask_peer(peer, request).await
-        };
-        first_answer(self.responsive_lenders(set, me).zip(0..).map(ask).collect::<FuturesUnordered<_>>()).await
-    }
-
-    /// Likewise, but one after another, for an answer that is too large to be sent twice.
-    pub async fn ask_peers_singly<T, R>(&self, set: ReplicaSet, me: NodeId, request: &R) -> Result<T, Refusal>
-    where
-        R: Request<Reply = Result<T, Refusal>>,
-    {
-        first_answer(stream::iter(self.responsive_lenders(set, me)).then(|peer| self.ask_peer(peer, request))).await
-    }
-
-    fn responsive_lenders(&self, set: ReplicaSet, me: NodeId) -> impl Iterator<Item = Peer> + use<> {
         let mut lenders = self.lenders(set, me);
         lenders.retain(|peer| self.rpc.is_responsive(peer));
-        lenders.into_iter()
+        lenders.sort_by_cached_key(|peer| self.rpc.has_abandoned_downloads(peer));
+        let mut calls = FuturesUnordered::new();
+        let mut refusal = Refusal::Behind;
+        for turn in 0.. {
+            if let Some(peer) = lenders.get(turn) {
+                calls.push(self.ask_peer(peer, request));
+            }
+            let is_time_for_the_next = async {
+                match (lenders.get(turn..), patience) {
+                    (Some([asked, next, ..]), Some(patience)) => self.lose_patience(asked, next, patience).await,
+                    _ => pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                reply = calls.next() => match reply {
+                    Some(Ok(answer)) => return Ok(answer),
+                    Some(Err(Refusal::Collected)) => refusal = Refusal::Collected,
+                    Some(Err(Refusal::Behind | Refusal::Busy(_))) => {}
+                    None => break,
+                },
+                () = is_time_for_the_next => {}
+            }
+        }
+        Err(refusal)
     }
 
-    async fn ask_peer<T, R>(&self, peer: Peer, request: &R) -> Result<T, Refusal>
+    /// Returns once one peer is sending nothing, and another is free to.
+    async fn lose_patience(&self, asked: &Peer, next: &Peer, patience: Duration) {
+        for round in 1.. {
+            let before = self.rpc.bytes_downloaded(asked);
+            sleep(patience).await;
+            let is_sending = self.rpc.bytes_downloaded(asked) >= before + PROGRESS_BYTES;
+            if (!is_sending || patience * round >= MAX_EXCUSED) && !self.rpc.has_abandoned_downloads(next) {
+                return;
+            }
+        }
+    }
+
+    async fn ask_peer<T, R>(&self, peer: &Peer, request: &R) -> Result<T, Refusal>
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
         tokio::select! {
             biased;
-            reply = self.rpc.download(&peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
-            () = self.falls_silent(&peer) => Err(Refusal::Behind),
+            reply = self.rpc.download(peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
+            () = self.falls_silent(peer) => Err(Refusal::Behind),
         }
     }
 
     /// A large answer may take long, so a peer is given up on only when it stops answering pings too.
     async fn falls_silent(&self, peer: &Peer) {
-        sleep(PING).await;
         loop {
-            self.rpc.suspect(peer);
+            let before = self.rpc.bytes_from(peer);
             sleep(PING).await;
-            if !self.rpc.is_responsive(peer) {
+            if self.rpc.bytes_from(peer) == before {
+                self.rpc.suspect(peer);
+                sleep(PING).await;
+            }
+            if self.rpc.bytes_from(peer) == before {
                 return;
             }
         }
     }
-}
-
-async fn first_answer<T>(replies: impl Stream<Item = Result<T, Refusal>>) -> Result<T, Refusal> {
-    let mut replies = std::pin::pin!(replies);
-    let mut refusal = Refusal::Behind;
-    while let Some(reply) = replies.next().await {
-        match reply {
-            Ok(answer) => return Ok(answer),
-            Err(Refusal::Collected) => refusal = Refusal::Collected,
-            Err(Refusal::Behind | Refusal::Busy(_)) => {}
-        }
-    }
-    Err(refusal)
 }

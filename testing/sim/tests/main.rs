@@ -3,6 +3,7 @@
 mod addresses;
 mod backlog;
 mod catalog;
+mod catching_up;
 mod damage;
 mod fairness;
 mod full_disks;

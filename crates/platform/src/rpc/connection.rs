@@ -161,8 +161,8 @@ impl Connection {
         self.parsed < self.received.len()
     }
 
-    /// Reads whatever has arrived. The end of the stream is an error.
-    pub fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+    /// Reads whatever has arrived, and tells how many bytes that was. The end of the stream is an error.
+    pub fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<usize>> {
         self.received.drain(..std::mem::take(&mut self.parsed));
         if self.received.is_empty() && self.received.capacity() > 2 * KEPT_BUFFER_BYTES {
             self.received = Vec::new();
@@ -182,7 +182,7 @@ impl Connection {
         }
         self.stretch = stretch + read;
         self.appetite = (2 * read).clamp(MIN_READ_BYTES, KEPT_BUFFER_BYTES);
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(read))
     }
 
     /// Writes all that the stream will take, and has the task woken when there is more to do.

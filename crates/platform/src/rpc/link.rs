@@ -42,6 +42,7 @@ pub struct Link {
     calls: Mutex<Calls>,
     next_call: AtomicU64,
     responsive: AtomicBool,
+    pub bytes_received: AtomicU64,
     pub mismatch: Mutex<Option<Arc<str>>>,
 }
 
@@ -62,6 +63,7 @@ impl Link {
             calls: Mutex::default(),
             next_call: AtomicU64::new(0),
             responsive: AtomicBool::new(true),
+            bytes_received: AtomicU64::new(0),
             mismatch: Mutex::default(),
         }
     }
@@ -107,6 +109,11 @@ impl Link {
 
     pub fn is_responsive(&self) -> bool {
         self.responsive.load(Relaxed)
+    }
+
+    pub fn awaits_unwanted_replies(&self) -> bool {
+        let calls = self.calls.lock();
+        calls.owed > calls.waiting.len()
     }
 
     pub fn suspect(&self) {
@@ -205,7 +212,8 @@ impl Link {
         let mut is_yielding = false;
         poll_fn(|cx| {
             self.outbox.mark_awake();
-            while connection.poll_receive(cx)?.is_ready() {
+            while let Poll::Ready(bytes) = connection.poll_receive(cx)? {
+                self.bytes_received.fetch_add(bytes as u64, Relaxed);
                 watchdog.heard = true;
                 while let Some((header, body)) = connection.next_frame()? {
                     self.deliver(header, body)?;

@@ -312,6 +312,22 @@ impl Rpc {
         self.0.links.read().get(peer).is_none_or(|link| link.is_responsive())
     }
 
+    /// How many bytes a peer has answered with so far. Unlike [`Rpc::is_responsive`], this shows that it is alive however
+    /// often it is suspected.
+    pub fn bytes_from(&self, peer: &Peer) -> u64 {
+        self.0.all_links().map(|links| bytes_received(links, peer)).sum()
+    }
+
+    /// The part of those that was [downloaded](Rpc::download).
+    pub fn bytes_downloaded(&self, peer: &Peer) -> u64 {
+        bytes_received(&self.0.download_links, peer)
+    }
+
+    /// Whether a peer has yet to finish some download that nobody waits for any more.
+    pub fn has_abandoned_downloads(&self, peer: &Peer) -> bool {
+        self.0.download_links.read().get(peer).is_some_and(|link| link.awaits_unwanted_replies())
+    }
+
     /// Why the last attempt to connect to a peer failed, if the wrong process answered, or one of an unfit build.
     pub fn mismatch(&self, peer: &Peer) -> Option<Arc<str>> {
         self.0.all_links().find_map(|links| links.read().get(peer)?.mismatch.lock().clone())
@@ -341,6 +357,10 @@ impl Rpc {
         links.insert(peer.clone(), link.clone());
         link
     }
+}
+
+fn bytes_received(links: &Links, peer: &Peer) -> u64 {
+    links.read().get(peer).map_or(0, |link| link.bytes_received.load(Relaxed))
 }
 
 /// The kind of error for a connection that has led to another process than was meant.

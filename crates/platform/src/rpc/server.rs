@@ -145,7 +145,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
                     kind => return Poll::Ready(Err(damage(format!("the peer sent a {kind:?} unasked")))),
                 },
                 None => match connection.poll_receive(cx)? {
-                    Poll::Ready(()) => continue,
+                    Poll::Ready(_) => continue,
                     Poll::Pending => break,
                 },
             }

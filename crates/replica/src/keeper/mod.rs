@@ -40,6 +40,8 @@ use tokio::time::sleep;
 const UNLOGGED_FETCHES: usize = 16;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a peer may take to begin sending its log, before the other is asked too.
+const LENDER_PATIENCE: Duration = Duration::from_millis(150);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// Where a replica's records normally come from.
@@ -137,11 +139,12 @@ impl Keeper<'_> {
 
         // From then on, each record is logged and applied side by side.
         let mut fetched_ahead = None;
+        let mut is_upstream_late = false;
         loop {
             let first = self.next_epoch();
             let records = match fetched_ahead.take() {
                 Some(records) => records,
-                None => self.fetch(&mut upstream, first).await?,
+                None => self.fetch(&mut upstream, &mut is_upstream_late, first).await?,
             };
             self.stop_at_fork(&records).await;
             *self.replica.gap.lock() = None;
@@ -152,7 +155,7 @@ impl Keeper<'_> {
             let applied = self.apply_all(records, &mut schedule);
             if next.0 + FAR < self.sealed().0 {
                 // Fetching from a peer's log takes about as long as applying, so a lagging replica does both at once.
-                let fetched = async { Ok(self.fetch(&mut upstream, next).await) };
+                let fetched = async { Ok(self.fetch(&mut upstream, &mut is_upstream_late, next).await) };
                 fetched_ahead = Some(try_join(fetched, applied).await?.0?);
             } else {
                 applied.await?;
@@ -161,7 +164,19 @@ impl Keeper<'_> {
     }
 
     /// Gets the records from `first` on: from upstream, or from a peer's log if upstream is late or no longer has them.
-    async fn fetch(&self, upstream: &mut impl Upstream, first: Epoch) -> Result<Vec<Bytes>, Halt> {
+    async fn fetch(
+        &self,
+        upstream: &mut impl Upstream,
+        is_upstream_late: &mut bool,
+        first: Epoch,
+    ) -> Result<Vec<Bytes>, Halt> {
+        // It may be the network that is slow, and then to ask both for every record would keep it so.
+        if *is_upstream_late
+            && first.0 + FAR < self.sealed().0
+            && let Ok(Some(records)) = self.fetch_from_peers(first).await
+        {
+            return Ok(records);
+        }
         let mut next_look_for_gap = None;
         loop {
             let from_peers_if_overdue = async {
@@ -175,8 +190,14 @@ impl Keeper<'_> {
             };
             tokio::select! {
                 biased;
-                fetched = upstream.fetch(first) => if let Some(records) = fetched { return Ok(records) },
-                records = from_peers_if_overdue => return records,
+                fetched = upstream.fetch(first) => if let Some(records) = fetched {
+                    *is_upstream_late = false;
+                    return Ok(records);
+                },
+                records = from_peers_if_overdue => {
+                    *is_upstream_late = true;
+                    return records;
+                }
             }
             match self.fetch_from_peers(first).await? {
                 Some(records) => return Ok(records),
@@ -203,10 +224,10 @@ impl Keeper<'_> {
     async fn fetch_from_peers(&self, first: Epoch) -> Result<Option<Vec<Bytes>>, Halt> {
         let Keeper { context, set, incarnation, .. } = *self;
         let request = |has_turn| ReadLog { set, first, has_turn: Since(has_turn) };
-        let mut answer = context.ask_peers(set, incarnation.node, &request(false)).await;
+        let mut answer = context.ask_peers(set, incarnation.node, &request(false), Some(LENDER_PATIENCE)).await;
         if answer.as_ref().is_ok_and(Vec::is_empty) {
             let turn = context.turn_for_large_record().await;
-            let asked = context.ask_peers_singly(set, incarnation.node, &request(true)).await;
+            let asked = context.ask_peers(set, incarnation.node, &request(true), None).await;
             answer = asked.map(|records| turn.last_for(records));
         }
         match answer {

@@ -17,6 +17,8 @@ use tokio::time::sleep;
 
 /// The third replica's slice is often still on its way when the epoch arrives.
 const SLICE_WAIT: Duration = Duration::from_millis(5);
+/// The watermark may be waiting, and a peer has the slice in memory.
+const PEER_PATIENCE: Duration = Duration::from_millis(10);
 
 /// One epoch, as a partition logs it.
 #[derive(Serialize, Deserialize)]
@@ -100,7 +102,10 @@ impl SealedEpochs<'_> {
         let from_peers = async {
             sleep(SLICE_WAIT).await;
             let request = ReadSlice { partition: *id, batch };
-            self.context.ask_peers(ReplicaSet::Partition(*id), incarnation.node, &request).await.ok()
+            self.context
+                .ask_peers(ReplicaSet::Partition(*id), incarnation.node, &request, Some(PEER_PATIENCE))
+                .await
+                .ok()
         };
         tokio::select! {
             biased;
