@@ -58,6 +58,10 @@ impl Node {
             *self.disk.lock() = Some(space);
             let DiskSpace { free_bytes, reserve_bytes } = space;
             self.host.disk_claims().keep_free(memtable_bytes);
+            // Logs that are kept for a laggard go well before writes would be refused. Short ones stay, or no replica could
+            // be copied from a full disk.
+            let is_tight = free_bytes < reserve_bytes + slack_bytes;
+            self.host.disk_claims().limit_spare_logs(is_tight.then_some(slack_bytes / 8));
             // Merges that have yet to begin can wait for room. Flushes cannot, nor can the logs of empty epochs.
             let last_reserve = slack_bytes / 2 + memtable_bytes + self.host.disk_claims().bytes();
             // A flood can take more than that before the gateways have heard, so partitions keep count themselves.

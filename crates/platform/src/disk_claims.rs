@@ -13,6 +13,7 @@ pub struct DiskClaims {
     /// What new writes may yet take. `None` until the disk has been looked at.
     for_writes: Mutex<Option<u64>>,
     under_way: AtomicU64,
+    for_spare_logs: Mutex<Option<u64>>,
 }
 
 /// Room for one job, until this is dropped.
@@ -46,6 +47,16 @@ impl DiskClaims {
         }
         self.under_way.fetch_add(bytes, Relaxed);
         Some(WriteClaim(self.clone(), bytes))
+    }
+
+    /// From now on, logs that are kept only for other nodes' sake may take so many bytes in all, or with `None` any number.
+    pub fn limit_spare_logs(&self, bytes: Option<u64>) {
+        *self.for_spare_logs.lock() = bytes;
+    }
+
+    /// That limit.
+    pub fn for_spare_logs(&self) -> Option<u64> {
+        *self.for_spare_logs.lock()
     }
 
     /// All that is claimed, whether or not it has been written yet.

@@ -1,7 +1,7 @@
 //! What a replica that is behind may cost the network, and its peers.
 
-use epochal_model::{Action, Error, Expect, Schema, UnknownFields, Write};
-use epochal_sim::Condition::{Down, SlowNetwork};
+use epochal_model::{Action, Error, Expect, NodeState, Schema, UnknownFields, Write};
+use epochal_sim::Condition::{DiskRoom, Down, SlowDisk, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -54,6 +54,26 @@ fn a_distant_replica_is_sent_what_it_has_missed_only_once() {
             let percent = 100 * (cluster.bytes_sent(&PEERS) - before) / (MISSED * DOCUMENT_BYTES);
             assert!((100..140).contains(&percent), "it was sent {percent}% of what it had missed");
             cluster.lift(far);
+        });
+    }
+}
+
+#[test]
+fn the_log_that_is_kept_for_a_slow_replica_gives_way_before_writes_are_refused() {
+    const ROOM: usize = 14 << 20;
+    for seed in 0..2 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |Simulation { cluster, .. }| {
+            create_index(cluster).await;
+            let cramped = cluster.impose(&PEERS, &[DiskRoom(ROOM as u64)]);
+            let slow = cluster.impose(&[LAGGARD], &[SlowDisk(3 * SECOND)]);
+            for _ in 0..2 * ROOM / DOCUMENT_BYTES {
+                write(cluster, 0).await.unwrap();
+                sleep(SECOND / 5).await;
+            }
+            assert_eq!(cluster.state_of(LAGGARD), NodeState::CatchingUp);
+            cluster.lift(slow);
+            assert!(cluster.comes_to_serve(LAGGARD).await);
+            cluster.lift(cramped);
         });
     }
 }

@@ -1,4 +1,6 @@
 //! Bounds a replica's disk use. It trims the log, and has new pins refused when the open ones keep too much.
+//!
+//! The log before the checkpoint is *spare*: it only saves some peer a copy. So it gives way when the disk is getting full.
 
 use crate::keeper::Keeper;
 use crate::messages::ReadLogged;
@@ -38,7 +40,12 @@ impl Keeper<'_> {
             let logged = if checkpoints.is_empty() { None } else { self.logged_by_peers().await };
             let borrowed = loans.oldest_epoch(now);
             let longest = if self.is_moving() { LOG_KEPT_FOR_A_MOVE } else { MAX_LOG_AGE };
+            let must_give_way = self.is_too_much(log.trimmable_bytes(checkpoint.next().0));
+            if must_give_way && borrowed.is_some_and(|borrowed| borrowed <= checkpoint) {
+                tracing::warn!("{}: the disk has no room to keep the log for a peer that is behind", self.set);
+            }
             let needless = |&(taken, checkpoint): &(Duration, Epoch)| match borrowed {
+                _ if must_give_way => true,
                 Some(borrowed) if checkpoint >= borrowed => now >= taken + longest,
                 _ => logged >= Some(checkpoint) || now >= taken + LOG_KEPT,
             };
@@ -50,6 +57,11 @@ impl Keeper<'_> {
             }
             sleep(TRIM_EVERY).await;
         }
+    }
+
+    fn is_too_much(&self, spare_bytes: u64) -> bool {
+        let replicas = || self.context.coordinator.roster().sets_of(self.incarnation.node).len() as u64;
+        self.context.host.disk_claims().for_spare_logs().is_some_and(|for_all| spare_bytes * replicas() > for_all)
     }
 
     fn is_moving(&self) -> bool {
