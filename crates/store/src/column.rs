@@ -186,7 +186,17 @@ impl Column {
 
     #[inline]
     pub fn of(&self, row: RowId) -> &[i64] {
-        let places = self.places(row);
+        self.verified(self.places(row))
+    }
+
+    /// The values of some rows, if row `n` has just value `n` up to the last of those.
+    pub fn singles(&self, rows: Range<RowId>) -> Option<&[i64]> {
+        let is_regular = self.starts.is_empty() && self.owners.is_empty() && rows.end as usize <= self.values.len();
+        is_regular.then(|| self.verified(rows.start as usize..rows.end as usize))
+    }
+
+    #[inline]
+    fn verified(&self, places: Range<usize>) -> &[i64] {
         let values = &self.values[places.clone()];
         let is_intact = values.iter().zip(&self.parities[places]).all(|(&value, &own)| parity(value as u64) == own);
         ensure_intact(is_intact, "a column's value");

@@ -116,6 +116,13 @@ impl SourceColumn for &Column {
         }
     }
 
+    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool {
+        let first = rows[0];
+        let Some(values) = self.singles(first..rows[rows.len() - 1] + 1) else { return false };
+        out.extend(rows.iter().map(|&row| values[(row - first) as usize]));
+        true
+    }
+
     fn distinct(&self) -> usize {
         self.keywords.len()
     }

@@ -3,33 +3,46 @@
 //! Writing a list means reading a row for each posting, which is most of what a flush or a merge does. So each record is
 //! fetched and verified once, and a column then takes a few instructions for each.
 
-use super::lines::{CONTENT_BYTES, Window};
-use super::rows::{Cells, Rows};
+use super::lines::{CONTENT_BYTES, LINE_BYTES};
+use super::rows::{Cells, Overflow, Rows};
+use crate::codec::u64_at;
 use crate::{BLOCK, RowId};
 use std::ops::Range;
 
-/// How many rows ahead a cache miss is started. If all of a block's are started at once, the processor drops most.
-const AHEAD: usize = 20;
+/// Each row may lie across two lines.
+const MAX_BYTES: usize = 2 * LINE_BYTES * BLOCK;
 
 pub struct BlockRows<'a> {
     segment: &'a Rows,
     rows: Vec<RowId>,
-    /// One for each row, which holds these bytes of its record.
-    windows: Vec<Window<'a>>,
+    /// The contents of the lines that have these bytes of each record, and where in them each row's begin.
+    lines: Box<[u8; MAX_BYTES + size_of::<u64>()]>,
     loaded: Range<usize>,
+    starts: [u16; BLOCK],
+    /// Those of the lines.
+    numbers: [usize; 2 * BLOCK],
     fields: [u64; BLOCK],
 }
 
 impl<'a> BlockRows<'a> {
     pub fn new(segment: &'a Rows) -> BlockRows<'a> {
-        BlockRows { segment, rows: Vec::new(), windows: Vec::new(), loaded: 0..0, fields: [0; _] }
+        BlockRows {
+            segment,
+            rows: Vec::new(),
+            lines: Box::new([0; _]),
+            loaded: 0..0,
+            starts: [0; _],
+            numbers: [0; _],
+            fields: [0; _],
+        }
     }
 
-    /// Turns to at most a block of rows.
+    /// Turns to at most a block of rows, unless it is there already.
     pub fn seek(&mut self, rows: &[RowId]) {
-        rows.clone_into(&mut self.rows);
-        self.windows.resize_with(self.windows.len().max(rows.len()), || self.segment.file.window());
-        self.loaded = 0..0;
+        if self.rows != rows {
+            rows.clone_into(&mut self.rows);
+            self.loaded = 0..0;
+        }
     }
 
     pub fn rows(&self) -> &[RowId] {
@@ -45,29 +58,36 @@ impl<'a> BlockRows<'a> {
         if field.at < self.loaded.start || self.loaded.end < field.at + field.width {
             self.load(field.at);
         }
-        for ((window, &row), out) in self.windows.iter().zip(&self.rows).zip(&mut self.fields) {
-            let recorded = field.extract(window.held_word(self.segment.record(row).start + field.at));
-            *out = cells.whole_field(row, recorded);
+        let at = field.at - self.loaded.start;
+        let fields = &mut self.fields[..self.rows.len()];
+        for (out, &start) in fields.iter_mut().zip(&self.starts) {
+            *out = field.extract(u64_at(&*self.lines, (usize::from(start) + at) % MAX_BYTES));
         }
-        &self.fields[..self.rows.len()]
+        if let Overflow::Outliers(outliers) = &cells.layout.overflow {
+            outliers.patch(&self.segment.file, &self.rows, fields, field.mask);
+        }
+        fields
     }
 
-    /// Loads as much of each record as a window is sure to hold, with this byte among it.
+    /// Loads as much of each record as two lines are sure to hold, with this byte among it.
     fn load(&mut self, at: usize) {
-        let record_bytes = self.segment.record(0).len();
-        let start = at.min(record_bytes.saturating_sub(CONTENT_BYTES));
-        self.loaded = start..record_bytes.min(start + CONTENT_BYTES);
+        let (file, first) = (&self.segment.file, self.segment.record(0));
+        let start = at.min(first.len().saturating_sub(CONTENT_BYTES));
+        self.loaded = start..first.len().min(start + CONTENT_BYTES);
         let len = self.loaded.len();
-        let position = |row: RowId| self.segment.record(row).start + start;
-        let prefetch = |&row: &RowId| {
-            self.segment.file.prefetch(position(row), 1);
-            self.segment.file.prefetch(position(row) + len - 1, 1);
-        };
-        let mut ahead = self.rows.iter();
-        ahead.by_ref().take(AHEAD).for_each(prefetch);
-        for (window, &row) in self.windows.iter_mut().zip(&self.rows) {
-            ahead.next().map(prefetch);
-            window.move_to(position(row), len);
+        // Rows ascend, and neighbours share their lines. Which do cannot be predicted, so each is written, and then kept or not.
+        let (mut lines, mut next) = (0, 0);
+        for (start_in_lines, &row) in self.starts.iter_mut().zip(&self.rows) {
+            let position = first.start + row as usize * first.len() + start;
+            let (number, offset) = (position / CONTENT_BYTES, position % CONTENT_BYTES);
+            let last = number + usize::from(offset + len > CONTENT_BYTES);
+            for number in [number, last] {
+                self.numbers[lines] = number;
+                lines += usize::from(number >= next);
+                next = next.max(number + 1);
+            }
+            *start_in_lines = ((lines - (next - number)) * CONTENT_BYTES + offset) as u16;
         }
+        file.gather(&self.numbers[..lines], &mut *self.lines);
     }
 }

@@ -34,6 +34,9 @@ pub trait Source {
 pub trait SourceColumn {
     /// Visits the values of some rows, each with the place of its row.
     fn each(&self, rows: &[RowId], each: impl FnMut(usize, i64));
+    /// Appends the values of some ascending rows that lie close together, if each has just one, and it is quicker than
+    /// [`each`](Self::each). Tells whether it has. There is at least one row.
+    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool;
     /// The number of keywords.
     fn distinct(&self) -> usize;
     fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>);

@@ -11,7 +11,7 @@
 //! The CRC-32C starts from the file's name and the line's number, so that a line of zeros or one from elsewhere fails too.
 //! A read that meets a bad line does not return. See [`damage`](crate::damage).
 
-use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead, u64_at};
+use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead};
 use crate::damage::Damage;
 use bytes::Bytes;
 use std::hint::black_box;
@@ -72,6 +72,19 @@ impl Lines {
         buffer.resize(buffer.len().max(lines.len() * LINE_BYTES), 0);
         self.copy(lines, buffer);
         &buffer[range.start % CONTENT_BYTES..][..range.len()]
+    }
+
+    /// Copies the contents of some lines, which may be far apart, end to end. `out` has room for the last one whole.
+    pub fn gather(&self, numbers: &[usize], out: &mut [u8]) {
+        // If many more cache misses are started at once, the processor drops most.
+        const AHEAD: usize = 32;
+        let load = |&number: &usize| prefetch_among_many(&self.stored, number * LINE_BYTES);
+        let mut ahead = numbers.iter();
+        ahead.by_ref().take(AHEAD).for_each(load);
+        for (place, &number) in numbers.iter().enumerate() {
+            ahead.next().map(load);
+            self.copy_line(number, self.line(number), &mut out[place * CONTENT_BYTES..]);
+        }
     }
 
     /// An unsigned number of up to eight bytes.
@@ -198,15 +211,9 @@ impl Window<'_> {
         fixed_at(&self.copy, (at - self.start) % (2 * LINE_BYTES), width)
     }
 
-    /// The eight bytes at a position, of which only those that it has been moved to mean anything.
-    #[inline(always)]
-    pub fn held_word(&self, at: usize) -> u64 {
-        u64_at(&self.copy, (at - self.start) % (2 * LINE_BYTES))
-    }
-
     /// Takes in so many bytes from a position, which are no more than a line holds.
     #[inline]
-    pub fn move_to(&mut self, at: usize, width: usize) {
+    fn move_to(&mut self, at: usize, width: usize) {
         let file = self.file;
         let number = at / CONTENT_BYTES;
         self.start = number * CONTENT_BYTES;

@@ -1,7 +1,6 @@
 //! Writes the lists that [`list`](super::list) describes, and their dictionary.
 
 use super::block::{self, Block, OVERREAD};
-use super::block_rows::BlockRows;
 use super::dictionary::DictionaryWriter;
 use super::extremes::{self, ExtremesWriter};
 use super::features::{FeatureWriter, Unpacked};
@@ -40,7 +39,6 @@ pub struct ListWriter<'a> {
     /// Postings that were offered, and may be of rows that the segment left out.
     offered: Vec<Posting>,
     admitted: Admitted,
-    block_rows: BlockRows<'a>,
     // The blocks that are finished.
     lasts: Vec<u32>,
     starts: Vec<u32>,
@@ -92,7 +90,6 @@ impl<'a> ListWriter<'a> {
                 origins: [0; _],
                 len: 0,
             },
-            block_rows: BlockRows::new(rows),
             lasts: Vec::new(),
             starts: Vec::new(),
             highest_frequencies: Vec::new(),
@@ -265,14 +262,14 @@ impl<'a> ListWriter<'a> {
         if highest > 1 {
             self.features.note_repeats(block, frequencies);
         }
-        self.block_rows.seek(rows);
+        self.payload.block_rows.seek(rows);
         let wants_extremes = !self.payload.is_long();
         for (Bounded { cells, of_blocks, of_superblocks }, extremes) in self.columns.iter_mut().zip(&mut self.extremes)
         {
             let bounds = if cells.layout.list().is_some() {
-                bounds_of_lists(cells, self.block_rows.rows())
+                bounds_of_lists(cells, self.payload.block_rows.rows())
             } else {
-                let fields = self.block_rows.fields(cells);
+                let fields = self.payload.block_rows.fields(cells);
                 extremes.iter_mut().filter(|_| wants_extremes).for_each(|it| it.add_block(cells.layout, fields));
                 bounds_of_fields(cells.layout, fields)
             };

@@ -9,8 +9,8 @@
 
 use super::file::{Array, Output};
 use super::lines::Lines;
-use crate::RowId;
 use crate::codec::bisect;
+use crate::{BLOCK, RowId};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -28,6 +28,21 @@ pub struct Outliers {
 }
 
 impl Outliers {
+    /// Given what the records of at most a block of rows have, puts the whole fields in place of those that are `all_ones`.
+    pub fn patch(&self, file: &Lines, rows: &[RowId], fields: &mut [u64], all_ones: u64) {
+        let mut places = [0; BLOCK];
+        let mut len = 0;
+        for (&field, place) in fields.iter().zip(0u8..) {
+            places[len % BLOCK] = place;
+            len += usize::from(field == all_ones);
+        }
+        let places = places[..len].iter().map(|&place| usize::from(place));
+        let runs = places.clone().map(|place| self.starts.position((rows[place] / RUN_ROWS) as usize));
+        runs.clone().for_each(|run| file.prefetch(run, 1));
+        runs.for_each(|run| file.prefetch(self.entries.position(file.guess(run, self.starts.width) as usize), 2));
+        places.for_each(|place| fields[place] = self.field(file, rows[place]));
+    }
+
     /// The field of a row that has one here.
     #[cold]
     pub fn field(&self, file: &Lines, row: RowId) -> u64 {

@@ -22,11 +22,14 @@ pub struct PayloadWriter<'a> {
     rows: &'a Rows,
     min_long_postings: usize,
     min_long_covering_postings: usize,
-    /// Settled by the list's first superblock.
+    /// Settled by the list's first superblock, at the latest.
     contents: Option<Contents>,
     signatures: Vec<u64>,
     postings: Vec<RowId>,
-    block_rows: BlockRows<'a>,
+    /// How many of those have had their rows copied.
+    copied: usize,
+    /// The list's writer reads each block's rows through this too, so that they are fetched once.
+    pub block_rows: BlockRows<'a>,
     columns: Vec<Copied<'a>>,
     marks: Vec<u64>,
     records: Vec<u8>,
@@ -68,6 +71,7 @@ impl<'a> PayloadWriter<'a> {
             contents: None,
             signatures: Vec::new(),
             postings: Vec::new(),
+            copied: 0,
             block_rows: BlockRows::new(rows),
             columns: rows.columns().filter_map(copied).collect(),
             marks: Vec::new(),
@@ -85,6 +89,10 @@ impl<'a> PayloadWriter<'a> {
         self.signatures.extend_from_slice(signatures);
         if self.postings.len() == SUPERBLOCK * BLOCK {
             self.write(list, out);
+        } else if self.contents.is_some()
+            || list.is_mostly_known && self.postings.len() >= self.min_long_covering_postings
+        {
+            self.copy_rows(list);
         }
     }
 
@@ -125,11 +133,8 @@ impl<'a> PayloadWriter<'a> {
     }
 
     fn write(&mut self, list: Outlook, out: &mut Vec<u8>) {
-        let contents = *self.contents.insert(self.contents.unwrap_or_else(|| self.choose(list)));
+        let contents = self.copy_rows(list);
         let padded = self.postings.len().next_multiple_of(BLOCK);
-        if contents.is_long || contents.has_values {
-            self.copy_rows(contents);
-        }
         if contents.is_long {
             self.signatures.resize(padded, 0);
             put_planes(&self.signatures, if contents.has_signatures { SIGNATURE_PLANES } else { 0 }, out);
@@ -144,16 +149,22 @@ impl<'a> PayloadWriter<'a> {
         }
         out.append(&mut self.records);
         self.postings.clear();
+        self.copied = 0;
         self.signatures.clear();
         self.marks.clear();
     }
 
-    /// Makes the marks, codes and records of the postings that are held.
-    fn copy_rows(&mut self, Contents { is_long, has_values, .. }: Contents) {
+    /// Settles the contents, and makes the marks, codes and records of the postings that lack them.
+    fn copy_rows(&mut self, list: Outlook) -> Contents {
+        let contents = *self.contents.insert(self.contents.unwrap_or_else(|| self.choose(list)));
+        let Contents { is_long, has_values, .. } = contents;
+        if !is_long && !has_values {
+            return contents;
+        }
         let has_marks = is_long && mark_planes(self.rows) > 0;
         let mark_cells = has_marks.then(|| self.rows.column(ColumnKey::Numbers(ColumnId::MARKS))).flatten();
         let record_bytes = if has_values { self.rows.covered.record(is_long).bytes } else { 0 };
-        for rows in self.postings.chunks(BLOCK) {
+        for rows in self.postings[std::mem::replace(&mut self.copied, self.postings.len())..].chunks(BLOCK) {
             self.block_rows.seek(rows);
             if let Some(cells) = mark_cells {
                 let fields = self.block_rows.fields(&cells);
@@ -170,12 +181,14 @@ impl<'a> PayloadWriter<'a> {
                 let first_code = codes.len();
                 coder.inspect(|coder| coder.put(cells.layout, fields, codes));
                 let Some(recorded) = recorded else { continue };
-                for (place, &field) in fields.iter().enumerate() {
-                    let lowest = coder.map_or(0, |coder| coder.lowest_field(codes[first_code + place]));
-                    records.set(place, recorded, recorded.mask.min(field - lowest));
+                let codes = &codes[first_code..];
+                match coder {
+                    Some(coder) => records.set_all(recorded, |place| fields[place] - coder.lowest_field(codes[place])),
+                    None => records.set_all(recorded, |place| recorded.mask.min(fields[place])),
                 }
             }
         }
+        contents
     }
 }
 

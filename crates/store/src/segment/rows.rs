@@ -17,12 +17,12 @@ use super::blobs::{self, Codebook};
 use super::codes::Encoding;
 use super::covered::Covered;
 use super::file::{self, Array, Format, Opened, Soundness};
-use super::lines::{Lines, Window};
+use super::lines::{CONTENT_BYTES, Lines, Window};
 use super::outliers::Outliers;
 use super::rows_writer::RECORDS_AT_ONCE;
 use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
-use crate::codec::{bisect, width_of};
+use crate::codec::{bisect, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
 use crate::rank::{self, WORD_SPAN};
 use epochal_model::{ColumnId, Seq};
@@ -424,7 +424,7 @@ impl<'a> Cells<'a> {
 
     /// A row's field, given what its record has in that place.
     #[inline(always)]
-    pub fn whole_field(&self, row: RowId, recorded: u64) -> u64 {
+    fn whole_field(&self, row: RowId, recorded: u64) -> u64 {
         match &self.layout.overflow {
             Overflow::Outliers(outliers) if recorded == self.layout.field.mask => outliers.field(self.file, row),
             _ => recorded,
@@ -479,6 +479,26 @@ impl SourceColumn for Cells<'_> {
         for (place, &row) in rows.iter().enumerate() {
             self.each_value(&mut window, row, |value| each(place, value));
         }
+    }
+
+    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool {
+        let Layout { bounds: Bounds { min, missing, .. }, field, divisor, .. } = *self.layout;
+        if missing || self.layout.list().is_some() || self.record_bytes > CONTENT_BYTES {
+            return false;
+        } else if field.width == 0 {
+            out.extend(rows.iter().map(|_| min));
+            return true;
+        }
+        let (first, record_bytes) = (rows[0], self.record_bytes);
+        // A field is read by way of a whole word, and the footer always follows the records.
+        self.file.read(self.position(first)..self.position(rows[rows.len() - 1]) + size_of::<u64>(), |records| {
+            out.extend(rows.iter().map(|&row| {
+                let recorded = field.extract(u64_at(records, (row - first) as usize * record_bytes));
+                let whole = if recorded == field.mask { self.whole_field(row, recorded) } else { recorded };
+                min.wrapping_add_unsigned(whole.wrapping_mul(divisor))
+            }));
+        });
+        true
     }
 
     fn distinct(&self) -> usize {

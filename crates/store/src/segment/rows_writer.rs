@@ -8,9 +8,9 @@ use super::outliers::{OutliersWriter, Widths, choose_widths};
 use super::ranks::Ranks;
 use super::rows::{Covering, Field, Footer, Layout, Overflow};
 use super::{Input, Source, SourceColumn};
-use crate::RowId;
 use crate::codec::put_fixed;
 use crate::column::{Bounds, ColumnKey};
+use crate::{Mask, RowId, mask};
 use epochal_model::{ColumnId, Seq};
 use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
@@ -76,13 +76,14 @@ pub fn write<S: Source>(
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
     let mut first_row = 0;
+    let mut values = Vec::new();
     for run in runs(inputs).map(Some).chain([None]) {
         let run = run.as_ref().map(|(input, rows)| (*input, &rows[..]));
         let len = run.map_or(1, |(_, rows)| rows.len());
         let mut records = Records::append(&mut out.buffer, len, record_bytes);
         blob_starts.by_ref().take(len).enumerate().for_each(|(place, start)| records.set(place, blob_field, start));
         for column in columns.iter_mut().filter(|column| column.layout.field.width > 0) {
-            column.fill(run, first_row, &mut records);
+            column.fill(run, first_row, &mut records, &mut values);
         }
         first_row += len as RowId;
         drop(records);
@@ -136,6 +137,7 @@ fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &
 pub struct Records<'a> {
     buffer: &'a mut Vec<u8>,
     start: usize,
+    len: usize,
     record_bytes: usize,
 }
 
@@ -144,15 +146,31 @@ impl<'a> Records<'a> {
     pub fn append(buffer: &'a mut Vec<u8>, len: usize, record_bytes: usize) -> Records<'a> {
         let start = buffer.len();
         buffer.resize(start + len * record_bytes + size_of::<u64>(), 0);
-        Records { buffer, start, record_bytes }
+        Records { buffer, start, len, record_bytes }
+    }
+
+    /// Sets a field in each record, to the value for its place.
+    #[inline]
+    pub fn set_all(&mut self, field: Field, value: impl Fn(usize) -> u64) {
+        let records = &mut self.buffer[self.start + field.at..];
+        // The words of neighbours may overlap, and a load waits long for a store that it only partly covers.
+        for first in 0..2 {
+            for place in (first..self.len).step_by(2) {
+                add_bits(&mut records[place * self.record_bytes..], value(place) << field.shift);
+            }
+        }
     }
 
     #[inline]
-    pub fn set(&mut self, place: usize, field: Field, value: u64) {
-        let at = self.start + place * self.record_bytes + field.at;
-        let word = self.buffer[at..].first_chunk_mut().expect("there is a word to spare");
-        *word = (u64::from_le_bytes(*word) | value << field.shift).to_le_bytes();
+    fn set(&mut self, place: usize, field: Field, value: u64) {
+        add_bits(&mut self.buffer[self.start + place * self.record_bytes + field.at..], value << field.shift);
     }
+}
+
+#[inline(always)]
+fn add_bits(bytes: &mut [u8], bits: u64) {
+    let word = bytes.first_chunk_mut().expect("there is a word to spare");
+    *word = (u64::from_le_bytes(*word) | bits).to_le_bytes();
 }
 
 impl Drop for Records<'_> {
@@ -177,7 +195,10 @@ fn runs<S>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = (usize, Vec<RowId>)>
     inputs.iter().enumerate().flat_map(|(place, input)| {
         let run = move |first: RowId| {
             let mut rows = Vec::with_capacity(RECORDS_AT_ONCE as usize);
-            input.dropped.others(first..input.rows.min(first + RECORDS_AT_ONCE)).for_each(|row| rows.push(row));
+            for first in (first..input.rows.min(first + RECORDS_AT_ONCE)).step_by(64) {
+                let kept = Mask::from(!input.dropped.bits_from(first)) & mask::first((input.rows - first) as usize);
+                mask::extend(&mut rows, kept, |place| first + place as RowId);
+            }
             (place, rows)
         };
         (0..input.rows).step_by(RECORDS_AT_ONCE as usize).map(run)
@@ -261,7 +282,20 @@ impl<C: SourceColumn> ColumnWriter<C> {
         let mut total = 0;
         let mut is_multi_valued = false;
         let mut divisor = 0;
+        let mut values = Vec::new();
         for (input, rows) in runs(inputs) {
+            if column.single_values(input, &rows, &mut values) {
+                let some = if total > 0 { bounds.min } else { values[0] };
+                values.iter().for_each(|&value| bounds.include(value));
+                if divisor != 1 && bounds.min < bounds.max {
+                    let distances = values.iter().map(|value| value.abs_diff(some));
+                    if !distances.clone().all(|distance| distance.is_multiple_of(divisor)) {
+                        divisor = distances.fold(divisor, greatest_common_divisor);
+                    }
+                }
+                total += values.len();
+                continue;
+            }
             let before = total;
             let mut last = usize::MAX;
             let mut valued = 0;
@@ -359,14 +393,31 @@ impl<C: SourceColumn> ColumnWriter<C> {
         }
     }
 
+    /// Replaces `values` with those of a run of an input's rows as they will be stored, if that has a quick way to.
+    fn single_values(&self, input: usize, rows: &[RowId], values: &mut Vec<i64>) -> bool {
+        values.clear();
+        let has_all =
+            self.sources[input].as_ref().is_some_and(|it| !rows.is_empty() && it.append_singles(rows, values));
+        if let Some(ordinals) = self.ordinals.get(input) {
+            values.iter_mut().for_each(|value| *value = ordinals[*value as usize].into());
+        }
+        has_all
+    }
+
     /// Sets its field in the next records, which are those of some of an input's rows or the one after them all.
-    fn fill(&mut self, run: Option<(usize, &[RowId])>, first_row: RowId, records: &mut Records<'_>) {
+    fn fill(
+        &mut self,
+        run: Option<(usize, &[RowId])>,
+        first_row: RowId,
+        records: &mut Records<'_>,
+        values: &mut Vec<i64>,
+    ) {
         let Layout { bounds: Bounds { min, missing, .. }, field, divisor, .. } = self.layout;
         match run {
             None => records.set(0, field, self.listed),
             Some((input, rows)) if self.layout.list().is_none() => {
                 let mut outliers = self.outliers.take();
-                self.each_value(input, rows, |place, value| {
+                let mut set = |place: usize, value: i64| {
                     let distance = value.abs_diff(min);
                     let quotient = if divisor > 1 { distance / divisor } else { distance };
                     let whole = quotient.wrapping_add(missing.into());
@@ -374,7 +425,11 @@ impl<C: SourceColumn> ColumnWriter<C> {
                         outliers.add(first_row + place as RowId, whole);
                     }
                     records.set(place, field, whole.min(field.mask));
-                });
+                };
+                match self.single_values(input, rows, values) {
+                    true => values.iter().enumerate().for_each(|(place, &value)| set(place, value)),
+                    false => self.each_value(input, rows, set),
+                }
                 self.outliers = outliers;
             }
             Some((input, rows)) => {

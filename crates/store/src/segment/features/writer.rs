@@ -22,6 +22,7 @@ pub struct FeatureWriter {
     unknown: Vec<Range<usize>>,
     /// The places where the list's own term is repeated, each with its frequency.
     repeats: Vec<(usize, u32)>,
+    spare: Vec<u64>,
     ends: Vec<usize>,
     chunks: Vec<u8>,
     directory: Vec<u8>,
@@ -48,6 +49,10 @@ impl FeatureWriter {
         let facts = &mut self.facts[self.len / CHUNK - self.ends.len()];
         let before = facts.len();
         for (number, times) in words {
+            if let (1, Some(feature)) = (times, Feature::word(number, 1)) {
+                facts.push(feature.at(self.len as u16));
+                continue;
+            }
             for times in 1..=times {
                 let Some(feature) = Feature::word(number, times) else {
                     facts.truncate(before);
@@ -138,8 +143,7 @@ impl FeatureWriter {
                 let repeats = self.repeats[..repeats].iter().filter(|&&(_, frequency)| frequency >= times);
                 facts.extend(repeats.map(|&(place, _)| Feature::own(times).at(place as u16)));
             }
-            // The stable sort merges the runs that are in order already, of which each source gives one.
-            facts.sort();
+            sort(facts, &mut self.spare);
             self.pack(end - start, unknown_len > 0);
         }
         self.repeats.drain(..repeats);
@@ -208,6 +212,36 @@ impl FeatureWriter {
             unmoved = next;
         }
         facts.drain(kept..unmoved);
+    }
+}
+
+/// Sorts facts in which each feature's places ascend already.
+fn sort(facts: &mut Vec<u64>, spare: &mut Vec<u64>) {
+    const DIGIT_BITS: u32 = 9;
+    const DIGITS: usize = 3;
+    const FEW_FACTS: usize = 192;
+    const FEW_RUNS: usize = 6;
+    const { assert!(Feature::WORDS * (Feature::MAX_TIMES + 2) <= 1 << (DIGIT_BITS * DIGITS as u32)) };
+
+    if facts.iter().zip(facts.iter().skip(1)).filter(|(a, b)| a > b).count() < FEW_RUNS {
+        // The stable sort merges the runs that are in order, of which each source of a merge gives one.
+        return facts.sort();
+    } else if facts.len() <= FEW_FACTS {
+        return facts.sort_unstable();
+    }
+    let digit =
+        |fact: u64, place: usize| (fact >> (PLACE_BITS + place as u32 * DIGIT_BITS)) as usize % (1 << DIGIT_BITS);
+    let mut counts = [[0u32; 1 << DIGIT_BITS]; DIGITS];
+    facts.iter().for_each(|&fact| (0..DIGITS).for_each(|place| counts[place][digit(fact, place)] += 1));
+    spare.resize(facts.len(), 0);
+    for (place, starts) in counts.iter_mut().enumerate() {
+        starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for &fact in facts.iter() {
+            let next = &mut starts[digit(fact, place)];
+            spare[*next as usize] = fact;
+            *next += 1;
+        }
+        std::mem::swap(facts, spare);
     }
 }
 
