@@ -2,6 +2,7 @@
 
 mod damage;
 mod faults;
+mod formats;
 mod model;
 mod rules;
 mod threads;
