@@ -108,6 +108,8 @@ pub enum Event<'a> {
     MovedAway,
     /// A node's incarnation has ended, as a rule because its disk failed.
     DiskFailed,
+    /// A vocabulary has so little room left that only common words get numbers.
+    VocabularyCrowded,
     /// A pass has sent a step to another group.
     GroupProbed,
     /// A node has copied part of a filter's list.

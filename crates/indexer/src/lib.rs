@@ -3,20 +3,17 @@
 //! It runs on the partitions, as they apply an epoch, and gives the same bytes on each replica.
 
 mod regrouping;
+mod short_texts;
 
 pub use regrouping::Indexers;
 
 use bytes::Bytes;
-use epochal_model::{
-    ColumnId, FieldId, GroupId, Grouping, Index, Mark, Schema, Seq, Signature, Slot, Split, Term, WordWeights,
-};
+use epochal_compat::ClusterVersion;
+use epochal_model::{ColumnId, FieldId, GroupId, Grouping, Index, Mark, Schema, Seq, Slot, Split, Term};
 use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
+use short_texts::{Row, ShortTexts};
 use std::sync::Arc;
-
-/// Signing takes a pass over a version's terms for each text. A posting without a signature costs a search only a
-/// probe.
-const MAX_SIGNED_TEXTS: usize = 16;
 
 /// Turns one index's new and replaced versions in one epoch into changes for each group's store.
 ///
@@ -34,13 +31,7 @@ pub struct Indexer {
     call: u64,
     /// By [`FieldId`].
     totals: Vec<FieldTotals>,
-    /// Likewise, the text whose signature each field's postings carry.
-    signature_sources: Vec<Option<FieldId>>,
-    weights: WordWeights,
-    /// The signatures of the version that is being added, by their texts.
-    signatures: Vec<(FieldId, Option<Signature>)>,
-    /// The groups and fields that have been given theirs.
-    signed: Vec<(GroupId, FieldId)>,
+    short_texts: ShortTexts,
     shards: Vec<Shard>,
     distinct_keywords: usize,
 }
@@ -66,6 +57,8 @@ struct GroupChanges {
     /// The last calls that started a row here, and that killed one.
     last_row: u64,
     last_kill: u64,
+    /// See [`Row::told`].
+    told: Vec<FieldId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,12 +68,12 @@ struct FieldTotals {
 }
 
 impl Indexer {
-    /// Starts an epoch.
+    /// Starts an epoch of the newest cluster version.
     pub fn new(index: &Index) -> Indexer {
-        Indexer::for_groups(index, index.groups)
+        Indexer::for_groups(index, index.groups, ClusterVersion::NEWEST)
     }
 
-    fn for_groups(index: &Index, Grouping { count, .. }: Grouping) -> Indexer {
+    fn for_groups(index: &Index, Grouping { count, .. }: Grouping, version: ClusterVersion) -> Indexer {
         // Groups are known here by their places in the grouping.
         let groups = Grouping::founding(count);
         let placement = Index {
@@ -102,10 +95,7 @@ impl Indexer {
             holders: Vec::new(),
             call: 0,
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
-            signature_sources: index.schema.signature_sources().collect(),
-            weights: index.common_words.weights(),
-            signatures: Vec::new(),
-            signed: Vec::new(),
+            short_texts: ShortTexts::new(index, version >= ClusterVersion::V8),
             distinct_keywords: 0,
             shards: (0..index.shards)
                 .map(|shard| Shard { group: placement.group_of_shard(shard), postings_written: 0 })
@@ -180,6 +170,7 @@ impl Indexer {
             self.post(row, home, term.as_bytes(), 1, old.map(|(seq, _)| seq));
         }
         let kept = |field| old.filter(|(_, old)| old.kept(field)).map(|(seq, _)| seq);
+        let home_group = self.shards[home as usize].group;
         let mut marks = 0;
         for (field, term, frequency) in analysis.fields_terms() {
             let mut inherited_from = kept(field);
@@ -194,12 +185,11 @@ impl Indexer {
                 self.remove_posting(old, term);
             }
             self.post(row, shard, term, frequency, inherited_from);
-            if let Some(text) = self.signature_sources[usize::from(field.0)] {
-                self.sign(self.shards[shard as usize].group, field, text, analysis);
-            }
+            let group = self.shards[shard as usize].group;
+            let GroupChanges { writer, told, .. } = &mut self.groups[usize::from(group.0)];
+            self.short_texts.tell(Row { writer, told, is_home: group == home_group }, field, analysis);
         }
-        self.signatures.clear();
-        self.signed.clear();
+        self.short_texts.finish(&mut self.groups[usize::from(home_group.0)].writer);
         self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::MARKS, marks));
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
         self.count_objects(analysis, 1);
@@ -224,30 +214,12 @@ impl Indexer {
         let group = &mut self.groups[number];
         if std::mem::replace(&mut group.last_row, self.call) != self.call {
             self.holders.push(number);
+            group.told.clear();
             group.writer.row(seq);
             group.writer.number(ColumnId::SLOT, slot.0.into());
             self.distinct_keywords += covered.map_or(0, |analysis| cover(&mut group.writer, analysis));
         }
         group.post(term, frequency, inherited_from, self.call);
-    }
-
-    /// Gives a field's postings in a group the signature of a text, unless they have it, the text is too long, or the
-    /// version has too many.
-    fn sign(&mut self, group: GroupId, field: FieldId, text: FieldId, analysis: &Analysis) {
-        let known = self.signatures.iter().find(|(id, _)| *id == text).map(|&(_, signature)| signature);
-        if known.is_none() && self.signatures.len() == MAX_SIGNED_TEXTS {
-            return;
-        }
-        let signature = known.unwrap_or_else(|| {
-            let words = analysis.fields_terms().filter(|&(id, ..)| id == text);
-            let signature = Signature::of_text(words.map(|(_, term, frequency)| (term, frequency)), &self.weights);
-            self.signatures.push((text, signature));
-            signature
-        });
-        if let Some(signature) = signature.filter(|_| !self.signed.contains(&(group, field))) {
-            self.signed.push((group, field));
-            self.groups[usize::from(group.0)].writer.signature(field, signature);
-        }
     }
 
     fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {

@@ -2,6 +2,7 @@
 
 use crate::{Indexer, Width, cover};
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_model::{GroupId, Grouping, Index, Regrouping, Seq};
 use epochal_source::Analysis;
 use epochal_store::ChangeWriter;
@@ -18,11 +19,11 @@ pub struct Indexers {
 
 impl Indexers {
     /// Starts an epoch.
-    pub fn new(index: &Index) -> Indexers {
-        let next = index.regrouping.map(|regrouping| (regrouping, Indexer::for_groups(index, regrouping.to)));
+    pub fn new(index: &Index, version: ClusterVersion) -> Indexers {
+        let next = index.regrouping.map(|regrouping| (regrouping, Indexer::for_groups(index, regrouping.to, version)));
         Indexers {
             groups: index.groups,
-            searched: Indexer::new(index),
+            searched: Indexer::for_groups(index, index.groups, version),
             next,
             wide_rows: Vec::new(),
             keywords_of_wide_rows: 0,
@@ -78,6 +79,12 @@ impl Indexers {
     pub fn distinct_keywords(&self) -> usize {
         let of_next = self.next.as_ref().map_or(0, |(_, next)| next.distinct_keywords());
         self.searched.distinct_keywords() + of_next + self.keywords_of_wide_rows
+    }
+
+    /// The bytes of companions that the rows have so far.
+    pub fn companion_bytes(&self) -> usize {
+        let of_next = self.next.as_ref().map_or(0, |(_, next)| next.short_texts.companion_bytes);
+        self.searched.short_texts.companion_bytes + of_next
     }
 
     /// The changes of each group that has any, and then their wide rows.

@@ -6,9 +6,11 @@
 use crate::partition::{Partition, item, patch, put};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::Action;
+use epochal_store::ByHand;
 use serde_json::{Value as Json, json};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 const TITLES: [&str; 4] =
@@ -83,6 +85,24 @@ async fn epochs_come_to_what_is_on_record() {
     assert_as_released(&fingerprints);
     let recorded = fs::read_to_string(record("present-epochs.txt")).unwrap();
     assert_eq!(fingerprints, recorded, "Read docs/changing-formats.md, and then run `tools/formats record`.");
+}
+
+#[tokio::test]
+async fn feeds_ignore_local_state() {
+    let digests = async |flushes: bool| {
+        let mut partition = Partition::new(json!({"title": {"type": "text"}, "tags": {"type": "keyword"}})).await;
+        partition.head.cluster_version = Since(ClusterVersion::NEWEST);
+        let jobs = ByHand::new(partition.store.clone(), 0);
+        Vec::from_iter((0..6).map(|round| {
+            partition.head.time = partition.head.time + Duration::from_secs(3600);
+            partition.head.horizon = partition.head.epoch.next();
+            let items = Vec::from_iter((0..200).map(|id| put(&id.to_string(), &listing(id + round))));
+            let digest = partition.apply(&[items]).digest;
+            assert!(!flushes || jobs.flush().unwrap());
+            digest
+        }))
+    };
+    assert_eq!(digests(true).await, digests(false).await);
 }
 
 #[tokio::test]

@@ -192,6 +192,12 @@ impl Analysis {
         self.findings.cells.iter().map(|(id, cell)| (id.column(), cell.get(&self.findings.keywords)))
     }
 
+    /// A field's number of words or of distinct keywords, unless it has no value, or is of nested objects.
+    #[inline]
+    pub fn length(&self, field: FieldId) -> Option<u32> {
+        *self.findings.lengths.get(usize::from(field.0))?
+    }
+
     /// The fields that have a term, each with its number of words or of distinct keywords. A field of nested objects
     /// comes once for each object.
     pub fn lengths(&self) -> impl Iterator<Item = (FieldId, u32)> {

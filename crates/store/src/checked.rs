@@ -36,6 +36,12 @@ impl<T: Hash> Checked<T> {
     }
 }
 
+impl<T: Hash + Default> Default for Checked<T> {
+    fn default() -> Checked<T> {
+        Checked::new(T::default())
+    }
+}
+
 #[inline]
 fn parity_of(value: &impl Hash) -> u8 {
     let mut all = Xor(0);

@@ -11,6 +11,7 @@ use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
 use crate::segment::{self, Allowance, Format, Soundness};
 use crate::threads::Threads;
+use crate::vocabulary::Room;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host, is_damage};
@@ -29,7 +30,7 @@ pub struct Options {
     /// Whether its lists are searched. If rows are only looked up, it keeps no counts, and merges less.
     pub searched: bool,
     /// The active memtables are frozen once they take this much memory together. Half as much again may go to remembering
-    /// which postings of long lists are alive.
+    /// which postings of long lists are alive, and another half to the numbers of words.
     pub memtable_bytes: usize,
     /// They are also frozen at this age, in log time.
     pub memtable_age: Duration,
@@ -59,6 +60,7 @@ pub(crate) struct Shared {
     pub dir: Dir,
     pub options: Options,
     pub commons: Arc<Commons>,
+    pub vocabulary_room: Arc<Room>,
     allowance: Arc<Allowance>,
     /// Held while an epoch is applied, and while parts are replaced, so that no kill falls between the two.
     pub writer: Mutex<Writer>,
@@ -142,15 +144,17 @@ impl Store {
         origin: Epoch,
         commons: Arc<Commons>,
     ) -> io::Result<Store> {
+        let room = Room::new(options.memtable_bytes / 2);
         let loaded = host.background({
-            let dir = dir.clone();
-            move || Damage::catch(|| checkpoint::load(&dir))?
+            let (dir, room) = (dir.clone(), room.clone());
+            let load = move || checkpoint::load(&dir).and_then(|it| it.load_vocabularies(&room).map(|()| it));
+            move || Damage::catch(load)?
         });
         let mut loaded = loaded.await?;
         if loaded.export.files().is_empty() {
             loaded.checkpoint = Arc::new(Checkpoint { epoch: origin, ..Checkpoint::default() });
         }
-        Ok(Store::of(host, dir, options, loaded, commons))
+        Ok(Store::of(host, dir, options, loaded, commons, room))
     }
 
     /// Opens what is left of a checkpoint, without its pins, and changes nothing. Without a manifest that can be read, it
@@ -168,10 +172,10 @@ impl Store {
             salvaged => salvaged?.unwrap_or_else(|| empty(None)),
         };
         let loaded = Loaded { checkpoint: Arc::new(checkpoint), ..Loaded::default() };
-        Ok((Store::of(host, dir, options, loaded, Arc::default()), flaws))
+        Ok((Store::of(host, dir, options, loaded, Arc::default(), Room::new(0)), flaws))
     }
 
-    fn of(host: &Host, dir: Dir, options: Options, loaded: Loaded, commons: Arc<Commons>) -> Store {
+    fn of(host: &Host, dir: Dir, options: Options, loaded: Loaded, commons: Arc<Commons>, room: Arc<Room>) -> Store {
         let Loaded { checkpoint, pins, pinned_snapshots, export, next_segment } = loaded;
         let mut tables = BTreeMap::new();
         let mut next_seqs = BTreeMap::new();
@@ -199,6 +203,7 @@ impl Store {
             dir,
             options,
             commons,
+            vocabulary_room: room,
             allowance: Allowance::new(options.memtable_bytes / 2),
             writer: Mutex::new(Writer {
                 active: Generation::default(),

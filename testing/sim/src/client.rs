@@ -212,10 +212,23 @@ impl<'a> Client<'a> {
 
     pub(crate) fn draw_listing(&self) -> Listing {
         let dice = &self.simulation.dice;
-        let title = Vec::from_iter((0..dice.within(1..5)).map(|_| *dice.pick(&WORDS))).join(" ");
+        let title = match self.simulation.cluster.shape.has_varied_titles {
+            true => self.draw_varied_title(),
+            false => Vec::from_iter((0..dice.within(1..5)).map(|_| *dice.pick(&WORDS))).join(" "),
+        };
         let category = dice.pick(&CATEGORIES).to_string();
         let price = dice.within(0..10) as i64;
         Listing { title, category, price, witnesses: None }
+    }
+
+    fn draw_varied_title(&self) -> String {
+        let dice = &self.simulation.dice;
+        let fashion = dice.0.elapsed().as_secs() as usize / 6;
+        let searched = |_| WORDS[(fashion + dice.within(0..4)) % WORDS.len()].to_owned();
+        let mut words = Vec::from_iter((0..dice.within(1..5)).map(searched));
+        let rare = if dice.one_in(8) { 34 } else { dice.within(0..12) };
+        words.extend((0..rare).map(|_| format!("w{}", dice.within(0..5000))));
+        words.join(" ")
     }
 
     fn draw_search(&self) -> Search {

@@ -77,6 +77,7 @@ landmarks! {
         TakenOver,
         MovedAway,
         DiskFailed,
+        VocabularyCrowded,
         GroupProbed,
         ListCopied,
         TermSettled,
@@ -146,6 +147,9 @@ impl Landmark {
         use Landmark::*;
         [TakenOver, MovedAway, StagerMoved, NodeLost, NodeRemoved, Settled]
     };
+
+    /// Those that only runs [with varied titles](crate::Shape::with_varied_titles) come across.
+    pub const OF_VARIED_TITLES: [Landmark; 1] = [Landmark::VocabularyCrowded];
 
     /// Those that only a cluster whose partitions change comes across.
     pub const OF_REPARTITIONING: [Landmark; 7] = {

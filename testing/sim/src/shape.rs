@@ -23,6 +23,7 @@ pub struct Shape {
     pub(crate) has_own_cores: bool,
     /// Each node's budget, if the story is about that.
     pub(crate) memory: Option<usize>,
+    pub(crate) has_varied_titles: bool,
 }
 
 /// Who changes the number of partitions, or of groups.
@@ -58,6 +59,7 @@ impl Shape {
             versions: Supported::BUILD,
             has_own_cores: false,
             memory: None,
+            has_varied_titles: false,
         }
     }
 
@@ -74,6 +76,12 @@ impl Shape {
     /// Every node has a budget of so many bytes. No limit is shrunk then, so that all are in their real proportions.
     pub fn with_memory(self, bytes: usize) -> Shape {
         Shape { memory: Some(bytes), ..self }
+    }
+
+    /// Titles also have rare words, more than a vocabulary has room for, and some have too many to be covered. The words that
+    /// are searched for come into fashion and go out of it.
+    pub fn with_varied_titles(self) -> Shape {
+        Shape { has_varied_titles: true, ..self }
     }
 
     /// The cluster chooses the number of its groups, as nodes come and go.

@@ -14,7 +14,7 @@ fn every_promise_holds_under_random_faults() {
     let sweep = sweep(0..seeds as u64, cores, 1);
     assert!(sweep.failures.is_empty(), "replay with `--seeds N --log`: {:#?}", sweep.failures);
     let of_changes = [&Landmark::OF_MOVES[..], &Landmark::OF_REGROUPING, &Landmark::OF_REPARTITIONING].concat();
-    let is_expected = |it: &Landmark| !of_changes.contains(it);
+    let is_expected = |it: &Landmark| !of_changes.contains(it) && !Landmark::OF_VARIED_TITLES.contains(it);
     let unseen = Vec::from_iter(sweep.coverage.counts().filter(|(it, count)| *count == 0 && is_expected(it)));
     assert_eq!(unseen, [], "the runs never came across these");
 }

@@ -116,7 +116,7 @@ impl Editor {
             budget,
             group_rows: GroupRows::new(index),
             documents,
-            postings: Indexers::new(index),
+            postings: Indexers::new(index, head.cluster_version.0),
             surcharge: 0,
         };
         let mut outcomes = Vec::with_capacity(items.len());
@@ -191,6 +191,7 @@ impl<'a> Edit<'a> {
         }
         let meter = CostMeter::new(available - first_cost);
         let known_keywords = self.postings.distinct_keywords();
+        let companion_bytes = self.postings.companion_bytes();
         self.surcharge = old_size.unwrap_or(0) / 2;
         let outcome = self.write(item, row, buffers, &meter, for_outgrown);
         let is_unpaid = meter.is_over() || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::NoRoom);
@@ -199,6 +200,8 @@ impl<'a> Edit<'a> {
             // They are far larger than their sources suggest, and would be kept until the partition's next write.
             (buffers.old, buffers.new) = Default::default();
         }
+        // This is known too late to refuse the item, but is small, and counts against the request's later ones.
+        let of_companions = (prices::COMPANION_BYTE * (self.postings.companion_bytes() - companion_bytes)) as u64;
         self.budget.pay(Bill {
             payer,
             // An analyzer that has failed may have looked whether there was room for terms that it never charged for.
@@ -206,7 +209,7 @@ impl<'a> Edit<'a> {
                 Err(error) if error.kind == ErrorKind::BadDocument => available,
                 _ => first_cost + meter.spent(),
             },
-            cost: first_cost + meter.spent() + self.surcharge,
+            cost: first_cost + meter.spent() + of_companions + self.surcharge,
             distinct_keywords: self.postings.distinct_keywords() - known_keywords,
         });
         outcome

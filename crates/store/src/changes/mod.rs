@@ -4,7 +4,7 @@
 //! keeps a term pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
 //!
 //! ```text
-//! changes  = version:u8 seqs(rows) seqs(kills) count:u32 term* count column* blobs  or nothing at all
+//! changes  = version:u8 seqs(rows) seqs(kills) count:u32 term* count column* blobs texts?  or nothing at all
 //! seqs     = count (distance from the previous)*
 //! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
 //! posting  = (distance from the previous << 1 | has frequency) frequency?
@@ -14,6 +14,7 @@
 //!            seqs(the row of each value)?                      if it is sparse, which is the first flag alone
 //!            signed-minimum (distance from the minimum)*?      unless it is constant
 //! blobs    = count length* bytes
+//! texts    = count (length << 1 | sampled)* bytes               see `companions`; only in [`WITH_TEXTS`]
 //! ```
 //!
 //! A *wide row* has so many values that a node could not hold a copy for each of its groups. Its changes give it only what
@@ -22,12 +23,15 @@
 
 mod mentions;
 mod terms;
+mod texts;
 
 pub use terms::{Posting, TermChanges};
+pub use texts::TextChanges;
 
 use crate::RowId;
 use crate::codec::{Reader, damaged, put_signed, put_varint};
 use crate::column::{Column, ColumnKey};
+use crate::companions::Text;
 use crate::interner::Key;
 use crate::memtable::WideRow;
 use bytes::Bytes;
@@ -38,6 +42,8 @@ use std::{io, sync::Arc};
 const VERSION: u8 = 2;
 /// Not written before cluster version 7.
 const WIDE_ROW: u8 = 3;
+/// Not written before cluster version 8.
+const WITH_TEXTS: u8 = 4;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
 /// Only a column with one value for each row can be constant, so the flag alone is free to mean this.
@@ -56,10 +62,11 @@ pub struct ChangeWriter {
     next_column: usize,
     blob_lengths: Vec<usize>,
     blobs: Vec<u8>,
+    texts: TextChanges<'static>,
 }
 
 impl ChangeWriter {
-    /// Starts a row, to which the next seven methods add. Seqs ascend.
+    /// Starts a row, to which the next eight methods add. Seqs ascend.
     pub fn row(&mut self, seq: Seq) {
         assert!(self.seqs.last().is_none_or(|&last| last < seq), "seqs ascend");
         self.seqs.push(seq);
@@ -101,6 +108,15 @@ impl ChangeWriter {
         self.column(ColumnKey::Signatures(field.column())).push(row, bits as i64);
     }
 
+    /// Lets the row's postings of a text's words, and those of its guests, know all of its words. Gives its bytes.
+    ///
+    /// The store judges how common words are by the rows that are *sampled*, so those should be chosen regardless of their words.
+    #[inline]
+    pub fn companions(&mut self, Text(bytes): Text<'_>, is_sampled: bool) -> usize {
+        self.texts.push(self.current(), bytes, is_sampled);
+        bytes.len()
+    }
+
     /// Appends to the row's blob.
     pub fn blob(&mut self, bytes: &[u8]) {
         let row = self.current() as usize;
@@ -136,7 +152,8 @@ impl ChangeWriter {
 
     /// The changes, for [`Store::apply`](crate::Store::apply). No changes take no bytes.
     pub fn finish(self) -> Bytes {
-        self.finish_as(VERSION)
+        let version = if self.texts.bytes() > 0 { WITH_TEXTS } else { VERSION };
+        self.finish_as(version)
     }
 
     /// Makes one row's columns and blob into a *wide row*, which is listed after the changes that have that row and its
@@ -151,7 +168,7 @@ impl ChangeWriter {
             return Bytes::new();
         }
         let estimate = 64 + 6 * self.terms.len() + 32 * self.seqs.len();
-        let mut out = Vec::with_capacity(estimate + self.blobs.len());
+        let mut out = Vec::with_capacity(estimate + self.blobs.len() + self.texts.bytes());
         out.push(version);
         self.kills.sort_unstable();
         put_seqs(&mut out, &self.seqs);
@@ -164,6 +181,9 @@ impl ChangeWriter {
         put_varint(&mut out, self.blob_lengths.len() as u64);
         self.blob_lengths.iter().for_each(|&length| put_varint(&mut out, length as u64));
         out.extend_from_slice(&self.blobs);
+        if version == WITH_TEXTS {
+            self.texts.put(&mut out);
+        }
         out.into()
     }
 
@@ -252,6 +272,7 @@ pub struct Changes<'a> {
     pub columns: Vec<ColumnChange<'a>>,
     /// By row. Those past the end are empty.
     pub blobs: Vec<Bytes>,
+    pub texts: TextChanges<'a>,
     /// Each with the place of its row. Those ascend.
     pub wide_rows: Vec<(usize, Arc<WideRow>)>,
 }
@@ -266,11 +287,11 @@ pub struct ColumnChange<'a> {
 
 impl<'a> Changes<'a> {
     pub fn decode(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
-        Changes::decode_as(VERSION, bytes)
+        Changes::decode_as(&[VERSION, WITH_TEXTS], bytes)
     }
 
     pub fn decode_wide_row(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
-        let changes = Changes::decode_as(WIDE_ROW, bytes)?;
+        let changes = Changes::decode_as(&[WIDE_ROW], bytes)?;
         let is_sound = changes.seqs.len() == 1 && changes.kills.is_empty() && changes.terms.len() == 0;
         is_sound.then_some(changes).ok_or_else(|| damaged("a wide row has more than one row's values".to_owned()))
     }
@@ -286,17 +307,17 @@ impl<'a> Changes<'a> {
         self.wide_rows.iter().find(|&&(place, _)| place >= first)
     }
 
-    fn decode_as(version: u8, bytes: &'a Bytes) -> io::Result<Changes<'a>> {
+    fn decode_as(versions: &[u8], bytes: &'a Bytes) -> io::Result<Changes<'a>> {
         let mut reader = Reader(bytes);
         let mut changes = Changes::default();
         match reader.byte() {
             None => Ok(changes),
-            Some(found) if found == version => match changes.read(&mut reader, bytes) {
+            Some(found) if versions.contains(&found) => match changes.read(&mut reader, bytes) {
                 Some(()) if reader.0.is_empty() => Ok(changes),
                 _ => Err(damaged(format!("changes are malformed near byte {}", bytes.len() - reader.0.len()))),
             },
             Some(other) => {
-                let cause = format!("changes have format version {other}; this build reads version {VERSION}");
+                let cause = format!("changes have format version {other}; this build reads up to version {WITH_TEXTS}");
                 Err(io::Error::new(io::ErrorKind::Unsupported, cause))
             }
         }
@@ -314,6 +335,9 @@ impl<'a> Changes<'a> {
         let blobs = reader.count().filter(|&blobs| blobs <= self.seqs.len())?;
         for length in (0..blobs).map(|_| reader.count()).collect::<Option<Vec<_>>>()? {
             self.blobs.push(whole.slice_ref(reader.bytes(length)?));
+        }
+        if whole[0] == WITH_TEXTS {
+            self.texts = TextChanges::read(reader, self.seqs.len())?;
         }
         Some(())
     }

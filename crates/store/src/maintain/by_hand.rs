@@ -63,6 +63,17 @@ impl ByHand {
         claims.into_iter().map(|claim| move || self.run(vec![claim])).collect()
     }
 
+    /// Has an empty store number its words as another does, so that they can be [joined](Self::join) with that one first.
+    /// Neither learns any more words.
+    pub fn borrow_vocabularies(&self, ByHand(first): &ByHand) {
+        for (&index, table) in &first.0.state.read().checkpoint.tables {
+            if let Some(vocabulary) = table.last().and_then(|last| last.segment.vocabulary.get()) {
+                vocabulary.is_frozen.store(true, Relaxed);
+                self.0.0.maintenance.borrowed_vocabularies.lock().insert(index, vocabulary.clone());
+            }
+        }
+    }
+
     /// Makes a directory open as one store with all the segments of these, whose files it must have already. Their
     /// seqs ascend from each to the next, and no two segments have the same number.
     pub fn join(dir: &Dir, parts: &[ByHand]) -> io::Result<()> {

@@ -7,7 +7,7 @@ use crate::column::ColumnKey;
 use crate::deletes::{Handover, RowSet};
 use crate::memtable::Memtable;
 use crate::pinned::{PinnedSnapshot, Young};
-use crate::segment::{Input, Segment, Source, SourceColumn};
+use crate::segment::{Format, Input, Segment, Source, SourceColumn};
 use crate::store::{Generation, Shared};
 use epochal_model::{Epoch, IndexId, LogTime};
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -36,15 +36,21 @@ impl Shared {
         };
         for (&index, memtables) in generation.memtables.iter().filter(|(index, _)| !generation.dropped.contains(index))
         {
-            let newest = checkpoint.tables.get(&index).and_then(|table| table.last()).map(|it| &*it.segment);
+            let table = checkpoint.tables.get(&index).map_or(&[][..], Vec::as_slice);
+            let newest = table.last().map(|it| &*it.segment);
+            let vocabulary = self.vocabulary_after(index, table, memtables[0].base)?;
             for memtable in memtables {
-                let source = &memtable.as_frozen();
-                let contents = &source.contents;
-                let rows = contents.ranks.rows;
-                let mut dropped = contents.unseen(generation.epoch, &pins);
-                expire(source, rows, generation.time, &mut dropped);
+                let mut source = memtable.as_frozen();
+                let rows = source.contents.ranks.rows;
+                let mut dropped = source.contents.unseen(generation.epoch, &pins);
+                expire(&source, rows, generation.time, &mut dropped);
+                if generation.format >= Format::V4 {
+                    source.number_words(&vocabulary, memtable.base, &dropped, &breaks)?;
+                }
+                let (source, contents) = (&source, &source.contents);
                 let input = Input { source, format: generation.format, base: memtable.base, rows, dropped: &dropped };
                 let segment = self.build(&[input], newest, &breaks)?;
+                segment.vocabulary.get_or_init(|| vocabulary.clone());
                 if !pins.is_empty() {
                     let rewinds = source.rewinds(&self.dir, segment.id, &pins, &breaks)?;
                     let segment = segment.clone();

@@ -113,6 +113,9 @@ impl Shared {
         });
         let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
         let merged = self.build(&inputs.collect::<Vec<_>>(), largest, &breaks)?;
+        if let Some(vocabulary) = claim.sources.last().and_then(|newest| newest.segment.vocabulary.get()) {
+            merged.vocabulary.get_or_init(|| vocabulary.clone());
+        }
         tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
         emit(Event::Merge);
         Ok((claim, merged))

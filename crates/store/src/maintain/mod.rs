@@ -13,6 +13,7 @@ mod flush;
 mod merge;
 mod policy;
 mod scrub;
+mod vocabularies;
 
 pub use breaks::Breaks;
 pub use by_hand::ByHand;
@@ -23,11 +24,13 @@ use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
 use crate::segment::{self, Input, Segment, Source};
 use crate::store::{Generation, Shared, Store, Table};
+use crate::vocabulary::Vocabulary;
 use breaks::check_open;
 use epochal_events::{Event, emit};
+use epochal_model::IndexId;
 use merge::Claim;
 use parking_lot::{Mutex, MutexGuard};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
@@ -57,6 +60,7 @@ pub struct Maintenance {
     is_tight: AtomicBool,
     /// See [`ByHand`].
     pub is_by_hand: AtomicBool,
+    borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
     next_segment: AtomicU64,
     closed: AtomicBool,
 }
@@ -69,6 +73,7 @@ impl Maintenance {
             claimed: Default::default(),
             is_tight: Default::default(),
             is_by_hand: Default::default(),
+            borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),
             closed: Default::default(),
         }

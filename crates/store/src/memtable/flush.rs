@@ -6,11 +6,13 @@ use crate::column::{Column, ColumnKey};
 use crate::damage::ensure_intact;
 use crate::deletes::RowSet;
 use crate::segment::{ListWriter, Posting, Rewinds, Source, SourceColumn, SourceTerms};
+use crate::vocabulary::{Host, Numbered, Vocabulary};
 use crate::{RowId, codec::prefetch, maintain::Breaks, rank};
 use epochal_model::{Epoch, FieldId, Seq, Signature, Term};
 use epochal_platform::Dir;
 use parking_lot::RwLockReadGuard;
-use std::io;
+use smallvec::SmallVec;
+use std::{io, sync::Arc};
 
 /// So many postings are offered while the signatures of the next are on their way into the cache.
 const RUN: usize = 32;
@@ -19,6 +21,7 @@ const RUN: usize = 32;
 pub struct Frozen<'a> {
     pub contents: RwLockReadGuard<'a, Contents>,
     terms: AllStripes<'a>,
+    numbered: Option<Numbered>,
 }
 
 impl Memtable {
@@ -26,7 +29,7 @@ impl Memtable {
         let contents = self.read();
         ensure_intact(contents.ranks.is_consistent(), "the set of a memtable's rows");
         self.terms.each().for_each(|terms| terms.read().verify_undos());
-        Frozen { contents, terms: self.terms.read_all() }
+        Frozen { contents, terms: self.terms.read_all(), numbered: None }
     }
 }
 
@@ -62,6 +65,22 @@ impl Contents {
 }
 
 impl Frozen<'_> {
+    /// Lets the postings of the rows that are kept know the other words of their texts.
+    pub fn number_words(
+        &mut self,
+        vocabulary: &Arc<Vocabulary>,
+        base: Seq,
+        dropped: &RowSet,
+        breaks: &Breaks,
+    ) -> io::Result<()> {
+        if !self.contents.texts.is_empty() {
+            let rows = (0..).zip(self.contents.offsets().map(|offset| base + offset));
+            let kept = rows.filter(|&(row, _)| !dropped.contains(row));
+            self.numbered = Some(vocabulary.number(&self.contents.texts, kept, breaks)?);
+        }
+        Ok(())
+    }
+
     /// Writes what takes the counts of this memtable's segment back to each pin. There is at least one.
     pub fn rewinds(&self, dir: &Dir, segment: u64, pins: &[Epoch], breaks: &Breaks) -> io::Result<Rewinds> {
         let changed = self.terms.sorted(|terms, id| terms.has_changed(id, pins[0]));
@@ -91,15 +110,21 @@ impl Source for Frozen<'_> {
         self.contents.blobs.get(row as usize).inspect(|blob| blob.append_to(out));
     }
 
+    fn vocabulary_changes(&self) -> Vec<u8> {
+        self.numbered.as_ref().map(|numbered| numbered.changes.clone()).unwrap_or_default()
+    }
+
     fn source_terms(&self) -> impl SourceTerms {
         let ahead = self.terms.sorted(|_, _| true).into_iter();
         SortedTerms {
             contents: &self.contents,
             terms: &self.terms,
+            numbered: self.numbered.as_ref(),
             ahead,
             term: TermId::default(),
             field: None,
             signatures: None,
+            was_host: false,
         }
     }
 }
@@ -135,11 +160,14 @@ impl SourceColumn for &Column {
 struct SortedTerms<'a> {
     contents: &'a Contents,
     terms: &'a AllStripes<'a>,
+    numbered: Option<&'a Numbered>,
     ahead: std::vec::IntoIter<TermId>,
     term: TermId,
     /// That of the last term that was offered, and its rows' signatures.
     field: Option<FieldId>,
     signatures: Option<&'a Column>,
+    /// Whether that term's postings knew their words instead.
+    was_host: bool,
 }
 
 impl<'a> SortedTerms<'a> {
@@ -156,21 +184,39 @@ impl<'a> SortedTerms<'a> {
 
     /// For the first [`RUN`] of some postings, which are likely to be of the same field as the last.
     #[inline]
-    fn prefetch_signatures(&self, postings: &[u32]) {
-        if let Some(signatures) = self.signatures {
-            postings.iter().take(RUN).for_each(|&posting| prefetch(&signatures.values, self.row(posting) as usize));
+    fn prefetch_rows(&self, postings: &[u32]) {
+        let rows = postings.iter().take(RUN).map(|&posting| self.row(posting));
+        if let Some(numbered) = self.numbered.filter(|_| self.was_host) {
+            rows.for_each(|row| numbered.prefetch_place(row));
+        } else if let Some(signatures) = self.signatures {
+            rows.for_each(|row| prefetch(&signatures.values, row as usize));
         }
+    }
+
+    /// For the same postings, a little later.
+    #[inline]
+    fn prefetch_words(&self, postings: &[u32]) {
+        if let Some(numbered) = self.numbered.filter(|_| self.was_host) {
+            postings.iter().take(RUN).for_each(|&posting| numbered.prefetch(self.row(posting)));
+        }
+    }
+
+    #[inline]
+    fn signature(&self, posting: u32) -> u64 {
+        let signature = self.signatures.and_then(|signatures| signatures.of(self.row(posting)).first());
+        signature.map_or(Signature::FULL.0, |&bits| bits as u64)
     }
 }
 
 impl SourceTerms for SortedTerms<'_> {
     fn advance(&mut self) -> bool {
         // In this order, the entries and their lists are all over memory.
-        if let [_, _, _, near, _, _, _, middle, _, _, _, far, ..] = *self.ahead.as_slice() {
+        if let [_, next, _, _, near, _, _, middle, _, _, _, far, ..] = *self.ahead.as_slice() {
             let (terms, id) = self.terms.get(far);
             terms.prefetch(id);
             prefetch(self.list(middle), 0);
-            self.prefetch_signatures(self.list(near));
+            self.prefetch_rows(self.list(near));
+            self.prefetch_words(self.list(next));
         }
         self.ahead.next().map(|term| self.term = term).is_some()
     }
@@ -192,15 +238,26 @@ impl SourceTerms for SortedTerms<'_> {
             self.field = field;
         }
         let (terms, id) = self.terms.get(self.term);
-        let mut ahead = terms.verified_list(id).chunks(RUN).skip(1);
-        for postings in terms.list(id).chunks(RUN) {
-            self.prefetch_signatures(ahead.next().unwrap_or_default());
-            let signature = |posting| Some(*self.signatures?.of(self.row(posting)).first()? as u64);
-            list.offer(postings.iter().map(|&posting| Posting {
-                seq: base + Seq::from(offset(posting)),
-                frequency: terms.frequency(id, posting),
-                signature: signature(posting).unwrap_or(Signature::FULL.0),
-            }))?;
+        let host: Option<(&Numbered, Host)> = self.numbered.and_then(|it| Some((it, it.host(self.term())?)));
+        self.was_host = host.is_some();
+        let posting = |posting: u32, signature: u64| Posting {
+            seq: base + Seq::from(offset(posting)),
+            frequency: terms.frequency(id, posting),
+            signature,
+        };
+        let mut rest = terms.verified_list(id);
+        while let Some(run @ [_, ..]) = rest.split_off(..RUN.min(rest.len())) {
+            self.prefetch_rows(rest.get(RUN..).unwrap_or(rest));
+            self.prefetch_words(rest);
+            let Some((numbered, host)) = host else {
+                list.offer(run.iter().map(|&it| posting(it, self.signature(it))))?;
+                continue;
+            };
+            let texts = SmallVec::<[_; RUN]>::from_iter(run.iter().map(|&it| numbered.text(host, self.row(it))));
+            // Only a posting that does not know its words needs a signature.
+            let signature = |it, is_known| if is_known { Signature::FULL.0 } else { self.signature(it) };
+            let postings = run.iter().zip(&texts).map(|(&it, text)| posting(it, signature(it, text.is_some())));
+            list.offer_accompanied(postings, |place| texts[place].map(|text| host.covered(text)))?;
         }
         Ok(())
     }

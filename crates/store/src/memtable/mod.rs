@@ -14,10 +14,12 @@ mod stripes;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod texts;
 mod wide_row;
 
 pub use stripes::{MIN_TERMS_PER_STRIPE, TermId};
 pub use terms::{Selection, is_repeated, offset};
+pub use texts::Texts;
 pub use wide_row::WideRow;
 
 use crate::RowId;
@@ -58,6 +60,7 @@ pub struct Memtable {
 pub struct Contents {
     pub ranks: RankWords,
     pub deletes: Deletes,
+    pub texts: Texts,
     columns: Vec<Column>,
     /// If it has one, it has no other row, and never gets any. Its columns have the places after those above.
     wide_row: Option<Arc<WideRow>>,
@@ -148,6 +151,7 @@ impl Memtable {
     fn insert_rows(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>) {
         if let Some(last) = rows.clone().next_back() {
             self.make_room(rows.len());
+            renew(&self.contents, |it| it.texts.enlarged(&changes.texts, rows.clone()), |it| &mut it.texts.bytes);
             let mut contents = write(&self.contents);
             contents.insert_rows(self.base, changes, rows.clone());
             if let Some((_, row)) = changes.wide_row_from(rows.start as usize).filter(|it| it.0 <= last as usize) {
@@ -210,7 +214,7 @@ impl Contents {
     /// Empty, with room for as much as these. Growing would copy them while readers wait.
     fn successor(&self) -> Contents {
         let blobs = Vec::with_capacity(self.blobs.len() * 5 / 4);
-        Contents { blobs, usual_rows: self.ranks.rows as usize, ..Contents::default() }
+        Contents { blobs, texts: self.texts.successor(), usual_rows: self.ranks.rows as usize, ..Contents::default() }
     }
 
     pub fn extent(&self, epoch: Epoch) -> Extent {
@@ -262,6 +266,7 @@ impl Contents {
             self.ranks.push((changes.seqs[row as usize] - base) as u32);
         }
         self.deletes.grow(self.ranks.rows);
+        self.texts.extend(first, &changes.texts, rows.clone());
         for change in &changes.columns {
             let place = Column::place(&mut self.columns, change.key);
             let column = &mut self.columns[place];
@@ -306,6 +311,6 @@ impl Contents {
         let rows = size_of_val(&self.ranks.words[..]) + size_of::<u32>() * self.ranks.rows as usize;
         let columns: usize = self.all_columns().map(Column::bytes).sum();
         let blobs = size_of_val(&self.blobs[..]) + self.blob_bytes;
-        rows + columns + blobs + size_of_val(&self.extents[..])
+        rows + columns + blobs + self.texts.memory() + size_of_val(&self.extents[..])
     }
 }

@@ -1,8 +1,9 @@
 //! Bits that flip in a memtable.
 
 use super::Memtable;
-use crate::{ChangeWriter, Options, Snapshot, Store};
-use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime};
+use crate::{ChangeWriter, Companions, Damage, Options, Snapshot, Store};
+use epochal_compat::{ClusterVersion, Since};
+use epochal_model::{ColumnId, Epoch, EpochHead, FieldId, IndexId, LogTime};
 use epochal_platform::{is_damage, sim::World};
 use std::time::Duration;
 
@@ -22,8 +23,11 @@ fn assert_noticed_if(is_read: &[bool], flip: impl Fn(&Memtable), read: impl Fn(&
             let host = world.machine("a").boot();
             let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
             let mut rows = ChangeWriter::default();
+            let mut companions = Companions::default();
+            companions.add(FieldId(0), [(&b"oak"[..], 1)].into_iter());
             for seq in [1, 2, 8] {
                 rows.row(seq);
+                rows.companions(companions.texts().next().unwrap(), true);
                 rows.term(b"oak", 1);
                 rows.term(b"pine", 300);
                 rows.number(PRICE, 4200);
@@ -32,6 +36,7 @@ fn assert_noticed_if(is_read: &[bool], flip: impl Fn(&Memtable), read: impl Fn(&
                 rows.blob(b"price: 4200");
             }
             let head = EpochHead { epoch: Epoch(1), horizon: Epoch(1), time: LogTime(1), ..EpochHead::default() };
+            let head = EpochHead { cluster_version: Since(ClusterVersion::NEWEST), ..head };
             store.apply(&head, &[(INDEX, rows.finish())]).unwrap();
             let read = || store.read(|| store.snapshot(INDEX, Epoch(1)).map(|snapshot| read(&snapshot))).ok()?.ok();
             read().unwrap();
@@ -133,4 +138,14 @@ fn a_row_does_not_die_early_because_the_epoch_of_the_last_delete_has_flipped() {
         memtable.read().deletes.epochs.flip_latest(1);
     };
     assert_noticed_if(&[true], flip, |snapshot| _ = snapshot.row(2));
+}
+
+#[test]
+fn a_flipped_word_of_a_text_is_neither_served_nor_flushed() {
+    let flip = |memtable: &Memtable| {
+        let texts = &mut memtable.contents.write().texts;
+        texts.bytes[8] ^= 2;
+        assert!(Damage::catch(|| texts.frequencies(&[0], b"oak").count()).is_err());
+    };
+    assert_noticed_if(&[false], flip, |_| ());
 }

@@ -1,14 +1,15 @@
 //! Tells which of a superblock's postings have a word, and how often.
 //!
-//! A list's features say so exactly, for the words that it covers. For other words and postings, signatures may still
+//! A list's features say so exactly, for the words that it covers, and so do the texts of a memtable's rows.
+//! For other words and postings, signatures may still
 //! prove an absence. What is left open must be probed for.
 
-use super::{Snapshot, Superblock};
+use super::{Kind, Snapshot, Superblock};
 use crate::BLOCK;
-use crate::mask::{Masks, Verdict};
+use crate::mask::{Mask, Masks, Verdict};
 use crate::segment::Feature;
-use epochal_model::{Seq, Signature, SignedWord, WordWeight};
-use smallvec::SmallVec;
+use crate::vocabulary::Coverage;
+use epochal_model::{Seq, Signature, SignedWord, Term, WordWeight};
 use std::ops::Range;
 
 /// Signatures tell no higher frequencies apart.
@@ -17,17 +18,10 @@ const MAX_SIGNED_TIMES: u32 = 3;
 /// A word, as the lists of some other term in one snapshot know it.
 #[derive(Clone)]
 pub struct Companion {
+    term: Term,
     pub(crate) coverage: Coverage,
     /// Set if their signatures are of its text. The last part has the bits of a repeat.
     signed: Option<(SignedWord, WordWeight, Signature)>,
-}
-
-/// Where the features of a term's lists tell of a word.
-#[derive(Clone, Default)]
-pub(crate) struct Coverage {
-    /// The word's number. Without one, no posting in those seqs has it, unless that is unknown.
-    pub word: Option<u32>,
-    pub seqs: SmallVec<[Range<Seq>; 1]>,
 }
 
 /// A word that one [`Superblock`] can be asked about.
@@ -60,9 +54,11 @@ impl Frequency {
 
 impl Snapshot {
     /// A word, for asking the driver's lists about it. It has a `weight` if their signatures are of its text.
-    pub fn companion(&self, _driver: &[u8], word: &[u8], weight: Option<WordWeight>) -> Companion {
+    pub fn companion(&self, driver: &[u8], word: &[u8], weight: Option<WordWeight>) -> Companion {
         let signed = weight.map(|weight| (SignedWord::new(word), weight, Signature::of_repeated(word)));
-        Companion { coverage: Coverage::default(), signed }
+        let vocabulary = self.table.segments.last().and_then(|newest| newest.segment.vocabulary.get());
+        let coverage = vocabulary.and_then(|vocabulary| vocabulary.coverage(driver, word)).unwrap_or_default();
+        Companion { term: Term::from_bytes(word), coverage, signed }
     }
 }
 
@@ -81,7 +77,8 @@ impl Superblock<'_> {
         if word == Followed::OWN {
             return Verdict::exactly(self.has_own(times, wanted));
         } else if !self.has_features_of(word) {
-            return Verdict::at_most(self.signed_for(word, times, wanted));
+            let possible = self.signed_for(word, times, wanted);
+            return self.read_texts(word, times, possible);
         }
         let certain = self.feature_of(word, times).map_or(Masks::NONE, |feature| self.having(feature, &wanted));
         if self.covers_all(word) {
@@ -124,6 +121,29 @@ impl Superblock<'_> {
             }
             left = possible;
         }
+    }
+
+    /// Settles what a memtable's rows can. Their texts have every word, even those that no list will cover.
+    fn read_texts(&mut self, word: Followed, times: u32, possible: Masks) -> Verdict {
+        let mut verdict = Verdict::at_most(possible);
+        let Kind::Memtable(memtable, _) = self.part.kind else { return verdict };
+        // A posting has its text only if it has its signature.
+        if self.followed[word.0].signed.is_none() || possible.is_empty() || !self.has_signatures() {
+            return verdict;
+        }
+        let (mut seqs, mut rows) = (Vec::new(), Vec::with_capacity(possible.len()));
+        self.append_seqs(&possible, &mut seqs);
+        self.part.each_row(&seqs, |row| rows.push(row));
+        let word = self.followed[word.0].term.as_bytes();
+        let contents = memtable.read();
+        let mut frequencies = contents.texts.frequencies(&rows, word);
+        possible.each_place(|place| {
+            let frequency = frequencies.next().flatten();
+            let bit_if = |is_set: bool| Mask::from(is_set) << (place % BLOCK);
+            verdict.certain.0[place / BLOCK] |= bit_if(frequency.is_some_and(|it| it >= times));
+            verdict.possible.0[place / BLOCK] ^= bit_if(frequency.is_some_and(|it| it < times));
+        });
+        verdict
     }
 
     /// Only the blocks of the postings that repeat the term are read.

@@ -7,7 +7,7 @@ use super::blobs::Codebook;
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::file::{Format, Soundness};
 use super::{Segment, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
-use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks};
+use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks, vocabulary};
 use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
 use std::io;
@@ -84,7 +84,7 @@ pub fn build<S: Source>(
     let [rows_name, terms_name] = file_names(id);
     let usual_codebook = relative.and_then(|it| it.rows.codebook());
     let format = inputs.iter().map(|input| input.format).max().unwrap_or_default();
-    let vocabulary_changes = Vec::from_iter(inputs.iter().flat_map(|input| input.source.vocabulary_changes()));
+    let vocabulary_changes = vocabulary::fold(inputs.iter().map(|input| input.source.vocabulary_changes()));
     rows_writer::write(Output::create(dir, &rows_name, format, breaks)?, inputs, usual_codebook, &vocabulary_changes)?;
     let mut rows = Rows::open(dir, &rows_name, Soundness::Whole)?;
     rows.share_codebook(usual_codebook);

@@ -120,7 +120,6 @@ impl<'a> ListWriter<'a> {
 
     /// The same for postings whose other words may be known. `companions` is asked about each that is kept, by its place
     /// among these, and gives the words' numbers and frequencies.
-    #[cfg_attr(not(test), expect(dead_code, reason = "memtables have no companions yet"))]
     pub fn offer_accompanied<I: Iterator<Item = (u32, u32)>>(
         &mut self,
         postings: impl ExactSizeIterator<Item = Posting>,

@@ -52,6 +52,7 @@ use crate::column::ColumnKey;
 use crate::deletes::{Deletes, RowSet};
 use crate::interner::Key;
 use crate::read::OrdinalMaps;
+use crate::vocabulary::Vocabulary;
 use crate::{BLOCK, RowId, SUPERBLOCK};
 use blobs::Codebook;
 use bytes::Bytes;
@@ -62,7 +63,8 @@ use features::{CHUNK, Unpacked};
 use live_docs::LiveDocs;
 use live_postings::LivePostings;
 use rows::Rows;
-use std::{io, sync::Arc};
+use std::io;
+use std::sync::{Arc, OnceLock};
 
 /// The most seqs whose offsets fit in postings. See [`Rows::is_vast`].
 const SPAN: u64 = u32::MAX as u64;
@@ -75,6 +77,8 @@ pub struct Segment {
     pub live_docs: Option<LiveDocs>,
     pub live_postings: LivePostings,
     pub ordinal_maps: OrdinalMaps,
+    /// What the numbers in its features stand for. It serves the older segments of the table too. A salvage has none.
+    pub vocabulary: OnceLock<Arc<Vocabulary>>,
     dictionary: Dictionary,
 }
 
@@ -108,6 +112,7 @@ impl Segment {
             id,
             live_postings: LivePostings::default(),
             ordinal_maps: OrdinalMaps::default(),
+            vocabulary: OnceLock::new(),
             rows,
             deletes,
             live_docs,

@@ -24,10 +24,11 @@ const MAX_BYTES_MERGED_AT_ONCE: u64 = 25 << 30;
 pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Result<Upkeep> {
     let count = (load.versions() / VERSIONS_A_RANGE).next_power_of_two().clamp(8, MAX_RANGES);
     let path_of = |range: u64| path.join(format!("range-{range}"));
-    let fill = |range: u64| {
+    let fill = |range: u64, first: &[Kept]| {
         let host = Host::real(&path_of(range))?;
         let open = |place| Kept::open(&host, runtime, place, MEMTABLE_BYTES / feeder.stores(), range << 16);
         let mut stores = (0..feeder.stores()).map(open).collect::<Result<Vec<_>>>()?;
+        stores.iter().zip(first).for_each(|(store, first)| store.jobs.borrow_vocabularies(&first.jobs));
         let [start, end] = [range, range + 1].map(|range| load.versions() * range / count);
         for first in (start..end).step_by(WRITES_AN_EPOCH) {
             let writes =
@@ -38,8 +39,10 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
         stores.iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
         Ok(stores)
     };
-    let ranges = (0..count as u32).into_par_iter().with_max_len(1).map(|range| fill(range.into()));
-    let ranges = ranges.collect::<Result<Vec<_>>>()?;
+    let first: Vec<Kept> = fill(0, &[])?;
+    let ranges = (1..count as u32).into_par_iter().with_max_len(1).map(|range| fill(range.into(), &first));
+    let mut ranges = ranges.collect::<Result<Vec<_>>>()?;
+    ranges.insert(0, first);
     progress("flushed the load");
 
     let host = Host::real(path)?;

@@ -1,0 +1,93 @@
+//! The [companions](crate::companions) of a memtable's rows, just as they came.
+
+use crate::RowId;
+use crate::changes::TextChanges;
+use crate::codec::{enlarged, prefetch};
+use crate::companions::{Text, texts_in};
+use crate::damage::{evened, unevened};
+use epochal_model::Term;
+use std::ops::Range;
+
+const PARITY_BIT: u32 = 63;
+/// How many rows ahead a cache miss is started.
+const AHEAD: usize = 8;
+
+#[derive(Default)]
+pub struct Texts {
+    pub(super) bytes: Vec<u8>,
+    /// Where each row's end, above a bit that says whether the row is sampled. Rows past the last have none.
+    ends: Vec<u64>,
+}
+
+impl Texts {
+    /// Empty, with room for as much as these.
+    pub(super) fn successor(&self) -> Texts {
+        Texts { bytes: Vec::with_capacity(self.bytes.len() * 5 / 4), ends: Vec::with_capacity(self.ends.len() * 5 / 4) }
+    }
+
+    /// A copy of the bytes with room for those of some changes, unless there is room already.
+    pub(super) fn enlarged(&self, changes: &TextChanges<'_>, rows: Range<u32>) -> Option<Vec<u8>> {
+        enlarged(&self.bytes, changes.of(rows).len())
+    }
+
+    /// Takes the texts of some rows of some changes. The first of those is to be this row.
+    pub(super) fn extend(&mut self, first: RowId, changes: &TextChanges<'_>, rows: Range<u32>) {
+        let bytes = changes.of(rows.clone());
+        if bytes.is_empty() {
+            return;
+        }
+        let mut end = self.bytes.len();
+        let tagged = |end: usize, is_sampled: bool| evened((end as u64) << 1 | u64::from(is_sampled), PARITY_BIT);
+        self.ends.resize(first as usize, tagged(end, false));
+        self.ends.extend(rows.map(|row| {
+            end += changes.of(row..row + 1).len();
+            tagged(end, changes.is_sampled(row))
+        }));
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    #[inline]
+    pub fn of(&self, row: RowId) -> impl Iterator<Item = Text<'_>> {
+        texts_in(&self.bytes[self.span(row)])
+    }
+
+    /// See [`ChangeWriter::companions`](crate::ChangeWriter::companions).
+    #[inline]
+    pub fn is_sampled(&self, row: RowId) -> bool {
+        self.ends.get(row as usize).is_some_and(|end| end & 1 == 1)
+    }
+
+    /// How often each of some rows has a word, if it has the text of that word's field.
+    #[inline]
+    pub fn frequencies(&self, rows: &[RowId], word: &[u8]) -> impl Iterator<Item = Option<u32>> {
+        // It takes one miss to learn where the others will be.
+        let load_end = |&row: &RowId| prefetch(&self.ends, row as usize);
+        let load_texts = |&row: &RowId| {
+            let Range { start, end } = self.span(row);
+            [start, start.midpoint(end), end].into_iter().for_each(|at| prefetch(&self.bytes, at));
+        };
+        rows.iter().take(2 * AHEAD).for_each(load_end);
+        rows.iter().take(AHEAD).for_each(load_texts);
+        let field = Term::field_of(word);
+        rows.iter().enumerate().map(move |(place, &row)| {
+            rows.get(place + 2 * AHEAD).map(load_end);
+            rows.get(place + AHEAD).map(load_texts);
+            self.of(row).find(|text| Some(text.field()) == field).map(|text| text.times(word))
+        })
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.ends[..])
+    }
+
+    #[inline]
+    fn span(&self, row: RowId) -> Range<usize> {
+        let end =
+            |row: RowId| (unevened(self.ends[row as usize], PARITY_BIT, "the place of a row's texts") >> 1) as usize;
+        if (row as usize) < self.ends.len() { row.checked_sub(1).map_or(0, end)..end(row) } else { 0..0 }
+    }
+}

@@ -1,0 +1,85 @@
+//! How common a word is taken to be, and has been.
+
+use epochal_model::Seq;
+use smallvec::SmallVec;
+
+/// A share of the rows, on a scale on which each step is a factor of √2.
+pub type Class = u8;
+
+pub const CLASS_BITS: u32 = 6;
+const RAREST: Class = 1;
+const COMMONEST: Class = (1 << CLASS_BITS) - 1;
+/// A word that is in one of 256 rows is covered by every other. That takes few bytes, since there are few such words, and
+/// it is among them that a collection which is loaded in some order changes most.
+const COVERED_BY_ALL: Class = COMMONEST - 16;
+/// Gateways choose a driver by lengths that they recall only roughly.
+const SLACK: f32 = 1.25;
+/// Three standard deviations of the square root of a count.
+const DOUBT: f32 = 1.5;
+/// Each change has to be saved, so a band is not narrowed by fewer classes.
+const MIN_NARROWING: u8 = 2;
+const MAX_ERAS: usize = 6;
+
+/// The classes among which a word's is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Band {
+    pub low: Class,
+    pub high: Class,
+}
+
+/// The seqs from one on, up to those of the next era.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Era {
+    pub since: Seq,
+    pub band: Band,
+}
+
+/// A word's eras, oldest first. There is at least one. Before the first, the word had no number.
+pub type History = SmallVec<[Era; 2]>;
+
+impl Band {
+    /// Covers every word that has a number, and is covered by all.
+    pub const WIDEST: Band = Band { low: RAREST, high: COMMONEST };
+    /// Covers as much, and is covered by none.
+    pub const UNNUMBERED: Band = Band { low: RAREST, high: 0 };
+
+    /// Whether the postings of a word with this band tell of one with that.
+    pub fn covers(self, word: Band) -> bool {
+        word.high >= self.low
+    }
+
+    /// Claims no more than either.
+    fn meet(self, other: Band) -> Band {
+        Band { low: self.low.max(other.low), high: self.high.min(other.high) }
+    }
+}
+
+/// Brings a history up to date, given that the word is in `count` of a sample of rows. No posting from `next_seq` on has
+/// been written yet. Tells whether anything has changed.
+pub fn revise(history: &mut History, count: u32, rows: u32, next_seq: Seq) -> bool {
+    let class = |count: f32| f32::from(COMMONEST) + 2.0 * (count / rows.max(1) as f32).log2();
+    let whole = |class: f32| (class as Class).clamp(RAREST, COMMONEST);
+    let least = class(((count as f32).sqrt() - DOUBT).max(0.0).powi(2));
+    let most = class(((count as f32 + 1.0).sqrt() + DOUBT).powi(2)) + 1.0;
+    let slack = 2.0 * SLACK.log2();
+    let wanted = Band { low: whole(least - slack).min(COVERED_BY_ALL), high: whole(most + slack) };
+
+    let band = &mut history.last_mut().expect("it has an era").band;
+    if whole(least) <= band.high && whole(most) >= band.low {
+        // Earlier postings have all that a narrower band would have given them, so it is as true of those.
+        let narrowed = band.meet(wanted);
+        let is_worth_it = (narrowed.low - band.low) + (band.high - narrowed.high) >= MIN_NARROWING;
+        if is_worth_it {
+            *band = narrowed;
+        }
+        return is_worth_it;
+    }
+    history.push(Era { since: next_seq, band: wanted });
+    if history.len() > MAX_ERAS {
+        let span = |&place: &usize| history[place + 2].since - history[place].since;
+        let place = (0..history.len() - 2).min_by_key(span).expect("there are several");
+        let later = history.remove(place + 1);
+        history[place].band = history[place].band.meet(later.band);
+    }
+    true
+}

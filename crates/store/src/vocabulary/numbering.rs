@@ -1,0 +1,379 @@
+//! Turns the texts of a frozen memtable into numbers, and tells its flush which of them each posting is to have.
+
+use super::band::{self, Band, CLASS_BITS, Class, Era, History};
+use super::{NO_NUMBER, NUMBER_BITS, Vocabulary};
+use crate::RowId;
+use crate::checked::Checked;
+use crate::codec::prefetch;
+use crate::companions::{Companions, TIMES_BITS};
+use crate::damage::{evened, unevened};
+use crate::interner::Key;
+use crate::maintain::Breaks;
+use crate::memtable::Texts;
+use crate::rank::ones;
+use epochal_events::{Event, emit};
+use epochal_model::{FieldId, Seq, Term};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+/// So many words are looked up together, so that their cache misses overlap. It is also the most that are changed while
+/// searches wait.
+const BATCH: usize = 256;
+const BATCHES_BETWEEN_BREAKS: usize = 128;
+/// How many words ahead a cache miss is started.
+const LEAD: usize = 16;
+/// When the sample reaches so many rows, all counts are halved.
+const FULL_SAMPLE: u32 = 1 << 22;
+/// How often a word must have been seen to get a number, once half of the room is taken. It doubles as the rest halves.
+const MIN_SIGHTINGS: f64 = 8.0;
+const MIN_SIGHTING_CELLS: usize = 1024;
+const PARITY_BIT: u32 = 7;
+
+/// What flushes keep for themselves. None of it is saved: after a start, bands just stay until enough has been counted.
+#[derive(Default)]
+pub struct Census {
+    /// No row from this seq on has been numbered.
+    end: Seq,
+    sampled_rows: u32,
+    /// By number, how many of those have the word.
+    counts: Vec<u32>,
+    /// By number, the top of the word's band, under a bit of parity. Unlike the entries, these fit in the cache.
+    highs: Vec<u8>,
+    /// By hash, how often words without a number have been seen lately, and the sum of that.
+    sightings: Vec<u8>,
+    all_sightings: usize,
+}
+
+/// One term of one row: its number, the top of its band, and its frequency.
+#[derive(Clone, Copy)]
+pub struct Cell(u32);
+
+const _: () = assert!(NUMBER_BITS + CLASS_BITS + TIMES_BITS == u32::BITS && Companions::MAX_TERMS <= 64);
+
+impl Cell {
+    #[inline]
+    fn new(number: u32, high: Class, times: u32) -> Cell {
+        Cell((number << CLASS_BITS | u32::from(high)) << TIMES_BITS | times)
+    }
+
+    #[inline]
+    fn number(self) -> u32 {
+        self.0 >> (CLASS_BITS + TIMES_BITS)
+    }
+
+    #[inline]
+    fn high(self) -> Class {
+        (self.0 >> TIMES_BITS) as Class % (1 << CLASS_BITS)
+    }
+
+    #[inline]
+    fn times(self) -> u32 {
+        self.0 % (1 << TIMES_BITS)
+    }
+
+    /// What comes before the cells of a text. Like a guest's, its frequency is 0.
+    fn header(FieldId(field): FieldId, terms: usize) -> Cell {
+        Cell(u32::from(field) << 16 | (terms as u32) << TIMES_BITS)
+    }
+
+    #[inline]
+    fn as_header(self) -> (FieldId, usize) {
+        (FieldId((self.0 >> 16) as u16), usize::from(self.0 as u16 >> TIMES_BITS))
+    }
+}
+
+/// The numbered texts of a memtable's rows.
+pub struct Numbered {
+    vocabulary: Arc<Vocabulary>,
+    /// Where each row's cells start, and where the last one's end.
+    starts: Vec<u32>,
+    cells: Vec<Cell>,
+    text_fields: BTreeSet<FieldId>,
+    guest_fields: BTreeSet<FieldId>,
+    /// What its segment has to keep.
+    pub changes: Vec<u8>,
+}
+
+/// A term whose postings are to know other words.
+#[derive(Clone, Copy)]
+pub struct Host {
+    text: FieldId,
+    number: u32,
+    low: Class,
+    is_guest: bool,
+}
+
+/// A term that is yet to be looked up.
+struct Mention<'a> {
+    key: Key<'a>,
+    seq: Seq,
+    cell: usize,
+    text: FieldId,
+    is_sampled: bool,
+}
+
+struct Numbering<'a> {
+    vocabulary: &'a Vocabulary,
+    census: &'a mut Census,
+    cells: Vec<Cell>,
+    /// A bit for each word that has been counted.
+    counted: Vec<u64>,
+}
+
+impl Vocabulary {
+    /// Whether it has numbered rows from a seq on. If their flush was never committed, it is of no use for another.
+    pub fn has_passed(&self, seq: Seq) -> bool {
+        self.census.lock().end > seq
+    }
+
+    /// Numbers the texts of some rows, which ascend, and come after all that it has numbered before.
+    pub fn number(
+        self: &Arc<Self>,
+        texts: &Texts,
+        rows: impl Iterator<Item = (RowId, Seq)>,
+        breaks: &Breaks,
+    ) -> io::Result<Numbered> {
+        let thrown_away = Mutex::default();
+        let census = &mut *if self.is_frozen.load(Relaxed) { &thrown_away } else { &self.census }.lock();
+        let (first_new, complete_until) = {
+            let words = self.words.read();
+            (words.entries.len() as u32, *words.complete_until.get())
+        };
+        census.counts.resize(first_new as usize, 0);
+        let mut numbering = Numbering { vocabulary: self, census, cells: Vec::new(), counted: Vec::new() };
+        let (mut text_fields, mut guest_fields) = (BTreeSet::new(), BTreeSet::new());
+        let mut starts = Vec::new();
+        let mut mentions = Vec::with_capacity(2 * BATCH);
+        let mut batches = 0;
+        let mut first_seq = Seq::MAX;
+        for (row, seq) in rows {
+            let cells = &mut numbering.cells;
+            let is_sampled = texts.is_sampled(row) && !self.is_frozen.load(Relaxed);
+            starts.resize(row as usize + 1, cells.len() as u32);
+            for (text, terms) in texts.of(row).map(|text| (text.field(), text.terms())) {
+                let header = cells.len();
+                cells.push(Cell(0));
+                for (term, times) in terms {
+                    mentions.push(Mention { key: Key::new(term), seq, cell: cells.len(), text, is_sampled });
+                    cells.push(Cell::new(NO_NUMBER, 0, times));
+                    if times == 0 {
+                        guest_fields.extend(Term::field_of(term));
+                    }
+                }
+                cells[header] = Cell::header(text, cells.len() - header - 1);
+                text_fields.insert(text);
+            }
+            first_seq = first_seq.min(seq);
+            numbering.census.end = seq + 1;
+            numbering.census.sampled_rows += u32::from(is_sampled);
+            if mentions.len() >= BATCH {
+                numbering.look_up(&mut mentions);
+                batches += 1;
+                if batches % BATCHES_BETWEEN_BREAKS == 0 {
+                    breaks.take()?;
+                }
+            }
+        }
+        numbering.look_up(&mut mentions);
+        starts.push(numbering.cells.len() as u32);
+
+        let changed = numbering.revise_bands(first_new, first_seq);
+        let cells = numbering.finish();
+        let words = self.words.read();
+        let has_changed = !changed.is_empty() || *words.complete_until.get() != complete_until;
+        let changes = if has_changed { words.save(changed.into_iter(), first_new) } else { Vec::new() };
+        Ok(Numbered { vocabulary: self.clone(), starts, cells, text_fields, guest_fields, changes })
+    }
+}
+
+impl Numbering<'_> {
+    fn look_up(&mut self, mentions: &mut Vec<Mention<'_>>) {
+        let lock = &self.vocabulary.words;
+        let words = lock.read();
+        let mut new = Vec::new();
+        for round in 0..mentions.len() + 2 * LEAD {
+            let behind = |lag: usize| mentions.get(round.wrapping_sub(lag));
+            behind(0).inspect(|it| words.entries.prefetch_slot(it.key.secret_hash));
+            behind(LEAD).inspect(|it| words.entries.prefetch_likely_entry(it.key.secret_hash));
+            if let Some(mention) = behind(2 * LEAD) {
+                match words.entries.find(mention.key) {
+                    Some(number) => self.note(mention, number),
+                    None => new.push(mention),
+                }
+            }
+        }
+        let is_complete = *words.complete_until.get() == Seq::MAX;
+        drop(words);
+
+        let mut locked = None;
+        let mut first_refused = None;
+        for mention in new {
+            // It may have come earlier in this batch.
+            let found = locked.as_deref().and_then(|words: &super::Words| words.entries.find(mention.key));
+            if found.is_none() && (self.vocabulary.is_frozen.load(Relaxed) || !self.admits(mention.key)) {
+                first_refused.get_or_insert(mention.seq);
+                continue;
+            }
+            let words = locked.get_or_insert_with(|| {
+                // To grow it in place would keep searches waiting.
+                let enlarged = lock.read().entries.enlarged(mentions.len());
+                drop(enlarged.map(|entries| std::mem::replace(&mut lock.write().entries, entries)));
+                lock.write()
+            });
+            let number = found.unwrap_or_else(|| {
+                let since = if is_complete && first_refused.is_none() { 0 } else { mention.seq };
+                self.census.counts.push(0);
+                let history = History::from_elem(Era { since, band: Band::WIDEST }, 1);
+                self.vocabulary.add(words, mention.key, mention.text, history)
+            });
+            self.note(mention, number);
+        }
+        drop(locked);
+        if let Some(seq) = first_refused.filter(|_| is_complete) {
+            emit(Event::VocabularyCrowded);
+            lock.write().complete_until = Checked::new(seq);
+        }
+        mentions.clear();
+    }
+
+    #[inline]
+    fn note(&mut self, mention: &Mention<'_>, number: u32) {
+        let cell = &mut self.cells[mention.cell];
+        *cell = Cell::new(number, 0, cell.times());
+        if mention.is_sampled {
+            let number = number as usize;
+            self.census.counts[number] += 1;
+            if self.counted.len() <= number / 64 {
+                self.counted.resize(self.census.counts.len().div_ceil(64), 0);
+            }
+            self.counted[number / 64] |= 1 << (number % 64);
+        }
+    }
+
+    /// Whether a word is to get a number. The less room is left, the commoner it must be, so there is always some for a
+    /// word that comes into fashion.
+    fn admits(&mut self, key: Key<'_>) -> bool {
+        let Census { counts, sightings, all_sightings, .. } = &mut *self.census;
+        let room = &self.vocabulary.room;
+        let taken = room.bytes.load(Relaxed) as f64 / room.max_bytes.max(1) as f64;
+        let left = 1.0 - taken.max(counts.len() as f64 / f64::from(NO_NUMBER));
+        if left > 0.5 {
+            return true;
+        }
+        if *all_sightings >= sightings.len() {
+            *sightings = vec![0; counts.len().max(MIN_SIGHTING_CELLS).next_power_of_two()];
+            *all_sightings = 0;
+        }
+        *all_sightings += 1;
+        let place = key.hash as usize & (sightings.len() - 1);
+        sightings[place] = sightings[place].saturating_add(1);
+        let is_common = f64::from(sightings[place]) * 2.0 * left >= MIN_SIGHTINGS;
+        if is_common {
+            sightings[place] = 0;
+        }
+        is_common
+    }
+
+    /// Gives the numbers of the words that are new or have changed, ascending.
+    fn revise_bands(&mut self, first_new: u32, first_seq: Seq) -> Vec<u32> {
+        let Census { counts, sampled_rows, highs, .. } = &mut *self.census;
+        let lock = &self.vocabulary.words;
+        let checked = |high: Class| evened(high.into(), PARITY_BIT) as u8;
+        let words = lock.read();
+        highs.extend((highs.len()..counts.len()).map(|number| checked(words.band(number as u32).high)));
+        drop(words);
+
+        let counted = self.counted.iter().zip((0..).step_by(64));
+        let counted = counted.flat_map(|(&bits, first)| ones(bits).map(move |bit| first + bit));
+        let due = Vec::from_iter(counted.take_while(|&it| it < first_new).chain(first_new..counts.len() as u32));
+        let mut changed = Vec::new();
+        for numbers in due.chunks(BATCH) {
+            let words = lock.read();
+            let revised = Vec::from_iter(numbers.iter().enumerate().filter_map(|(place, &number)| {
+                numbers.get(place + LEAD).inspect(|&&later| words.entries.prefetch_entry(later));
+                let mut history = words.history(number);
+                let has_changed = band::revise(&mut history, counts[number as usize], *sampled_rows, first_seq);
+                (has_changed || number >= first_new).then_some((number, history))
+            }));
+            drop(words);
+            let mut locked = None;
+            for (number, history) in revised {
+                highs[number as usize] = checked(history[history.len() - 1].band.high);
+                self.vocabulary.set_history(locked.get_or_insert_with(|| lock.write()), number, history);
+                changed.push(number);
+            }
+        }
+        if *sampled_rows >= FULL_SAMPLE {
+            counts.iter_mut().chain([sampled_rows]).for_each(|count| *count /= 2);
+        }
+        changed
+    }
+
+    /// Gives each word's cell the top of its band. Guests and words without a number keep 0, which no host covers.
+    fn finish(mut self) -> Vec<Cell> {
+        for cell in self.cells.iter_mut().filter(|cell| cell.times() > 0) {
+            let high = self.census.highs.get(cell.number() as usize).copied().unwrap_or(0);
+            let high = unevened(high.into(), PARITY_BIT, "a word's band") as Class;
+            *cell = Cell::new(cell.number(), high, cell.times());
+        }
+        self.cells
+    }
+}
+
+impl Numbered {
+    /// `None` if none of a term's postings can know any words.
+    pub fn host(&self, term: &[u8]) -> Option<Host> {
+        let field = Term::field_of(term)?;
+        let is_guest = !self.text_fields.contains(&field);
+        if is_guest && !self.guest_fields.contains(&field) {
+            return None;
+        }
+        let words = self.vocabulary.words.read();
+        match words.entries.find(Key::new(term)) {
+            Some(number) => Some(Host { text: words.text(number), number, low: words.band(number).low, is_guest }),
+            None => (!is_guest).then_some(Host { text: field, number: NO_NUMBER, low: Band::UNNUMBERED.low, is_guest }),
+        }
+    }
+
+    /// Starts the first of the two cache misses that a row's words take.
+    #[inline]
+    pub fn prefetch_place(&self, row: RowId) {
+        prefetch(&self.starts, row as usize);
+    }
+
+    /// Starts the second.
+    #[inline]
+    pub fn prefetch(&self, row: RowId) {
+        if let Some(&[start, end, ..]) = self.starts.get(row as usize..) {
+            [start, end].into_iter().for_each(|at| prefetch(&self.cells, at as usize));
+        }
+    }
+
+    /// The text that a host's posting is to know, if its row has brought it.
+    #[inline]
+    pub fn text(&self, host: Host, row: RowId) -> Option<&[Cell]> {
+        let &[start, end] = self.starts.get(row as usize..)?.first_chunk()?;
+        let mut rest = &self.cells[start as usize..end as usize];
+        let cells = loop {
+            let (field, terms) = rest.split_off_first()?.as_header();
+            let cells = rest.split_off(..terms)?;
+            if field == host.text {
+                break cells;
+            }
+        };
+        (!host.is_guest || cells.iter().any(|cell| cell.number() == host.number)).then_some(cells)
+    }
+}
+
+impl Host {
+    /// The numbers and frequencies of those words of a text that its posting covers.
+    #[inline]
+    pub fn covered(self, text: &[Cell]) -> impl Iterator<Item = (u32, u32)> {
+        // Which they are cannot be predicted, so they are first found without a branch.
+        let is_covered = |cell: &Cell| (cell.high() >= self.low) & (cell.number() != self.number);
+        let covered = text.iter().rfold(0, |covered, cell| covered << 1 | u64::from(is_covered(cell)));
+        ones(covered).map(|place| text[place as usize]).map(|cell| (cell.number(), cell.times()))
+    }
+}
