@@ -174,6 +174,8 @@ pub enum Intent {
     CreateToFill(String, Sharding, Schema, Box<Fill>),
     /// Begin, advance or end fills. From version 8.
     ChangeFills(FillChange),
+    /// Take note that an index that is being converted has no live version below this one. From version 8.
+    AdvanceConversion(IndexId, Seq),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

@@ -8,6 +8,7 @@ mod aggregation;
 mod analyzer;
 mod automaton;
 mod common_words;
+mod conversion;
 pub mod cost;
 mod epoch;
 mod error;
@@ -46,6 +47,7 @@ pub use analyzer::{
 };
 pub use automaton::Automaton;
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
+pub use conversion::Conversion;
 pub use epoch::{Epoch, EpochHead, Filling, LogTime, Seq, WallTime};
 pub use error::{Error, ErrorKind};
 pub use fill::{Fill, FillChange, FillPhase, FillToken};

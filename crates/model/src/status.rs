@@ -42,6 +42,10 @@ pub struct Status {
     pub wanted_groups: Option<u16>,
     /// The indexes that are not searched in the newest groups yet.
     pub regrouping: Vec<String>,
+    /// The indexes whose [`Conversion`](crate::Conversion) has not ended, each with the percentage that is done.
+    pub converting: Vec<(String, u8)>,
+    /// What those are waiting for, if it is a node.
+    pub conversion_obstacle: Option<String>,
     /// When and how fast replicas are moved.
     pub policy: Policy,
     /// Every shard of every index, as far as a replica answered for it.

@@ -4,6 +4,7 @@ mod addresses;
 mod backlog;
 mod catalog;
 mod catching_up;
+mod covering;
 mod damage;
 mod fairness;
 mod full_disks;

@@ -45,6 +45,7 @@ impl Abridger {
             links: catalog.links.iter().filter(|link| !is_link_known(link.added)).cloned().collect(),
             templates: catalog.templates.clone(),
             first_epochs: catalog.first_epochs.clone(),
+            conversions: catalog.conversions.clone(),
             ..**catalog
         };
         let links = self.links_since.keys().copied().filter(|&added| is_link_known(added)).collect();

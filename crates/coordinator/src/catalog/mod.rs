@@ -19,10 +19,10 @@ pub use room::{Limits, MappingRoom};
 pub(crate) use rules::FormerRules;
 
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, WallTime};
+use epochal_model::{Conversion, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, WallTime};
 use postings::FormerPlaces;
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Each index that is written to costs files and memory in every replica. Three nodes keep up with so many.
 pub(crate) const MAX_INDEXES: usize = 1500;
@@ -47,6 +47,7 @@ pub struct Catalog {
     pub templates_changed: Since<7, Epoch>,
     /// The first epoch of each cluster version from 8 on, ascending.
     pub(crate) first_epochs: Since<8, Vec<(Epoch, ClusterVersion)>>,
+    pub(crate) conversions: Since<8, BTreeMap<IndexId, Conversion>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

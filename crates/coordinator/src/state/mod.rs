@@ -3,6 +3,7 @@
 //! [`State::seal`] is the heart of it. It makes the next epoch, and hands each proposal to [`writes`], [`indexes`] or
 //! [`pins`].
 
+mod conversions;
 mod copies;
 mod fills;
 mod indexes;
@@ -290,6 +291,9 @@ impl State {
         let (epoch, version) = (self.sealed, self.roster.cluster_version);
         if self.catalog.cluster_version_at(epoch) < version {
             self.edit_catalog().first_epochs.0.push((epoch, version));
+            if version == ClusterVersion::V8 {
+                self.begin_conversions();
+            }
         }
     }
 
@@ -364,6 +368,7 @@ impl State {
             Intent::Regroup { after, count } => self.regroup(after, count),
             Intent::SwitchGroups(index, to) => self.switch_groups(index, to),
             Intent::Repartition { after, count } => self.repartition(after, count),
+            Intent::AdvanceConversion(index, done) => Ok(self.advance_conversion(index, done)),
             Intent::AdvanceTransfer(stride) => Ok(self.advance_transfer(stride)),
             Intent::OpenPin { index, keep_alive, token } => {
                 // A read that is slow enough to need a pin may outlast its epoch's place among the times of day.

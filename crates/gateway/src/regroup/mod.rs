@@ -7,10 +7,13 @@
 //! - [`watch`] decides when to begin.
 //! - [`fill`] reissues each index's documents into the new groups, and has its searches switched to them.
 //! - [`transfer`] has the documents sent to the new partitions.
-//! - [`duty_cycle`] keeps both from taking too much.
+//! - [`convert`] likewise reissues the documents from before an upgrade. Both use [`reissue`].
+//! - [`duty_cycle`] keeps them all from taking too much.
 
+mod convert;
 mod duty_cycle;
 mod fill;
+mod reissue;
 mod transfer;
 mod watch;
 
@@ -35,6 +38,6 @@ impl Gateway {
     }
 
     pub(crate) async fn tend_sets(&self) {
-        futures::future::join3(watch::run(self), fill::run(self), transfer::run(self)).await;
+        futures::future::join4(watch::run(self), fill::run(self), convert::run(self), transfer::run(self)).await;
     }
 }

@@ -18,6 +18,7 @@ use epochal_model::{
 use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
+use shards::Indexes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +80,7 @@ impl Gateway {
         let gateway = &*self.0;
         let known = gateway.coordinator.roster();
         let healths = self.healths(&known, known.members().map(|(node, _)| node).collect());
-        let ((overviews, mut healths), (shards, has_all_shards, split_terms, groups_of_indexes)) =
+        let ((overviews, mut healths), Indexes { shards, has_all_shards, split_terms, groups, converting }) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
         // After a pause or a cut, it is the overviews that bring the roster up to date.
         let roster = gateway.coordinator.roster();
@@ -130,7 +131,7 @@ impl Gateway {
             MoveStatus { set: it.set, from: name(it.from), to: name(it.to), handed_over, copied }
         });
         let groupings = Vec::from_iter(roster.layout.iter().flat_map(|layout| &layout.groupings).map(|it| it.groups));
-        let behind = groups_of_indexes.into_iter().filter(|(_, groups)| Some(groups) != groupings.last());
+        let behind = groups.into_iter().filter(|(_, groups)| Some(groups) != groupings.last());
         let regrouping = behind.map(|(index, _)| index).collect();
         Status {
             watermark,
@@ -149,12 +150,20 @@ impl Gateway {
             groupings,
             wanted_groups: roster.wanted_groups(),
             regrouping,
+            conversion_obstacle: obstacle_to_converting(&roster, &healths).filter(|_| !converting.is_empty()),
+            converting,
             policy: roster.policy,
             progress,
             shards,
             has_all_shards,
             split_terms,
         }
+    }
+
+    /// See [`Status::conversion_obstacle`].
+    pub(crate) async fn obstacle_to_converting(&self) -> Option<String> {
+        let roster = self.0.coordinator.roster();
+        obstacle_to_converting(&roster, &self.healths(&roster, roster.members().map(|(node, _)| node).collect()).await)
     }
 
     /// Of those that answer in time.
@@ -195,6 +204,17 @@ fn best_informed(overviews: Vec<Option<Overview>>) -> Option<Progress> {
     overviews.into_iter().flatten().map(|overview| overview.progress).max_by_key(|progress| {
         let reports = progress.sets.iter().flat_map(|set| &set.replicas).filter_map(|(_, durable)| *durable);
         (reports.map(|durable| durable.0).sum::<u64>(), progress.sealed)
+    })
+}
+
+/// It stops well before a disk is down to its reserve, since clients' writes would then be refused on its account.
+fn obstacle_to_converting(roster: &Roster, healths: &BTreeMap<NodeId, Health>) -> Option<String> {
+    healths.iter().find_map(|(&node, health)| {
+        let name = &roster.present(node)?.name;
+        if health.disk.is_some_and(|disk| disk.free_bytes < disk.reserve_bytes + disk.reserve_bytes / 4) {
+            return Some(format!("{name} has too little room on its disk"));
+        }
+        (health.state == NodeState::CatchingUp).then(|| format!("{name} is catching up"))
     })
 }
 

@@ -12,9 +12,19 @@ use tokio::time::timeout;
 /// Listing one is like scanning so many bytes.
 const WORK_FOR_A_SHARD: usize = 128;
 
+/// The parts of a [`Status`](epochal_model::Status) that come from the catalog and the groups.
+#[derive(Default)]
+pub(super) struct Indexes {
+    pub shards: Vec<ShardStatus>,
+    pub has_all_shards: bool,
+    pub split_terms: Vec<SplitStatus>,
+    /// Those that each index is searched in.
+    pub groups: Vec<(String, Grouping)>,
+    pub converting: Vec<(String, u8)>,
+}
+
 impl Shared {
-    /// Also tells whether those are all, and gives the groups that each index is searched in.
-    pub(super) async fn shards(&self) -> (Vec<ShardStatus>, bool, Vec<SplitStatus>, Vec<(String, Grouping)>) {
+    pub(super) async fn shards(&self) -> Indexes {
         let Ok(Ok(view)) = timeout(PATIENCE, self.watermarks.fresh()).await else { return Default::default() };
         let mut by_group = BTreeMap::<GroupId, Vec<(&Arc<Index>, u32)>>::new();
         let mut splits = Vec::new();
@@ -45,9 +55,10 @@ impl Shared {
             shards
         });
         let groups = view.catalog.indexes_at(view.epoch).map(|index| (index.name.clone(), index.groups));
-        let are_all =
+        let has_all_shards =
             shards.len() == view.catalog.indexes_at(view.epoch).map(|index| index.shards as usize).sum::<usize>();
-        (shards, are_all, splits, groups.collect())
+        let converting = view.catalog.conversions().map(|(index, it)| (index.name.clone(), it.percent())).collect();
+        Indexes { shards, has_all_shards, split_terms: splits, groups: groups.collect(), converting }
     }
 
     async fn postings_read(&self) -> BTreeMap<(IndexId, u32), u64> {
