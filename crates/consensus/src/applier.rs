@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use epochal_compat::Since;
 use epochal_events::{Event, emit};
 use epochal_platform::Host;
 
@@ -32,6 +33,10 @@ impl<S: StateMachine> Applier<S> {
 
     pub fn applied(&self) -> Position {
         self.applied
+    }
+
+    pub fn may_vacate(&self) -> bool {
+        self.machine.may_vacate()
     }
 
     /// Fails if the image lacks something that has been applied, which takes the loss of two disks, or of the only one.
@@ -94,12 +99,13 @@ impl<S: StateMachine> Applier<S> {
         self.machine.note_unshared(self.applied.index.saturating_sub(index));
     }
 
-    pub fn snapshot_if_due(&mut self, host: &Host, previous: &Snapshot) -> Option<Snapshot> {
-        (self.tail_bytes > host.limit(MIN_TAIL_BYTES).max(previous.bytes())).then(|| {
+    pub fn snapshot_if_due(&mut self, host: &Host, image: &Image) -> Option<Snapshot> {
+        (self.tail_bytes > host.limit(MIN_TAIL_BYTES).max(image.snapshot().bytes())).then(|| {
             self.tail_bytes = 0;
             tracing::debug!(index = self.applied.index, "took a snapshot");
             emit(Event::CoordinatorSnapshot);
-            Snapshot { last: self.applied, state: self.machine.snapshot() }
+            let seating = Since(image.seating_at(self.applied.index).0);
+            Snapshot { last: self.applied, state: self.machine.snapshot(), seating }
         })
     }
 }

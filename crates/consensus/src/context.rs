@@ -1,11 +1,14 @@
 //! Who a replica is, and how it tells its owner what it is doing.
 
 use std::sync::{Arc, atomic::AtomicBool};
+use std::time::Duration;
 
 use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Peer, Rpc};
 use tokio::sync::watch;
-use tracing::{error, info};
+use tracing::{error, info, warn};
+
+use crate::seating::Seating;
 
 /// Who the replicas are.
 #[derive(Clone, Debug)]
@@ -17,13 +20,16 @@ pub struct Config {
     /// Whether to found a new cluster if no replica has any state. One replica with this set is enough.
     pub may_found: bool,
     /// An operator's override: recover without this peer. It is safe only if our own disk has not been rolled back.
+    /// It also gives any other seat its vote back, which is safe only if that peer stays away until this is committed.
     pub absent: Option<usize>,
+    /// How long both of its peers must have missed a replica before they vacate its seat.
+    pub vacate_after: Duration,
 }
 
 /// What a replica is doing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// It waits for both peers to answer, or for one of the three to found the cluster.
+    /// It waits for its peers to answer, or for one of the three to found the cluster.
     Recovering,
     /// It has dropped out for the reason given, and keeps trying to come back.
     Failed(String),
@@ -65,6 +71,8 @@ pub struct Context {
     pub config: Config,
     pub standing: watch::Sender<Standing>,
     pub obstacle: watch::Sender<Option<Obstacle>>,
+    /// By this replica's log, as of when it last took part.
+    pub seating: watch::Sender<Seating>,
     pub is_disk_stalled: Arc<AtomicBool>,
     /// Whether the log has committed that this process has its place.
     pub is_admitted: watch::Sender<bool>,
@@ -75,12 +83,25 @@ impl Context {
         (0..self.config.peers.len()).filter(|peer| self.is_other(*peer))
     }
 
+    /// The replica that is neither this one nor `peer`.
+    pub fn third(&self, peer: usize) -> usize {
+        self.others().find(|&other| other != peer).expect("a replica that has a peer has two")
+    }
+
     pub fn is_other(&self, peer: usize) -> bool {
         peer < self.config.peers.len() && peer != self.config.me
     }
 
     pub fn is_alone(&self) -> bool {
         self.config.peers.len() == 1
+    }
+
+    pub fn publish_seating(&self, seating: Seating) {
+        if self.seating.send_replace(seating) != seating {
+            warn!(?seating, "the coordinator's voting seats have changed");
+            let excluded = seating.excluded().filter(|&seat| self.is_other(seat));
+            self.rpc.set_partner(excluded.map(|seat| self.config.peers[self.third(seat)].clone()));
+        }
     }
 
     pub fn publish(&self, standing: Standing) {

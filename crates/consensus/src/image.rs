@@ -4,8 +4,11 @@ use std::collections::VecDeque;
 use std::io;
 
 use bytes::Bytes;
+use epochal_compat::Since;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use serde::{Deserialize, Serialize};
+
+use crate::seating::Seating;
 
 /// A Raft term, which has nothing to do with the terms that are searched for.
 pub type RaftTerm = u64;
@@ -29,8 +32,9 @@ pub struct Ballot {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub term: RaftTerm,
-    /// `None` in the entry with which a leader opens its term.
+    /// `None` in the entry with which a leader opens its term, and in one that changes the seating.
     pub command: Option<Bytes>,
+    pub seating: Since<8, Option<Seating>>,
 }
 
 /// The state machine as it was after the entry at `last`. Index zero stands for the machine's initial state.
@@ -38,6 +42,7 @@ pub struct Entry {
 pub struct Snapshot {
     pub last: Position,
     pub state: Vec<Bytes>,
+    pub seating: Since<8, Seating>,
 }
 
 impl Snapshot {
@@ -61,6 +66,18 @@ impl Image {
     pub fn commands<C: serde::de::DeserializeOwned>(&self) -> impl Iterator<Item = C> {
         let entries = (self.snapshot().last.index + 1..).map_while(|index| self.entry(index));
         entries.filter_map(|entry| epochal_compat::decode(entry.command.as_ref()?).ok())
+    }
+
+    /// The seating after the entry at `last`, which the snapshot must not pass, and the index from which that holds.
+    pub fn seating_at(&self, last: u64) -> (Seating, u64) {
+        let Snapshot { last: Position { index: first, .. }, seating: Since(seating), .. } = self.snapshot;
+        let change = |index| Some((self.entry(index)?.seating.0?, index));
+        (first + 1..=last).rev().find_map(change).unwrap_or((seating, first))
+    }
+
+    /// The same at the end of the log, committed or not.
+    pub fn seating(&self) -> (Seating, u64) {
+        self.seating_at(self.last().index)
     }
 
     pub fn snapshot(&self) -> &Snapshot {
@@ -180,14 +197,21 @@ impl Storage {
 
 /// A command may encode to no bytes at all, so the library's entries that hold one carry this as their context.
 pub const COMMAND_MARK: &[u8] = b"c";
+pub const SEATING_MARK: &[u8] = b"s";
 
 impl Entry {
     pub fn from_raft(entry: &eraftpb::Entry) -> Self {
-        Self { term: entry.term, command: (entry.context == COMMAND_MARK).then(|| entry.data.clone()) }
+        let command = (entry.context == COMMAND_MARK).then(|| entry.data.clone());
+        let seating = || epochal_compat::decode(&entry.data).expect("this process has encoded it");
+        Self { term: entry.term, command, seating: Since((entry.context == SEATING_MARK).then(seating)) }
     }
 
     pub fn to_raft(&self, index: u64) -> eraftpb::Entry {
-        let (context, data) = self.command.clone().map(|command| (COMMAND_MARK.into(), command)).unwrap_or_default();
+        let (context, data) = match (&self.command, self.seating.0) {
+            (Some(command), _) => (COMMAND_MARK.into(), command.clone()),
+            (None, Some(seating)) => (SEATING_MARK.into(), encode(&seating)),
+            (None, None) => Default::default(),
+        };
         eraftpb::Entry { term: self.term, index, data, context, ..Default::default() }
     }
 }
@@ -195,13 +219,14 @@ impl Entry {
 impl Snapshot {
     pub fn from_raft(snapshot: &eraftpb::Snapshot) -> Self {
         let metadata = snapshot.get_metadata();
-        let parts: Vec<&[u8]> = epochal_compat::decode(&snapshot.data).expect("the library has it from `to_raft`");
+        let (parts, seating): (Vec<&[u8]>, _) =
+            epochal_compat::decode(&snapshot.data).expect("the library has it from `to_raft`");
         let state = parts.into_iter().map(|part| snapshot.data.slice_ref(part)).collect();
-        Self { last: Position { term: metadata.term, index: metadata.index }, state }
+        Self { last: Position { term: metadata.term, index: metadata.index }, state, seating }
     }
 
     pub fn to_raft(&self, voters: &eraftpb::ConfState) -> eraftpb::Snapshot {
-        let mut snapshot = eraftpb::Snapshot { data: encode(&self.state), ..Default::default() };
+        let mut snapshot = eraftpb::Snapshot { data: encode(&(&self.state, self.seating)), ..Default::default() };
         let metadata = snapshot.mut_metadata();
         metadata.term = self.last.term;
         metadata.index = self.last.index;

@@ -64,7 +64,7 @@ async fn live<S: StateMachine>(
     check_place::<S>(context, &own)?;
     let own = known.insert(own);
 
-    // What the disk had may be out of date, so it is only what we offer the peers until we have heard from both.
+    // What the disk had may be out of date, so it is only what we offer the peers until we have heard from them.
     let mut admission = context.is_admitted.subscribe();
     let image = loop {
         let is_admitted = *admission.borrow_and_update();
@@ -116,6 +116,11 @@ fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &I
         S::changes_hands(place, address, &adopted.snapshot().state, adopted.commands())
             && !(has_it(own) && has_it(adopted))
     };
+    // Beside a vacant seat nothing is committed without us, so a change that our peer goes by was committed before.
+    let has_one_peer = adopted.seating().0.excluded().is_some_and(|seat| seat != config.me);
+    if has_one_peer && S::is_held_at(config.me, rpc.address(), &adopted.snapshot().state, adopted.commands()) {
+        return false;
+    }
     // Replicas that have moved together, with their disks, would wait for each other.
     let has_peers_in_place = || {
         let has_moved = |peer: usize| is_new_at(peer, rpc.resolve(&config.peers[peer]).address());

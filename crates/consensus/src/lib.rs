@@ -11,9 +11,9 @@
 //! ```
 //!
 //! Nothing acknowledged is lost as long as one disk at a time goes bad, and its replica recovers before the next does.
-//! The price is that a replica cannot start while a peer is down. If two disks are found empty, none goes on: the third
-//! may have been behind. Membership is fixed, and this crate neither looks inside commands nor forwards them to the
-//! leader.
+//! The price is that a replica cannot start while a peer is down, unless that peer's [seat](Seating) was vacated first. If
+//! two disks are found empty, none goes on: the third may have been behind. Membership is fixed, and this crate neither
+//! looks inside commands nor forwards them to the leader.
 
 mod applier;
 mod context;
@@ -27,11 +27,14 @@ mod machine;
 mod recovery;
 mod remains;
 mod replica;
+mod seating;
 mod tuning;
 mod wire;
 
 pub use context::{Config, Obstacle, Standing};
 pub use machine::{ProposeError, StateMachine};
+pub use seating::Seating;
+pub use tuning::VACATE_AFTER;
 
 use std::io;
 use std::sync::Arc;
@@ -52,6 +55,7 @@ pub struct Consensus<S: StateMachine> {
     events: mpsc::UnboundedSender<Event<S>>,
     standing: watch::Receiver<Standing>,
     obstacle: watch::Receiver<Option<Obstacle>>,
+    seating: watch::Receiver<Seating>,
     is_disk_stalled: Arc<AtomicBool>,
     is_admitted: watch::Sender<bool>,
 }
@@ -67,14 +71,16 @@ impl<S: StateMachine> Consensus<S> {
             config,
             standing: publisher,
             obstacle: Default::default(),
+            seating: Default::default(),
             is_disk_stalled: Arc::default(),
             is_admitted: Default::default(),
         };
         let obstacle = context.obstacle.subscribe();
+        let seating = context.seating.subscribe();
         let is_disk_stalled = context.is_disk_stalled.clone();
         let is_admitted = context.is_admitted.clone();
         host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
-        Self { events, standing, obstacle, is_disk_stalled, is_admitted }
+        Self { events, standing, obstacle, seating, is_disk_stalled, is_admitted }
     }
 
     /// Says that a command has been committed which gives this process its place. One that takes the place
@@ -102,6 +108,11 @@ impl<S: StateMachine> Consensus<S> {
     /// of its peers to commit.
     pub fn is_disk_stalled(&self) -> bool {
         self.is_disk_stalled.load(Relaxed)
+    }
+
+    /// Which replicas vote, by this one's log.
+    pub fn seating(&self) -> Seating {
+        *self.seating.borrow()
     }
 
     /// What recovery is waiting for, if it is not just a matter of a moment.
@@ -136,6 +147,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             events: self.events.clone(),
             standing: self.standing.clone(),
             obstacle: self.obstacle.clone(),
+            seating: self.seating.clone(),
             is_disk_stalled: self.is_disk_stalled.clone(),
             is_admitted: self.is_admitted.clone(),
         }

@@ -5,6 +5,7 @@
 //! out what the peer's earlier incarnations sent. A ticket is told to anyone who shows a wrong one: an incarnation that
 //! has ended cannot hear it, and so a fence that arrives late costs the living no more than a few lost messages.
 
+use epochal_compat::Since;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raft::SnapshotStatus;
@@ -12,7 +13,8 @@ use raft::eraftpb::{self, MessageType};
 
 use crate::context::Context;
 use crate::lag::Lag;
-use crate::tuning::{GREETING_TICKS, SLOW_LINK_RATIO, SLOW_LINK_TICKS, UNREACHABLE_TICKS};
+use crate::seating::{Contact, Seating};
+use crate::tuning::{GREETING_TICKS, SLOW_LINK_RATIO, SLOW_LINK_TICKS, TICK, UNREACHABLE_TICKS};
 use crate::wire::{Envelope, Message, raft_id};
 
 pub struct Links<'a> {
@@ -21,6 +23,9 @@ pub struct Links<'a> {
     lags: Vec<Lag>,
     /// When each peer last showed that it takes part.
     heard_at: Vec<Option<u64>>,
+    /// What we tell the other peer of each, and what it has last told us.
+    told: Vec<Contact>,
+    hearsay: Vec<Contact>,
     ticks: u64,
     transfers: FuturesUnordered<BoxFuture<'static, (usize, SnapshotStatus)>>,
 }
@@ -35,7 +40,17 @@ impl<'a> Links<'a> {
         let tickets = context.config.peers.iter().map(|_| Tickets { issued: context.host.random(), held: 0 }).collect();
         let lags = context.config.peers.iter().map(|_| Lag::default()).collect();
         let heard_at = vec![None; context.config.peers.len()];
-        Self { context, tickets, lags, heard_at, ticks: 0, transfers: FuturesUnordered::new() }
+        let told = vec![Contact::Unsure; context.config.peers.len()];
+        Self {
+            context,
+            tickets,
+            lags,
+            heard_at,
+            hearsay: told.clone(),
+            told,
+            ticks: 0,
+            transfers: FuturesUnordered::new(),
+        }
     }
 
     /// Refuses from now on whatever `peer` has sent so far.
@@ -53,6 +68,7 @@ impl<'a> Links<'a> {
         let valid = envelope.held == tickets.issued;
         if valid {
             self.heard_at[envelope.from] = Some(self.ticks);
+            self.hearsay[self.context.third(envelope.from)] = envelope.third.0;
         } else {
             self.post(envelope.from, Vec::new());
         }
@@ -68,6 +84,30 @@ impl<'a> Links<'a> {
         self.ticks += 1;
     }
 
+    /// What this replica can say of a peer, and what the other peer has said of it.
+    pub fn contacts(&self, peer: usize) -> [Contact; 2] {
+        [self.contact(peer), self.hearsay[peer]]
+    }
+
+    /// Has envelopes say whatever would change the seating.
+    pub fn share_contacts(&mut self, seating: Seating) {
+        for peer in self.context.others() {
+            let news = if seating.excluded() == Some(peer) { Contact::Heard } else { Contact::Silent };
+            self.told[peer] = if self.contact(peer) == news { news } else { Contact::Unsure };
+        }
+    }
+
+    fn contact(&self, peer: usize) -> Contact {
+        let silence = self.ticks - self.heard_at[peer].unwrap_or(0);
+        if self.heard_at[peer].is_some() && silence <= 2 * GREETING_TICKS {
+            Contact::Heard
+        } else if TICK.mul_f64(silence as f64) >= self.context.config.vacate_after {
+            Contact::Silent
+        } else {
+            Contact::Unsure
+        }
+    }
+
     /// Whether this peer answers at all.
     pub fn reaches(&self, peer: usize) -> bool {
         self.lags[peer].ticks(self.ticks) < UNREACHABLE_TICKS
@@ -76,8 +116,7 @@ impl<'a> Links<'a> {
     /// Whether the link to this peer is bad, while the other peer takes part and has a good one.
     pub fn is_outdone(&self, peer: usize) -> bool {
         let lag = |peer: usize| self.lags[peer].ticks(self.ticks);
-        let takes_part = |peer: usize| self.heard_at[peer].is_some_and(|at| self.ticks <= at + 2 * GREETING_TICKS);
-        let is_better = |other| takes_part(other) && lag(other) * SLOW_LINK_RATIO <= lag(peer);
+        let is_better = |other| self.contact(other) == Contact::Heard && lag(other) * SLOW_LINK_RATIO <= lag(peer);
         lag(peer) > SLOW_LINK_TICKS && self.context.others().any(is_better)
     }
 
@@ -121,6 +160,12 @@ impl<'a> Links<'a> {
 
     fn envelope(&self, peer: usize, messages: Vec<Message>) -> Envelope {
         let Tickets { issued, held } = self.tickets[peer];
-        Envelope { from: self.context.config.me, held, issued, messages }
+        Envelope {
+            from: self.context.config.me,
+            held,
+            issued,
+            messages,
+            third: Since(self.told[self.context.third(peer)]),
+        }
     }
 }

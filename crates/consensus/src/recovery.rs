@@ -19,6 +19,9 @@
 //! It knows nothing of what its successor has decided with us. A successor takes part only once both of its peers have
 //! it in their logs, so one of those can still tell.
 //!
+//! One peer is enough if the better of its log and ours has the other's [seat](crate::seating) vacant. Our own log alone
+//! does not show that, since the seat may have been given back after an older copy was made.
+//!
 //! All this assumes that only one disk has forgotten. An older copy cannot be recognised, but an empty disk can, and
 //! if two are empty then nobody goes on. A damaged disk counts as empty, and is left as it is until recovery is over.
 
@@ -33,30 +36,29 @@ use tracing::{debug, info};
 use crate::context::{Context, Obstacle};
 use crate::image::{Ballot, Image};
 use crate::machine::StateMachine;
+use crate::seating::Seating;
 use crate::wire::{Fence, Report, Survey, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A survey carries the survivor's whole image, so it is not repeated eagerly.
 const PAUSE_AFTER_SURVEY: Duration = Duration::from_secs(1);
+/// A log that lacks a vacancy seldom gains one while we take no part.
+const PAUSE_WITHOUT_VACANCY: Duration = Duration::from_secs(5);
 /// Replicas that are started together hear from each other sooner than this.
 const SILENCE: Duration = Duration::from_secs(1);
 
 /// Returns the image to take part with, given the one on our disk. Waits for as long as there is an [`Obstacle`].
 pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged: bool) -> Image {
     let config = &context.config;
-    let fence = Fence { from: config.me, address: context.rpc.address().to_string() };
-    let survey = Survey { last: own.last() };
+    // Whatever the operator says, an empty disk is known to have forgotten.
+    let absent = config.absent.filter(|_| own.ballot.term > 0);
     let mut successors = BTreeMap::new();
     loop {
-        let (fenced, _) = ask(context, own, &successors, &fence).await;
-        let (surveyed, mut reports) = ask(context, own, &successors, &survey).await;
-        if fenced != surveyed {
-            sleep(RETRY_PAUSE).await;
-            continue;
-        }
-        reports.insert(config.me, survey.answer(own));
-        let better = reports.values_mut().filter_map(|report| report.better.take()).max_by_key(Image::last);
-        let mut image = better.unwrap_or_else(|| own.clone());
+        let Heard { surveyed, reports, mut image } = tokio::select! {
+            biased;
+            heard = hear(context, own, &successors, absent) => heard,
+            heard = hear_all_but_vacant(context, own, &successors) => heard,
+        };
 
         // Even an empty disk there will not do: it would hide what the successor has, and so count as a second loss.
         let replaced = BTreeMap::from_iter(surveyed.iter().filter_map(|(&peer, address)| {
@@ -94,6 +96,49 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
     }
 }
 
+/// The outcome of both rounds.
+struct Heard {
+    /// Where each peer answered.
+    surveyed: BTreeMap<usize, Address>,
+    /// Ours too.
+    reports: BTreeMap<usize, Report>,
+    /// The one with the best log.
+    image: Image,
+}
+
+/// Makes both rounds, with every peer but `absent`.
+async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, absent: Option<usize>) -> Heard {
+    let fence = Fence { from: context.config.me, address: context.rpc.address().to_string() };
+    let survey = Survey { last: own.last() };
+    loop {
+        let (fenced, _) = ask(context, own, successors, absent, &fence).await;
+        let (surveyed, mut reports) = ask(context, own, successors, absent, &survey).await;
+        if fenced == surveyed {
+            reports.insert(context.config.me, survey.answer(own));
+            let better = reports.values_mut().filter_map(|report| report.better.take()).max_by_key(Image::last);
+            return Heard { surveyed, reports, image: better.unwrap_or_else(|| own.clone()) };
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Returns only if one peer has been found silent, and the other shows that its seat is vacant.
+async fn hear_all_but_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>) -> Heard {
+    // A peer that answers is heard in any case, since its disk may be the second that is empty.
+    let mut obstacles = context.obstacle.subscribe();
+    loop {
+        let _ = obstacles.changed().await;
+        let Some(Obstacle::Silent { peers, .. }) = obstacles.borrow_and_update().clone() else { continue };
+        let [silent] = peers[..] else { continue };
+        let heard = hear(context, own, successors, Some(silent)).await;
+        if heard.image.seating().0 == Seating::Vacant(silent) {
+            return heard;
+        }
+        drop(heard);
+        sleep(PAUSE_WITHOUT_VACANCY).await;
+    }
+}
+
 /// A founder is alone with its state too, but its log is empty: the first entry takes a leader, and so a second disk.
 fn sole_survivor(reports: &BTreeMap<usize, Report>) -> Option<usize> {
     let empty_disks = reports.values().filter(|report| report.term == 0).count();
@@ -106,11 +151,10 @@ async fn ask<R: Request<Reply = Option<T>>, T>(
     context: &Context,
     own: &Image,
     successors: &BTreeMap<usize, Peer>,
+    absent: Option<usize>,
     request: &R,
 ) -> (BTreeMap<usize, Address>, BTreeMap<usize, T>) {
     let has_state = own.ballot.term > 0;
-    // Whatever the operator says, an empty disk is known to have forgotten.
-    let absent = context.config.absent.filter(|_| has_state);
     let mut silent: Vec<usize> = context.others().filter(|&peer| Some(peer) != absent).collect();
     let ask = |peer: usize| async move {
         loop {

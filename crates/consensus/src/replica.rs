@@ -19,10 +19,11 @@ use tracing::warn;
 use crate::applier::Applier;
 use crate::context::{Context, Standing};
 use crate::disk::{Disk, Record, Write, Writes};
-use crate::image::{Ballot, COMMAND_MARK, Entry, Image, Position, Snapshot, Storage};
+use crate::image::{Ballot, COMMAND_MARK, Entry, Image, Position, SEATING_MARK, Snapshot, Storage, encode};
 use crate::inbox::{Event, Inbox, Proposer};
 use crate::links::Links;
 use crate::machine::{ProposeError, StateMachine};
+use crate::seating::{Contact, Seating};
 use crate::tuning::{
     CANDIDATE_PATIENCE, ELECTION_TICKS, HEARTBEAT_TICKS, KEPT_BYTES, KEPT_ENTRIES, LEASE_TICKS, STAGGER_TICKS,
     STALLED_DISK_TICKS, TICK,
@@ -43,6 +44,10 @@ pub struct Replica<'a, S: StateMachine> {
     /// The tick at which a peer last spoke, or at which this member was last not the leader.
     supported_at: u64,
     last_leader: usize,
+    /// As the log ends, and the index from which that holds.
+    seating: (Seating, u64),
+    /// An operator has given up a peer whose consent the excluded seat would need in order to vote again.
+    is_seating_overruled: bool,
 }
 
 /// What is left to do for one of the library's `Ready` batches once write number `write` is durable.
@@ -69,6 +74,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             pre_vote: true,
             ..Default::default()
         };
+        let seating = image.seating();
+        let is_seating_overruled = context.config.absent.zip(seating.0.excluded()).is_some_and(|(it, seat)| it != seat);
+        context.publish_seating(seating.0);
         let voters = ConfState::from(((0..replicas).map(raft_id), []));
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let mut node = RawNode::new(&config, Storage { image, voters }, &silent).map_err(io::Error::other)?;
@@ -87,6 +95,8 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             ticks: 0,
             supported_at: 0,
             last_leader: 0,
+            seating,
+            is_seating_overruled,
         })
     }
 
@@ -161,7 +171,6 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             return;
         }
         for message in &envelope.messages {
-            self.supported_at = self.ticks;
             let raft = &self.node.raft;
             // The library panics on a heartbeat that commits entries which it does not have.
             let sound = |message: &Message| {
@@ -170,6 +179,10 @@ impl<'a, S: StateMachine> Replica<'a, S> {
                     || message.commit <= raft.raft_log.last_index()
             };
             let message = message.to_raft(envelope.from, self.context.config.me, &raft.store().voters).filter(sound);
+            if !self.is_seating_overruled && message.as_ref().is_some_and(|message| !self.seating.0.heeds(message)) {
+                continue;
+            }
+            self.supported_at = self.ticks;
             if message.is_none_or(|message| self.node.step(message).is_err()) {
                 warn!(peer = envelope.from, "ignoring a Raft message that makes no sense");
             }
@@ -204,6 +217,8 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
         }
 
+        self.reseat();
+
         // An election is not late while it waits for our own disk.
         let mut held = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
         if !self.is_leader() && held.any(|message| message.msg_type != MessageType::MsgAppendResponse) {
@@ -212,6 +227,38 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         // The library draws its timeout from the thread's generator, which no seed controls. It reads it only here.
         self.node.raft.set_randomized_election_timeout(self.election_ticks());
         self.node.tick();
+    }
+
+    /// On the leader, takes the next step to vacate a seat or to give it back.
+    fn reseat(&mut self) {
+        let (seating, since) = self.seating;
+        let contact = |peer| self.links.contacts(peer)[0];
+        self.is_seating_overruled &= self.context.config.absent.is_some_and(|peer| contact(peer) != Contact::Heard);
+        let misses_a_peer = self.context.others().any(|peer| contact(peer) == Contact::Silent);
+        if seating == Seating::Full && misses_a_peer && !self.applier.may_vacate() {
+            return;
+        }
+        self.links.share_contacts(seating);
+
+        let applied = self.applier.applied();
+        if !self.is_leader() || applied.term != self.node.raft.term || applied.index < since {
+            return;
+        }
+        let next = match self.is_seating_overruled {
+            true => Some(Seating::Full),
+            false => self.context.others().find_map(|peer| seating.after(peer, self.links.contacts(peer))),
+        };
+        // The entry reaches the image, and so takes effect, before any further message is handled.
+        if let Some(next) = next {
+            let _ = self.node.propose(SEATING_MARK.into(), encode(&next).into());
+        }
+    }
+
+    fn read_seating(&mut self) {
+        self.seating = self.node.store().image.seating();
+        let (seating, _) = self.seating;
+        self.is_seating_overruled &= seating != Seating::Full;
+        self.context.publish_seating(seating);
     }
 
     fn election_ticks(&self) -> usize {
@@ -270,14 +317,19 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             image.ballot = ballot;
             self.writes.push(Write::Append(Record::Ballot(ballot)));
         }
+        let mut may_reseat = !ready.snapshot().is_empty();
         if !ready.snapshot().is_empty() {
             image.install(Snapshot::from_raft(ready.snapshot()));
             self.writes.push(Write::Replace(image.clone()));
         }
         if let Some(first) = ready.entries().first().map(|entry| entry.index) {
             let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
+            may_reseat |= first <= self.seating.1 || entries.iter().any(|entry| entry.seating.0.is_some());
             image.write(first, entries.iter().cloned())?;
             self.writes.push(Write::Append(Record::Entries { first, entries }));
+        }
+        if may_reseat {
+            self.read_seating();
         }
 
         self.unsynced.push_back(Unsynced {
@@ -297,7 +349,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         log.applied = self.applier.applied().index;
 
         let image = &mut log.store.image;
-        if let Some(snapshot) = self.applier.snapshot_if_due(&self.context.host, image.snapshot()) {
+        if let Some(snapshot) = self.applier.snapshot_if_due(&self.context.host, image) {
             let kept = image.entries_within(log.applied, KEPT_BYTES).take(self.context.host.limit(KEPT_ENTRIES)).count()
                 as u64;
             // The library looks an entry up once more when it hears that it is durable.

@@ -26,6 +26,9 @@ pub const SLOW_LINK_RATIO: u64 = 4;
 pub const UNREACHABLE_TICKS: u64 = 160;
 /// A replica whose disk has kept a write waiting for this long tells its owner.
 pub const STALLED_DISK_TICKS: u64 = 160;
+/// A replica whose seat is vacant cannot stand in for another until both have given it back. So a restart or a short cut
+/// in the network should not cost it its seat.
+pub const VACATE_AFTER: Duration = Duration::from_secs(30);
 /// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
 pub const KEPT_ENTRIES: usize = 256;
 /// Fewer if they are large, or they would be a second copy of what the snapshot has.

@@ -3,11 +3,13 @@
 //! Raft's messages travel in our own encoding, not as the library's protocol buffers. That admits only the kinds of
 //! message that we use, and keeps a peer's bytes away from a parser that recurses without limit.
 
+use epochal_compat::Since;
 use epochal_platform::rpc::Request;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::image::{Entry, Image, Position, RaftTerm, Snapshot};
+use crate::seating::Contact;
 
 /// Raft messages, with the tickets that [`crate::links`] explains.
 #[derive(Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub struct Envelope {
     /// The ticket that the receiver must show to the sender.
     pub issued: u64,
     pub messages: Vec<Message>,
+    /// What the sender can say of the third replica, if that bears on its seat.
+    pub third: Since<8, Contact>,
 }
 
 impl Request for Envelope {

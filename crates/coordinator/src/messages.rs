@@ -248,5 +248,7 @@ pub struct Overview {
     pub leading: bool,
     /// Why it takes no part and what cures that, if it has been waiting for a while.
     pub obstacle: Option<String>,
+    /// The seat that is vacant by its log.
+    pub vacant_seat: Since<8, Option<usize>>,
     pub(crate) roster: Option<Arc<Roster>>,
 }

@@ -29,6 +29,7 @@ pub struct Status {
     /// A cluster of an older version names none.
     #[serde(default)]
     pub obstacles: Vec<String>,
+    pub vacant_seat: Option<String>,
     write_block: Option<String>,
     pub nodes: Vec<Node>,
     pub moves: Vec<Move>,
@@ -259,6 +260,9 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let leader = self.leader.as_deref().unwrap_or("unknown");
         writeln!(f, "watermark {}, leader {leader}, cluster version {}", self.watermark, self.cluster_version)?;
+        if let Some(name) = &self.vacant_seat {
+            writeln!(f, "the coordinator's seat of {name} is vacant, and it votes again once all three members run")?;
+        }
         self.obstacles.iter().chain(&self.write_block).try_for_each(|trouble| writeln!(f, "{trouble}"))?;
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.

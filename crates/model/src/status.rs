@@ -12,6 +12,8 @@ pub struct Status {
     pub watermark: Epoch,
     /// The name of the node that leads the coordinator, if one is known.
     pub leader: Option<String>,
+    /// The member of the coordinator whose seat the other two have vacated, so that neither needs it to restart.
+    pub vacant_seat: Option<String>,
     /// Of the roster that the nodes, the moves and the policy are taken from. It grows with each change to those.
     pub roster_version: u64,
     /// The version at which the nodes work together.

@@ -120,7 +120,13 @@ impl Node {
             serve_as_relay(host, &rpc, &client, &routes, &pool);
         }
         let coordinator = seat.map(|me| {
-            let seat = Seat { peers: client.members().to_vec(), me, may_found: found.is_some(), absent };
+            let seat = Seat {
+                peers: client.members().to_vec(),
+                me,
+                may_found: found.is_some(),
+                absent,
+                vacate_after: epochal_coordinator::VACATE_AFTER,
+            };
             Coordinator::start(host, &rpc, seat, &seeds)
         });
         let node = Arc::new(Node {

@@ -44,6 +44,7 @@ enum Port {
 #[derive(Deserialize)]
 pub struct Status {
     leader: Option<String>,
+    pub watermark: u64,
     nodes: Vec<NodeStatus>,
 }
 

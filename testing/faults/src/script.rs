@@ -1,7 +1,7 @@
 //! What is done to the cluster in each row, while the traffic runs.
 
 use crate::Setup;
-use crate::cluster::{Cluster, Rigging};
+use crate::cluster::{Cluster, Rigging, Status};
 use crate::cut::{Cut, Direction};
 use crate::disk::{self, Corruption};
 use crate::probes::{KeyedWrites, Pinned};
@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 
 /// Even the short form must outlast a request's timeout and the bound on staleness, both 5 s, where those matter.
 const PAST_TIMEOUTS: Duration = Duration::from_secs(7);
+/// How long a zone is down before anything else fails.
+const OUTAGE: Duration = Duration::from_secs(60);
 /// How far inside a real cut the span is that the referee is told of.
 const MARGIN: Duration = Duration::from_millis(100);
 
@@ -73,6 +75,7 @@ impl<'a> Script<'a> {
                 Victims::TwoReplicas => stage.kill(&victims, Promise::SearchesOnly, length.max(PAST_TIMEOUTS)),
                 _ => stage.kill(&victims, Promise::CarryOn, length),
             },
+            Fault::RestartsBeside => restart_beside(stage, &victims),
             Fault::Cut(direction) => self.cut(stage, direction),
             Fault::Disk(damage) => self.damage(stage, victim, damage),
             Fault::Rot => {
@@ -193,6 +196,51 @@ impl Stage<'_, '_> {
             cluster.start(victims)
         })
     }
+}
+
+/// Each survivor comes back once with its own disk and once with an older copy or an empty one.
+fn restart_beside(stage: &mut Stage, zone: &[usize]) -> Result<()> {
+    stage.fault("down, beside restarts", zone, Promise::Nothing, |cluster| {
+        cluster.kill(zone)?;
+        sleep(OUTAGE);
+        let [first, second] = [1, 2].map(|step| zone_of(zone[0] + step));
+        let discarded = cluster.scratch().join("discarded");
+        fs::create_dir_all(&discarded)?;
+        for (member, peer, is_older) in [(first, second, true), (second, first, false)] {
+            let (data, copy) = (cluster.data(member), backup(cluster, member));
+            cluster.kill(&[member])?;
+            disk::copy(&data, &copy)?;
+            resume(cluster, member, peer)?;
+
+            cluster.kill(&[member])?;
+            fs::rename(&data, discarded.join(name(member)))?;
+            if is_older {
+                fs::rename(&copy, &data)?;
+            }
+            resume(cluster, member, peer)?;
+        }
+        cluster.start(zone)
+    })
+}
+
+/// Starts a node, and requires the watermark to rise within ten seconds of its having caught up.
+fn resume(cluster: &mut Cluster, node: usize, gateway: usize) -> Result<()> {
+    cluster.start(&[node])?;
+    let within = |seconds, what: &str, holds: &dyn Fn(&Status) -> bool| {
+        let began = Instant::now();
+        loop {
+            if let Some(status) = cluster.status(gateway).ok().filter(holds) {
+                return Ok(status);
+            }
+            ensure!(began.elapsed().as_secs() < seconds, "after the start of {}, {what} for {seconds} s", name(node));
+            sleep(MARGIN);
+        }
+    };
+    let serves = |status: &Status| status.node(node).is_some_and(|node| node.state == "serving");
+    let caught_up = within(60, "it did not serve", &serves)?.watermark;
+    within(10, "no write was taken", &|status| status.watermark > caught_up)?;
+    sleep(Duration::from_secs(2));
+    Ok(())
 }
 
 /// By turns, a second in which the node gets a twentieth of its time, and a normal one.

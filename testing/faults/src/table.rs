@@ -3,12 +3,12 @@
 use crate::cluster::Cluster;
 use crate::cut::Direction::{self, Both, Inbound, Outbound};
 use Damage::{Corrupt, Empty, Older};
-use Fault::{Clocks, Cut, Disk, Freeze, FullDisk, Kill, KillInMidWrite, Rot, Slow};
+use Fault::{Clocks, Cut, Disk, Freeze, FullDisk, Kill, KillInMidWrite, RestartsBeside, Rot, Slow};
 use Victims::{All, Leader, LeadersZone, Node, TwoReplicas, Zone};
 use anyhow::Result;
 use harness::layout::{COORDINATORS, zone_of};
 
-pub const ROWS: [Row; 28] = [
+pub const ROWS: [Row; 29] = [
     row("freeze", Freeze, Node),
     row("freeze-leader", Freeze, Leader),
     row("kill", Kill, Node),
@@ -17,6 +17,7 @@ pub const ROWS: [Row; 28] = [
     row("slow-leader", Slow, Leader),
     row("kill-zone", Kill, Zone),
     row("kill-zone-leader", Kill, LeadersZone),
+    row("kill-zone-then-restart", RestartsBeside, LeadersZone),
     row("empty-disk", Disk(Empty), Node),
     row("empty-disk-leader", Disk(Empty), Leader),
     row("older-disk", Disk(Older), Node),
@@ -76,6 +77,8 @@ pub enum Fault {
     Rot,
     FullDisk,
     KillInMidWrite,
+    /// The victims stay down while both surviving members of the coordinator are killed and started in turn.
+    RestartsBeside,
     Clocks,
 }
 

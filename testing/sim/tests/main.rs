@@ -10,6 +10,7 @@ mod fairness;
 mod full_disks;
 mod identity;
 mod keys;
+mod lost_zones;
 mod mending;
 mod moves;
 mod now;

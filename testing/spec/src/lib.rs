@@ -3,6 +3,7 @@
 //! | Model | Its promise |
 //! | --- | --- |
 //! | `restarting` | The coordinator's log keeps what it has acknowledged, though a member goes back to an older disk. |
+//! | `vacating` | And though two members vacate the third's seat, and then recover from each other alone. |
 //! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
@@ -20,7 +21,7 @@
 //! stands for. One test shows that the promise holds with all of them, and one for each shows it broken without.
 //! To read the counterexamples: `cargo test -p epochal-spec -- --nocapture`.
 //!
-//! Any step may be put off for ever, which covers pauses, cuts and lost messages. But for `restarting`, Raft is taken on
+//! Any step may be put off for ever, which covers pauses, cuts and lost messages. But for the first two, Raft is taken on
 //! trust, as one log of committed entries. The models are written by hand, so they vouch for the design and not for the
 //! code: change one when the other changes.
 
@@ -38,6 +39,7 @@ mod restarting;
 mod sealing;
 mod staleness;
 mod standstill;
+mod vacating;
 mod watermark;
 
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};

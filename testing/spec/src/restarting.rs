@@ -3,8 +3,8 @@
 //! An election, an append and a recovery are each one step here, so the fence is taken on trust. A disk does not go back
 //! while another member is still making up for that.
 //!
-//! A member that restarts while a peer is down has to wait, and the model shows that no rule can spare it that. It
-//! reaches two states that the two who are left cannot tell apart. In one all is well, and in the other the third member
+//! A member that restarts while a peer is down has to wait, unless that peer's seat was [vacated](crate::vacating) first. The
+//! model reaches two states that the two who are left cannot tell apart. In one all is well, and in the other the third member
 //! alone has an acknowledged write.
 
 use crate::{THREE, assert_breaks, assert_holds, require};

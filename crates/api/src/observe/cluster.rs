@@ -56,6 +56,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "cluster_version": status.cluster_version,
         "next_version": status.next_version,
         "available": status.available,
+        "vacant_seat": status.vacant_seat,
         "obstacles": status.obstacles,
         "write_block": status.write_block,
         "progress": status.progress.as_ref().map(describe_progress),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochal_consensus::{Config, Consensus, Obstacle, ProposeError, Standing, StateMachine};
+use epochal_consensus::{Config, Consensus, Obstacle, ProposeError, Seating, Standing, StateMachine, VACATE_AFTER};
 use epochal_platform::Host;
 use epochal_platform::rpc::{Peer, Rpc};
 use epochal_platform::sim::{Machine, World};
@@ -72,6 +72,7 @@ struct Process {
 pub struct Cluster {
     pub world: World,
     pub machines: Vec<Machine>,
+    vacate_after: Duration,
     processes: Mutex<Vec<Option<Process>>>,
     history: Arc<Mutex<Vec<u64>>>,
     next_id: AtomicU64,
@@ -84,6 +85,7 @@ impl Cluster {
         Self {
             world,
             machines,
+            vacate_after: VACATE_AFTER,
             processes: Mutex::new(vec![None; replicas]),
             history: Default::default(),
             next_id: Default::default(),
@@ -92,7 +94,11 @@ impl Cluster {
 
     /// A running cluster that has committed a few commands.
     pub async fn found(world: World, replicas: usize) -> Self {
-        let cluster = Self::new(world, replicas);
+        Self::found_vacating_after(world, replicas, VACATE_AFTER).await
+    }
+
+    pub async fn found_vacating_after(world: World, replicas: usize, vacate_after: Duration) -> Self {
+        let cluster = Self { vacate_after, ..Self::new(world, replicas) };
         for replica in 0..replicas {
             cluster.start_with(replica, replica == 0).await;
         }
@@ -123,7 +129,8 @@ impl Cluster {
             applied: Default::default(),
             restores: Default::default(),
         });
-        let consensus = Consensus::start(&host, &rpc, Config { peers, me, may_found, absent }, ledger.clone());
+        let config = Config { peers, me, may_found, absent, vacate_after: self.vacate_after };
+        let consensus = Consensus::start(&host, &rpc, config, ledger.clone());
         self.processes.lock()[me] = Some(Process { host, consensus, ledger });
     }
 
@@ -142,6 +149,10 @@ impl Cluster {
 
     pub fn obstacle(&self, replica: usize) -> Option<Obstacle> {
         self.process(replica).consensus.obstacle()
+    }
+
+    pub fn seating(&self, replica: usize) -> Seating {
+        self.process(replica).consensus.seating()
     }
 
     pub fn leads(&self, replica: usize) -> bool {

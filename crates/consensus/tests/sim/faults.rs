@@ -3,22 +3,36 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochal_consensus::ProposeError;
+use epochal_consensus::{ProposeError, Seating, VACATE_AFTER};
 use epochal_platform::sim::{DiskCopy, World};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{interval, sleep};
 
 use crate::cluster::{Cluster, MILLISECOND};
 
-#[test]
-fn random_faults_lose_nothing_and_reorder_nothing() {
-    let seeds = std::env::var("SEEDS").map_or(0..30, |seeds| {
+fn seeds() -> std::ops::Range<u64> {
+    std::env::var("SEEDS").map_or(0..30, |seeds| {
         let (from, to) = seeds.split_once("..").expect("SEEDS is a range");
         from.parse().unwrap()..to.parse().unwrap()
-    });
+    })
+}
+
+#[test]
+fn random_faults_lose_nothing_and_reorder_nothing() {
+    let seeds = seeds();
     let acknowledged: usize = seeds.clone().map(|seed| run(seed).0).sum();
     println!("{acknowledged} commands were acknowledged");
     assert!(acknowledged > 500 * seeds.count(), "the faults left too little to check");
+}
+
+#[test]
+fn nor_do_they_while_seats_are_vacated_and_given_back() {
+    let mut beside_a_vacancy = 0;
+    for seed in seeds() {
+        run_with(seed, 600 * MILLISECOND, async |saboteur| beside_a_vacancy += saboteur.run_with_absences().await);
+    }
+    println!("{beside_a_vacancy} recoveries needed one peer only");
+    assert!(beside_a_vacancy > 2 * seeds().count(), "the faults left too little to check");
 }
 
 #[test]
@@ -28,12 +42,16 @@ fn a_seed_replays_exactly() {
 
 /// Returns the number of commands acknowledged, and the world's digest.
 fn run(seed: u64) -> (usize, u64) {
+    run_with(seed, VACATE_AFTER, async |saboteur| saboteur.run().await)
+}
+
+fn run_with(seed: u64, vacate_after: Duration, sabotage: impl AsyncFnOnce(Saboteur)) -> (usize, u64) {
     World::run(seed, async |world| {
-        let cluster = Cluster::found(world, 3).await;
+        let cluster = Cluster::found_vacating_after(world, 3, vacate_after).await;
         let mut outcomes = Vec::new();
         tokio::select! {
             biased;
-            () = Saboteur::new(&cluster).run() => {}
+            () = sabotage(Saboteur::new(&cluster)) => {}
             () = propose_everywhere(&cluster, &mut outcomes) => {}
         }
 
@@ -111,6 +129,37 @@ impl<'a> Saboteur<'a> {
                 sleep(world.below(1500) as u32 * MILLISECOND).await;
             }
         }
+    }
+
+    /// Cuts one replica after another off, with faults as its seat goes, while it is vacant, and as it comes back. Returns
+    /// how often a replica was seen to recover beside a vacant seat.
+    async fn run_with_absences(mut self) -> usize {
+        let cluster = self.cluster;
+        let world = &cluster.world;
+        let pause = async |most: u64| sleep(world.below(most) as u32 * MILLISECOND).await;
+        let mut recoveries = 0;
+        for _ in 0..12 {
+            let absent = world.below(3) as usize;
+            let survivors = [(absent + 1) % 3, (absent + 2) % 3];
+            survivors.iter().for_each(|&survivor| cluster.separate(absent, survivor));
+            pause(2500).await;
+            let restarted = survivors[world.below(2) as usize];
+            if cluster.seating(restarted) == Seating::Vacant(absent) {
+                self.old_disks[restarted] = cluster.machines[restarted].copy_disk();
+                cluster.start(restarted).await;
+                pause(3000).await;
+                recoveries += usize::from(cluster.takes_part(restarted));
+            }
+            for most in [2000, 100] {
+                for _ in 0..world.below(4) {
+                    self.strike().await;
+                    pause(most).await;
+                }
+                repair(cluster).await;
+                pause(400).await;
+            }
+        }
+        recoveries
     }
 
     async fn strike(&mut self) {

@@ -5,3 +5,4 @@ mod elections;
 mod faults;
 mod recovery;
 mod replication;
+mod seats;

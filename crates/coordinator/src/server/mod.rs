@@ -29,7 +29,7 @@ use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
 use crate::{Incarnation, Joined, Roster, Seat};
 use epochal_compat::Since;
-use epochal_consensus::{Consensus, ProposeError, Standing};
+use epochal_consensus::{Consensus, ProposeError, Seating, Standing};
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, Index, NodeState};
 use epochal_platform::Host;
@@ -148,6 +148,7 @@ impl Coordinator {
             Standing::Failed(reason) => NodeState::Failed(reason.clone()),
             Standing::Recovering => self.loss().map_or(NodeState::CatchingUp, NodeState::Failed),
             Standing::Following(None) if self.watchdog.misses_leader(self.host.now()) => NodeState::CatchingUp,
+            _ if self.consensus.seating().excluded() == Some(self.me) => NodeState::CatchingUp,
             _ if self.consensus.is_disk_stalled() => NodeState::CatchingUp,
             _ if !has_log || !self.ledger.progress.borrow().remembers_all() => NodeState::CatchingUp,
             _ => NodeState::Serving,
@@ -367,6 +368,7 @@ impl Coordinator {
             progress: self.progress(),
             leading: self.leader() == Some(self.me),
             obstacle: self.obstacle(),
+            vacant_seat: Since(if let Seating::Vacant(seat) = self.consensus.seating() { Some(seat) } else { None }),
             roster,
         }
     }

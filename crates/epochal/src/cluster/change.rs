@@ -139,6 +139,7 @@ impl Cluster {
             let status = Status::from_any(&self.gateways())?;
             let is_out = |other: &&Node| other.is_member() && other.name != node.name && other.state != "serving";
             if node.roles.contains(&Role::Coordinator)
+                && status.vacant_seat.is_none()
                 && let Some(Node { name, zone, state, .. }) = status.nodes.iter().find(is_out)
             {
                 bail!(

@@ -92,6 +92,8 @@ impl Gateway {
             overviews.iter().flatten().map(|overview| overview.progress.watermark).max().unwrap_or_default();
         let leader = overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
         let obstacles: BTreeSet<String> = overviews.iter().flatten().filter_map(|it| it.obstacle.clone()).collect();
+        let vacant_seat =
+            overviews.iter().flatten().filter(|it| it.leading || leader.is_none()).find_map(|it| it.vacant_seat.0);
         let progress = best_informed(overviews);
         let stall = progress.as_ref().filter(|progress| progress.watermark_age > STALL);
         self.mark_stranded(&mut healths, watermark, stall).await;
@@ -136,6 +138,7 @@ impl Gateway {
         Status {
             watermark,
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
+            vacant_seat: vacant_seat.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
             roster_version: roster.version,
             cluster_version: roster.cluster_version,
             next_version: roster.next_version(),

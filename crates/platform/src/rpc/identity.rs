@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -83,6 +84,8 @@ pub struct Introduction {
     pub seat: Option<usize>,
     /// How many seeds it was given.
     pub seats: usize,
+    /// The address of the only other member that votes, while a seat is vacant.
+    pub partner: Since<8, Option<String>>,
 }
 
 impl Introduction {
@@ -103,6 +106,8 @@ impl Introduction {
 #[derive(Default)]
 pub struct Identity {
     pub own: Introduction,
+    /// The member whose address it gives as its partner's. That can change, so it is looked up each time.
+    pub partner: Option<Peer>,
     /// Until it has registered, the cluster that its seeds agree on.
     expected: Option<u64>,
     /// Until they do, the cluster that each has last named.
@@ -122,6 +127,10 @@ impl Identity {
             let (theirs, ours) = (met.seats, self.own.seats);
             if theirs != ours {
                 return Err(format!("{name} was given {theirs} seeds and this node {ours}; give every node the same"));
+            }
+            // Beside a vacant seat no second seed can answer. A cluster that has our address in our place is evidence too.
+            if let Some(own) = self.own.seat.filter(|_| met.partner.0.as_ref() == Some(&self.own.address)) {
+                self.named.insert(own, met.cluster);
             }
             self.hear(seat, met.cluster);
         }

@@ -166,8 +166,7 @@ impl Rpc {
     /// Tells callers from now on that this is the node `name`, that it was given `seats` seeds, and which of them it is.
     pub fn introduce_as(&self, name: &str, seat: Option<usize>, seats: usize) {
         let own = &mut self.0.identity.write().own;
-        *own =
-            Introduction { cluster: own.cluster, name: name.into(), address: self.address().to_string(), seat, seats };
+        *own = Introduction { name: name.into(), address: self.address().to_string(), seat, seats, ..own.clone() };
     }
 
     /// Whether calls to this peer are meant for this process.
@@ -240,6 +239,11 @@ impl Rpc {
     ) {
         let server = server.clone();
         self.serve(move |request| handler(server.clone(), request));
+    }
+
+    /// Names the only other member that votes, while a seat is vacant, so that it knows its cluster even with an empty disk.
+    pub fn set_partner(&self, partner: Option<Peer>) {
+        self.0.identity.write().partner = partner;
     }
 
     /// Until a process knows its cluster, it believes nobody who has one. This makes an exception for a type of request

@@ -108,7 +108,9 @@ pub async fn serve(rpc: Rpc, stream: Box<dyn Stream>, peer: String) {
 }
 
 async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Result<Infallible> {
-    let own = rpc.0.identity.read().own.clone();
+    let mut own = rpc.0.identity.read().own.clone();
+    let partner = rpc.0.identity.read().partner.clone();
+    own.partner.0 = partner.map(|partner| rpc.resolve(&partner).to_string());
     let greeting = frame::greet_as_server(&mut *stream, rpc.versions(), &own);
     let versions = tokio::time::timeout(HELLO_TIMEOUT, greeting).await??;
     let host = &rpc.0.host;

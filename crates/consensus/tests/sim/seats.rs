@@ -1,0 +1,114 @@
+//! Two replicas vacate the seat of a third.
+
+use epochal_consensus::{Seating, VACATE_AFTER};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, PAST_A_SNAPSHOT, SECOND, check};
+
+/// Cuts a follower off until its seat is vacant. Returns the leader, the other survivor, and that follower.
+async fn vacate(cluster: &Cluster) -> [usize; 3] {
+    let line @ [leader, follower, absent] = cluster.line().await;
+    cluster.separate(absent, leader);
+    cluster.separate(absent, follower);
+    cluster.holds(VACATE_AFTER - SECOND, "the seat is kept", || cluster.seating(leader) == Seating::Full).await;
+    sleep(2 * SECOND).await;
+    assert_eq!([leader, follower].map(|replica| cluster.seating(replica)), [Seating::Vacant(absent); 2]);
+    line
+}
+
+#[test]
+fn either_survivor_recovers_from_the_other_with_any_disk() {
+    check(3, async |cluster| {
+        let old_disks = Vec::from_iter(cluster.machines.iter().map(|machine| machine.copy_disk()));
+        let [leader, follower, absent] = vacate(&cluster).await;
+        for (victim, commands) in [(leader, 3), (follower, PAST_A_SNAPSHOT)] {
+            let machine = &cluster.machines[victim];
+            let spoilers: [&dyn Fn(); 3] = [&|| (), &|| machine.wipe(), &|| machine.restore_disk(&old_disks[victim])];
+            for spoil in spoilers {
+                cluster.commit(commands).await;
+                machine.power_cut();
+                spoil();
+                cluster.start(victim).await;
+                sleep(3 * SECOND).await;
+                assert!(cluster.takes_part(victim));
+            }
+        }
+        cluster.commit(3).await;
+        cluster.world.heal();
+        cluster.converge().await;
+        assert_eq!(cluster.seating(absent), Seating::Full);
+
+        cluster.machines[leader].kill();
+        sleep(2 * SECOND).await;
+        cluster.commit(3).await;
+    });
+}
+
+#[test]
+fn both_survivors_come_back_from_one_power_cut() {
+    check(3, async |cluster| {
+        let [leader, follower, _] = vacate(&cluster).await;
+        cluster.commit(3).await;
+        cluster.machines.iter().for_each(|machine| machine.power_cut());
+        cluster.start(leader).await;
+        cluster.start(follower).await;
+        cluster.commit(3).await;
+        assert_eq!(cluster.history().len(), 11);
+    });
+}
+
+#[test]
+fn a_copy_of_a_disk_from_an_earlier_vacancy_excuses_no_peer() {
+    check(3, async |cluster| {
+        let [forgetful, ignorant, returned] = vacate(&cluster).await;
+        let copy = cluster.machines[forgetful].copy_disk();
+        cluster.world.heal();
+        sleep(2 * SECOND).await;
+        cluster.separate(ignorant, forgetful);
+        cluster.separate(ignorant, returned);
+        sleep(2 * SECOND).await;
+        cluster.commit(3).await;
+
+        cluster.machines[returned].freeze();
+        cluster.machines[forgetful].power_cut();
+        cluster.machines[forgetful].restore_disk(&copy);
+        cluster.world.heal();
+        cluster.start(forgetful).await;
+        cluster
+            .holds(20 * SECOND, "it waits for the peer that has the commands", || !cluster.takes_part(forgetful))
+            .await;
+        cluster.machines[returned].thaw();
+        cluster.converge().await;
+    });
+}
+
+#[test]
+fn one_bad_link_costs_no_seat() {
+    check(3, async |cluster| {
+        let [leader, _, remote] = cluster.line().await;
+        cluster.separate(leader, remote);
+        let are_full = || (0..3).all(|replica| cluster.seating(replica) == Seating::Full);
+        cluster.holds(2 * VACATE_AFTER, "all seats vote", are_full).await;
+    });
+}
+
+#[test]
+fn a_vacant_seat_stands_in_for_a_survivor_only_on_an_operators_word() {
+    for overrules_itself in [false, true] {
+        check(3, async |cluster| {
+            let [survivor, lost, absent] = vacate(&cluster).await;
+            cluster.commit(3).await;
+            cluster.machines[lost].kill();
+            cluster.world.heal();
+            assert!(cluster.propose(survivor).await.1.is_err());
+            cluster.holds(5 * SECOND, "nobody leads", || !cluster.leads(survivor) && !cluster.leads(absent)).await;
+
+            cluster.start_without(if overrules_itself { absent } else { survivor }, lost).await;
+            cluster.commit(3).await;
+            cluster.until("all seats vote", || cluster.seating(absent) == Seating::Full).await;
+            cluster.machines[lost].wipe();
+            cluster.start(lost).await;
+            cluster.converge().await;
+        });
+    }
+}

@@ -1,0 +1,46 @@
+# Vacating the seat of a silent member
+
+**Decided:** once both other members have missed one for 30 s, they suspend its seat and then vacate it, by two entries of the log. Either can then recover from the other alone.
+
+**The problem.** With a zone down, one restart of another member [stopped everything](../bugs/c18-a-restart-while-a-zone-is-down.md) until that zone was back. That entry proves that nothing
+can be done after the restart. The proof needs the absent member to be able to form a majority, and the survivors can rule that out beforehand.
+
+## The model
+
+`testing/spec/src/vacating.rs` holds in all 2,469,941 states of two terms and five entries, with one lost disk at a time. Somebody can be elected in every state in which all take part.
+
+| Shortcut | Steps until a committed entry is lost |
+| --- | --: |
+| Vacating by one entry | 6 |
+| Giving the seat back by one entry | 9 |
+| Counting a suspended seat's acknowledgements | 9 |
+| Changing a seat before the leader has committed an entry of its own term | 11 |
+| Believing one's own disk about the vacancy | 12 |
+
+A sixth shortcut is to excuse the vacant seat's own lost disk. An earlier and larger sketch lost an entry by that, but these bounds do not, so it has no test. The code does not take it:
+a peer that answers within a second is heard even if its seat is vacant, and two empty disks still stop the cluster.
+
+## Choices beyond the model
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Who must miss the member? | Both survivors. Envelopes say what their sender knows of the third. | By the leader's word alone, one bad link would cost a sound member its vote, and the leader's death would then stop the cluster. |
+| Who must hear it again? | Either. "Not silent for long" is not enough. | A survivor that restarts has not missed anyone yet, and would give the seat back to a dead member. |
+| How is a seat kept from campaigning? | It ignores the answers. | Without ticks, the library would stay loyal to a dead leader and refuse every vote. |
+| Raft's own changes of membership? | No. | They take effect when applied, and recovery needs a rule that it can read from the end of any log. |
+
+**What the model missed.** The first run on a whole cluster failed for an empty disk. Such a node [believes no cluster](../bugs/a9-an-empty-member-believed-any-cluster.md) until two seeds agree on one, and only
+one can answer. So a survivor's introduction now gives the other survivor's address, and the member at that address takes this as the second word.
+
+## The price
+
+Before, the zone that came back could stand in for a survivor that had died meanwhile, if its member had only been cut off. Now it needs both peers in order to vote. An empty disk at the dead
+member's address cures that by itself. A replacement at another address does not, since the log must first record the address. So `--without-seed` also gives the vacant seat its vote back,
+until the named peer is heard. That override is outside the model.
+
+## Checks
+
+The crate's random faults run a second time with seats vacated after 600 ms, and with faults aimed at the moments when a seat goes and comes back. Their 30 seeds had 111 recoveries from one peer.
+`testing/sim/tests/lost_zones.rs` plays it on a whole cluster, and the row `kill-zone-then-restart` on real processes.
+
+Rebuilding a lost zone's copies on the nodes that are left has not been built.
