@@ -8,6 +8,7 @@ use super::cluster::Cluster;
 use super::naive::Fields;
 use super::random::{Random, field};
 use crate::Limits;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term, Value};
 use epochal_platform::sim::World;
 
@@ -216,6 +217,7 @@ fn searches_are_exact_while_the_common_words_change() {
         World::run(seed, async |world| {
             let mut shop = Shop::new(seed);
             let mut cluster = Cluster::start(&world, schema(), 4, 240, 1 << 30).await;
+            cluster.set_version(ClusterVersion::V7);
             let words = Vec::from_iter((0..WORDS).map(|number| Term::new(TITLE, format!("w{number}").as_bytes())));
             for round in 0..12 {
                 let ids = round * 1000..round * 1000 + shop.random.pick(&[100, 1200]);
@@ -261,12 +263,14 @@ fn check_shop(seed: u64) {
         world.shrink_limits(shop.random.pick(&[1, 1, 8]));
         let mut cluster = Cluster::start(&world, schema(), shop.random.pick(&[1, 4, 9]), 240, 1 << 30).await;
         let stock = Vec::from_iter((0..LISTINGS).map(|id| (id.to_string(), Some(shop.listing()))));
+        cluster.vary_lists();
         cluster.write(stock, true).await;
         for round in 0..6 {
             if round >= 3 && shop.one_in(2) {
                 shop.split_a_term(&mut cluster).await;
             }
             let edit = |_| (shop.random.id(), (!shop.one_in(4)).then(|| shop.listing()));
+            cluster.vary_lists();
             cluster.write(Vec::from_iter((0..200).map(edit)), false).await;
             for _ in 0..30 {
                 let epoch = shop.random.pick(&cluster.readable_epochs());

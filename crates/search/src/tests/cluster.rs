@@ -3,7 +3,8 @@
 use super::naive::{self, Collection, Fields};
 use crate::{Answer, Estimates, FilterCache, Groups, Limits, Peers, Step, answer, holders, search};
 use bytes::Bytes;
-use epochal_indexer::Indexer;
+use epochal_compat::{ClusterVersion, Since};
+use epochal_indexer::{Indexers, Width};
 use epochal_model::{
     Account, Epoch, EpochHead, Error, FieldKind, Found, GroupId, Grouping, Hit, Index, IndexId, LogTime, Placement,
     Schema, Search, Seq, SignedWord, Term, Value,
@@ -37,6 +38,9 @@ pub struct Cluster {
     indexes: Vec<Index>,
     pinned: Vec<Epoch>,
     next_seq: Seq,
+    /// That of the next epoch, and that by which its versions are indexed.
+    version: ClusterVersion,
+    indexed_by: ClusterVersion,
     /// Those of the versions that were reissued, by their seqs.
     seq_nos: BTreeMap<Seq, Seq>,
 }
@@ -80,6 +84,8 @@ impl Cluster {
             history: vec![Collection::new()],
             pinned: Vec::new(),
             next_seq: 0,
+            version: ClusterVersion::NEWEST,
+            indexed_by: ClusterVersion::NEWEST,
             seq_nos: BTreeMap::new(),
         }
     }
@@ -103,7 +109,7 @@ impl Cluster {
         reissues: bool,
     ) {
         let mut collection = self.history[self.history.len() - 1].clone();
-        let mut indexer = Indexer::new(&self.index);
+        let mut indexer = Indexers::new(&self.index, self.indexed_by);
         let mut before = Analysis::default();
         let mut after = Analysis::default();
         for (id, fields) in writes {
@@ -114,7 +120,7 @@ impl Cluster {
             match (old, new) {
                 (Some((seq, old)), Some(new)) => {
                     before.read_again(schema, schema.extent(), &old, Some((&new, &after))).unwrap();
-                    indexer.replace(&id, (seq, &before), (self.next_seq, &after));
+                    indexer.replace(&id, (seq, &before), (self.next_seq, &after), Width::Usual);
                     if reissues {
                         let seq_no = self.seq_nos.get(&seq).copied().unwrap_or(seq);
                         self.seq_nos.insert(self.next_seq, seq_no);
@@ -125,7 +131,7 @@ impl Cluster {
                     before.read(schema, &old).unwrap();
                     indexer.remove(seq, &id, &before);
                 }
-                (None, Some(_)) => indexer.add(self.next_seq, &id, &after),
+                (None, Some(_)) => indexer.add(self.next_seq, &id, &after, Width::Usual),
                 (None, None) => {}
             }
             collection.extend(fields.map(|fields| (id, (self.next_seq, Arc::new(fields)))));
@@ -134,15 +140,38 @@ impl Cluster {
 
         let epoch = Epoch(self.history.len() as u64);
         let horizon = Epoch(epoch.0.saturating_sub(WINDOW));
-        let head = EpochHead { epoch, time: LogTime(epoch.0), horizon, pinned, ..EpochHead::default() };
-        for (replicas, changes) in self.replicas.iter().zip(indexer.finish()) {
-            replicas.iter().for_each(|store| store.apply(&head, &[(self.index.id, changes.clone())]).unwrap());
+        let cluster_version = Since(self.version);
+        let head =
+            EpochHead { epoch, cluster_version, time: LogTime(epoch.0), horizon, pinned, ..EpochHead::default() };
+        let mut changes = BTreeMap::from_iter(indexer.finish());
+        for (replicas, group) in self.replicas.iter().zip(self.index.groups.ids()) {
+            let changes = Vec::from_iter(changes.remove(&group).map(|changes| (self.index.id, changes)));
+            replicas.iter().for_each(|store| store.apply(&head, &changes).unwrap());
         }
         self.history.push(collection);
         self.indexes.push(self.index.clone());
         self.pinned.extend(pinned.then_some(epoch));
         // Simulated time, in which the replicas get some way with their flushes and merges.
         tokio::time::sleep(Duration::from_millis(self.world.below(2000))).await;
+    }
+
+    /// Holds from the next epoch on. Before version 8, no list is covering.
+    pub fn set_version(&mut self, version: ClusterVersion) {
+        self.version = version;
+        self.indexed_by = version;
+    }
+
+    /// Called before each of some epochs, it leads to lists of every kind: old ones, covering ones, those that are merged
+    /// from both, and covering ones of whose postings some are unknown.
+    pub fn vary_lists(&mut self) {
+        let is_old = match self.latest() {
+            Epoch(0) => self.world.below(2) == 0,
+            _ => self.version == ClusterVersion::V7 && self.world.below(5) > 0,
+        };
+        self.set_version(if is_old { ClusterVersion::V7 } else { ClusterVersion::NEWEST });
+        if self.world.below(6) == 0 {
+            self.indexed_by = ClusterVersion::V7;
+        }
     }
 
     /// Shares a term out over these shards, from the next epoch on.

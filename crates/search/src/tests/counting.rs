@@ -95,6 +95,7 @@ fn check_history(seed: u64) {
             cluster.place(&Term::new(TITLE, b"elm"), vec![0, 1, 2]);
         }
         let stock = Vec::from_iter((0..LISTINGS).map(|id| (id.to_string(), Some(listing(&mut random, false)))));
+        cluster.vary_lists();
         cluster.write(stock, false).await;
 
         for round in 0..24 {
@@ -105,6 +106,7 @@ fn check_history(seed: u64) {
             // The most are more than a segment's log of deletes holds.
             let edits = random.pick(&[0, 10, 40, 40, 300, 900]);
             let edit = |_| (random.id(), (random.rng.u8(..4) > 0).then(|| listing(&mut random, round > 16)));
+            cluster.vary_lists();
             cluster.write(Vec::from_iter((0..edits).map(edit)), round % 7 == 3).await;
             for _ in 0..8 {
                 let epoch = if random.rng.bool() { cluster.latest() } else { random.pick(&cluster.readable_epochs()) };

@@ -23,6 +23,7 @@ pub async fn cluster(world: &World, random: &mut Random) -> Cluster {
 
 /// Applies an epoch of up to so many writes.
 pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
+    cluster.vary_lists();
     let count = random.rng.usize(..=most);
     let writes: Vec<_> =
         (0..count).map(|_| (random.id(), (random.rng.usize(..8) > 0).then(|| random.document()))).collect();
@@ -192,6 +193,7 @@ fn pages_that_take_repeated_words_are_exact() {
                     document[0] = words.map(|word| Value::Keyword(word.into())).collect();
                     (random.id(), Some(document))
                 };
+                cluster.vary_lists();
                 cluster.write(Vec::from_iter((0..500).map(write)), false).await;
                 let words = Vec::from(["oak", "table"].map(|word| Query::Term(FieldId(0), word.into())));
                 for must in [&words[..1], &words, &words] {

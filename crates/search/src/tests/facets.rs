@@ -31,6 +31,7 @@ fn facets_over_common_words_are_exact_at_every_epoch() {
                 let rng = &mut random.rng;
                 let writes =
                     Vec::from_iter((0..600).map(|_| (rng.u32(..3000).to_string(), Some(document(rng, round)))));
+                cluster.vary_lists();
                 cluster.write(writes, round % 3 == 1).await;
                 for _ in 0..20 {
                     let epoch = random.pick(&cluster.readable_epochs());

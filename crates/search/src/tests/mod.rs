@@ -3,6 +3,7 @@
 mod bounds;
 mod cluster;
 mod counting;
+mod covering;
 mod exactness;
 mod facets;
 mod filter_cache;

@@ -1,8 +1,9 @@
-//! Searches take few steps and move few postings.
+//! Searches take few steps and move few postings, even where no list [covers](super::covering) them.
 
 use super::cluster::{Cluster, Traffic};
 use super::random::field;
 use crate::Limits;
+use epochal_compat::ClusterVersion;
 use epochal_model::{
     Aggregation, Bool, BucketOrder, FieldId, FieldKind, Function, FunctionScore, Modifier, Query, Schema, Search,
     SortBy, SortKey, SortMode, Symbol, Term, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard, number,
@@ -29,6 +30,7 @@ fn with_cluster(test: impl AsyncFnOnce(&Cluster)) {
         let fields = [(Text, false), (Keyword, true), (Long, true), (Long, true)].into_iter().enumerate();
         let fields = fields.map(|(number, (kind, doc_values))| field(number, kind, true, doc_values)).collect();
         let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, GROUPS, 240, 2).await;
+        cluster.set_version(ClusterVersion::V7);
         let document = |n: usize| {
             let words = PERIODS.iter().filter(|&&period| n.is_multiple_of(period)).map(|period| format!("in{period}"));
             let words = words.chain([format!("only{}", n % 4000)]).map(Value::Keyword).collect();
