@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A limit on the count that is taken for none. Below it, passes can afford to name their matches.
+pub(crate) const HIGH_COUNT_LIMIT: u64 = 16 << 10;
+
 /// They decide what a search costs, and never what it finds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {

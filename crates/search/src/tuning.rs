@@ -14,6 +14,10 @@ pub mod plan {
     /// How many times as long a list with signatures may be, and still be the cheaper driver.
     pub const UNSIGNED_HANDICAP: u64 = 4;
     pub const SCORED_UNSIGNED_HANDICAP: u64 = 16;
+    /// Those grow by so much for each further clause, which the one would decide by itself, and the other by rows or probes.
+    pub const HANDICAP_PER_CLAUSE: u64 = 3;
+    /// A covering list is ranked so many times as fast as one with signatures.
+    pub const COVERED_PER_SIGNATURE: usize = 4;
     /// In the time that it takes to count a match, so many signatures are tested, or postings skipped by their blocks'
     /// scores.
     pub const SIGNATURES_PER_MATCH: u32 = 3;
@@ -56,6 +60,10 @@ pub mod rounds {
     /// While the weights are unknown nothing can be pruned. So the round that fetches them probes for about so many
     /// matches, which gives the next a threshold to start from.
     pub const FIRST_MATCHES: u64 = 256;
+    /// So many postings of another list are fetched in the time that one candidate is probed for.
+    pub const FETCHED_PER_CANDIDATE: f64 = 0.75;
+    /// A nominee takes as long as so many candidates that are only counted.
+    pub const CANDIDATES_PER_NOMINEE: f64 = 8.0;
 }
 
 /// What a scan takes its work to cost, and so how often it pauses.

@@ -3,7 +3,7 @@
 use crate::rank::ones;
 use crate::{BLOCK, SUPERBLOCK};
 use std::num::NonZero;
-use std::ops::{BitAnd, BitOr, Range, Sub};
+use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Range, Sub, SubAssign};
 
 /// A bit for each posting of a block.
 pub type Mask = u128;
@@ -135,9 +135,8 @@ impl Masks {
     }
 
     #[inline]
-    fn combine(mut self, other: Masks, operation: impl Fn(Mask, Mask) -> Mask) -> Masks {
-        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours = operation(*ours, theirs));
-        self
+    fn combine(&self, other: &Masks, operation: impl Fn(Mask, Mask) -> Mask) -> Masks {
+        Masks(std::array::from_fn(|block| operation(self.0[block], other.0[block])))
     }
 }
 
@@ -185,7 +184,7 @@ impl BitAnd for Masks {
 
     #[inline(never)]
     fn bitand(self, other: Masks) -> Masks {
-        self.combine(other, |ours, theirs| ours & theirs)
+        self.combine(&other, |ours, theirs| ours & theirs)
     }
 }
 
@@ -194,7 +193,7 @@ impl BitOr for Masks {
 
     #[inline(never)]
     fn bitor(self, other: Masks) -> Masks {
-        self.combine(other, |ours, theirs| ours | theirs)
+        self.combine(&other, |ours, theirs| ours | theirs)
     }
 }
 
@@ -203,7 +202,28 @@ impl Sub for Masks {
 
     #[inline(never)]
     fn sub(self, other: Masks) -> Masks {
-        self.combine(other, |ours, theirs| ours & !theirs)
+        self.combine(&other, |ours, theirs| ours & !theirs)
+    }
+}
+
+impl BitAndAssign<&Masks> for Masks {
+    #[inline(never)]
+    fn bitand_assign(&mut self, other: &Masks) {
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours &= theirs);
+    }
+}
+
+impl BitOrAssign<&Masks> for Masks {
+    #[inline(never)]
+    fn bitor_assign(&mut self, other: &Masks) {
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+}
+
+impl SubAssign<&Masks> for Masks {
+    #[inline(never)]
+    fn sub_assign(&mut self, other: &Masks) {
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours &= !theirs);
     }
 }
 

@@ -144,7 +144,7 @@ impl Store {
         origin: Epoch,
         commons: Arc<Commons>,
     ) -> io::Result<Store> {
-        let room = Room::new(options.memtable_bytes / 2);
+        let room = Room::new((options.memtable_bytes / 2).max(host.limit(1 << 20)));
         let loaded = host.background({
             let (dir, room) = (dir.clone(), room.clone());
             let load = move || checkpoint::load(&dir).and_then(|it| it.load_vocabularies(&room).map(|()| it));

@@ -3,12 +3,13 @@
 use super::compile::{Compiled, CompiledList};
 use crate::Limits;
 use crate::condition::{Condition, ListId, Predicate};
+use crate::limits::HIGH_COUNT_LIMIT;
 use crate::order::{self, Threshold};
 use crate::score::Bm25;
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
 use crate::tuning::plan::{
-    MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, SCORED_UNSIGNED_HANDICAP, SHORT_LISTS_PER_ROUND,
-    SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
+    HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, SCORED_UNSIGNED_HANDICAP,
+    SHORT_LISTS_PER_ROUND, SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
 };
 use epochal_model::{Hit, Index, Search, Seq, SignedWord, Term};
 use std::cmp::Reverse;
@@ -16,11 +17,14 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A limit on the count that is taken for none. Below it, passes can afford to name their matches.
-const HIGH_COUNT_LIMIT: u64 = 16 << 10;
-
 /// A list of more terms than this passes nearly every signature.
 const MAX_TESTED_TERMS: usize = 8;
+
+/// More clauses than this seldom leave a driver fewer matches to be probed for.
+const MAX_FURTHER_CLAUSES: usize = 3;
+
+/// Each of thousands of lists may be weighed as a driver, so each is compared with only so many.
+const MAX_COMPARED_LISTS: usize = 32;
 
 /// How a search is to be run.
 pub struct Plan<'a> {
@@ -289,18 +293,32 @@ impl Compiled {
     }
 
     /// What driving by a list would cost if it had so many postings.
-    fn cost_at_length(&self, list: &CompiledList, postings: u64, limits: Limits) -> u64 {
+    fn cost_at_length(&self, list: &CompiledList, mut postings: u64, limits: Limits) -> u64 {
         let short = u64::from(limits.short_list);
         if list.signed_text.is_none() && list.keywords.is_none() {
             // Without signatures, its candidates can be neither ruled out nor scored before they are probed for. And the
             // longer it is, the more of another driver's candidates are in it, so the fewer of those need to be.
             let handicap = if self.is_scored { SCORED_UNSIGNED_HANDICAP } else { UNSIGNED_HANDICAP };
+            let clauses = self.condition.clauses();
+            let further = clauses
+                .len()
+                .saturating_sub(2)
+                .max(clauses.iter().take(2).any(|it| matches!(it, Condition::Column { .. })).into());
+            let handicap = handicap * (1 + HANDICAP_PER_CLAUSE * further.min(MAX_FURTHER_CLAUSES) as u64);
             let commonness = (postings / u64::from(limits.range_postings).max(1)).saturating_add(1);
             return postings.saturating_add(
                 postings.saturating_sub(short / 2).saturating_mul(commonness.saturating_mul(handicap)),
             );
         } else if list.keywords.is_none() && list.mark.is_none() {
             return postings;
+        }
+        // A keyword's list covers only the words that are commoner, and would have all of its postings probed for others.
+        let is_rarer_word = |word: &CompiledList| {
+            word.field() == list.signed_text && word.estimate.is_some_and(|length| length < postings)
+        };
+        if list.keywords.is_some() && self.lists.iter().take(MAX_COMPARED_LISTS).any(is_rarer_word) {
+            postings =
+                postings.saturating_mul(if self.is_scored { SCORED_UNSIGNED_HANDICAP } else { UNSIGNED_HANDICAP });
         }
         // Any other driver could test for this list by itself, and would have one fewer to probe.
         let probing = postings.saturating_mul(POSTINGS_PER_CANDIDATE).min(SHORT_LISTS_PER_ROUND * short);

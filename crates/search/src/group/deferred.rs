@@ -16,7 +16,7 @@ use epochal_store::{Masks, Verdict};
 /// A superblock that waits for probes.
 pub struct Deferred<'a> {
     /// Its place among the driver's postings, and its number there.
-    source: usize,
+    pub source: usize,
     number: usize,
     /// Those that wait, and the ones that are certain to pass the clauses that name no list.
     postings: Masks,
@@ -45,6 +45,11 @@ impl Asked {
         let Verdict { certain, possible } = presence.of(test, window, open);
         let postings = match presence.tests[test].is_scored {
             true if presence.is_probed(test) => Masks::NONE,
+            true if presence.tests[test].is_word() && !certain.is_empty() => {
+                let mut frequencies = Vec::new();
+                window.superblock.append_times(window.word(&presence.tests[test]), &possible, &mut frequencies);
+                possible.filter(frequencies.iter().map(|it| it.min < it.max))
+            }
             true => possible,
             false => possible - certain,
         };

@@ -7,6 +7,7 @@ mod deferred;
 mod dictionary;
 mod evaluate;
 mod factors;
+mod fetched;
 mod filter_cache;
 mod pass;
 mod prefilter;

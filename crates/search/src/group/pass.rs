@@ -28,8 +28,8 @@ use crate::order::Threshold;
 use crate::score::Score;
 use crate::step::{List, ListStatistics, Pass, PassResults, Reply};
 use crate::tuning::rounds::{
-    CAUTION, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH, NOMINEES_PER_HIT, SHORT_LISTS_PER_ROUND,
-    STANDARD_ERRORS,
+    CANDIDATES_PER_NOMINEE, CAUTION, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH,
+    NOMINEES_PER_HIT, SHORT_LISTS_PER_ROUND, STANDARD_ERRORS,
 };
 use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
 use epochal_store::{Frequency, Snapshot};
@@ -77,6 +77,12 @@ fn count_from_statistics(pass: &Pass, driver: &List, reader: &ListReader, statis
     (at_least >= pass.count_limit || driver.is_disjoint && !pass.goal.names_matches).then_some(at_least)
 }
 
+/// A list's live postings, if all of its groups have told of theirs.
+pub fn postings_of(list: &List, statistics: &[ListStatistics]) -> Option<u64> {
+    let of_group = |group| statistics.iter().find(|it| (it.list, it.group) == (list.id, group));
+    list.place.groups().into_iter().try_fold(0, |sum: u64, group| Some(sum.saturating_add(of_group(group)?.postings())))
+}
+
 /// How many matches another sample of the same size can be trusted to have. The count that is still missing varies too.
 fn at_least_expected(matches: u64) -> f64 {
     let matches = matches as f64;
@@ -115,7 +121,7 @@ pub struct Execution<'a, P> {
     pub top_k: TopK<'a>,
     /// From the counting scan, and waiting for probes.
     pub sample: Vec<(Purpose, Candidates<'a>)>,
-    /// Likewise, the superblocks that it has put aside. The newest comes first.
+    /// Likewise, the superblocks that it has put aside.
     pub deferred: Vec<Deferred<'a>>,
     /// How many candidates and postings those are, and how many of them are to be counted.
     pub sample_len: usize,
@@ -127,6 +133,8 @@ pub struct Execution<'a, P> {
     /// By list, the work that it has taken in this group, and how much of all that came before the last pause.
     pub work: Vec<u64>,
     pub work_since_pause: u64,
+    /// By list, how many candidates rounds have probed it for.
+    pub probed: Vec<u64>,
     pub results: PassResults,
 }
 
@@ -170,6 +178,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             nominees: KthBest::new(0, by, &pass.goal.sort, None),
             work: vec![0; pass.lists.len()],
             work_since_pause: 0,
+            probed: vec![0; pass.lists.len()],
             results: PassResults::default(),
         }
     }
@@ -178,7 +187,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.weigh();
         let depth = self.pass.goal.depth;
         let mut ranking_scans = 0;
-        let mut cursor = Cursor::default();
+        let mut cursor = Cursor::new(self.reader);
         let mut match_rate = FIRST_MATCH_RATE;
         let mut sampled = 0;
         let mut counted = 0;
@@ -193,7 +202,7 @@ impl<'a, P: Peers> Execution<'a, P> {
                 false => FIRST_MATCHES,
             };
             let is_sample_full = self.scan_to_count(&mut cursor, wanted, match_rate).await;
-            is_ranked |= cursor.is_at_end(self.reader);
+            is_ranked |= cursor.is_at_end();
             // A full sample means that the counting scan has far to go, and may well leave nothing to be ranked.
             let must_wait = is_sample_full || samples == 0 && self.should_sample_first(cursor);
             let ranks = !is_ranked && was_weighed && !must_wait;
@@ -214,11 +223,20 @@ impl<'a, P: Peers> Execution<'a, P> {
             }
             is_ranked |= ranks && self.top_k.exact_threshold() >= self.nominees.threshold;
 
-            let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end(self.reader);
+            let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end();
             if is_counted && is_ranked {
                 break;
-            } else if !self.is_weighed() && !cursor.is_at_end(self.reader) {
+            } else if !self.is_weighed() && !cursor.is_at_end() {
                 return Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its score names"));
+            }
+            if sampled > 0 {
+                let matching = (counted + 1) as f64 / (sampled + 1) as f64;
+                let to_count = self.counters.total.missing() as f64 / matching;
+                let to_rank = if is_ranked { 0 } else { self.nominees_wanted(ranking_scans, Some(matching)) };
+                let to_come = (to_count + CANDIDATES_PER_NOMINEE * to_rank as f64) / sampled as f64;
+                if self.fetch_short_lists(to_come.min(cursor.left_over_done(self.reader))).await? {
+                    (sampled, counted, samples, match_rate) = (0, 0, 0, FIRST_MATCH_RATE);
+                }
             }
         }
         Ok(())
@@ -282,9 +300,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let Some(score) = &mut self.score else { return };
         score.weigh(&|term| {
             let list = self.pass.lists.iter().find(|list| list.id == term.list)?;
-            let of_group = |group| self.results.statistics.iter().find(|it| (it.list, it.group) == (list.id, group));
-            let shares = list.place.groups().into_iter().map(|group| Some(of_group(group)?.postings()));
-            let documents = shares.collect::<Option<Vec<_>>>()?.into_iter().fold(0, u64::saturating_add);
+            let documents = postings_of(list, &self.results.statistics)?;
             Some((documents, dictionary::field_statistics(self.snapshot, term.field)))
         });
         if score.is_weighed() {

@@ -19,8 +19,8 @@ pub struct Prefilter<'a> {
     lists: Vec<Test<'a>>,
     /// Those that name none.
     filters: Vec<Test<'a>>,
-    /// Those that name a copied list, for which each posting that is left must be decoded.
-    copies: Vec<Test<'a>>,
+    /// Those that name a list which [takes a seq or a row](ListTest::is_dear) for each posting.
+    dear_lists: Vec<Test<'a>>,
 }
 
 /// What a [`Prefilter`] found.
@@ -41,13 +41,13 @@ enum Test<'a> {
 
 impl<'a> Prefilter<'a> {
     pub fn new(condition: &Condition, lists: &[ListTest], part: Part<'a>) -> Prefilter<'a> {
-        let mut prefilter = Prefilter { lists: Vec::new(), filters: Vec::new(), copies: Vec::new() };
+        let mut prefilter = Prefilter { lists: Vec::new(), filters: Vec::new(), dear_lists: Vec::new() };
         for clause in condition.clauses() {
             let test = Test::new(clause, lists, part);
-            match if let Test::Not(inner) = &test { inner } else { &test } {
-                Test::In(list) if lists[*list].cached.is_some() => prefilter.copies.push(test),
-                _ if clause.names_lists() => prefilter.lists.push(test),
-                _ => prefilter.filters.push(test),
+            match clause.names_lists() {
+                true if test.is_dear(lists, part) => prefilter.dear_lists.push(test),
+                true => prefilter.lists.push(test),
+                false => prefilter.filters.push(test),
             }
         }
         prefilter
@@ -61,6 +61,15 @@ impl<'a> Prefilter<'a> {
     /// The first stage.
     pub fn begin(&self, window: &mut Window<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
         let mut verdict = Verdict::exactly(wanted);
+        // A memtable's signatures spare reading the texts of most rows.
+        for test in self.dear_lists.iter().filter(|_| window.part.is_memtable()) {
+            if let &Test::In(list) = test
+                && presence.tests[list].is_word()
+            {
+                let word = window.word(&presence.tests[list]);
+                verdict = Verdict::exactly(window.superblock.signed_for(word, 1, verdict.possible));
+            }
+        }
         narrow(&self.lists, window, presence, &mut verdict);
         verdict
     }
@@ -74,7 +83,7 @@ impl<'a> Prefilter<'a> {
             filtered = by_filters.certain;
             matching = Verdict { certain: matching.certain & filtered, possible: by_filters.possible };
         }
-        narrow(&self.copies, window, presence, &mut matching);
+        narrow(&self.dear_lists, window, presence, &mut matching);
         Prefiltered { matching, filtered }
     }
 
@@ -92,7 +101,7 @@ impl<'a> Prefilter<'a> {
         filtered: Masks,
     ) -> Prefiltered {
         let mut matching = self.begin(window, presence, postings);
-        narrow(&self.copies, window, presence, &mut matching);
+        narrow(&self.dear_lists, window, presence, &mut matching);
         matching.certain = matching.certain & filtered;
         Prefiltered { matching, filtered }
     }
@@ -104,8 +113,12 @@ fn narrow<'a>(tests: &[Test<'a>], window: &mut Window<'a>, presence: &mut Presen
         if all.possible.is_empty() {
             break;
         }
-        let Verdict { certain, possible } = test.apply(window, presence, all.possible);
-        *all = Verdict { certain: all.certain & certain, possible };
+        let Verdict { certain, possible } = match test {
+            &Test::In(list) => presence.including(list, window, &all.possible),
+            _ => &test.apply(window, presence, all.possible),
+        };
+        all.certain &= certain;
+        all.possible &= possible;
     }
 }
 
@@ -142,6 +155,15 @@ impl<'a> Test<'a> {
         }
     }
 
+    fn is_dear(&self, lists: &[ListTest], part: Part) -> bool {
+        match self {
+            Test::Unknown | Test::Within(..) => false,
+            Test::In(list) => lists[*list].is_dear(part),
+            Test::Not(inner) => inner.is_dear(lists, part),
+            Test::AtLeast(_, tests) => tests.iter().any(|test| test.is_dear(lists, part)),
+        }
+    }
+
     fn apply(&self, window: &mut Window<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
         match self {
             Test::In(test) => presence.of(*test, window, wanted),
@@ -153,6 +175,7 @@ impl<'a> Test<'a> {
                 let Verdict { certain, possible } = inner.apply(window, presence, wanted);
                 Verdict { certain: wanted - possible, possible: wanted - certain }
             }
+            Test::AtLeast(1, tests) if tests.len() == 1 => tests[0].apply(window, presence, wanted),
             Test::AtLeast(1, tests) => tests.iter().fold(Verdict::exactly(Masks::NONE), |any, test| {
                 let Verdict { certain, possible } = test.apply(window, presence, wanted);
                 Verdict { certain: any.certain | certain, possible: any.possible | possible }

@@ -6,6 +6,7 @@ use crate::packing::PackedFrequencies;
 use crate::step::{Probe, ProbedList, Reply};
 use epochal_model::{Error, GroupId, Seq, Term};
 use epochal_store::{BLOCK, Part, Postings, Snapshot};
+use std::ops::Range;
 
 /// So many seqs are walked through in the time that it takes to look one posting up among them.
 const SEQS_PER_LOOKUP: usize = 16;
@@ -25,6 +26,12 @@ impl<'a> ListReader<'a> {
         let mut postings: Vec<_> = list.terms.iter().flat_map(of_term).collect();
         postings.sort_by_key(|(part, ..)| std::cmp::Reverse(part.seqs().start));
         ListReader { is_scored: list.is_scored, postings }
+    }
+
+    /// A range that covers its postings.
+    pub fn seqs(&self) -> Range<Seq> {
+        let parts = self.postings.iter().map(|(part, ..)| part.seqs());
+        parts.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0)
     }
 
     /// The frequency of each of some ascending seqs, dead or alive. It is at most 1 unless the list is scored.

@@ -2,9 +2,11 @@
 
 use super::Peers;
 use super::probe::ListReader;
-use crate::limits::share_of_limit;
+use super::window::is_covering;
+use crate::limits::{HIGH_COUNT_LIMIT, share_of_limit};
 use crate::packing::PackedSeqs;
 use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
+use crate::tuning::plan::COVERED_PER_SIGNATURE;
 use epochal_model::{Error, GroupId, Seq};
 use epochal_store::BLOCK;
 use futures::future::try_join_all;
@@ -22,7 +24,11 @@ pub async fn run_side_by_side(
 ) -> Result<Option<PassResults>, Error> {
     let postings: usize = driver.postings.iter().map(|(_, postings, _)| postings.len()).sum();
     let Some(range_postings) = pass.range_postings else { return Ok(None) };
-    let ranges = postings.div_ceil(range_postings.max(1) as usize).min(MAX_RANGES);
+    // Each range has to find a threshold of its own, which is most of the work of ranking a covering list.
+    let is_quick = pass.count_limit < HIGH_COUNT_LIMIT
+        && driver.postings.last().is_some_and(|(part, postings, _)| is_covering(part, postings));
+    let range_postings = range_postings.max(1) as usize * if is_quick { COVERED_PER_SIGNATURE } else { 1 };
+    let ranges = postings.div_ceil(range_postings).min(MAX_RANGES);
     if ranges < 2 {
         return Ok(None);
     }

@@ -26,25 +26,47 @@ const FEW_LISTS: usize = 4;
 /// A superblock that waits for probes takes about as much memory as so many candidates.
 const CANDIDATES_PER_DEFERRED: usize = 128;
 
-/// How far the counting scan has come. All that is newer has been counted and ranked, or is in the sample.
-#[derive(Clone, Copy, Default)]
+/// How far the counting scan has come. All that it has passed has been counted and ranked, or is in the sample.
+///
+/// It takes segments from the newest to the oldest, and memtables last, since a posting costs most there.
+#[derive(Clone, Copy)]
 pub struct Cursor {
-    /// Among the [`ListReader`]'s postings.
+    /// Among the [`ListReader`]'s postings, and how many of those are left, with these.
     postings: usize,
+    left: usize,
     /// The blocks of those from this one on are done. `None` if none is.
     block: Option<usize>,
 }
 
 impl Cursor {
-    pub fn is_at_end(&self, reader: &ListReader) -> bool {
-        self.postings == reader.postings.len()
+    pub fn new(reader: &ListReader) -> Cursor {
+        let postings = reader.postings.iter().position(|(part, ..)| !part.is_memtable()).unwrap_or(0);
+        Cursor { postings, left: reader.postings.len(), block: None }
     }
 
-    /// About how many postings are older.
+    pub fn is_at_end(&self) -> bool {
+        self.left == 0
+    }
+
+    /// About how many postings it has yet to pass.
     pub fn postings_left(&self, reader: &ListReader) -> usize {
-        let mut lengths = reader.postings[self.postings..].iter().map(|(_, postings, _)| postings.len());
-        let current = lengths.next().map_or(0, |len| self.block.map_or(len, |block| block * BLOCK));
-        current + lengths.sum::<usize>()
+        let len = |cursor: Cursor| cursor.block.map_or(reader.postings[cursor.postings].1.len(), |block| block * BLOCK);
+        self.onwards(reader).map(len).sum()
+    }
+
+    /// How many times as many those are as the ones that it has passed.
+    pub fn left_over_done(&self, reader: &ListReader) -> f64 {
+        let left = self.postings_left(reader);
+        left as f64 / (Cursor::new(reader).postings_left(reader) - left).max(1) as f64
+    }
+
+    fn next(self, reader: &ListReader) -> Cursor {
+        Cursor { postings: (self.postings + 1) % reader.postings.len(), left: self.left - 1, block: None }
+    }
+
+    /// Itself, and one at the start of each later list.
+    fn onwards(self, reader: &ListReader) -> impl Iterator<Item = Cursor> {
+        (0..self.left).scan(self, |cursor, _| Some(std::mem::replace(cursor, cursor.next(reader))))
     }
 }
 
@@ -73,6 +95,11 @@ impl<'a> Sources<'a> {
     pub fn new(tests: &'a Tests<'a>) -> Sources<'a> {
         Sources { tests, companions: None, open: Vec::new(), gathered: 0, uncounted: 0, older: (0, 0, 0) }
     }
+
+    /// Has each opened anew, since what its tests cost has changed. Nothing may be left gathered.
+    pub fn close(&mut self) {
+        self.open.clear();
+    }
 }
 
 /// Some postings of a superblock on their way to becoming candidates.
@@ -93,7 +120,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             let to_count = this.counters.total.missing() as f64 - match_rate * this.uncounted as f64;
             to_count.max(at_least as f64 - match_rate * this.sample_len as f64)
         };
-        while !cursor.is_at_end(self.reader) && missing(self) > 0.0 && !self.is_round_due() {
+        while !cursor.is_at_end() && missing(self) > 0.0 && !self.is_round_due() {
             let mut blocks = self.blocks_left(*cursor);
             while !blocks.is_empty() && missing(self) > 0.0 && !self.is_round_due() {
                 let mut source = self.open(cursor.postings);
@@ -110,16 +137,21 @@ impl<'a, P: Peers> Execution<'a, P> {
                 self.pause_if_due().await;
             }
             if blocks.is_empty() {
-                *cursor = Cursor { postings: cursor.postings + 1, block: None };
+                *cursor = cursor.next(self.reader);
             }
         }
         self.refine_gathered(Purpose::Rank);
-        !cursor.is_at_end(self.reader) && missing(self) > 0.0
+        !cursor.is_at_end() && missing(self) > 0.0
     }
 
-    /// Without weights every match becomes a candidate, so they are fetched as soon as there is a page to rank.
+    /// Without weights every match becomes a candidate, so they are fetched as soon as there is a page to rank. And
+    /// the first probes are few, since they may show that a list is better fetched.
     fn is_round_due(&self) -> bool {
-        let most = if self.waits_only_for_weights() { self.pass.goal.depth.max(1) } else { usize::MAX };
+        let most = match self.probed.iter().all(|&probed| probed == 0) {
+            _ if self.waits_only_for_weights() => self.pass.goal.depth.max(1),
+            true => self.pass.limits.probe_candidates.max(1) as usize,
+            false => usize::MAX,
+        };
         self.sample_len + self.deferred.len() * CANDIDATES_PER_DEFERRED >= self.round_candidates().min(most)
     }
 
@@ -226,15 +258,16 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     /// Finds the competitive postings among all that the counting scan has not come to. It takes the superblocks of all
     /// parts by their bounds, the best first, and ends at the first that is below the threshold.
-    pub async fn scan_to_rank(&mut self, cursor: Cursor) -> Result<(), Error> {
+    pub async fn scan_to_rank(&mut self, mut cursor: Cursor) -> Result<(), Error> {
         let mut runs = Vec::new();
-        for (place, &(part, postings, _)) in self.reader.postings.iter().enumerate().skip(cursor.postings) {
-            let blocks =
-                self.blocks_left(Cursor { postings: place, block: cursor.block.filter(|_| place == cursor.postings) });
+        while !cursor.is_at_end() {
+            let (part, postings, _) = self.reader.postings[cursor.postings];
+            let blocks = self.blocks_left(cursor);
             self.add_work(self.driver, 1 + blocks.len() as u64 / 8);
             if !blocks.is_empty() {
-                self.pruner.append_runs(place, (part, postings), blocks, &mut runs);
+                self.pruner.append_runs(cursor.postings, (part, postings), blocks, &mut runs);
             }
+            cursor = cursor.next(self.reader);
             self.pause_if_due().await;
         }
         let floor = self.threshold(Purpose::Nominate).key;
@@ -271,8 +304,11 @@ impl<'a, P: Peers> Execution<'a, P> {
         let Some(wanted) = self.select(source, blocks) else { return };
         let window = &mut source.window;
         let mut wanted = self.pruner.skim(window, least, wanted);
-        // A plain list's tests would read every row, whereas the threshold has the blocks' extremes to go by.
-        let is_plain = !window.is_covering && !window.superblock.has_codes() && !window.superblock.has_signatures();
+        // Such a list's tests would read every row, whereas the threshold has extremes or a cached column to go by.
+        let is_plain = match window.part.is_memtable() {
+            true => !self.is_scored(),
+            false => !window.is_covering && !window.superblock.has_codes() && !window.superblock.has_signatures(),
+        };
         if is_plain {
             wanted = self.pruner.competitive(window, &mut self.presence, least, wanted);
         }

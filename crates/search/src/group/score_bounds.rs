@@ -149,7 +149,9 @@ impl<'a> ScoreBounds<'a> {
         if let Some((numbers, interval)) = self.interval(part, self.highest, least) {
             wanted = superblock.skim(numbers, &interval, wanted);
         }
-        let Some(lengths) = self.lengths_of_a_lone_driver(part).filter(|_| least > Threshold::NONE.key) else {
+        // A covering list tells just who repeats its word, and in fewer bytes.
+        let is_worthwhile = least > Threshold::NONE.key && !window.is_covering;
+        let Some(lengths) = self.lengths_of_a_lone_driver(part).filter(|_| is_worthwhile) else {
             return wanted;
         };
         let bar = Bar::new(least, lengths.bounds());
@@ -265,7 +267,7 @@ impl<'a> ScoreBounds<'a> {
         for level in needed.map_or(start, |level| level + 1)..end {
             self.words[word].times = fewest + (level - start) as u32;
             self.split(window, bar, rank + 1, &(rest - self.levels[level]));
-            rest = rest & self.levels[level];
+            rest &= &self.levels[level];
         }
         self.words[word].times = highest;
         self.split(window, bar, rank + 1, &rest);
@@ -278,7 +280,7 @@ impl<'a> ScoreBounds<'a> {
             None => members,
         };
         match self.by_length.iter_mut().find(|(length, _)| *length == longest) {
-            Some((_, postings)) => *postings = *postings | *members,
+            Some((_, postings)) => *postings |= members,
             None => self.by_length.push((longest, *members)),
         }
     }

@@ -77,12 +77,17 @@ struct Address {
 }
 
 impl<'a, P: Peers> Execution<'a, P> {
+    pub fn site(&self) -> Site<'a, P> {
+        Site { snapshot: self.snapshot, group: self.group, pass: self.pass, peers: self.peers }
+    }
+
     /// Decides all the candidates and superblocks that wait for probes.
     pub async fn verify(&mut self) -> Result<(), Error> {
         // The nominees go first, since they raise the threshold most.
         let nominees = self.nominees.take(self.top_k.threshold()).into_iter().map(|batch| (Purpose::Nominate, batch));
         let (purposes, mut batches): (Vec<_>, Vec<_>) = nominees.chain(std::mem::take(&mut self.sample)).unzip();
-        let deferred = std::mem::take(&mut self.deferred);
+        let mut deferred = std::mem::take(&mut self.deferred);
+        deferred.sort_by_key(|superblock| superblock.source);
         self.sample_len = 0;
         self.uncounted = 0;
         self.is_sample_open = false;
@@ -126,7 +131,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Has the questions answered, and the statistics of all scored lists fetched.
     async fn ask(&mut self, questions: &[Question]) -> Result<Vec<Answers>, Error> {
         let mut parcels = self.parcels(questions);
-        let site = Site { snapshot: self.snapshot, group: self.group, pass: self.pass, peers: self.peers };
+        let site = self.site();
         let steps = parcels.iter_mut().map(|(group, parcel)| site.send(*group, std::mem::take(&mut parcel.probes)));
         let (replies, ()) =
             try_join(try_join_all(steps.collect::<Vec<_>>()), site.copy_a_chunk(self.reader, questions)).await?;
@@ -139,6 +144,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             for &(question, len) in &parcel.shares {
                 for (&list, answer) in questions[question].lists.iter().zip(&mut answers[question]) {
                     frequencies.next().ok_or_else(|| unexpected(group))?.unpack(len, answer)?;
+                    self.probed[list] += len as u64;
                     self.results.cost.work.push((self.pass.lists[list].id, group, len as u64));
                 }
             }
@@ -169,7 +175,13 @@ impl<'a, P: Peers> Execution<'a, P> {
                 parcel.seqs += share.len();
             }
         }
-        for list in &self.pass.lists {
+        for (place, list) in self.pass.lists.iter().enumerate() {
+            // Its length tells whether it had better be fetched.
+            let is_asked = |question: &Question| !question.seqs.is_empty() && question.lists.contains(&place);
+            let is_tested = || self.presence.tests.iter().any(|test| test.place == place && test.is_fetchable());
+            if !(list.measure || list.terms.len() == 1 && is_tested() && questions.iter().any(is_asked)) {
+                continue;
+            }
             for group in list.place.groups().into_iter().filter(|&group| self.lacks_statistics(list, group)) {
                 // A gateway likes to learn the length of any list, but only a weight is worth a step.
                 let parcel =
@@ -199,7 +211,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     fn lacks_statistics(&self, list: &List, group: GroupId) -> bool {
-        list.measure && !self.results.statistics.iter().any(|known| (known.list, known.group) == (list.id, group))
+        !self.results.statistics.iter().any(|known| (known.list, known.group) == (list.id, group))
     }
 }
 

@@ -8,10 +8,11 @@ use super::filter_cache::CachedList;
 use super::pass::Purpose;
 use crate::condition::ListId;
 use crate::step::{List, Pass};
-use epochal_model::{ColumnId, Mark, Term, WordWeight};
+use epochal_model::{ColumnId, Mark, Seq, Term, WordWeight};
 use epochal_store::{Companion, Followed, Frequency, Liveness, Masks, Part, Postings, Snapshot, Superblock, Verdict};
 use smallvec::SmallVec;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 /// Each takes a few masks for every superblock, and a frequency for every candidate.
 const MAX_TESTED_LISTS: usize = 64;
@@ -47,7 +48,9 @@ pub struct ListTest {
     pub id: ListId,
     pub is_scored: bool,
     mark: Option<Mark>,
-    pub cached: Option<CachedList>,
+    cached: Option<CachedList>,
+    /// All of its postings that the pass may ask about, once they have been [fetched](super::fetched).
+    pub fetched: OnceLock<Vec<Seq>>,
     /// Its terms among the words of all tests: every one, or none.
     words: Range<usize>,
 }
@@ -71,6 +74,7 @@ impl<'a> Tests<'a> {
                 is_scored: list.is_scored,
                 mark: list.mark,
                 cached,
+                fetched: OnceLock::new(),
                 words: first..words.len(),
             }
         };
@@ -93,25 +97,43 @@ impl ListTest {
         self.words.len() == 1
     }
 
+    /// Whether to fetch its list could spare any probes.
+    pub fn is_fetchable(&self) -> bool {
+        self.mark.is_none() && self.fetched.get().is_none()
+    }
+
+    /// Whether it takes the seq or the row of each posting that is tested.
+    pub fn is_dear(&self, part: Part) -> bool {
+        self.cached.is_some() || self.fetched.get().is_some() || part.is_memtable() && !self.words.is_empty()
+    }
+
     fn presence(&self, window: &mut Window, wanted: Masks) -> Verdict {
         let Window { superblock, words, .. } = window;
-        if let Some(mark) = self.mark.filter(|_| superblock.has_codes()) {
+        if let Some(mark) = self.mark.filter(|_| superblock.has_codes() || superblock.part().is_memtable()) {
             return Verdict::exactly(superblock.marked(mark, wanted));
-        } else if let Some(cached) = &self.cached {
-            return cached.test(superblock, wanted);
         }
         let verdict = match words[self.words.clone()] {
-            [] => Verdict::at_most(wanted),
+            [] => self.cached.as_ref().map_or(Verdict::at_most(wanted), |cached| cached.test(superblock, wanted)),
             [word] => superblock.has(word, 1, wanted),
             ref words => words.iter().fold(Verdict::exactly(Masks::NONE), |any, &word| {
                 let Verdict { certain, possible } = superblock.has(word, 1, wanted - any.certain);
                 Verdict { certain: any.certain | certain, possible: any.possible | possible }
             }),
         };
-        // Without planes, a mark may have to be read from each posting's row.
-        let Some(mark) = self.mark.filter(|_| verdict.certain != verdict.possible) else { return verdict };
-        Verdict::exactly(verdict.certain | superblock.marked(mark, verdict.possible - verdict.certain))
+        // These may take a row or a seq for each posting, so they are only for what is still open.
+        let open = || verdict.possible - verdict.certain;
+        match (self.mark, self.fetched.get()) {
+            (None, None) => verdict,
+            _ if verdict.certain == verdict.possible => verdict,
+            (Some(mark), _) => Verdict::exactly(verdict.certain | superblock.marked(mark, open())),
+            (_, Some(seqs)) => Verdict::exactly(verdict.certain | superblock.among(seqs, open())),
+        }
     }
+}
+
+/// Whether values lie beside a list's postings. Every covering list has the slots.
+pub fn is_covering<'a>(part: &Part<'a>, postings: &Postings<'a>) -> bool {
+    part.numbers(ColumnId::SLOT).is_some_and(|slots| postings.covers(slots))
 }
 
 impl<'a> Window<'a> {
@@ -125,7 +147,7 @@ impl<'a> Window<'a> {
         let mut superblock = Superblock::new(part, postings, Term::field_of(term.as_bytes()));
         let follow = |word: &Option<Companion>| word.as_ref().map_or(Followed::OWN, |word| superblock.follow(word));
         let words = companions.iter().map(follow).collect();
-        let is_covering = part.numbers(ColumnId::SLOT).is_some_and(|slots| postings.covers(slots));
+        let is_covering = is_covering(&part, &postings);
         let none = || Candidates::new(part, postings, is_covering, &pass.lists);
         let liveness = Liveness::new(snapshot);
         Window { source, part, postings, superblock, liveness, is_covering, words, uncounted: none(), unranked: none() }
@@ -151,26 +173,34 @@ impl<'a> Window<'a> {
 #[derive(Clone)]
 pub struct Presence<'t> {
     pub tests: &'t [ListTest],
-    /// For each test, the postings that have been tested, and the outcome.
-    verdicts: Vec<Option<(Masks, Verdict)>>,
+    verdicts: Vec<Known>,
     /// The scored lists that have been probed: each one's test, the postings that were asked about, and their frequencies.
     probed: Vec<(usize, Masks, Vec<u32>)>,
 }
 
+/// The outcome of a test, for the postings that it has had.
+#[derive(Clone)]
+struct Known {
+    test: usize,
+    tested: Masks,
+    verdict: Verdict,
+}
+
 impl<'t> Presence<'t> {
     pub fn new(tests: &'t [ListTest]) -> Presence<'t> {
-        Presence { tests, verdicts: vec![None; tests.len()], probed: Vec::new() }
+        Presence { tests, verdicts: Vec::with_capacity(tests.len()), probed: Vec::new() }
     }
 
     /// Before another superblock.
     pub fn forget(&mut self) {
-        self.verdicts.iter_mut().for_each(|verdict| *verdict = None);
+        self.verdicts.clear();
         self.probed.clear();
     }
 
     /// Takes in the frequencies that a probe has found in a test's list. The postings must have been tested.
     pub fn learn(&mut self, test: usize, asked: Masks, frequencies: &[u32]) {
-        let Some((_, known)) = self.verdicts[test].as_mut().filter(|_| !asked.is_empty()) else { return };
+        let known = self.verdicts.iter_mut().find(|known| known.test == test && !asked.is_empty());
+        let Some(Known { verdict: known, .. }) = known else { return };
         let present = asked.filter(frequencies.iter().map(|&frequency| frequency > 0));
         *known =
             Verdict { certain: known.certain | present, possible: (known.possible - asked) | known.certain | present };
@@ -185,18 +215,29 @@ impl<'t> Presence<'t> {
     }
 
     pub fn of(&mut self, test: usize, window: &mut Window, wanted: Masks) -> Verdict {
-        let Some((tested, known)) = &mut self.verdicts[test] else {
-            let verdict = self.tests[test].presence(window, wanted);
-            self.verdicts[test] = Some((wanted, verdict));
-            return verdict;
+        let mut verdict = *self.including(test, window, &wanted);
+        verdict.certain &= &wanted;
+        verdict.possible &= &wanted;
+        verdict
+    }
+
+    /// The same with no copy, and so with whatever other postings have been tested.
+    pub fn including(&mut self, test: usize, window: &mut Window, wanted: &Masks) -> &Verdict {
+        let place = self.verdicts.iter().position(|known| known.test == test);
+        let Some(place) = place else {
+            self.verdicts.push(Known { test, tested: *wanted, verdict: self.tests[test].presence(window, *wanted) });
+            return &self.verdicts[self.verdicts.len() - 1].verdict;
         };
-        let untested = wanted - *tested;
+        let Known { tested, verdict, .. } = &mut self.verdicts[place];
+        let mut untested = *wanted;
+        untested -= tested;
         if !untested.is_empty() {
-            let Verdict { certain, possible } = self.tests[test].presence(window, untested);
-            *tested = *tested | untested;
-            *known = Verdict { certain: known.certain | certain, possible: known.possible | possible };
+            let Verdict { certain, possible } = &self.tests[test].presence(window, untested);
+            *tested |= &untested;
+            verdict.certain |= certain;
+            verdict.possible |= possible;
         }
-        Verdict { certain: known.certain & wanted, possible: known.possible & wanted }
+        verdict
     }
 
     /// Adds the bounds of some postings' frequencies to those of `len` earlier candidates.
@@ -215,7 +256,7 @@ impl<'t> Presence<'t> {
             if has_times {
                 window.superblock.append_times(window.word(test), wanted, frequencies.each_mut(len));
                 let is_exact = frequencies.each_mut(len)[len..].iter().all(|it| it.min == it.max);
-                if is_exact || test.mark.is_none() && !is_probed {
+                if is_exact || test.is_fetchable() && !is_probed {
                     continue;
                 }
             }

@@ -21,7 +21,7 @@ const COLOUR: FieldId = FieldId(3);
 const PRICE: FieldId = FieldId(4);
 const TAG: FieldId = FieldId(5);
 
-const GROUPS: u16 = 5;
+const GROUPS: u16 = 12;
 /// So that the rarest word drives, however short the others' lists.
 const LIMITS: Limits = Limits { short_list: 16, ..Limits::NORMAL };
 /// Listing `n` has each of these words whose period divides `n`, once for each time that it does.
@@ -281,5 +281,24 @@ fn a_ranking_visits_only_the_best_superblocks_of_all_parts() {
         let search = page(&all(&["oak"]), SortBy::Field(PRICE, SortMode::Max));
         let (_, Traffic { scanned, .. }) = cluster.check(LIMITS, cluster.latest(), &search).await;
         assert!(scanned <= 4096, "{scanned} postings were scanned");
+    });
+}
+
+#[test]
+fn a_list_that_is_shorter_than_the_candidates_is_fetched() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        stock(&mut cluster, 0..30_000, with_word("walnut", 2000)).await;
+        stock(&mut cluster, 0..900, usual_title).await;
+        let limits = Limits { round_candidates: 4096, chunk_postings: 500, filter_uses: u32::MAX, ..LIMITS };
+        for query in [
+            Bool { must_not: words(&["walnut"]), ..all(&["oak"]) },
+            Bool { should: words(&["walnut"]), ..all(&["oak"]) },
+        ] {
+            for search in searches(&query) {
+                let (_, Traffic { moved, .. }) = cluster.check(limits, cluster.latest(), &search).await;
+                assert!(moved < 9000, "{moved} of 15,000 postings moved for {search:?}");
+            }
+        }
     });
 }

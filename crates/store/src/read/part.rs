@@ -37,6 +37,11 @@ impl<'a> Part<'a> {
         }
     }
 
+    /// Whether it has yet to be flushed. Its lists then have nothing beside their postings.
+    pub fn is_memtable(&self) -> bool {
+        matches!(self.kind, Kind::Memtable(..))
+    }
+
     /// A term's postings, if it has any here. They include dead rows, but none born after the snapshot.
     pub fn postings(&self, key: Key<'_>) -> Option<Postings<'a>> {
         match self.kind {

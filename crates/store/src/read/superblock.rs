@@ -4,6 +4,7 @@
 
 use super::columns::Numbers;
 use super::{Companion, Part, Postings};
+use crate::codec::gallop;
 use crate::column::ColumnKey;
 use crate::mask::{self, Masks};
 use crate::rank::ones;
@@ -138,22 +139,34 @@ impl<'a> Superblock<'a> {
         let postings = self.postings;
         let own = self.seqs();
         let mut seqs = &seqs[seqs.partition_point(|&seq| seq < own.start)..];
+        let mut shares: [&[Seq]; SUPERBLOCK] = [&[]; SUPERBLOCK];
         let mut found = Masks::NONE;
         for (place, block) in self.blocks().enumerate() {
             if seqs.first().is_none_or(|&seq| seq >= own.end) {
                 break;
-            }
-            let last = postings.last(block);
-            let (in_block, later) = seqs.split_at(seqs.iter().take_while(|&&seq| seq <= last).count());
-            seqs = later;
-            for seq in in_block {
-                let offsets = &self.decode(place)[..postings.places(block).len()];
-                if let Ok(at) = offsets.binary_search_by_key(seq, |&offset| postings.seq(offset)) {
-                    found.0[place] |= 1 << at;
-                }
+            } else if wanted.0[place..].iter().take(2).any(|&mask| mask != 0) {
+                let last = postings.last(block);
+                (shares[place], seqs) = seqs.split_at(gallop(0, seqs.len(), |at| seqs[at] <= last));
+                found.0[place] = if shares[place].is_empty() { 0 } else { wanted.0[place] };
             }
         }
-        found & wanted
+        self.prefetch_undecoded(&found);
+        let first = self.blocks().start;
+        for (place, mask) in found.0.iter_mut().enumerate().filter(|(_, mask)| **mask != 0) {
+            let share = shares[place];
+            let offsets = &self.decode(place)[..postings.places(first + place).len()];
+            let bit = |at: usize, is_set: bool| Mask::from(is_set) << at;
+            // The fewer are looked up among the others.
+            *mask &= match postings.base().filter(|_| share.len() < mask.count_ones() as usize) {
+                Some(base) => share.iter().map(|seq| seq.wrapping_sub(base) as u32).fold(0, |bits, offset| {
+                    let at = offsets.partition_point(|&other| other < offset).min(offsets.len() - 1);
+                    bits | bit(at, offsets[at] == offset)
+                }),
+                None => mask::places(*mask)
+                    .fold(0, |bits, at| bits | bit(at, share.binary_search(&postings.seq(offsets[at])).is_ok())),
+            };
+        }
+        found
     }
 
     /// Whether tests of columns are cheap, since the list has codes for them.

@@ -219,8 +219,10 @@ impl Superblock<'_> {
     }
 
     /// The postings whose signatures have all the bits that so many of a word are sure to have set in them.
-    fn signed_for(&mut self, word: Followed, times: u32, wanted: Masks) -> Masks {
-        let Some((word, weight, repeated)) = self.followed[word.0].signed else { return wanted };
+    pub fn signed_for(&mut self, word: Followed, times: u32, wanted: Masks) -> Masks {
+        let Some((word, weight, repeated)) = self.followed.get(word.0).and_then(|word| word.signed) else {
+            return wanted;
+        };
         let mut seqs = self.part.seqs();
         if weight.changes_in(&seqs) {
             seqs = self.seqs();

@@ -1,10 +1,10 @@
 //! How a pass fetches a chunk for the cache, in the round in which it probes for the same list.
 
-use super::{Chunk, Fetch, postings_in};
+use super::{Chunk, Fetch};
 use crate::group::Peers;
 use crate::group::probe::ListReader;
 use crate::group::verify::{Question, Site};
-use crate::step::{List, Reply, Request, Step, unexpected};
+use crate::step::List;
 use epochal_events::{Event, emit};
 use epochal_model::{Error, GroupId, Seq};
 use futures::future::try_join_all;
@@ -18,15 +18,7 @@ impl<'a, P: Peers> Site<'a, P> {
         let term = &list.terms[0];
         let groups = list.place.groups();
         let max = self.pass.limits.chunk_postings.div_ceil(groups.len() as u32);
-        let share = async |group: GroupId| {
-            let reply = if group == self.group {
-                postings_in(self.snapshot, term, &seqs, max as usize)
-            } else {
-                self.peers.ask(group, Step(Request::List { term: term.clone(), seqs: seqs.clone(), max })).await?.0
-            };
-            let Reply::Listed { postings, end } = reply else { return Err(unexpected(group)) };
-            Ok((postings.unpack()?, end))
-        };
+        let share = |group: GroupId| self.postings_in(group, term, &seqs, max);
         let shares = try_join_all(groups.into_iter().map(share).collect::<Vec<_>>()).await?;
         emit(Event::ListCopied);
         self.peers.filters().add(fetch, Chunk::new(seqs, self.snapshot.epoch(), &shares));
