@@ -2,10 +2,11 @@
 //!
 //! An epoch costs a sync and some messages on every replica, however little it holds. So the pause grows with the
 //! number of requests that could share the next epoch, and with the number of nodes that would have to work for it.
+//! Beyond that, it follows the time that epochs take: they are short while cores are spare, and long and cheap when they are not.
 
 use crate::tuning::pace::{
-    BUSY_RATE, BUSY_RATE_IF_CROWDED, MAX_BUSY_PAUSE, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE_FOR_A_NODE,
-    MIN_BUSY_PAUSE, MIN_PAUSE, PAUSE_PER_PAIR, PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
+    BUSY_RATE, BUSY_RATE_IF_CROWDED, CALM_TRANSIT, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE, MIN_PAUSE,
+    PAUSE_PER_PAIR, PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
 };
 use crate::{Intent, Proposal, Roster};
 use epochal_model::{Roles, cost::MAX_EPOCH_ALLOWANCE};
@@ -68,10 +69,12 @@ impl Load {
     /// fewer epochs are better.
     pub fn pause(&self, transit: Duration, ClusterSize { data_nodes, slices }: ClusterSize) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
-        let for_a_node = (PAUSE_PER_SLICE_OF_A_NODE * REPLICAS * slices / data_nodes.max(1)).min(MAX_PAUSE_FOR_A_NODE);
-        let busy = (PAUSE_PER_SLICE * slices).max(for_a_node).clamp(MIN_BUSY_PAUSE, MAX_BUSY_PAUSE);
-        let longest_at = |rate: f64| busy.mul_f64((self.requests / rate).min(1.0));
-        let for_load = (2 * transit).clamp(longest_at(BUSY_RATE), longest_at(BUSY_RATE_IF_CROWDED));
+        let for_a_node = PAUSE_PER_SLICE_OF_A_NODE * REPLICAS * slices / data_nodes.max(1);
+        let for_slices = (PAUSE_PER_SLICE * slices).max(for_a_node).min(MAX_PAUSE);
+        let for_transit = transit + transit.saturating_sub(CALM_TRANSIT);
+        let share_of = |rate: f64| (self.requests / rate).min(1.0);
+        let for_load = for_transit.min(MAX_PAUSE.mul_f64(share_of(BUSY_RATE_IF_CROWDED)));
+        let for_load = for_load.max(for_slices.mul_f64(share_of(BUSY_RATE)));
         for_load.max(for_size.clamp(MIN_PAUSE, MAX_CALM_PAUSE))
     }
 }
@@ -88,8 +91,13 @@ mod tests {
 
     #[test]
     fn slow_epochs_are_spaced_out_only_if_many_requests_share_them() {
-        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [12, 24, 50]);
-        assert_eq!([pause(20.0, 40, TWELVE_NODES), pause(3000.0, 2, TWELVE_NODES)], [3, 50]);
+        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [5, 12, 55]);
+        assert_eq!([pause(20.0, 40, TWELVE_NODES), pause(3000.0, 2, TWELVE_NODES)], [3, 20]);
+    }
+
+    #[test]
+    fn busy_epochs_are_short_until_they_wait_for_cores_and_then_grow_up_to_a_bound() {
+        assert_eq!([10, 25, 35, 70].map(|transit| pause(6000.0, transit, TWELVE_NODES)), [20, 25, 45, 70]);
     }
 
     /// Replicas apply so much a second, and three times that is proposed. Gives the longest epoch, in seconds.
@@ -125,6 +133,6 @@ mod tests {
         let clusters = [(3, 3 * 4), (24, 24 * 8), (51, 18 * 6), (51, 51 * 17), (1 << 16, 1 << 24)];
         let clusters = clusters.map(|(data_nodes, slices)| ClusterSize { data_nodes, slices });
         assert_eq!(clusters.map(|cluster_size| pause(1.0, 2, cluster_size)), [3, 11, 50, 50, 50]);
-        assert_eq!(clusters.map(|cluster_size| pause(6000.0, 2, cluster_size)), [50, 60, 50, 80, 80]);
+        assert_eq!(clusters.map(|cluster_size| pause(6000.0, 2, cluster_size)), [20, 40, 50, 70, 70]);
     }
 }
