@@ -46,8 +46,8 @@ pub mod batches {
     pub const FULL_BATCH_BYTES: usize = 512 << 10;
     /// While this many smaller batches are on their way to being sealed, the next one grows.
     pub const SMALL_BATCHES_AT_ONCE: usize = 1;
-    /// A slow staging is remembered for about twenty batches.
-    pub const DECAY: f64 = 0.95;
+    /// A batch is timed by so many before it.
+    pub const STAGINGS_REMEMBERED: usize = 16;
 }
 
 /// How fast documents are reissued after a term has been placed.

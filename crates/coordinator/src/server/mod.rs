@@ -16,6 +16,7 @@ mod obstacle;
 mod pace;
 mod precedence;
 pub(crate) mod quorum;
+mod regulars;
 mod renewals;
 mod sealer;
 mod standstill;

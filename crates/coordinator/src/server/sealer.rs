@@ -5,6 +5,7 @@ use super::burden::Burden;
 use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
 use super::precedence::{Dependent, Precedence};
+use super::regulars::Regulars;
 use super::time_of_day::TimeOfDay;
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
@@ -108,6 +109,7 @@ impl Sealer {
         let uncommitted = Arc::new(Semaphore::new(MAX_SEALS_UNCOMMITTED));
         let mut horizon = Horizon::default();
         let mut load = Load::default();
+        let mut regulars = Regulars::default();
         let mut burden = Burden::default();
         let mut last_seal = self.host.now();
         let mut expiry = LogTime::default();
@@ -171,6 +173,7 @@ impl Sealer {
 
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
+            regulars.observe_epoch(&proposals);
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
             let heavy = self.backlog.lock().begin(&proposals);
             let pause = load.pause(*self.transit.lock(), cluster_size);
@@ -196,7 +199,10 @@ impl Sealer {
                 sealer.finish_heavy(&heavy, now, sealed, progress).await;
             };
             self.host.spawn(see_through).detach();
-            let _ = timeout(pause, self.until_an_epoch_is_full()).await;
+            let _ = timeout(pause, self.until_full_or(|_| false)).await;
+            let has_all_regulars =
+                |queue: &VecDeque<Waiting>| regulars.are_all_among(queue.iter().map(|it| &it.proposal));
+            let _ = timeout(pause / 2, self.until_full_or(has_all_regulars)).await;
         }
     }
 
@@ -232,9 +238,13 @@ impl Sealer {
         }
     }
 
-    /// To pause any longer would save nothing, and would limit the rate of a load.
-    async fn until_an_epoch_is_full(&self) {
-        while self.queue.lock().iter().map(Waiting::allowance).sum::<u64>() < MAX_EPOCH_ALLOWANCE {
+    /// Once an epoch is full, to pause any longer would save nothing, and would limit the rate of a load.
+    async fn until_full_or(&self, is_enough: impl Fn(&VecDeque<Waiting>) -> bool) {
+        let is_ready = || {
+            let queue = self.queue.lock();
+            queue.iter().map(Waiting::allowance).sum::<u64>() >= MAX_EPOCH_ALLOWANCE || is_enough(&queue)
+        };
+        while !is_ready() {
             self.arrived.notified().await;
         }
     }
