@@ -16,23 +16,23 @@ use tokio::{sync::OnceCell, time::sleep};
 /// A node's partitions are seldom more epochs apart.
 const ANSWERS_KEPT: usize = 4;
 
-type Answer = Arc<OnceCell<Vec<Arc<Sealed>>>>;
+type SharedAnswer = Arc<OnceCell<Vec<Arc<Sealed>>>>;
 
 #[derive(Default)]
 pub(super) struct Following {
     /// The latest that were asked for, each with its first epoch.
-    answers: VecDeque<(Epoch, Answer)>,
+    answers: VecDeque<(Epoch, SharedAnswer)>,
     /// The member that gave the last.
     quickest: Option<usize>,
 }
 
 impl Following {
-    fn answer_from(&mut self, first: Epoch) -> Answer {
+    fn answer_from(&mut self, first: Epoch) -> SharedAnswer {
         if let Some((_, answer)) = self.answers.iter().find(|&&(epoch, _)| epoch == first) {
             return answer.clone();
         }
         self.answers.truncate(ANSWERS_KEPT - 1);
-        self.answers.push_front((first, Answer::default()));
+        self.answers.push_front((first, SharedAnswer::default()));
         self.answers[0].1.clone()
     }
 }
