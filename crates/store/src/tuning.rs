@@ -52,7 +52,7 @@ pub mod covering {
     pub const MIN_ROWS_PER_FACET_VALUE: usize = 8;
     /// What a posting may spend on making its codes exact. The columns that do not fit are read from the rows.
     pub const MAX_REMAINDER_BITS: u32 = 96;
-    /// A feature has a plane if one posting in so many has it. There a plane takes twice the bytes of keys, and a tenth of
-    /// the time.
+    /// A feature has a plane if one posting in so many has it. There a plane takes three times the bytes of keys, and a
+    /// tenth of the time.
     pub const MAX_POSTINGS_PER_PLANE_BIT: usize = 16;
 }

@@ -37,7 +37,7 @@ pub struct Covered {
 #[derive(Default)]
 pub struct RecordLayout {
     pub fields: Vec<(ColumnKey, Field)>,
-    pub bytes: usize,
+    pub bits: usize,
 }
 
 impl Covered {
@@ -56,8 +56,10 @@ impl Covered {
 impl RecordLayout {
     fn new<'a>(columns: impl Iterator<Item = &'a Layout>, bits: fn(&Layout) -> u32) -> RecordLayout {
         let mut record_bits = 0;
-        let fields = columns.map(|layout| (layout.key, Field::append(&mut record_bits, bits(layout)))).collect();
-        RecordLayout { fields, bytes: record_bits.div_ceil(8) }
+        let fields = Vec::from_iter(columns.map(|layout| (layout.key, Field::append(&mut record_bits, bits(layout)))));
+        // Records follow each other without a gap, provided that one load gets any field wherever it begins.
+        let are_narrow = fields.iter().all(|(_, field)| field.mask.leading_zeros() >= 7);
+        RecordLayout { fields, bits: if are_narrow { record_bits } else { record_bits.next_multiple_of(8) } }
     }
 }
 
@@ -109,8 +111,8 @@ impl<'a> ListValues<'a> {
     pub fn append(&self, places: &[u32], out: &mut Vec<Option<i64>>, mut in_row: impl FnMut(usize)) {
         let ListValues { payload: Payload { file, .. }, layout, codes, records } = *self;
         let prefetch = |&place: &u32| {
-            codes.inspect(|codes| file.prefetch(codes.position(place), 1));
-            records.inspect(|(records, field)| file.prefetch(records.position(place) + field.at, 1));
+            codes.inspect(|codes| file.prefetch(codes.first_bit(place) / 8, 1));
+            records.inspect(|(records, field)| file.prefetch((records.first_bit(place) + field.first_bit()) / 8, 1));
         };
         let mut ahead = places.iter();
         ahead.by_ref().take(AHEAD).for_each(prefetch);
@@ -119,7 +121,9 @@ impl<'a> ListValues<'a> {
         out.extend(places.iter().enumerate().map(|(number, &place)| {
             ahead.next().map(prefetch);
             let recorded = records.map_or(0, |(records, field)| {
-                field.extract(record_window.number(records.position(place) + field.at, field.width))
+                let bit = records.first_bit(place) + field.first_bit();
+                record_window.number(bit / 8, (bit % 8 + field.mask.count_ones() as usize).div_ceil(8)) >> (bit % 8)
+                    & field.mask
             });
             let Some((codes, encoding)) = codes.zip(layout.encoding.as_ref()) else {
                 if Some(recorded) == outlier {
@@ -127,7 +131,7 @@ impl<'a> ListValues<'a> {
                 }
                 return layout.value(recorded);
             };
-            let code = code_window.number(codes.position(place), codes.width) as u32;
+            let code = code_window.number(codes.first_bit(place) / 8, codes.bits / 8) as u32;
             let lowest = (code > 0).then(|| *encoding.values(layout.bounds, code).start())?;
             Some(lowest.wrapping_add_unsigned(recorded.wrapping_mul(layout.divisor)))
         }));

@@ -80,16 +80,16 @@ pub struct Stride {
     blocks: usize,
     /// As in a [`Slice`].
     before: usize,
-    pub width: usize,
+    pub bits: usize,
 }
 
 impl Stride {
     #[inline]
-    pub fn position(&self, place: u32) -> usize {
+    pub fn first_bit(&self, place: u32) -> usize {
         let first_block = place as usize / BLOCK / SUPERBLOCK * SUPERBLOCK;
         let blocks = SUPERBLOCK.min(self.blocks - first_block);
         let slice_start = self.start + first_block * self.bytes_per_block + blocks * self.before;
-        slice_start + (place as usize - first_block * BLOCK) * self.width
+        8 * slice_start + (place as usize - first_block * BLOCK) * self.bits
     }
 }
 
@@ -97,10 +97,10 @@ impl Payload<'_> {
     #[inline]
     pub fn bytes(&self) -> usize {
         if !self.contents.is_long {
-            return self.short_signature_bytes() + self.postings * self.record_bytes();
+            return self.short_signature_bytes() + self.record_bytes(self.postings);
         }
         let blocks = self.postings.div_ceil(BLOCK);
-        blocks * self.bytes_per_block() - (blocks * BLOCK - self.postings) * self.record_bytes()
+        blocks * self.bytes_per_block() - self.record_bytes(blocks * BLOCK) + self.record_bytes(self.postings)
     }
 
     /// Appends the signatures of a superblock's postings, if the list has any. A long payload's are padded to whole blocks.
@@ -137,7 +137,7 @@ impl Payload<'_> {
     }
 
     pub fn codes(&self, superblock: usize, key: ColumnKey) -> Option<Slice> {
-        self.code_stride(key).map(|Stride { before, width, .. }| self.slice(superblock, before, BLOCK * width))
+        self.code_stride(key).map(|Stride { before, bits, .. }| self.slice(superblock, before, BLOCK * bits / 8))
     }
 
     /// Where a column's codes are, if it has any.
@@ -146,7 +146,7 @@ impl Payload<'_> {
         let mut before = self.plane_bytes();
         for (cells, encoding) in self.rows.coded_columns().filter(|_| self.contents.is_long) {
             if cells.layout.key == key {
-                return Some(self.stride(before, encoding.width()));
+                return Some(self.stride(before, 8 * encoding.width()));
             }
             before += BLOCK * encoding.width();
         }
@@ -156,11 +156,13 @@ impl Payload<'_> {
     /// Where the records are, if the list is covering.
     #[inline]
     pub fn record_stride(&self) -> Option<Stride> {
-        let width = self.record_bytes();
+        let bits = self.record_bits();
         match self.contents {
             Contents { has_values: false, .. } => None,
-            Contents { is_long: true, .. } => Some(self.stride(self.bytes_per_block() - BLOCK * width, width)),
-            _ => Some(Stride { start: self.start + self.short_signature_bytes(), ..self.stride(0, width) }),
+            Contents { is_long: true, .. } => {
+                Some(self.stride(self.bytes_per_block() - self.record_bytes(BLOCK), bits))
+            }
+            _ => Some(Stride { start: self.start + self.short_signature_bytes(), ..self.stride(0, bits) }),
         }
     }
 
@@ -169,14 +171,14 @@ impl Payload<'_> {
         let padded = if self.contents.is_long { self.postings.next_multiple_of(BLOCK) } else { 0 };
         let marks = padded * mark_planes(self.rows) / 8;
         let codes = padded * self.rows.code_bytes;
-        let values = self.postings * self.record_bytes();
+        let values = self.record_bytes(self.postings);
         [("signatures", self.bytes() - marks - codes - values), ("marks", marks), ("codes", codes), ("values", values)]
     }
 
     #[inline]
-    fn stride(&self, before: usize, width: usize) -> Stride {
+    fn stride(&self, before: usize, bits: usize) -> Stride {
         let blocks = self.postings.div_ceil(BLOCK);
-        Stride { start: self.start, bytes_per_block: self.bytes_per_block(), blocks, before, width }
+        Stride { start: self.start, bytes_per_block: self.bytes_per_block(), blocks, before, bits }
     }
 
     /// The item that comes after so many bytes for each block.
@@ -216,13 +218,18 @@ impl Payload<'_> {
     }
 
     #[inline]
-    fn record_bytes(&self) -> usize {
-        if self.contents.has_values { self.rows.covered.record(self.contents.is_long).bytes } else { 0 }
+    fn record_bytes(&self, postings: usize) -> usize {
+        (postings * self.record_bits()).div_ceil(8)
+    }
+
+    #[inline]
+    fn record_bits(&self) -> usize {
+        if self.contents.has_values { self.rows.covered.record(self.contents.is_long).bits } else { 0 }
     }
 
     #[inline]
     fn bytes_per_block(&self) -> usize {
-        self.plane_bytes() + BLOCK * (self.rows.code_bytes + self.record_bytes())
+        self.plane_bytes() + BLOCK * self.rows.code_bytes + self.record_bytes(BLOCK)
     }
 }
 

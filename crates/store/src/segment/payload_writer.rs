@@ -163,14 +163,14 @@ impl<'a> PayloadWriter<'a> {
         }
         let has_marks = is_long && mark_planes(self.rows) > 0;
         let mark_cells = has_marks.then(|| self.rows.column(ColumnKey::Numbers(ColumnId::MARKS))).flatten();
-        let record_bytes = if has_values { self.rows.covered.record(is_long).bytes } else { 0 };
+        let record_bits = if has_values { self.rows.covered.record(is_long).bits } else { 0 };
         for rows in self.postings[std::mem::replace(&mut self.copied, self.postings.len())..].chunks(BLOCK) {
             self.block_rows.seek(rows);
             if let Some(cells) = mark_cells {
                 let fields = self.block_rows.fields(&cells);
                 self.marks.extend(fields.iter().map(|&field| cells.layout.value(field).unwrap_or(0) as u64));
             }
-            let mut records = Records::append(&mut self.records, rows.len(), record_bytes);
+            let mut records = Records::append(&mut self.records, rows.len(), record_bits);
             for Copied { cells, coder, codes, whole, remainder } in &mut self.columns {
                 let coder = coder.as_ref().filter(|_| is_long);
                 let recorded = if is_long { *remainder } else { *whole }.filter(|_| has_values);

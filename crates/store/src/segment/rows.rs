@@ -82,6 +82,11 @@ impl Field {
         Field { at, width: record_bits.div_ceil(8) - at, shift, mask }
     }
 
+    #[inline(always)]
+    pub fn first_bit(self) -> usize {
+        8 * self.at + self.shift as usize
+    }
+
     /// Its value, given that of its bytes.
     #[inline(always)]
     pub fn extract(self, bytes: u64) -> u64 {

@@ -80,7 +80,7 @@ pub fn write<S: Source>(
     for run in runs(inputs).map(Some).chain([None]) {
         let run = run.as_ref().map(|(input, rows)| (*input, &rows[..]));
         let len = run.map_or(1, |(_, rows)| rows.len());
-        let mut records = Records::append(&mut out.buffer, len, record_bytes);
+        let mut records = Records::append(&mut out.buffer, len, 8 * record_bytes);
         blob_starts.by_ref().take(len).enumerate().for_each(|(place, start)| records.set(place, blob_field, start));
         for column in columns.iter_mut().filter(|column| column.layout.field.width > 0) {
             column.fill(run, first_row, &mut records, &mut values);
@@ -138,39 +138,39 @@ pub struct Records<'a> {
     buffer: &'a mut Vec<u8>,
     start: usize,
     len: usize,
-    record_bytes: usize,
+    record_bits: usize,
 }
 
 impl<'a> Records<'a> {
     /// A field is set by way of a whole word, so the buffer has one more until the records are dropped.
-    pub fn append(buffer: &'a mut Vec<u8>, len: usize, record_bytes: usize) -> Records<'a> {
+    pub fn append(buffer: &'a mut Vec<u8>, len: usize, record_bits: usize) -> Records<'a> {
         let start = buffer.len();
-        buffer.resize(start + len * record_bytes + size_of::<u64>(), 0);
-        Records { buffer, start, len, record_bytes }
+        buffer.resize(start + (len * record_bits).div_ceil(8) + size_of::<u64>(), 0);
+        Records { buffer, start, len, record_bits }
     }
 
     /// Sets a field in each record, to the value for its place.
     #[inline]
     pub fn set_all(&mut self, field: Field, value: impl Fn(usize) -> u64) {
-        let records = &mut self.buffer[self.start + field.at..];
+        let records = &mut self.buffer[self.start..];
         // The words of neighbours may overlap, and a load waits long for a store that it only partly covers.
         for first in 0..2 {
             for place in (first..self.len).step_by(2) {
-                add_bits(&mut records[place * self.record_bytes..], value(place) << field.shift);
+                add_bits(records, place * self.record_bits + field.first_bit(), value(place));
             }
         }
     }
 
     #[inline]
     fn set(&mut self, place: usize, field: Field, value: u64) {
-        add_bits(&mut self.buffer[self.start + place * self.record_bytes + field.at..], value << field.shift);
+        add_bits(self.buffer, 8 * self.start + place * self.record_bits + field.first_bit(), value);
     }
 }
 
 #[inline(always)]
-fn add_bits(bytes: &mut [u8], bits: u64) {
-    let word = bytes.first_chunk_mut().expect("there is a word to spare");
-    *word = (u64::from_le_bytes(*word) | bits).to_le_bytes();
+fn add_bits(bytes: &mut [u8], bit: usize, value: u64) {
+    let word = bytes[bit / 8..].first_chunk_mut().expect("there is a word to spare");
+    *word = (u64::from_le_bytes(*word) | value << (bit % 8)).to_le_bytes();
 }
 
 impl Drop for Records<'_> {

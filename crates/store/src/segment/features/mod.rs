@@ -2,15 +2,15 @@
 //!
 //! ```text
 //! features = (where a chunk ends, but for the last:6 bytes)* chunk*
-//! chunk    = keys (planes << 1 | has unknown postings) (feature:u32)* skip* group* plane*       or nothing at all
-//! skip     = (the key after the last one so far:6 bytes) (where the next group starts:u32)      after each 128 keys
-//! group    = (bits for a gap):u8 gap*8                                                          packed lowest bit first
+//! chunk    = keys (planes << 1 | has unknown postings) (feature:u32)* skip* run* plane*         or nothing at all
+//! skip     = (the key after the last one so far:6 bytes) (where the next run starts:u32)        between runs of 128 keys
 //! ```
 //!
 //! A *chunk* is for 65,536 postings, which bounds what a merge holds. An empty one knows nothing. A [`Feature`] that many of
 //! them have gets a *plane*, with a bit for each. The others share one ascending sequence of *keys*, each a feature above
-//! a place in the chunk. So a search for two words reads little more than their matches.
+//! a place in the chunk, which is packed by its [`gaps`]. So a search for two words reads little more than their matches.
 
+mod gaps;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -20,9 +20,10 @@ pub use reader::FeatureReader;
 pub use writer::FeatureWriter;
 
 use super::lines::{CONTENT_BYTES, Lines};
-use crate::codec::{Reader, bisect, u64_at};
+use crate::codec::{Reader, bisect};
 use crate::rank::ones;
 use crate::{BLOCK, Mask, SUPERBLOCK};
+use gaps::{OVERREAD, RUN_KEYS, each_group};
 use std::ops::{ControlFlow, Range};
 
 const PLACE_BITS: u32 = u16::BITS;
@@ -30,8 +31,6 @@ const PLACE_BITS: u32 = u16::BITS;
 pub const CHUNK: usize = 1 << PLACE_BITS;
 const CHUNK_SUPERBLOCKS: usize = CHUNK / (SUPERBLOCK * BLOCK);
 const END_BYTES: usize = 6;
-const GROUP_KEYS: usize = 8;
-const KEYS_PER_SKIP: usize = 128;
 const KEY_BYTES: usize = 6;
 const SKIP_BYTES: usize = KEY_BYTES + size_of::<u32>();
 /// A search among skips waits for so many lines at once.
@@ -148,7 +147,7 @@ pub struct Unpacked {
 }
 
 impl Chunk<'_> {
-    pub fn unpack(&self, Unpacked { unknown, facts, buffers: [groups, plane] }: &mut Unpacked) {
+    pub fn unpack(&self, Unpacked { unknown, facts, buffers: [runs, plane] }: &mut Unpacked) {
         facts.clear();
         let mut window = self.file.window();
         let mut planes = (0..self.planes).map(|it| (Feature(window.number(self.directory + 4 * it, 4) as u32), it));
@@ -166,15 +165,23 @@ impl Chunk<'_> {
         };
         let bits = place_bits(self.postings);
         let mut next_dense = unpack_planes_below(0, facts);
-        let groups = self.file.read_into(self.groups_start()..self.plane_start(0) + size_of::<u64>(), groups);
-        let _ = each_key(groups, self.keys, 0, |key| {
-            let fact = key >> bits << PLACE_BITS | key & ((1 << bits) - 1);
-            if fact > next_dense {
-                next_dense = unpack_planes_below(fact, facts);
-            }
-            facts.push(fact);
-            ControlFlow::Continue(())
-        });
+        let mut runs = self.file.read_into(self.runs_start()..self.plane_start(0) + OVERREAD, runs);
+        let fact_of = |&key: &u64| key >> bits << PLACE_BITS | key & ((1 << bits) - 1);
+        let mut lowest = 0;
+        for first in (0..self.keys).step_by(RUN_KEYS) {
+            let read = each_group(runs, RUN_KEYS.min(self.keys - first), &mut lowest, |keys| {
+                if fact_of(&keys[keys.len() - 1]) < next_dense {
+                    facts.extend(keys.iter().map(fact_of));
+                    return ControlFlow::Continue(());
+                }
+                for fact in keys.iter().map(fact_of) {
+                    next_dense = unpack_planes_below(fact, facts);
+                    facts.push(fact);
+                }
+                ControlFlow::Continue(())
+            });
+            runs = &runs[read.continue_value().expect("nothing cuts it short")..];
+        }
         unpack_planes_below(u64::MAX, facts);
 
         unknown.clear();
@@ -199,22 +206,23 @@ impl Chunk<'_> {
         let mut window = self.file.window();
         // The lowest key that a run of keys can have, and where it starts.
         let mut skip = |run: usize| match run.checked_sub(1).map(|skip| self.skip_position(skip)) {
-            None => (0, self.groups_start()),
+            None => (0, self.runs_start()),
             Some(_) if run > self.skips() => (u64::MAX, self.plane_start(0)),
-            Some(at) => (window.number(at, KEY_BYTES), self.groups_start() + window.number(at + KEY_BYTES, 4) as usize),
+            Some(at) => (window.number(at, KEY_BYTES), self.runs_start() + window.number(at + KEY_BYTES, 4) as usize),
         };
-        for run in self.run_of(wanted.start)..self.keys.div_ceil(KEYS_PER_SKIP) {
-            let ((lowest, start), (next_lowest, end)) = (skip(run), skip(run + 1));
+        for run in self.run_of(wanted.start)..self.keys.div_ceil(RUN_KEYS) {
+            let ((mut lowest, start), (next_lowest, end)) = (skip(run), skip(run + 1));
             let runs_ahead = if next_lowest < wanted.end { 3 } else { 1 };
             self.file.prefetch(start, runs_ahead * (end - start) / CONTENT_BYTES + 2);
-            let groups = self.file.read_into(start..end + size_of::<u64>(), buffer);
-            let stopped = each_key(groups, KEYS_PER_SKIP.min(self.keys - run * KEYS_PER_SKIP), lowest, |key| {
-                if key >= wanted.end {
-                    return ControlFlow::Break(key);
-                } else if key >= wanted.start {
-                    out.push((key - wanted.start) as u16);
-                }
-                ControlFlow::Continue(())
+            let bytes = self.file.read_into(start..end + OVERREAD, buffer);
+            let stopped = each_group(bytes, RUN_KEYS.min(self.keys - run * RUN_KEYS), &mut lowest, |keys| {
+                let within = match *keys {
+                    [.., last] if last < wanted.start => return ControlFlow::Continue(()),
+                    [first, .., last] if wanted.start <= first && last < wanted.end => 0..keys.len(),
+                    _ => keys.partition_point(|&key| key < wanted.start)..keys.partition_point(|&key| key < wanted.end),
+                };
+                out.extend(keys[within.clone()].iter().map(|key| (key - wanted.start) as u16));
+                keys.get(within.end).map_or(ControlFlow::Continue(()), |&beyond| ControlFlow::Break(beyond))
             });
             if let ControlFlow::Break(key) = stopped {
                 return Feature((key >> bits) as u32);
@@ -240,14 +248,14 @@ impl Chunk<'_> {
     }
 
     fn skips(&self) -> usize {
-        self.keys.saturating_sub(1) / KEYS_PER_SKIP
+        self.keys.saturating_sub(1) / RUN_KEYS
     }
 
     fn skip_position(&self, skip: usize) -> usize {
         self.directory + size_of::<u32>() * self.planes + skip * SKIP_BYTES
     }
 
-    fn groups_start(&self) -> usize {
+    fn runs_start(&self) -> usize {
         self.skip_position(self.skips())
     }
 
@@ -263,25 +271,4 @@ impl Chunk<'_> {
 /// The bits that a key has for a place, in a chunk of so many postings.
 fn place_bits(postings: usize) -> u32 {
     postings.next_power_of_two().ilog2()
-}
-
-/// Visits so many keys, of which the first is `lowest` or above. It reads up to eight bytes beyond their groups.
-#[inline(always)]
-fn each_key(
-    mut groups: &[u8],
-    keys: usize,
-    mut lowest: u64,
-    mut each: impl FnMut(u64) -> ControlFlow<u64>,
-) -> ControlFlow<u64> {
-    for first in (0..keys).step_by(GROUP_KEYS) {
-        let bits = usize::from(groups[0]);
-        let len = GROUP_KEYS.min(keys - first);
-        for bit in (0..len).map(|gap| gap * bits) {
-            let key = lowest + (u64_at(groups, 1 + bit / 8) >> (bit % 8) & ((1 << bits) - 1));
-            each(key)?;
-            lowest = key + 1;
-        }
-        groups = &groups[1 + (len * bits).div_ceil(8)..];
-    }
-    ControlFlow::Continue(())
 }

@@ -1,6 +1,7 @@
 //! Gathers a list's features, and packs them a chunk at a time.
 
-use super::{CHUNK, END_BYTES, Feature, GROUP_KEYS, KEY_BYTES, KEYS_PER_SKIP, PLACE_BITS, SKIP_BYTES};
+use super::gaps::{self, RUN_KEYS};
+use super::{CHUNK, END_BYTES, Feature, KEY_BYTES, PLACE_BITS, SKIP_BYTES};
 use super::{Unpacked, place_bits};
 use crate::codec::{put_fixed, put_varint};
 use crate::tuning::covering::MAX_POSTINGS_PER_PLANE_BIT;
@@ -157,28 +158,23 @@ impl FeatureWriter {
 
     fn pack(&mut self, postings: usize, has_unknown: bool) {
         self.take_planes(postings);
-        let (facts, out) = (&self.facts[0], &mut self.chunks);
+        let (facts, out) = (&mut self.facts[0], &mut self.chunks);
         put_varint(out, facts.len() as u64);
         put_varint(out, (self.directory.len() as u64 / 4) << 1 | u64::from(has_unknown));
         out.append(&mut self.directory);
         let skips_start = out.len();
-        let groups_start = skips_start + facts.len().saturating_sub(1) / KEYS_PER_SKIP * SKIP_BYTES;
-        out.resize(groups_start, 0);
+        let runs_start = skips_start + facts.len().saturating_sub(1) / RUN_KEYS * SKIP_BYTES;
+        out.resize(runs_start, 0);
         let bits = place_bits(postings);
+        facts.iter_mut().for_each(|fact| *fact = *fact >> PLACE_BITS << bits | u64::from(*fact as u16));
         let mut lowest = 0u64;
-        for (run, facts) in facts.chunks(KEYS_PER_SKIP).enumerate() {
+        for (run, keys) in facts.chunks(RUN_KEYS).enumerate() {
             if let Some(skip) = run.checked_sub(1) {
-                let both = u128::from(lowest) | ((out.len() - groups_start) as u128) << (8 * KEY_BYTES);
+                let both = u128::from(lowest) | ((out.len() - runs_start) as u128) << (8 * KEY_BYTES);
                 out[skips_start + skip * SKIP_BYTES..][..SKIP_BYTES].copy_from_slice(&both.to_le_bytes()[..SKIP_BYTES]);
             }
-            for facts in facts.chunks(GROUP_KEYS) {
-                let mut gaps = [0; GROUP_KEYS];
-                for (gap, &fact) in gaps.iter_mut().zip(facts) {
-                    let key = fact >> PLACE_BITS << bits | u64::from(fact as u16);
-                    *gap = key - std::mem::replace(&mut lowest, key + 1);
-                }
-                put_group(out, gaps, facts.len());
-            }
+            gaps::put(out, lowest, keys);
+            lowest = keys[keys.len() - 1] + 1;
         }
         out.append(&mut self.planes);
     }
@@ -243,23 +239,4 @@ fn sort(facts: &mut Vec<u64>, spare: &mut Vec<u64>) {
         }
         std::mem::swap(facts, spare);
     }
-}
-
-/// Appends the first so many gaps. The others are zero.
-#[inline]
-fn put_group(out: &mut Vec<u8>, gaps: [u64; GROUP_KEYS], len: usize) {
-    let bits = (u64::BITS - gaps.iter().fold(0, |all, gap| all | gap).leading_zeros()) as usize;
-    let start = out.len();
-    out.extend_from_slice(&[0; 64]);
-    let group: &mut [u8; 64] = out.last_chunk_mut().expect("they were just added");
-    group[0] = bits as u8;
-    // What is left over of the last whole byte is stored again with the next gap.
-    let mut pending = 0;
-    for (place, gap) in gaps.into_iter().enumerate() {
-        let bit = place * bits;
-        pending |= gap << (bit % 8);
-        group[1 + bit / 8..][..8].copy_from_slice(&pending.to_le_bytes());
-        pending >>= (bit % 8 + bits) & !7;
-    }
-    out.truncate(start + 1 + (len * bits).div_ceil(8));
 }
