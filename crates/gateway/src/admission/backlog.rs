@@ -18,6 +18,8 @@ pub(crate) struct Backlog {
     min_limit: usize,
     in_hand: usize,
     finished_per_second: f64,
+    /// The same in the last period alone.
+    latest_rate: f64,
     period: Period,
     /// For how many periods in a row the limit has been exceeded throughout.
     standing: u32,
@@ -42,6 +44,7 @@ impl Backlog {
             min_limit: MIN_LIMIT,
             in_hand: 0,
             finished_per_second: 0.0,
+            latest_rate: 0.0,
             period: Period { began: now, finished: 0, min_in_hand: 0 },
             standing: 0,
             last_look: 0,
@@ -63,6 +66,11 @@ impl Backlog {
 
     pub fn in_hand(&self) -> usize {
         self.in_hand
+    }
+
+    /// Requests a second. It rises at once, and falls slowly.
+    pub fn finishing_rate(&self) -> f64 {
+        self.finished_per_second.max(self.latest_rate)
     }
 
     pub fn is_shedding(&self, now: Duration) -> bool {
@@ -111,13 +119,13 @@ impl Backlog {
     fn judge(&mut self, period: &Period, now: Duration) {
         let length = now - period.began;
         let weight = length.div_duration_f64(RATE_MEMORY).min(1.0);
-        let rate = f64::from(period.finished) / length.as_secs_f64();
-        self.finished_per_second += weight * (rate - self.finished_per_second);
+        self.latest_rate = f64::from(period.finished) / length.as_secs_f64();
+        self.finished_per_second += weight * (self.latest_rate - self.finished_per_second);
 
         self.standing = if period.min_in_hand > self.limit() { self.standing + 1 } else { 0 };
         if self.standing == 1 {
             self.first_look = period.min_in_hand;
-        } else if self.standing >= SHORT_RUN && self.is_surging(period.min_in_hand, rate) {
+        } else if self.standing >= SHORT_RUN && self.is_surging(period.min_in_hand) {
             self.shedding_until = now + RECOVERY;
         }
         if self.standing > 0 && self.standing.is_multiple_of(RUN) {
@@ -128,8 +136,8 @@ impl Backlog {
         }
     }
 
-    fn is_surging(&self, in_hand: usize, latest_rate: f64) -> bool {
-        let max_in_hand = self.finished_per_second.max(latest_rate) * MAX_WORK.as_secs_f64();
+    fn is_surging(&self, in_hand: usize) -> bool {
+        let max_in_hand = self.finishing_rate() * MAX_WORK.as_secs_f64();
         self.may_surge && in_hand as f64 > max_in_hand.max(SURGING * self.first_look as f64)
     }
 

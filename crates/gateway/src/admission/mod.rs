@@ -117,6 +117,11 @@ impl Ticket {
         self.admission.door.lock().backlog(self.work).is_standing()
     }
 
+    /// How many such requests finish in a second.
+    fn finishing_rate(&self) -> f64 {
+        self.admission.door.lock().backlog(self.work).finishing_rate()
+    }
+
     /// Takes note that a group has refused a step of this read, and whether most groups are refusing some.
     pub fn note_refusal(&mut self, by_most: bool) {
         self.outcome = Outcome::RefusedByGroup { by_most };
