@@ -2,18 +2,38 @@
 //!
 //! Reads set out in *waves*, one for each round of the watermark. Their searches then take different times, so they
 //! are gathered again, and their pages are [fetched together](crate::read::joint_fetch).
+//!
+//! Waiting only saves CPU, so it follows how scarce that is. A round tells: it is a few small calls, and takes longer as
+//! tasks wait for cores.
 
-use crate::tuning::waves::{CALM_FETCHES, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, RATE_SPAN};
+use crate::tuning::waves::{
+    CALM_FETCHES, FULL_WAVE, GAP_IN_ROUNDS, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, RATE_SPAN,
+};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
-use tokio::time::Instant;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 pub(crate) struct Waves {
     max_gap: Duration,
     /// Since the gap was last worked out.
     reads: AtomicU32,
     state: Mutex<State>,
+    /// Changes when the latest wave has no read left to wait for.
+    gathered: watch::Sender<()>,
+}
+
+/// A read that has set out. Fetches wait for it, for up to a gap, until this is dropped.
+pub(crate) struct Member {
+    waves: Arc<Waves>,
+    wave: Duration,
+}
+
+/// When some fetches leave.
+pub(crate) struct Departure {
+    at_the_latest: Instant,
+    gathered: watch::Receiver<()>,
 }
 
 struct State {
@@ -22,29 +42,40 @@ struct State {
     gap: Duration,
     /// When the latest wave of fetches leaves, or left.
     fetches_leave: Instant,
+    /// The latest wave, by when its round began, and how many [`Member`]s it has.
+    wave: Duration,
+    members: usize,
 }
 
 impl Waves {
-    pub fn new(has_own_cores: bool) -> Waves {
+    pub fn new(has_own_cores: bool) -> Arc<Waves> {
         let max_gap = if has_own_cores { MAX_GAP_WITH_OWN_CORES } else { MAX_GAP };
         let now = Instant::now();
-        let state = State { reads_per_second: 0.0, rated_at: now, gap: Duration::ZERO, fetches_leave: now };
-        Waves { max_gap, reads: AtomicU32::new(0), state: Mutex::new(state) }
+        let state = State {
+            reads_per_second: 0.0,
+            rated_at: now,
+            gap: Duration::ZERO,
+            fetches_leave: now,
+            wave: Duration::ZERO,
+            members: 0,
+        };
+        Arc::new(Waves { max_gap, reads: AtomicU32::new(0), state: Mutex::new(state), gathered: Default::default() })
     }
 
     pub fn count_read(&self) {
         self.reads.fetch_add(1, Relaxed);
     }
 
-    /// Works out anew how far apart waves should be.
-    pub fn revise_gap(&self, partitions: usize) -> Duration {
+    /// Works out anew how far apart waves should be, given how long a round takes.
+    pub fn revise_gap(&self, partitions: usize, round: Duration) -> Duration {
         let mut state = self.state.lock();
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut state.rated_at, now);
         let reads = state.reads_per_second * RATE_SPAN.as_secs_f64() + f64::from(self.reads.swap(0, Relaxed));
         state.reads_per_second = reads / (RATE_SPAN + elapsed).as_secs_f64();
         let fetches = state.reads_per_second * partitions as f64;
-        state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(self.max_gap);
+        state.gap =
+            GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(round * GAP_IN_ROUNDS).min(self.max_gap);
         state.gap
     }
 
@@ -56,20 +87,68 @@ impl Waves {
         self.state.lock().reads_per_second
     }
 
-    /// Whether waves are as far apart as they get, so that each has many reads.
+    /// Whether each wave has many reads, or as many as it will get.
     pub fn are_full(&self) -> bool {
-        self.state.lock().gap == self.max_gap
+        let state = self.state.lock();
+        state.gap == self.max_gap || state.reads_per_second * state.gap.as_secs_f64() >= FULL_WAVE
+    }
+
+    /// Counts a read in the wave whose round began at this time, if that is the latest.
+    pub fn join(self: &Arc<Self>, wave: Duration) -> Option<Member> {
+        let mut state = self.state.lock();
+        if state.gap.is_zero() || wave < state.wave {
+            return None;
+        }
+        state.members = if wave == state.wave { state.members + 1 } else { 1 };
+        state.wave = wave;
+        Some(Member { waves: self.clone(), wave })
     }
 
     /// When a page's fetches should leave, unless that is now.
-    pub fn next_fetches(&self) -> Option<Instant> {
+    pub fn next_fetches(&self) -> Option<Departure> {
         let mut state = self.state.lock();
         let now = Instant::now();
         if state.fetches_leave <= now {
-            state.fetches_leave = now.max(state.fetches_leave + state.gap);
+            state.fetches_leave = now + state.gap;
         }
-        Some(state.fetches_leave).filter(|&leave| leave > now)
+        let at_the_latest = state.fetches_leave;
+        (at_the_latest > now).then(|| Departure { at_the_latest, gathered: self.gathered.subscribe() })
     }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        let mut state = self.waves.state.lock();
+        if state.wave == self.wave {
+            state.members -= 1;
+            if state.members == 0 {
+                state.fetches_leave = Instant::now();
+                self.waves.gathered.send_replace(());
+            }
+        }
+    }
+}
+
+impl Departure {
+    pub async fn wait(mut self) {
+        let _ = timeout_at(self.at_the_latest, self.gathered.changed()).await;
+    }
+}
+
+#[test]
+fn quick_rounds_keep_waves_short_and_fetches_wait_only_for_the_rest_of_their_wave() {
+    use futures::FutureExt;
+    epochal_platform::sim::World::run(0, |_| async {
+        let waves = Waves::new(false);
+        (0..10_000).for_each(|_| waves.count_read());
+        assert!(waves.revise_gap(4, Duration::from_micros(300)) < Duration::from_millis(1));
+        let [_straggler, first, second] = [1, 2, 2].map(|round| waves.join(Duration::from_secs(round)));
+        let mut departure = std::pin::pin!(waves.next_fetches().unwrap().wait());
+        drop(first);
+        assert!(departure.as_mut().now_or_never().is_none());
+        drop(second);
+        assert!(departure.now_or_never().is_some());
+    });
 }
 
 #[test]
@@ -81,8 +160,8 @@ fn only_a_busy_gateway_makes_fetches_wait_and_for_no_longer_than_the_gap() {
             for _ in 0..1000 / tick.as_millis() {
                 tokio::time::sleep(tick).await;
                 (0..reads_per_tick).for_each(|_| waves.count_read());
-                waves.revise_gap(4);
-                let departure = waves.next_fetches();
+                waves.revise_gap(4, MAX_GAP);
+                let departure = waves.next_fetches().map(|it| it.at_the_latest);
                 assert!(departure <= Some(Instant::now() + MAX_GAP));
                 departures.extend(departure);
             }

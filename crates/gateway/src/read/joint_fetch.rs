@@ -7,6 +7,7 @@
 //! read's large documents cost the others no more than one full reply, and every error is found by the read that it concerns.
 
 use super::MAX_DOCUMENTS_IN_A_FETCH;
+use crate::waves::Departure;
 use epochal_model::{Document, Epoch, IndexId, PartitionId, ReplicaSet, Seq, SourceFilter};
 use epochal_platform::Host;
 use epochal_replica::messages::{Fetch, Wanted};
@@ -18,7 +19,6 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
 
 /// A longer page has calls of its own that are worth their cost.
 const MAX_HITS: usize = 128;
@@ -65,13 +65,14 @@ pub(super) fn may_join(hits: usize, filter: &SourceFilter) -> bool {
     (1..=MAX_HITS).contains(&hits) && filter.scans() == 1
 }
 
-/// The documents of some versions, in order, as far as one call to each partition gives them.
-pub(crate) async fn fetch(
+/// The documents of some versions, in order, as far as one call to each partition gives them. The page takes its place
+/// at once, before this is polled.
+pub(crate) fn fetch(
     fetches: &Arc<JointFetches>,
     (index, epoch, filter): (IndexId, Epoch, &SourceFilter),
     versions: Vec<(PartitionId, Seq)>,
-    leaves: Instant,
-) -> Vec<Option<Document>> {
+    leaves: Option<Departure>,
+) -> impl Future<Output = Vec<Option<Document>>> + use<> {
     let len = versions.len();
     let (reader, documents) = oneshot::channel();
     let page = Page { versions, documents: vec![None; len], awaited: len, reader: Some(reader) };
@@ -86,7 +87,7 @@ pub(crate) async fn fetch(
             }
         }
     }
-    documents.await.unwrap_or_else(|_| vec![None; len])
+    async move { documents.await.unwrap_or_else(|_| vec![None; len]) }
 }
 
 impl Subject {
@@ -96,8 +97,10 @@ impl Subject {
 }
 
 /// The task of one joint fetch. It ends once no read is waiting for it.
-async fn run(fetches: Arc<JointFetches>, Subject { index, epoch, filter }: Subject, leaves: Instant) {
-    sleep_until(leaves).await;
+async fn run(fetches: Arc<JointFetches>, Subject { index, epoch, filter }: Subject, leaves: Option<Departure>) {
+    if let Some(departure) = leaves {
+        departure.wait().await;
+    }
     let mut pages = {
         let mut waiting = fetches.waiting.lock();
         let place = waiting.iter().position(|(subject, _)| subject.is(index, epoch, &filter));

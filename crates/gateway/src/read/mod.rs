@@ -20,6 +20,7 @@ use crate::read::overdue::{Activity, Progress};
 use crate::read::timeline::Timeline;
 use crate::relay::{FetchPage, READ_PATIENCE};
 use crate::watermark::{Arrival, View};
+use crate::waves::Member;
 use crate::{Gateway, Pin, Shared, deadline};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
@@ -106,6 +107,8 @@ pub struct Reader {
 /// What one run of a read has, at one epoch.
 struct Attempt {
     turn: Turn,
+    /// Until it asks for documents, or ends.
+    in_wave: Mutex<Option<Member>>,
     account: Account,
     deadline: Deadline,
     timeline: Timeline,
@@ -310,6 +313,11 @@ impl Gateway {
         resources.progress.lock().turn_to(Activity::Working);
         let attempt = Arc::new(Attempt {
             turn,
+            // Speculative reads set out one by one.
+            in_wave: Mutex::new(match kind {
+                Kind::Speculative(_) => None,
+                Kind::Newest { .. } | Kind::Pinned { .. } => self.0.watermarks.waves.join(view.asked),
+            }),
             account: resources.account.part(),
             deadline: Deadline::at(resources.deadline),
             timeline,
@@ -578,7 +586,9 @@ impl Reader {
                 let page = || FetchPage { index: index.id, epoch: self.epoch, filter: filter.clone(), versions };
                 return relay.ask_or(page, Some, READ_PATIENCE, async { None }).await;
             };
-            Some(joint_fetch::fetch(joint_fetches, (index.id, self.epoch, filter), versions, leaves).await)
+            let page = joint_fetch::fetch(joint_fetches, (index.id, self.epoch, filter), versions, Some(leaves));
+            self.attempt.in_wave.lock().take();
+            Some(page.await)
         };
         let found = self.attempt.timeline.during(Phase::Fetch, fetch).await.filter(|found| found.len() == hits.len());
         self.account().charge(found.iter().flatten().flatten().map(Document::bytes).sum())?;
@@ -616,6 +626,7 @@ impl Reader {
         wanted: Vec<(Slot, Wanted)>,
         filter: &SourceFilter,
     ) -> Result<Vec<Option<Document>>, Error> {
+        self.attempt.in_wave.lock().take();
         let mut documents = vec![None; wanted.len()];
         let partitions = self.partitions()?;
         let mut shares = BTreeMap::<PartitionId, (Vec<usize>, Vec<Wanted>)>::new();

@@ -98,7 +98,7 @@ impl Server {
 
     async fn fetch_page(self: Arc<Self>, page: FetchPage) -> Option<Vec<Option<Document>>> {
         let FetchPage { index, epoch, filter, versions } = page;
-        let leaves = self.watermarks().waves.next_fetches().unwrap_or_else(Instant::now);
+        let leaves = self.watermarks().waves.next_fetches();
         let found = joint_fetch::fetch(&self.joint_fetches, (index, epoch, &filter), versions, leaves).await;
         // The reply is a copy. If there is no room for one, the gateway asks the partitions.
         self.pool.open().charge(found.iter().flatten().map(Document::bytes).sum()).ok().map(|()| found)

@@ -62,7 +62,7 @@ pub(crate) struct Watermarks {
     /// A member, and until when.
     shunned: Mutex<Option<(usize, Duration)>>,
     rounds_begun: AtomicU64,
-    pub waves: Waves,
+    pub waves: Arc<Waves>,
     wanted: Notify,
     latest: watch::Sender<Latest>,
     mean_round: Mutex<Duration>,
@@ -119,7 +119,7 @@ pub(crate) struct View {
     pub catalog: Arc<Catalog>,
     /// The catalog has nothing from after this epoch.
     pub sealed: Epoch,
-    asked: Duration,
+    pub asked: Duration,
 }
 
 impl View {
@@ -290,7 +290,7 @@ impl Watermarks {
 
             let partitions =
                 self.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions().count.into());
-            let gap = self.waves.revise_gap(partitions);
+            let gap = self.waves.revise_gap(partitions, *self.mean_round.lock());
             if let Some(rest) = (asked + gap).checked_sub(self.host.now()).filter(|rest| !rest.is_zero()) {
                 sleep(rest).await;
             }
