@@ -20,6 +20,7 @@ pub mod rpc;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod system;
+mod time_taken;
 pub mod tls;
 mod wal;
 
@@ -29,6 +30,7 @@ pub use deadline::Deadline;
 pub use dir::{Dir, FileWriter, decode_saved};
 pub use disk_claims::{DiskClaim, DiskClaims, WriteClaim};
 pub use host::{Host, Task};
-pub use long_work::{copying, cpu_time_of, in_proportion_to, in_turn, off_the_workers};
+pub use long_work::{copying, in_proportion_to, in_turn, off_the_workers};
 pub use real::runtime_within;
+pub use time_taken::TimeTaken;
 pub use wal::{Stretch, Wal};

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::real::pool_size;
@@ -111,16 +110,6 @@ impl Drop for Contender {
 #[cold]
 pub fn off_the_workers<T>(work: impl FnOnce() -> T) -> T {
     if has_other_threads() { tokio::task::block_in_place(work) } else { work() }
-}
-
-/// Does work, and tells for how long it kept a core busy. Unlike the time that passes, that leaves out what other
-/// threads and processes ran meanwhile. It takes two system calls. In a simulation, work takes no time.
-#[expect(clippy::disallowed_methods, reason = "a simulation ignores the reading")]
-pub fn cpu_time_of<T>(work: impl FnOnce() -> T) -> (T, Duration) {
-    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-    let before = used();
-    let output = work();
-    (output, if has_other_threads() { used() - before } else { Duration::ZERO })
 }
 
 fn has_other_threads() -> bool {

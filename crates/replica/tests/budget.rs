@@ -270,7 +270,9 @@ async fn writing_one_id_many_times_takes_no_longer_once_it_has_many_versions() {
     let mut partition = Partition::new(json!({})).await;
     let took = [1, 2, 3, 4].map(|round| {
         let deletes = Vec::from_iter((0..WRITES).map(|_| item("1", Action::Delete)));
-        let (applied, took) = epochal_platform::cpu_time_of(|| partition.apply(&[deletes]));
+        let (applied, took) =
+            epochal_platform::TimeTaken::of(std::time::Duration::ZERO, || partition.apply(&[deletes]));
+        let took = took.expect("it takes some time").cpu_time;
         assert_eq!(applied.outcomes[0].last(), Some(&Ok(round * WRITES)));
         took
     });

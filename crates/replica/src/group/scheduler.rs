@@ -25,6 +25,7 @@ use crate::tuning::scheduler::{
     BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
     OVERLOADED, OVERLOADED_FOR, RECOVERY, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
 };
+use epochal_platform::TimeTaken;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::oneshot;
@@ -173,8 +174,19 @@ impl Scheduler {
         *mean = (*mean * (STEPS_REMEMBERED - 1) + ran) / STEPS_REMEMBERED;
     }
 
+    /// Runs a step up to its next pause, and takes note if that was slow. Time that the kernel gave to other threads does not
+    /// count, or every busy machine would seem to have slow steps.
+    pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (output, stretch) = TimeTaken::of(SLOW_STRETCH / 10, work);
+        if let Some(TimeTaken { own_time, cpu_time }) = stretch {
+            self.note_stretch(own_time);
+            self.note_cpu_time(cpu_time);
+        }
+        output
+    }
+
     /// Is told for how long a step ran without a pause.
-    pub fn note_stretch(&self, stretch: Duration) {
+    fn note_stretch(&self, stretch: Duration) {
         if stretch > SLOW_STRETCH / 10 {
             let (mut state, now) = (self.0.lock(), Instant::now());
             if state.nearly_slow.add(stretch, now) > BURST || stretch > SLOW_STRETCH {
@@ -183,8 +195,8 @@ impl Scheduler {
         }
     }
 
-    /// Is told how much of a core's time a stretch took. A slow one may only have been waiting for a core.
-    pub fn note_cpu_time(&self, time: Duration) {
+    /// Is told how much of a core's time a stretch took. A slow one may only have been waiting for the disk.
+    fn note_cpu_time(&self, time: Duration) {
         if time > COSTLY_STRETCH / 10 {
             let (mut state, now) = (self.0.lock(), Instant::now());
             if state.nearly_costly.add(time, now) > BURST * state.workers as u32 || time > COSTLY_STRETCH {
@@ -194,24 +206,23 @@ impl Scheduler {
     }
 
     /// Whether steps have lately gone for long without a pause.
-    pub fn are_steps_slow(&self, now: Instant) -> bool {
+    fn are_steps_slow(&self, now: Instant) -> bool {
         self.0.lock().slow_until.is_some_and(|until| now < until)
     }
 
     /// Waits for a slot.
     pub async fn acquire(&self, class: Class, due: Instant) -> Slot<'_> {
-        let (waiter, are_slow) = {
+        let waiter = {
             let mut state = self.0.lock();
             let is_free = state.taken_slots < state.slots();
             state.taken_slots += usize::from(is_free);
-            let are_slow = state.slow_until.is_some_and(|until| Instant::now() < until);
-            ((!is_free).then(|| self.enqueue(&mut state, class, due)), are_slow)
+            (!is_free).then(|| self.enqueue(&mut state, class, due))
         };
         if let Some(waiter) = waiter {
             return waiter.wait().await;
         }
         let slot = Slot(self);
-        if are_slow {
+        if self.are_steps_slow(Instant::now()) {
             // Steps that end without a pause would each find a slot free, and run one after another ahead of all else:
             // in the task that reads their connection, or else in the runtime's queue. This way the next ones wait in line.
             yield_now().await;

@@ -13,7 +13,7 @@ use crate::routes::{Hedge, Routes};
 use crate::timing::{Phase, Timing};
 use epochal_events::{Event, emit};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
-use epochal_platform::{Deadline, cpu_time_of, off_the_workers};
+use epochal_platform::{Deadline, off_the_workers};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
 use futures::FutureExt;
@@ -59,7 +59,7 @@ pub(crate) async fn run_step(
         return Err(Refusal::Collected);
     }
     let mut state = running.state.lock();
-    scheduler.note_stretch(state.end(Phase::Working));
+    state.end(Phase::Working);
     if state.slot.is_some() {
         scheduler.note_work(class, state.admitted.ran);
     }
@@ -158,15 +158,9 @@ impl Running<'_> {
                 Err(OutOfTime) => Poll::Ready(Ok(Err(ErrorKind::OverBudget.because("a short step took too long")))),
             }
         };
-        // Once any step has been slow, all have their CPU time measured, even those that came with it.
-        let while_short = poll_fn(|cx| match (self.is_long(), self.scheduler.are_steps_slow(Instant::now())) {
-            (true, _) => Poll::Ready(None),
-            (false, false) => advance(cx).map(Some),
-            (false, true) => {
-                let (progress, time) = cpu_time_of(|| advance(cx));
-                self.scheduler.note_cpu_time(time);
-                progress.map(Some)
-            }
+        let while_short = poll_fn(|cx| match self.is_long() {
+            true => Poll::Ready(None),
+            false => self.scheduler.watch(|| advance(cx)).map(Some),
         });
         if let Some(answer) = while_short.await {
             return answer;
@@ -268,7 +262,6 @@ impl Peers for Running<'_> {
 
     async fn pause(&self) {
         let stretch = self.state.lock().end(Phase::Working);
-        self.scheduler.note_stretch(stretch);
         if stretch > MAX_SHORT_STRETCH {
             self.is_long.store(true, Relaxed);
         }
