@@ -55,12 +55,21 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Like [`encode`], for a caller that has a buffer and its own way to `write` postcard to the end of that. It is run
 /// again whenever a field needs a newer version.
-pub fn encode_with(
+pub fn encode_with(out: &mut Vec<u8>, write: impl FnMut(&mut Vec<u8>) -> postcard::Result<()>) -> postcard::Result<()> {
+    encode_from(ClusterVersion::FIRST, out, write)
+}
+
+/// Like [`encode_with`], in this version or a newer one, which spares the attempts in older ones. It is for bytes that are
+/// never kept or compared, and whose reader is known to support the version.
+pub fn encode_from(
+    mut version: ClusterVersion,
     out: &mut Vec<u8>,
     mut write: impl FnMut(&mut Vec<u8>) -> postcard::Result<()>,
 ) -> postcard::Result<()> {
     let start = out.len();
-    let mut version = ClusterVersion::FIRST;
+    if version > ClusterVersion::FIRST {
+        out.extend(tag(version));
+    }
     while let Err(error) = using(version, || write(out)) {
         version = ASKED_FOR.take().ok_or(error)?;
         NEWEST_WRITTEN.set(NEWEST_WRITTEN.get().max(version));

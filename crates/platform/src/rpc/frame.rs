@@ -52,7 +52,8 @@ pub async fn greet_as_caller(stream: &mut dyn Stream, ours: Supported) -> io::Re
 /// Opens a connection for answering. Gives the caller's versions.
 pub async fn greet_as_server(stream: &mut dyn Stream, ours: Supported, own: &Introduction) -> io::Result<Supported> {
     let theirs = greet(stream, ours).await?;
-    let frame = encode(Header::new(Kind::Introduction, 0), own, |frame| frame.clone()).map_err(io::Error::other)?;
+    let frame = encode(ClusterVersion::FIRST, Header::new(Kind::Introduction, 0), own, |frame| frame.clone())
+        .map_err(io::Error::other)?;
     stream.write_all(&frame).await?;
     stream.flush().await?;
     Ok(theirs)
@@ -149,13 +150,20 @@ fn checksum(bytes: &[u8]) -> u32 {
 }
 
 /// Encodes a frame and lends it to `send`, which may keep it. This keeps the work of encoding outside any queue's lock.
-pub fn encode<T>(header: Header, body: &impl Serialize, send: impl FnOnce(&mut Vec<u8>) -> T) -> Result<T, String> {
-    encode_within(usize::MAX, header, body, send)
+/// The peer must support the `version`.
+pub fn encode<T>(
+    version: ClusterVersion,
+    header: Header,
+    body: &impl Serialize,
+    send: impl FnOnce(&mut Vec<u8>) -> T,
+) -> Result<T, String> {
+    encode_within(usize::MAX, version, header, body, send)
 }
 
 /// Like [`encode`], but it gives up before the frame would grow past about `limit` bytes.
 pub fn encode_within<T>(
     limit: usize,
+    version: ClusterVersion,
     header: Header,
     body: &impl Serialize,
     send: impl FnOnce(&mut Vec<u8>) -> T,
@@ -163,8 +171,10 @@ pub fn encode_within<T>(
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut frame = SCRATCH.take();
     frame.resize(HEADER_BYTES, 0);
-    epochal_compat::encode_with(&mut frame, |frame| postcard::serialize_with_flavor(body, Sink { frame, limit }))
-        .map_err(|error| format!("it cannot be encoded: {error}"))?;
+    epochal_compat::encode_from(version, &mut frame, |frame| {
+        postcard::serialize_with_flavor(body, Sink { frame, limit })
+    })
+    .map_err(|error| format!("it cannot be encoded: {error}"))?;
     let (head, body) = frame.split_at_mut(HEADER_BYTES);
     if body.len() > MAX_BODY_BYTES {
         return Err(format!("its {} bytes are over the limit of {MAX_BODY_BYTES}", body.len()));
@@ -259,7 +269,7 @@ mod tests {
 
     #[test]
     fn a_frame_is_read_only_when_whole_and_intact() {
-        let frame = encode(HEADER, &"body", |frame| frame.clone()).unwrap();
+        let frame = encode(ClusterVersion::FIRST, HEADER, &"body", |frame| frame.clone()).unwrap();
         let Ok(Parsed::Frame { header, body, len }) = parse(&frame) else { panic!("not a frame") };
         assert_eq!((header, body, len), (HEADER, &b"\x04body"[..], frame.len()));
         for at in 0..frame.len() {

@@ -68,12 +68,12 @@ impl Link {
         }
     }
 
-    pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Call<R> {
+    pub fn call<R: Request>(self: Arc<Link>, rpc: &Rpc, request: &R) -> Call<R> {
         let id = self.next_call.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
         let mut sender = Some(sender);
-        let header = Header { kind: Kind::Request, call: id, method: R::METHOD, cluster };
-        let queued = frame::encode(header, request, |frame| {
+        let header = Header { kind: Kind::Request, call: id, method: R::METHOD, cluster: rpc.cluster() };
+        let queued = frame::encode(rpc.versions().oldest, header, request, |frame| {
             // Held over the push, so that a request is never sent after its call has been failed.
             let mut calls = self.calls.lock();
             if let Some(cause) = &calls.down {

@@ -280,7 +280,7 @@ impl Rpc {
     fn call_on<R: Request>(&self, links: &Links, to: &Peer, request: &R) -> Call<R> {
         let link = self.link(links, to);
         Call(match link.check_if_own(self) {
-            None => Way::Sent(link.call(self.cluster(), request)),
+            None => Way::Sent(link.call(self, request)),
             Some(Ok(())) => Way::Own(own::call(self, request)),
             Some(Err(cause)) => Way::Own(own::Outcome::Known(Some(Err(Error::NotSent(cause))))),
         })

@@ -62,7 +62,7 @@ pub fn call<R: Request>(rpc: &Rpc, request: &R) -> Outcome<R::Reply> {
         return refuse(not_served(R::METHOD));
     };
     let decode = |frame: &mut Vec<u8>| copying(frame.len(), || body::decode(&frame[HEADER_BYTES..]));
-    let request = match frame::encode(Header::new(Kind::Request, 0), request, decode) {
+    let request = match frame::encode(rpc.versions().oldest, Header::new(Kind::Request, 0), request, decode) {
         Ok(Ok(copy)) => copy,
         Ok(Err(cause)) | Err(cause) => return refuse(cause),
     };

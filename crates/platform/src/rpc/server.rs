@@ -8,6 +8,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use epochal_compat::ClusterVersion;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::Serialize;
@@ -45,13 +46,17 @@ pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
 pub struct Caller {
     outbox: Arc<Outbox>,
     call: u64,
+    /// One that it is known to support.
+    version: ClusterVersion,
 }
 
 impl Caller {
     /// This may be run by the connection's task, which would be taken for dead if it answered no ping for seconds.
     async fn reply(self, reply: impl Serialize) {
         let send = |frame: &mut Vec<u8>| self.outbox.push_or_take(frame);
-        if frame::encode_within(MAX_BYTES_AT_ONCE, Header::new(Kind::Reply, self.call), &reply, send).is_err() {
+        if frame::encode_within(MAX_BYTES_AT_ONCE, self.version, Header::new(Kind::Reply, self.call), &reply, send)
+            .is_err()
+        {
             tokio::task::yield_now().await;
             self.answer(Kind::Reply, &reply);
         }
@@ -59,9 +64,14 @@ impl Caller {
 
     fn answer(&self, kind: Kind, body: &impl Serialize) {
         let send = |frame: &mut Vec<u8>| self.outbox.push_or_take(frame);
-        if let Err(cause) = frame::encode(Header::new(kind, self.call), body, send) {
+        if let Err(cause) = frame::encode(self.version, Header::new(kind, self.call), body, send) {
             tracing::error!(cause, "a reply cannot be sent");
-            let _ = frame::encode(Header::new(Kind::Failed, self.call), &format!("no reply, as {cause}"), send);
+            let _ = frame::encode(
+                self.version,
+                Header::new(Kind::Failed, self.call),
+                &format!("no reply, as {cause}"),
+                send,
+            );
         }
     }
 
@@ -171,7 +181,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
 fn dispatch(rpc: &Rpc, cluster: Option<u64>, peer: &str, header: Header, body: &[u8], outbox: &Arc<Outbox>) {
     let host = &rpc.0.host;
     rpc.0.calls_served.fetch_add(1, Relaxed);
-    let caller = Caller { outbox: outbox.clone(), call: header.call };
+    let caller = Caller { outbox: outbox.clone(), call: header.call, version: rpc.versions().oldest };
     let started = catch_unwind(AssertUnwindSafe(|| {
         let mut work = handler(rpc, cluster, header)?(body, caller.clone())
             .inspect_err(|cause| tracing::warn!(peer, cause, "a request is unreadable"))?;
