@@ -145,11 +145,12 @@ impl WriteThrottle {
         let now = Instant::now();
         let time = self.time_for(bytes);
         let after = |paid_until: Instant, time, most| (paid_until.max(now) + time).min(now + most).max(paid_until);
-        let share_of_rate = if large.max(now) + time <= now + LEAD_TO_SPARE { 1 } else { COSTLY_SHARE };
+        let spare = time.min((now + LEAD_TO_SPARE).saturating_duration_since(large.max(now)));
+        let of_rate = spare + COSTLY_SHARE * (time - spare);
         *paid_until = PaidUntil {
             large: after(large, time, MAX_AGAINST_LARGE),
             small: after(small, time, MAX_AGAINST_SMALL),
-            costly: after(costly, (share_of_rate * time).max(COSTLY_SHARE * took), HELD_FOR),
+            costly: after(costly, of_rate.max(COSTLY_SHARE * took), HELD_FOR),
             turn: now,
         };
     }
