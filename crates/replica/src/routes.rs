@@ -1,11 +1,14 @@
-//! Gets an answer from a replica set, whichever of its replicas is dead, frozen, behind or busy.
+//! Gets an answer from a replica set, whichever of its replicas is dead, frozen, behind, busy or slow.
 
+mod delays;
 mod health;
 mod patience;
 mod steps;
 
 use crate::messages::{Origin, Refusal};
 use crate::tuning::hedging::{HEDGE_COST, ROUNDS_FOR_THE_BUSY, SHUN};
+use crate::tuning::routing::TRIED_ONE_IN;
+use delays::Delays;
 use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{GroupId, NodeId, ReplicaSet};
@@ -43,6 +46,15 @@ pub struct Routes {
     silent: Mutex<Replicas>,
     credits: AtomicU32,
     patience: Patience,
+    delays: Delays,
+    /// How many requests of reads there have been.
+    reads: AtomicU32,
+}
+
+/// Which replica has answered, and when it was asked.
+struct Answerer {
+    node: NodeId,
+    asked: Instant,
 }
 
 /// Why a replica is not the one to ask first, from the lightest reason to the gravest.
@@ -87,6 +99,8 @@ impl Routes {
             silent: Mutex::default(),
             credits: AtomicU32::new(MAX_CREDITS),
             patience: Patience::default(),
+            delays: Delays::default(),
+            reads: AtomicU32::new(0),
         })
     }
 
@@ -121,9 +135,11 @@ impl Routes {
         R: Request<Reply = Result<T, Refusal>>,
     {
         let call = |replica: &Peer| self.call(replica, request, hedge);
-        let (answer, sent) = self.ask_unless_busy(set, call, hedge, due).await.ok()?;
+        let (answer, by) = self.ask_unless_busy(set, call, hedge, due).await.ok()?;
         if matches!(hedge, Hedge::Soon) {
-            self.patience.observe(sent.elapsed());
+            let now = Instant::now();
+            self.patience.observe(now - by.asked);
+            self.delays.observe(by.node, now - by.asked, now);
         }
         Some(answer)
     }
@@ -137,15 +153,14 @@ impl Routes {
         }
     }
 
-    /// Gives the answer, and when the replica that gave it was asked. Only a step can be refused as busy, and that is
-    /// passed on unless another replica is at work on it.
+    /// Only a step can be refused as busy, and that is passed on unless another replica is at work on it.
     async fn ask_unless_busy<T, R, Due: Future>(
         &self,
         set: ReplicaSet,
         mut call: impl FnMut(&Peer) -> Call<R>,
         hedge: Hedge,
         due: impl Fn() -> Due,
-    ) -> Result<(T, Instant), Refusal>
+    ) -> Result<(T, Answerer), Refusal>
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
@@ -160,6 +175,9 @@ impl Routes {
         self.earn(is_rationed.into());
         let mut roster = self.coordinator.roster();
         let mut idle = self.best_first(&roster, set);
+        if is_rationed {
+            self.pass_over_slow(&roster, set, &mut idle);
+        }
         let mut untried = idle.len();
         // These three are in step, with an entry for each call under way. Nearly always one replica is asked and
         // answers, and that takes no allocation.
@@ -212,7 +230,7 @@ impl Routes {
                                 self.note_outrun(&roster, set, &waiting[..place]);
                                 // A hedge that wins gets its cost back.
                     self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
-                                return Ok((answer, sent));
+                                return Ok((answer, Answerer { node, asked: sent }));
                             }
                             Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
                             Ok(Err(refusal @ Refusal::Busy(wait))) => {
@@ -320,6 +338,19 @@ impl Routes {
             replicas.sort_by_cached_key(doubt);
         }
         replicas
+    }
+
+    /// Puts another replica first if that is far quicker. The others take turns at it.
+    fn pass_over_slow(&self, roster: &Roster, set: ReplicaSet, replicas: &mut [NodeId]) {
+        let [first, _, ..] = *replicas else { return };
+        let number = self.reads.fetch_add(1, Relaxed);
+        let other = 1 + number as usize % (replicas.len() - 1);
+        if !number.is_multiple_of(TRIED_ONE_IN)
+            && self.delays.is_far_slower(first, replicas[other])
+            && self.doubt(roster, set, replicas[other]).is_none()
+        {
+            replicas.swap(0, other);
+        }
     }
 
     fn doubt(&self, roster: &Roster, set: ReplicaSet, node: NodeId) -> Option<Doubt> {

@@ -68,6 +68,20 @@ pub mod hedging {
     pub const BRIEF_WAIT: Duration = Duration::from_millis(12);
 }
 
+/// When searches go to another zone than their own, since its replica is slow.
+pub mod routing {
+    use std::time::Duration;
+
+    /// Its delay must be so many times another's, and longer by this much again.
+    pub const SLOWER: u32 = 2;
+    pub const NEGLIGIBLE_DELAY: Duration = Duration::from_millis(3);
+    /// A call that waited for a frozen node says little of the next.
+    pub const MAX_DELAY: Duration = Duration::from_millis(20);
+    pub const DELAY_KEPT: Duration = Duration::from_secs(10);
+    /// One call in so many still goes to it, to see if it has recovered. That is too few to set the p99.
+    pub const TRIED_ONE_IN: u32 = 256;
+}
+
 /// Where an epoch is applied, and how far that gives way to searches.
 pub mod applying {
     use std::time::Duration;

@@ -56,6 +56,29 @@ fn searches_stay_quick_from_the_moment_that_another_zone_is_cut_off() {
     }
 }
 
+/// Its round trips are too short for a hedge, and it is never busy.
+#[test]
+fn searches_keep_away_from_a_slow_node_and_come_back_when_it_has_recovered() {
+    const NEAR: usize = 3;
+    Simulation::run(0, Shape::new(["g c d t"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let look = async || {
+            time_reads(simulation, 300, 2).await;
+            let before = cluster.bytes_sent(&[NEAR]);
+            let times = time_reads(simulation, 300, 2).await;
+            ([50, 90, 99].map(|percent| times[times.len() * percent / 100]), cluster.bytes_sent(&[NEAR]) - before)
+        };
+        offer(simulation, 200, 1).await;
+        let (usual, usual_bytes) = look().await;
+        let slow = cluster.impose(&[NEAR], &[SlowNetwork(Duration::from_millis(7))]);
+        let (beside_slow, _) = look().await;
+        cluster.lift(slow);
+        let (_, later_bytes) = look().await;
+        println!("p50, p90 and p99 went from {usual:?} to {beside_slow:?}");
+        assert!(beside_slow[0] < usual[0] + Duration::from_millis(3));
+        assert!(later_bytes > usual_bytes * 3 / 4, "{later_bytes} of {usual_bytes}");
+    });
+}
+
 #[test]
 fn no_stall_and_no_single_fault_makes_a_gateway_refuse() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {

@@ -42,10 +42,13 @@ impl Routes {
                 self.call(replica, &*request, hedge)
             };
             match self.ask_unless_busy(set, call, hedge, || async {}).await {
-                Ok((StepReply { answer, mut timing, work }, sent)) => {
-                    timing.add(Phase::Retries, sent - began);
-                    self.patience.observe(began.elapsed().saturating_sub(timing.total()));
-                    return Some(StepReply { answer, timing: timing.fill(Phase::Network, began.elapsed()), work });
+                Ok((StepReply { answer, mut timing, work }, by)) => {
+                    let now = Instant::now();
+                    let in_transit = (now - by.asked).saturating_sub(timing.total());
+                    self.patience.observe(in_transit);
+                    self.delays.observe(by.node, in_transit + timing.of(Phase::Epoch), now);
+                    timing.add(Phase::Retries, by.asked - began);
+                    return Some(StepReply { answer, timing: timing.fill(Phase::Network, now - began), work });
                 }
                 Err(Refusal::Busy(_)) if may_spill => declined += 1,
                 Err(Refusal::Busy(_)) => {
