@@ -7,6 +7,8 @@ mod allocator;
 mod backup;
 mod client;
 mod cluster;
+#[cfg(target_os = "linux")]
+mod code_pages;
 mod demo;
 mod fill;
 mod import;

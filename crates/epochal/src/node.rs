@@ -35,6 +35,8 @@ pub fn run(settled: Settled) -> Result<()> {
     raise_open_file_limit();
     #[cfg(target_os = "linux")]
     wake_without_preempting();
+    #[cfg(target_os = "linux")]
+    std::thread::Builder::new().name("code-pages".into()).spawn(crate::code_pages::make_huge)?;
     // Catching SIGXFSZ makes a file size limit an error of the write, like a full disk, instead of sudden death.
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
 
