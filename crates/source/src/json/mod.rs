@@ -201,6 +201,22 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Like [`skip`](Self::skip), but it may not notice if the text is broken. That lets it pass a list of plain strings at once.
+    #[inline]
+    pub fn skip_stored(&mut self) -> Result<&'a str, Error> {
+        if let [b'[', inside @ ..] = self.rest()
+            && let Some(end) = memchr::memchr3(b']', b'[', b'\\', inside)
+            && inside[end] == b']'
+            && memchr::memchr_iter(b'"', &inside[..end]).count().is_multiple_of(2)
+        {
+            let array = &self.text[self.at..][..end + 2];
+            self.at += array.len();
+            self.skip_space();
+            return Ok(array);
+        }
+        self.skip()
+    }
+
     /// Where the value is that was read since `start`, if it is a string or an array. Other spans are empty.
     pub fn closed_span(&self, start: &Cursor) -> Range<usize> {
         let is_closed = matches!(start.peek(), Some(b'"' | b'['));

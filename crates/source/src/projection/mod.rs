@@ -59,11 +59,11 @@ impl<'a> Paths<'a> {
         out.push(b'{');
         let empty = out.len();
         cursor.object(|cursor, key| {
-            let Some(inside) = self.inside(&key.decode()) else { return cursor.skip().map(drop) };
+            let Some(inside) = self.inside(&key.decode()) else { return cursor.skip_stored().map(drop) };
             let start = out.len();
             write_key(out, key);
             if inside.includes.is_none() && inside.excludes.is_none() {
-                out.extend_from_slice(cursor.skip()?.as_bytes());
+                out.extend_from_slice(cursor.skip_stored()?.as_bytes());
             } else if !inside.value(cursor, out)? && inside.includes.is_some() {
                 out.truncate(start);
             }
@@ -94,7 +94,7 @@ impl<'a> Paths<'a> {
         match cursor.shape() {
             Shape::Object => self.object(cursor, out),
             Shape::Scalar => {
-                out.extend_from_slice(cursor.skip()?.as_bytes());
+                out.extend_from_slice(cursor.skip_stored()?.as_bytes());
                 Ok(self.includes.is_none())
             }
             Shape::Array => {

@@ -5,6 +5,9 @@
 
 use smallvec::SmallVec;
 
+/// So many are sooner compared with a key one by one than searched.
+const FEW_PATTERNS: usize = 16;
+
 /// A bit for each place in the patterns that have stars.
 type States = SmallVec<[u64; 1]>;
 
@@ -72,7 +75,16 @@ impl<'a> Place<'a> {
         if self.initials & bit_of(key.as_bytes()) == 0 {
             return Verdict::Missed;
         }
-        self.follow(key.as_bytes())
+        let key = key.as_bytes();
+        if self.starred.is_none() && self.plain.len() <= FEW_PATTERNS {
+            let mut rests = self.plain.iter().map(|pattern| &pattern[self.depth..]);
+            match rests.find(|rest| rest.iter().zip(key).all(|(a, b)| a == b)) {
+                None => return Verdict::Missed,
+                Some(rest) if rest.len() == key.len() => return Verdict::Whole,
+                Some(_) => {}
+            }
+        }
+        self.follow(key)
     }
 
     fn follow(&self, key: &[u8]) -> Verdict<'a> {
