@@ -78,6 +78,11 @@ impl Object {
 
     /// Removes a member and returns it.
     pub fn take(&mut self, key: &str) -> Option<Json> {
+        const FEW_MEMBERS: usize = 16;
+        // Most options are not given, and a few lengths are compared sooner than a key is hashed.
+        if self.members.len() <= FEW_MEMBERS && self.members.keys().all(|given| given != key) {
+            return None;
+        }
         self.members.swap_remove(key)
     }
 
