@@ -109,6 +109,12 @@ impl Routes {
         &self.zone
     }
 
+    /// Whether this node has a replica of a set.
+    pub fn is_here(&self, set: ReplicaSet) -> bool {
+        let roster = self.coordinator.roster();
+        roster.replicas(set).iter().any(|&node| self.rpc.is_me(roster.peer(node)))
+    }
+
     /// How long a small request waits for a silent node, going by this node's recent round trips.
     pub fn patience(&self) -> Duration {
         self.patience.get()

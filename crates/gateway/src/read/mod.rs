@@ -570,15 +570,17 @@ impl Reader {
         hits: &[Hit],
         filter: &SourceFilter,
     ) -> Result<Option<Vec<Option<Document>>>, Error> {
-        let Shared { watermarks, relay, joint_fetches, .. } = &*self.gateway;
-        if !joint_fetch::may_join(hits.len(), filter) {
+        let Shared { watermarks, relay, joint_fetches, routes, .. } = &*self.gateway;
+        let partitions = self.partitions()?;
+        // Calls to this very node cost too little to be worth a wait.
+        let is_here = |partition| routes.is_here(ReplicaSet::Partition(partition));
+        if !joint_fetch::may_join(hits.len(), filter) || partitions.ids().all(is_here) {
             return Ok(None);
         }
         let leaves = watermarks.waves.next_fetches();
         if leaves.is_none() && !relay.is_usable() {
             return Ok(None);
         }
-        let partitions = self.partitions()?;
         let versions = Vec::from_iter(hits.iter().map(|hit| (partitions.partition_of(hit.slot), hit.seq)));
         let _step = self.attempt.turn.step(1).await?;
         let fetch = async {
