@@ -170,7 +170,6 @@ impl Indexer {
             self.post(row, home, term.as_bytes(), 1, old.map(|(seq, _)| seq));
         }
         let kept = |field| old.filter(|(_, old)| old.kept(field)).map(|(seq, _)| seq);
-        let home_group = self.shards[home as usize].group;
         let mut marks = 0;
         for (field, term, frequency) in analysis.fields_terms() {
             let mut inherited_from = kept(field);
@@ -187,9 +186,9 @@ impl Indexer {
             self.post(row, shard, term, frequency, inherited_from);
             let group = self.shards[shard as usize].group;
             let GroupChanges { writer, told, .. } = &mut self.groups[usize::from(group.0)];
-            self.short_texts.tell(Row { writer, told, is_home: group == home_group }, field, analysis);
+            self.short_texts.tell(Row { writer, told }, field, analysis);
         }
-        self.short_texts.finish(&mut self.groups[usize::from(home_group.0)].writer);
+        self.short_texts.clear();
         self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::MARKS, marks));
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
         self.count_objects(analysis, 1);

@@ -27,8 +27,6 @@ pub(crate) struct Row<'a> {
     pub writer: &'a mut ChangeWriter,
     /// The fields whose postings have been told of their texts.
     pub told: &'a mut Vec<FieldId>,
-    /// Whether this group has the version's id. Only those rows are a fair sample of the collection.
-    pub is_home: bool,
 }
 
 impl ShortTexts {
@@ -50,12 +48,10 @@ impl ShortTexts {
         }
     }
 
-    /// Ends a version, given its row in the group of its id.
-    pub fn finish(&mut self, home: &mut ChangeWriter) {
+    /// Ends a version.
+    pub fn clear(&mut self) {
         self.signatures.clear();
-        let Some(companions) = &mut self.companions else { return };
-        self.companion_bytes += companions.texts().map(|text| home.companions(text, true)).sum::<usize>();
-        companions.clear();
+        self.companions.iter_mut().for_each(Companions::clear);
     }
 
     fn tell_of(&mut self, text: FieldId, row: Row<'_>, field: FieldId, analysis: &Analysis) {
@@ -66,11 +62,11 @@ impl ShortTexts {
         };
         let Some(signature) = signature.filter(|_| !row.told.contains(&field)) else { return };
         row.writer.signature(field, signature);
-        let has_text = row.is_home || row.told.iter().any(|told| self.sources[usize::from(told.0)] == Some(text));
+        let has_text = row.told.iter().any(|told| self.sources[usize::from(told.0)] == Some(text));
         if let Some(companions) = self.companions.as_ref().filter(|_| !has_text)
             && let Some(text) = companions.texts().find(|it| it.field() == text)
         {
-            self.companion_bytes += row.writer.companions(text, false);
+            self.companion_bytes += row.writer.companions(text);
         }
         row.told.push(field);
     }

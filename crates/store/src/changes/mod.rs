@@ -14,7 +14,7 @@
 //!            seqs(the row of each value)?                      if it is sparse, which is the first flag alone
 //!            signed-minimum (distance from the minimum)*?      unless it is constant
 //! blobs    = count length* bytes
-//! texts    = count (length << 1 | sampled)* bytes               see `companions`; only in [`WITH_TEXTS`]
+//! texts    = count length* bytes                                see `companions`; only in [`WITH_TEXTS`]
 //! ```
 //!
 //! A *wide row* has so many values that a node could not hold a copy for each of its groups. Its changes give it only what
@@ -109,11 +109,9 @@ impl ChangeWriter {
     }
 
     /// Lets the row's postings of a text's words, and those of its guests, know all of its words. Gives its bytes.
-    ///
-    /// The store judges how common words are by the rows that are *sampled*, so those should be chosen regardless of their words.
     #[inline]
-    pub fn companions(&mut self, Text(bytes): Text<'_>, is_sampled: bool) -> usize {
-        self.texts.push(self.current(), bytes, is_sampled);
+    pub fn companions(&mut self, Text(bytes): Text<'_>) -> usize {
+        self.texts.push(self.current(), bytes);
         bytes.len()
     }
 

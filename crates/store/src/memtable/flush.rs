@@ -74,9 +74,8 @@ impl Frozen<'_> {
         breaks: &Breaks,
     ) -> io::Result<()> {
         if !self.contents.texts.is_empty() {
-            let rows = (0..).zip(self.contents.offsets().map(|offset| base + offset));
-            let kept = rows.filter(|&(row, _)| !dropped.contains(row));
-            self.numbered = Some(vocabulary.number(&self.contents.texts, kept, breaks)?);
+            let seqs = Vec::from_iter(self.contents.offsets().map(|offset| base + offset));
+            self.numbered = Some(vocabulary.number(&self.contents.texts, &seqs, dropped, breaks)?);
         }
         Ok(())
     }

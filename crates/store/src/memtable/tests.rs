@@ -27,7 +27,7 @@ fn assert_noticed_if(is_read: &[bool], flip: impl Fn(&Memtable), read: impl Fn(&
             companions.add(FieldId(0), [(&b"oak"[..], 1)].into_iter());
             for seq in [1, 2, 8] {
                 rows.row(seq);
-                rows.companions(companions.texts().next().unwrap(), true);
+                rows.companions(companions.texts().next().unwrap());
                 rows.term(b"oak", 1);
                 rows.term(b"pine", 300);
                 rows.number(PRICE, 4200);

@@ -15,7 +15,7 @@ const AHEAD: usize = 8;
 #[derive(Default)]
 pub struct Texts {
     pub(super) bytes: Vec<u8>,
-    /// Where each row's end, above a bit that says whether the row is sampled. Rows past the last have none.
+    /// Where each row's end, under a bit of parity. Rows past the last have none.
     ends: Vec<u64>,
 }
 
@@ -37,11 +37,10 @@ impl Texts {
             return;
         }
         let mut end = self.bytes.len();
-        let tagged = |end: usize, is_sampled: bool| evened((end as u64) << 1 | u64::from(is_sampled), PARITY_BIT);
-        self.ends.resize(first as usize, tagged(end, false));
+        self.ends.resize(first as usize, evened(end as u64, PARITY_BIT));
         self.ends.extend(rows.map(|row| {
             end += changes.of(row..row + 1).len();
-            tagged(end, changes.is_sampled(row))
+            evened(end as u64, PARITY_BIT)
         }));
         self.bytes.extend_from_slice(bytes);
     }
@@ -53,12 +52,6 @@ impl Texts {
     #[inline]
     pub fn of(&self, row: RowId) -> impl Iterator<Item = Text<'_>> {
         texts_in(&self.bytes[self.span(row)])
-    }
-
-    /// See [`ChangeWriter::companions`](crate::ChangeWriter::companions).
-    #[inline]
-    pub fn is_sampled(&self, row: RowId) -> bool {
-        self.ends.get(row as usize).is_some_and(|end| end & 1 == 1)
     }
 
     /// How often each of some rows has a word, if it has the text of that word's field.
@@ -86,8 +79,7 @@ impl Texts {
 
     #[inline]
     fn span(&self, row: RowId) -> Range<usize> {
-        let end =
-            |row: RowId| (unevened(self.ends[row as usize], PARITY_BIT, "the place of a row's texts") >> 1) as usize;
+        let end = |row: RowId| unevened(self.ends[row as usize], PARITY_BIT, "the place of a row's texts") as usize;
         if (row as usize) < self.ends.len() { row.checked_sub(1).map_or(0, end)..end(row) } else { 0..0 }
     }
 }

@@ -13,9 +13,7 @@ const COMMONEST: Class = (1 << CLASS_BITS) - 1;
 /// it is among them that a collection which is loaded in some order changes most.
 const COVERED_BY_ALL: Class = COMMONEST - 16;
 /// Gateways choose a driver by lengths that they recall only roughly.
-const SLACK: f32 = 1.25;
-/// Three standard deviations of the square root of a count.
-const DOUBT: f32 = 1.5;
+const SLACK: f32 = 1.15;
 /// Each change has to be saved, so a band is not narrowed by fewer classes.
 const MIN_NARROWING: u8 = 2;
 const MAX_ERAS: usize = 6;
@@ -54,20 +52,38 @@ impl Band {
     }
 }
 
-/// Brings a history up to date, given that the word is in `count` of a sample of rows. No posting from `next_seq` on has
+/// What a group has seen of the collection lately.
+///
+/// It has every row of its own words, so their shares are of all `versions`. Of the others it has only those rows that have
+/// one of its own, so their shares are about the same as among its `rows`. Nobody here knows which words are which. But
+/// only the bottom of a band matters to a host, and only the top to the others, so each end can go by its own measure.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub versions: f64,
+    /// Those that have the text in question.
+    pub rows: f64,
+}
+
+/// Brings a history up to date, given that the word is in `count` of a sample's rows. No posting from `next_seq` on has
 /// been written yet. Tells whether anything has changed.
-pub fn revise(history: &mut History, count: u32, rows: u32, next_seq: Seq) -> bool {
-    let class = |count: f32| f32::from(COMMONEST) + 2.0 * (count / rows.max(1) as f32).log2();
-    let whole = |class: f32| (class as Class).clamp(RAREST, COMMONEST);
-    let least = class(((count as f32).sqrt() - DOUBT).max(0.0).powi(2));
-    let most = class(((count as f32 + 1.0).sqrt() + DOUBT).powi(2)) + 1.0;
-    let slack = 2.0 * SLACK.log2();
-    let wanted = Band { low: whole(least - slack).min(COVERED_BY_ALL), high: whole(most + slack) };
+pub fn revise(history: &mut History, count: u32, sample: Sample, next_seq: Seq) -> bool {
+    let band_within = |deviations: f32, slack: f32| {
+        let class = |count: f32, of: f64| f32::from(COMMONEST) + 2.0 * (count / of.max(1.0) as f32).log2();
+        // The square root of a count has a standard deviation of a half.
+        let least = ((count as f32).sqrt() - deviations / 2.0).max(0.0).powi(2) / slack;
+        let most = ((count as f32).sqrt() + deviations / 2.0).powi(2) * slack;
+        Band {
+            low: (class(least, sample.versions) as Class).clamp(RAREST, COVERED_BY_ALL),
+            high: (class(most, sample.rows) as Class).clamp(RAREST, COMMONEST),
+        }
+    };
+    let (wanted, possible) = (band_within(2.0, SLACK), band_within(3.0, 1.0));
 
     let band = &mut history.last_mut().expect("it has an era").band;
-    if whole(least) <= band.high && whole(most) >= band.low {
+    if band.covers(possible) && possible.covers(*band) {
         // Earlier postings have all that a narrower band would have given them, so it is as true of those.
-        let narrowed = band.meet(wanted);
+        let narrowed =
+            Band { low: wanted.low.clamp(band.low, band.high), high: wanted.high.clamp(band.low, band.high) };
         let is_worth_it = (narrowed.low - band.low) + (band.high - narrowed.high) >= MIN_NARROWING;
         if is_worth_it {
             *band = narrowed;

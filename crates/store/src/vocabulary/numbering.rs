@@ -1,20 +1,22 @@
 //! Turns the texts of a frozen memtable into numbers, and tells its flush which of them each posting is to have.
 
-use super::band::{self, Band, CLASS_BITS, Class, Era, History};
+use super::band::{self, Band, CLASS_BITS, Class, Era, History, Sample};
 use super::{NO_NUMBER, NUMBER_BITS, Vocabulary};
 use crate::RowId;
 use crate::checked::Checked;
 use crate::codec::prefetch;
-use crate::companions::{Companions, TIMES_BITS};
+use crate::companions::{Companions, TIMES_BITS, Text};
 use crate::damage::{evened, unevened};
-use crate::interner::Key;
+use crate::deletes::RowSet;
+use crate::interner::{Interner, Key};
 use crate::maintain::Breaks;
 use crate::memtable::Texts;
 use crate::rank::ones;
 use epochal_events::{Event, emit};
 use epochal_model::{FieldId, Seq, Term};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -24,8 +26,13 @@ const BATCH: usize = 256;
 const BATCHES_BETWEEN_BREAKS: usize = 128;
 /// How many words ahead a cache miss is started.
 const LEAD: usize = 16;
-/// When the sample reaches so many rows, all counts are halved.
-const FULL_SAMPLE: u32 = 1 << 22;
+/// When the sample reaches so many versions, all counts are halved.
+const FULL_SAMPLE: f64 = 30e6;
+/// A wider gap between two rows is not taken to be all versions.
+const MAX_VERSIONS_FOR_A_ROW: Seq = 1024;
+/// While a vocabulary has fewer words, a flush first looks through so many rows for the commonest.
+const FEW_WORDS: u32 = 4096;
+const ROWS_FOR_RANKING: usize = 1 << 15;
 /// How often a word must have been seen to get a number, once half of the room is taken. It doubles as the rest halves.
 const MIN_SIGHTINGS: f64 = 8.0;
 const MIN_SIGHTING_CELLS: usize = 1024;
@@ -36,8 +43,10 @@ const PARITY_BIT: u32 = 7;
 pub struct Census {
     /// No row from this seq on has been numbered.
     end: Seq,
-    sampled_rows: u32,
-    /// By number, how many of those have the word.
+    /// Those of the [`Sample`] of each text.
+    versions: f64,
+    rows: BTreeMap<FieldId, f64>,
+    /// By number, how many of those rows have the word.
     counts: Vec<u32>,
     /// By number, the top of the word's band, under a bit of parity. Unlike the entries, these fit in the cache.
     highs: Vec<u8>,
@@ -111,14 +120,13 @@ struct Mention<'a> {
     seq: Seq,
     cell: usize,
     text: FieldId,
-    is_sampled: bool,
 }
 
 struct Numbering<'a> {
     vocabulary: &'a Vocabulary,
     census: &'a mut Census,
     cells: Vec<Cell>,
-    /// A bit for each word that has been counted.
+    /// A bit for each word whose band is due to be revised.
     counted: Vec<u64>,
 }
 
@@ -128,11 +136,12 @@ impl Vocabulary {
         self.census.lock().end > seq
     }
 
-    /// Numbers the texts of some rows, which ascend, and come after all that it has numbered before.
+    /// Numbers the texts of rows with these seqs, which come after all that it has numbered before.
     pub fn number(
         self: &Arc<Self>,
         texts: &Texts,
-        rows: impl Iterator<Item = (RowId, Seq)>,
+        seqs: &[Seq],
+        dropped: &RowSet,
         breaks: &Breaks,
     ) -> io::Result<Numbered> {
         let thrown_away = Mutex::default();
@@ -147,27 +156,33 @@ impl Vocabulary {
         let mut starts = Vec::new();
         let mut mentions = Vec::with_capacity(2 * BATCH);
         let mut batches = 0;
-        let mut first_seq = Seq::MAX;
-        for (row, seq) in rows {
+        let kept = || dropped.others(0..seqs.len() as RowId);
+        if first_new < FEW_WORDS {
+            numbering.begin_with_commonest(kept().take(ROWS_FOR_RANKING).flat_map(|row| texts.of(row)), seqs[0]);
+        }
+        for row in kept() {
+            let seq = seqs[row as usize];
             let cells = &mut numbering.cells;
-            let is_sampled = texts.is_sampled(row) && !self.is_frozen.load(Relaxed);
             starts.resize(row as usize + 1, cells.len() as u32);
             for (text, terms) in texts.of(row).map(|text| (text.field(), text.terms())) {
                 let header = cells.len();
                 cells.push(Cell(0));
                 for (term, times) in terms {
-                    mentions.push(Mention { key: Key::new(term), seq, cell: cells.len(), text, is_sampled });
+                    mentions.push(Mention { key: Key::new(term), seq, cell: cells.len(), text });
                     cells.push(Cell::new(NO_NUMBER, 0, times));
                     if times == 0 {
                         guest_fields.extend(Term::field_of(term));
                     }
                 }
-                cells[header] = Cell::header(text, cells.len() - header - 1);
+                let terms = cells.len() - header - 1;
+                cells[header] = Cell::header(text, terms);
+                // One of them is what brought the text here, and so says nothing of other groups' words.
+                *numbering.census.rows.entry(text).or_default() += 1.0 - 1.0 / terms.max(1) as f64;
                 text_fields.insert(text);
             }
-            first_seq = first_seq.min(seq);
             numbering.census.end = seq + 1;
-            numbering.census.sampled_rows += u32::from(is_sampled);
+            let gap = seq - seqs[row.saturating_sub(1) as usize];
+            numbering.census.versions += gap.clamp(1, MAX_VERSIONS_FOR_A_ROW) as f64;
             if mentions.len() >= BATCH {
                 numbering.look_up(&mut mentions);
                 batches += 1;
@@ -179,7 +194,7 @@ impl Vocabulary {
         numbering.look_up(&mut mentions);
         starts.push(numbering.cells.len() as u32);
 
-        let changed = numbering.revise_bands(first_new, first_seq);
+        let changed = numbering.revise_bands(first_new, seqs[0]);
         let cells = numbering.finish();
         let words = self.words.read();
         let has_changed = !changed.is_empty() || *words.complete_until.get() != complete_until;
@@ -189,6 +204,22 @@ impl Vocabulary {
 }
 
 impl Numbering<'_> {
+    /// Gives the lowest numbers to the commonest words of some texts, since low numbers take lists the fewest bytes.
+    fn begin_with_commonest<'t>(&mut self, texts: impl Iterator<Item = Text<'t>>, seq: Seq) {
+        let mut seen = Interner::<(u32, u16)>::default();
+        for (text, (term, _)) in texts.flat_map(|text| text.terms().map(move |term| (text, term))) {
+            let id = seen.intern(Key::new(term));
+            *seen.value_mut(id) = (seen.value(id).0 + 1, text.field().0);
+        }
+        let mut common = Vec::from_iter((0..seen.len() as u32).filter(|&id| seen.value(id).0 > 1));
+        common.sort_by_key(|&id| Reverse(seen.value(id).0));
+        // Their cell belongs to no row.
+        self.cells.push(Cell(0));
+        let mention =
+            |&id: &u32| Mention { key: Key::new(seen.text(id)), seq, cell: 0, text: FieldId(seen.value(id).1) };
+        common.chunks(BATCH).for_each(|ids| self.look_up(&mut ids.iter().map(mention).collect()));
+    }
+
     fn look_up(&mut self, mentions: &mut Vec<Mention<'_>>) {
         let lock = &self.vocabulary.words;
         let words = lock.read();
@@ -242,9 +273,11 @@ impl Numbering<'_> {
     fn note(&mut self, mention: &Mention<'_>, number: u32) {
         let cell = &mut self.cells[mention.cell];
         *cell = Cell::new(number, 0, cell.times());
-        if mention.is_sampled {
-            let number = number as usize;
-            self.census.counts[number] += 1;
+        let number = number as usize;
+        let count = &mut self.census.counts[number];
+        *count += 1;
+        // Each time that it has doubled, and later each time that it has grown by a quarter or so.
+        if *count >> count.trailing_zeros() < if *count < 16 { 2 } else { 8 } {
             if self.counted.len() <= number / 64 {
                 self.counted.resize(self.census.counts.len().div_ceil(64), 0);
             }
@@ -278,13 +311,16 @@ impl Numbering<'_> {
 
     /// Gives the numbers of the words that are new or have changed, ascending.
     fn revise_bands(&mut self, first_new: u32, first_seq: Seq) -> Vec<u32> {
-        let Census { counts, sampled_rows, highs, .. } = &mut *self.census;
+        let Census { counts, versions, rows, highs, .. } = &mut *self.census;
         let lock = &self.vocabulary.words;
         let checked = |high: Class| evened(high.into(), PARITY_BIT) as u8;
         let words = lock.read();
         highs.extend((highs.len()..counts.len()).map(|number| checked(words.band(number as u32).high)));
         drop(words);
 
+        if self.vocabulary.is_frozen.load(Relaxed) {
+            return Vec::new();
+        }
         let counted = self.counted.iter().zip((0..).step_by(64));
         let counted = counted.flat_map(|(&bits, first)| ones(bits).map(move |bit| first + bit));
         let due = Vec::from_iter(counted.take_while(|&it| it < first_new).chain(first_new..counts.len() as u32));
@@ -294,7 +330,9 @@ impl Numbering<'_> {
             let revised = Vec::from_iter(numbers.iter().enumerate().filter_map(|(place, &number)| {
                 numbers.get(place + LEAD).inspect(|&&later| words.entries.prefetch_entry(later));
                 let mut history = words.history(number);
-                let has_changed = band::revise(&mut history, counts[number as usize], *sampled_rows, first_seq);
+                let sample =
+                    Sample { versions: *versions, rows: rows.get(&words.text(number)).copied().unwrap_or(0.0) };
+                let has_changed = band::revise(&mut history, counts[number as usize], sample, first_seq);
                 (has_changed || number >= first_new).then_some((number, history))
             }));
             drop(words);
@@ -305,8 +343,9 @@ impl Numbering<'_> {
                 changed.push(number);
             }
         }
-        if *sampled_rows >= FULL_SAMPLE {
-            counts.iter_mut().chain([sampled_rows]).for_each(|count| *count /= 2);
+        if *versions >= FULL_SAMPLE {
+            counts.iter_mut().for_each(|count| *count /= 2);
+            rows.values_mut().chain([versions]).for_each(|sum| *sum /= 2.0);
         }
         changed
     }
