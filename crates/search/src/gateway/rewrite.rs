@@ -35,8 +35,11 @@ pub fn is_plain(index: &Index, query: &Query) -> bool {
 
 /// Whether it can also be taken out of its place. What a `min_score` matches depends on the boosts around it.
 fn can_be_context(index: &Index, query: &Query) -> bool {
-    is_plain(index, query)
-        && holds_throughout(query, &|part| !matches!(part, Query::FunctionScore(it) if it.min_score.is_some()))
+    is_plain(index, query) && !has_min_score(query)
+}
+
+fn has_min_score(query: &Query) -> bool {
+    !holds_throughout(query, &|part| !matches!(part, Query::FunctionScore(it) if it.min_score.is_some()))
 }
 
 /// Whether something is true of a query and of every query inside it.
@@ -171,7 +174,10 @@ impl<G: Groups> Searcher<'_, G> {
                     };
                     let mut rewritten = scored.with_query(self.rewrite(&scored.query, inner).await?);
                     if !inner.is_scored {
-                        return Ok(rewritten.query);
+                        // It may still have to keep a boost around it from a `min_score` inside.
+                        let is_needed = scored.is_boosted_whole && has_min_score(&rewritten.query);
+                        rewritten.functions.clear();
+                        return Ok(if is_needed { rewritten.into() } else { rewritten.query });
                     }
                     let required = Some(&rewritten.query).filter(|query| can_be_context(self.index, query));
                     let context: Vec<&Query> = setting.context.iter().copied().chain(required).collect();

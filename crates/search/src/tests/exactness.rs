@@ -125,6 +125,21 @@ proptest! {
     }
 }
 
+#[test]
+fn a_boost_of_the_whole_does_not_reach_a_min_score_in_a_query_that_is_rewritten_and_not_scored() {
+    World::run(1, async |world| {
+        let schema = Schema { fields: vec![field(0, FieldKind::Text, true, false)], ..Schema::default() };
+        let mut cluster = Cluster::start(&world, schema, 1, 240, 1 << 20).await;
+        cluster.write([("a".to_owned(), Some(vec![vec![Value::Keyword("oak".into())]]))], false).await;
+        let blended = Query::Blended(vec![(FieldId(0), "oak".into(), 1.0)], 0.0);
+        let inner = FunctionScore { min_score: Some(0.01), ..FunctionScore::of(blended) };
+        let whole = FunctionScore { is_boosted_whole: true, ..FunctionScore::of(inner.into()) };
+        let (query, sort) = (Query::Boost(Query::from(whole).into(), 0.0), vec![SortKey::new(SortBy::SeqNo, true)]);
+        let search = Search { query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations: Vec::new() };
+        assert_eq!(cluster.check(Limits::NORMAL, cluster.latest(), &search).await.0.hits.len(), 1);
+    });
+}
+
 /// Random documents seldom make these the best hits.
 #[test]
 fn pruning_keeps_those_who_win_by_repeating_a_common_word_or_by_a_factor() {
