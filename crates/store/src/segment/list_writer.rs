@@ -9,6 +9,7 @@ use super::list::{SKIP_BYTES, has_summary};
 use super::map::{self, MapWriter};
 use super::payload::Contents;
 use super::payload_writer::{Outlook, PayloadWriter};
+use super::row_finder::RowFinder;
 use super::rows::{Cells, Layout, Rows};
 use crate::codec::{Shape, put_fixed};
 use crate::column::Bounds;
@@ -16,6 +17,8 @@ use crate::{BLOCK, Mask, RowId, SUPERBLOCK};
 use epochal_model::Seq;
 use epochal_platform::Dir;
 use std::{io, ops::Range};
+
+const FEW_ROWS: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Posting {
@@ -27,6 +30,7 @@ pub struct Posting {
 /// Encodes lists, one after another. It holds one list at a time, compressed.
 pub struct ListWriter<'a> {
     rows: &'a Rows,
+    row_finder: RowFinder,
     dictionary: DictionaryWriter<'a>,
     payload: PayloadWriter<'a>,
     features: FeatureWriter,
@@ -68,6 +72,7 @@ impl<'a> ListWriter<'a> {
     pub fn new(rows: &'a Rows, dictionary: DictionaryWriter<'a>, dir: &Dir) -> ListWriter<'a> {
         ListWriter {
             rows,
+            row_finder: RowFinder::new(rows),
             dictionary,
             payload: PayloadWriter::new(rows, dir),
             features: FeatureWriter::default(),
@@ -112,9 +117,7 @@ impl<'a> ListWriter<'a> {
         }
         let start = self.offered.len();
         self.offered.extend(postings);
-        if !self.rows.is_gapless() {
-            self.rows.prefetch_ranks(self.offered[start..].iter().map(|posting| posting.seq));
-        }
+        self.row_finder.prefetch(self.rows, self.offered[start..].iter().map(|posting| posting.seq));
         Ok(())
     }
 
@@ -206,7 +209,12 @@ impl<'a> ListWriter<'a> {
         assert!(self.rows.format >= Format::V4, "no earlier format has features");
         self.admit_unknown();
         self.offer(postings)?;
-        Ok(self.admit())
+        let admitted = self.admit();
+        // A short list would otherwise wait for its few rows, with nothing else to do.
+        self.admitted.rows[admitted.start.min(FEW_ROWS)..admitted.end.min(FEW_ROWS)]
+            .iter()
+            .for_each(|&row| self.rows.prefetch_record(row));
+        Ok(admitted)
     }
 
     #[inline]
@@ -227,7 +235,7 @@ impl<'a> ListWriter<'a> {
         let admitted = &mut self.admitted;
         let mut len = admitted.len;
         let offered = self.offered.iter().enumerate().map(|(origin, posting)| (posting.seq, (origin, posting)));
-        self.rows.rank_each(offered, |seq, (origin, posting), row, is_present| {
+        self.row_finder.each(self.rows, offered, |seq, (origin, posting), row, is_present| {
             admitted.origins[len] = origin as u8;
             admitted.offsets[len] = if is_vast { row } else { seq.wrapping_sub(base) as u32 };
             admitted.frequencies[len] = posting.frequency;

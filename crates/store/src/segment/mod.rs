@@ -27,6 +27,7 @@ mod payload;
 mod payload_writer;
 mod ranks;
 mod rewinds;
+mod row_finder;
 mod rows;
 mod rows_writer;
 

@@ -24,7 +24,6 @@ use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
-use crate::rank::{self, WORD_SPAN};
 use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
@@ -240,34 +239,6 @@ impl Rows {
         self.footer.ranks.row(&self.file, self.offset(seq)?)
     }
 
-    /// Whether every seq in its range has a row.
-    #[inline]
-    pub fn is_gapless(&self) -> bool {
-        self.footer.seqs.end - self.footer.seqs.start == self.footer.rows.into()
-    }
-
-    /// Tells `each` of every item's row, and whether it has one at all. If not, the row means nothing.
-    #[inline(always)]
-    pub fn rank_each<T: Copy>(&self, items: impl Iterator<Item = (Seq, T)>, mut each: impl FnMut(Seq, T, RowId, bool)) {
-        let base = self.footer.seqs.start;
-        let span = self.footer.seqs.end - self.footer.seqs.start;
-        let items = items.map(|(seq, item)| (seq, item, seq.wrapping_sub(base)));
-        let mut window = self.file.window();
-        match &self.footer.ranks {
-            _ if self.is_gapless() => items.for_each(|(seq, item, at)| each(seq, item, at as RowId, at < span)),
-            Ranks::Dense(words) => items.filter(|&(.., at)| at < span).for_each(|(seq, item, at)| {
-                let place = at as usize / WORD_SPAN as usize;
-                let bit = at as u32 % WORD_SPAN;
-                let word = window.number(words.start + 8 * place, 8);
-                each(seq, item, rank::rows_before(word, bit), word >> bit & 1 == 1);
-            }),
-            Ranks::Sparse { .. } => items.for_each(|(seq, item, _)| {
-                let row = self.find(seq);
-                each(seq, item, row.unwrap_or(0), row.is_some());
-            }),
-        }
-    }
-
     /// Appends the row of each seq.
     pub fn find_all(&self, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {
         for seqs in seqs.chunks(64) {
@@ -280,15 +251,6 @@ impl Rows {
     pub fn prefetch_rank(&self, seq: Seq) {
         if let Some(offset) = self.offset(seq) {
             self.file.prefetch(self.footer.ranks.position(offset), 1);
-        }
-    }
-
-    /// Likewise for seqs that are mostly in the segment, if its ranks are dense.
-    #[inline]
-    pub fn prefetch_ranks(&self, seqs: impl Iterator<Item = Seq>) {
-        if let Ranks::Dense(words) = &self.footer.ranks {
-            let place = |seq: Seq| (seq.wrapping_sub(self.footer.seqs.start) / u64::from(WORD_SPAN)) as usize;
-            seqs.for_each(|seq| self.file.prefetch(words.start + 8 * place(seq), 1));
         }
     }
 

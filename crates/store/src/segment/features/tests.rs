@@ -1,6 +1,6 @@
 //! Long lists with features, flushed, merged and read back.
 
-use super::{CHUNK, Feature, FeatureReader};
+use super::{CHUNK, Feature, FeatureReader, FeatureWriter};
 use crate::column::{Column, ColumnKey};
 use crate::deletes::RowSet;
 use crate::maintain::Breaks;
@@ -152,4 +152,14 @@ fn repeats_are_exact_and_unknown_postings_stay_so_through_flushes_and_merges() {
             check(&build(&host.dir(), 0, &Vec::from_iter(inputs), None, &breaks).unwrap(), &kept);
         });
     }
+}
+
+#[test]
+fn a_posting_that_repeats_many_words_often_is_unknown_so_that_merges_stay_bounded() {
+    let is_known = |words: u32, times: u32| {
+        let mut writer = FeatureWriter::default();
+        writer.add((0..words).map(|word| (word, times)));
+        writer.has_any()
+    };
+    assert_eq!([is_known(32, 2), is_known(2, 32), is_known(32, 3), is_known(1, 33)], [true, true, false, false]);
 }

@@ -10,6 +10,8 @@ use std::ops::Range;
 
 /// With fewer, a feature's keys are hardly more than the name and the padding of a plane.
 const MIN_PLANE_BITS: usize = 32;
+/// A posting with more is taken for unknown, which bounds what a chunk takes while it is unpacked.
+const MAX_FEATURES: usize = 64;
 
 /// For one list after another. It holds the facts of two chunks at most, and the finished chunks, which are packed.
 #[derive(Default)]
@@ -61,6 +63,10 @@ impl FeatureWriter {
                 };
                 facts.push(feature.at(self.len as u16));
             }
+        }
+        if facts.len() - before > MAX_FEATURES {
+            facts.truncate(before);
+            return self.add_unknown(1);
         }
         self.add_carried();
     }
