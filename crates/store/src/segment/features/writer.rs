@@ -144,13 +144,17 @@ impl FeatureWriter {
         let unknown_len: usize = unknown.clone().map(|places| places.len()).sum();
         let repeats = self.repeats.partition_point(|&(place, _)| place < end);
         if unknown_len < end - start {
-            let facts = &mut self.facts[0];
-            facts.extend(unknown.flatten().map(|place| Feature::UNKNOWN.at(place as u16)));
+            sort(&mut self.facts[0], &mut self.spare);
+            let first = &mut self.spare;
+            first.clear();
+            first.extend(unknown.flatten().map(|place| Feature::UNKNOWN.at(place as u16)));
             for times in 2..=Feature::MAX_OWN_TIMES {
                 let repeats = self.repeats[..repeats].iter().filter(|&&(_, frequency)| frequency >= times);
-                facts.extend(repeats.map(|&(place, _)| Feature::own(times).at(place as u16)));
+                first.extend(repeats.map(|&(place, _)| Feature::own(times).at(place as u16)));
             }
-            sort(facts, &mut self.spare);
+            if !first.is_empty() {
+                self.facts[0].splice(..0, first.iter().copied());
+            }
             self.pack(end - start, unknown_len > 0);
         }
         self.repeats.drain(..repeats);
@@ -222,7 +226,7 @@ fn sort(facts: &mut Vec<u64>, spare: &mut Vec<u64>) {
     const DIGIT_BITS: u32 = 9;
     const DIGITS: usize = 3;
     const FEW_FACTS: usize = 192;
-    const FEW_RUNS: usize = 6;
+    const FEW_RUNS: usize = 5;
     const { assert!(Feature::WORDS * (Feature::MAX_TIMES + 2) <= 1 << (DIGIT_BITS * DIGITS as u32)) };
 
     if facts.iter().zip(facts.iter().skip(1)).filter(|(a, b)| a > b).count() < FEW_RUNS {
