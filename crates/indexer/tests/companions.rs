@@ -18,6 +18,8 @@ const AGE: Duration = Duration::from_secs(10);
 const AMPLE: usize = 64 << 20;
 /// Half of this is for the vocabulary, which then numbers about 250 words at first sight.
 const TIGHT: usize = 56 << 10;
+/// Takes the room that every vocabulary has below that.
+const SHRINKAGE: usize = 40;
 
 fn index_of(fields: Vec<Field>, groups: u16) -> Index {
     Index {
@@ -166,6 +168,7 @@ fn long_title_is_probed() {
 #[test]
 fn absence_needs_coverage() {
     World::run(3, async |world| {
+        world.shrink_limits(SHRINKAGE);
         let mut shop = Shop::open(&world.machine("a").boot(), TIGHT).await;
         shop.flush((0..400).map(|number| format!("oak filler{number}")));
         shop.flush(["oak late".to_owned()]);
@@ -185,6 +188,7 @@ fn absence_needs_coverage() {
 fn drift_costs_only_time() {
     for (seed, memtable_bytes) in [(4, AMPLE), (5, TIGHT), (6, 16 * TIGHT)] {
         World::run(seed, async |world| {
+            world.shrink_limits(SHRINKAGE);
             let mut shop = Shop::open(&world.machine("a").boot(), memtable_bytes).await;
             // Each category's commonest words are rare in those before, and each outnumbers all of them together.
             for category in 0..9 {
@@ -207,6 +211,7 @@ fn drift_costs_only_time() {
 fn vocabulary_commits_with_segments() {
     for seed in 0..6 {
         World::run(seed, async |world| {
+            world.shrink_limits(SHRINKAGE);
             let mut machine = world.machine("a");
             let mut shop = Shop::open(&machine.boot(), [AMPLE, TIGHT][seed as usize % 2]).await;
             shop.head.pinned = true;
