@@ -33,6 +33,12 @@ impl Masks {
         self.0.iter().fold(0, |any, mask| any | mask) == 0
     }
 
+    /// Whether it has every bit of some others.
+    #[inline(never)]
+    pub fn includes(&self, others: &Masks) -> bool {
+        self.0.iter().zip(&others.0).fold(0, |lacking, (ours, theirs)| lacking | theirs & !ours) == 0
+    }
+
     /// How many bits are set.
     #[inline(never)]
     pub fn len(&self) -> usize {
@@ -107,7 +113,7 @@ impl Masks {
     #[inline]
     pub fn each_among(&self, wanted: &Masks, mut each: impl FnMut(usize)) {
         let mut before = 0;
-        for (&own, wanted) in self.0.iter().zip(wanted.0) {
+        for (&own, &wanted) in self.0.iter().zip(&wanted.0) {
             let mut rest = own;
             while rest != 0 {
                 each(before + (wanted & (rest - 1) & !rest).count_ones() as usize);

@@ -745,6 +745,10 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.give_way(1).await
     }
 
+    fn has_covering_lists(&self) -> bool {
+        self.reader.cluster_version() >= ClusterVersion::V8
+    }
+
     fn limits(&self) -> Limits {
         Limits::NORMAL.map(|usual| self.reader.gateway.host.limit(usual))
     }

@@ -32,6 +32,8 @@ pub struct Compiled {
     pub is_scored: bool,
     /// How many documents have the fullest of the scored fields. It is zero until they have been measured.
     pub documents: u64,
+    /// See [`Groups::has_covering_lists`].
+    pub has_covering_lists: bool,
     /// By [`ListId`].
     pub lists: Vec<CompiledList>,
 }
@@ -82,6 +84,7 @@ impl<G: Groups> Searcher<'_, G> {
             index: self.index,
             estimates: self.estimates,
             shortest_alone: u64::from(self.groups.limits().short_list) / 2,
+            has_covering_lists: self.groups.has_covering_lists(),
             lists: Vec::new(),
             unknown: Unknown::default(),
             expansions: expansions.into_iter(),
@@ -111,6 +114,7 @@ struct Compiler<'a> {
     estimates: &'a Estimates,
     /// A term that is thought to have more postings than this gets a list to itself.
     shortest_alone: u64,
+    has_covering_lists: bool,
     /// By [`ListId`].
     lists: Vec<CompiledList>,
     unknown: Unknown,
@@ -144,7 +148,17 @@ impl Compiler<'_> {
             }
             condition = Condition::all([Condition::at_least(1, drivers), condition]);
         }
-        Ok((Compiled { condition, score, is_scored, documents: 0, lists: self.lists }, self.unknown))
+        Ok((
+            Compiled {
+                condition,
+                score,
+                is_scored,
+                documents: 0,
+                has_covering_lists: self.has_covering_lists,
+                lists: self.lists,
+            },
+            self.unknown,
+        ))
     }
 
     /// The score holds for documents that meet the condition. Without a `boost`, none is wanted.

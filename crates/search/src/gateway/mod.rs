@@ -59,6 +59,11 @@ pub trait Groups: Sized + Sync {
         Limits::NORMAL
     }
 
+    /// Whether the groups write covering lists, as they do from cluster version 8. It decides only which list drives.
+    fn has_covering_lists(&self) -> bool {
+        true
+    }
+
     /// Is shown each plan once it has run.
     fn note_plan(&self, _plan: &Plan) {}
 

@@ -123,6 +123,13 @@ impl<'a> Plan<'a> {
                 Condition::all(earlier.iter().filter_map(|&list| self.exclusion(list, driver)).chain([condition]));
         }
 
+        if let Condition::All(clauses) = &mut condition {
+            // Groups test them in order, and the rarest word spares the most of the others.
+            let length =
+                |clause: &Condition| if let Condition::In(list) = clause { query.list(*list).estimate } else { None };
+            clauses.sort_by_key(|clause| length(clause).unwrap_or(u64::MAX));
+        }
+
         let is_outscored = |hit: &Hit| {
             let best = order::score_key(&self.search.sort[0], score.bound(&Bm25::max_score));
             order::is_led_by_score(&self.search.sort) && !Threshold::of(&self.search.sort, hit).admits(best, Seq::MAX)
@@ -320,9 +327,9 @@ impl Compiled {
             postings =
                 postings.saturating_mul(if self.is_scored { SCORED_UNSIGNED_HANDICAP } else { UNSIGNED_HANDICAP });
         }
-        // Any other driver could test for this list by itself, and would have one fewer to probe.
+        // Any other driver could test for this list by itself, and unless lists are covering, it would have one fewer to probe.
         let probing = postings.saturating_mul(POSTINGS_PER_CANDIDATE).min(SHORT_LISTS_PER_ROUND * short);
-        postings.saturating_add(probing).saturating_add(short)
+        postings.saturating_add(if self.has_covering_lists { 0 } else { probing }).saturating_add(short)
     }
 
     /// The length above which a driver that was chosen by an estimate is better declined.

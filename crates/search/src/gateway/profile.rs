@@ -84,6 +84,10 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.give_way().await
     }
 
+    fn has_covering_lists(&self) -> bool {
+        self.groups.has_covering_lists()
+    }
+
     fn limits(&self) -> Limits {
         self.groups.limits()
     }

@@ -456,7 +456,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.sources.uncounted += if purpose == Purpose::Count { out.len() - len } else { 0 };
 
         let is_any_filtered = !filtered.is_empty();
-        let are_same = !is_any_filtered || (*postings - *filtered).is_empty();
+        let are_same = !is_any_filtered || filtered.includes(postings);
         if are_same && (len == 0 || out.is_filtered == Values::Same(is_any_filtered)) {
             out.is_filtered = Values::Same(is_any_filtered);
         } else {

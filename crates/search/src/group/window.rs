@@ -174,6 +174,8 @@ impl<'a> Window<'a> {
 pub struct Presence<'t> {
     pub tests: &'t [ListTest],
     verdicts: Vec<Known>,
+    /// Whether any probe has had a part in those.
+    has_learnt: bool,
     /// The scored lists that have been probed: each one's test, the postings that were asked about, and their frequencies.
     probed: Vec<(usize, Masks, Vec<u32>)>,
 }
@@ -188,12 +190,13 @@ struct Known {
 
 impl<'t> Presence<'t> {
     pub fn new(tests: &'t [ListTest]) -> Presence<'t> {
-        Presence { tests, verdicts: Vec::with_capacity(tests.len()), probed: Vec::new() }
+        Presence { tests, verdicts: Vec::with_capacity(tests.len()), has_learnt: false, probed: Vec::new() }
     }
 
     /// Before another superblock.
     pub fn forget(&mut self) {
         self.verdicts.clear();
+        self.has_learnt = false;
         self.probed.clear();
     }
 
@@ -201,6 +204,7 @@ impl<'t> Presence<'t> {
     pub fn learn(&mut self, test: usize, asked: Masks, frequencies: &[u32]) {
         let known = self.verdicts.iter_mut().find(|known| known.test == test && !asked.is_empty());
         let Some(Known { verdict: known, .. }) = known else { return };
+        self.has_learnt = true;
         let present = asked.filter(frequencies.iter().map(|&frequency| frequency > 0));
         *known =
             Verdict { certain: known.certain | present, possible: (known.possible - asked) | known.certain | present };
@@ -240,6 +244,11 @@ impl<'t> Presence<'t> {
         verdict
     }
 
+    /// Whether all of some postings have been found to be in a test's list.
+    fn are_certain(&self, test: usize, postings: &Masks) -> bool {
+        self.verdicts.iter().any(|known| known.test == test && known.verdict.certain.includes(postings))
+    }
+
     /// Adds the bounds of some postings' frequencies to those of `len` earlier candidates.
     pub fn append_frequencies(
         &mut self,
@@ -254,20 +263,26 @@ impl<'t> Presence<'t> {
             let has_times = test.is_scored && test.is_word();
             let is_probed = self.is_probed(number);
             if has_times {
-                window.superblock.append_times(window.word(test), wanted, frequencies.each_mut(len));
+                let fewest = self.are_certain(number, wanted).into();
+                window.superblock.append_times_above(window.word(test), fewest, wanted, frequencies.each_mut(len));
                 let is_exact = frequencies.each_mut(len)[len..].iter().all(|it| it.min == it.max);
                 if is_exact || test.is_fetchable() && !is_probed {
                     continue;
                 }
             }
+            // Most lists that are not scored have either been required, or are not told of at all.
+            let is_untold = test.words.is_empty() && test.cached.is_none() && test.is_fetchable();
+            let same = match is_probed || has_times {
+                false if self.are_certain(number, wanted) => Some(PRESENT),
+                false if is_untold && !self.has_learnt => Some(Frequency::UNKNOWN),
+                _ => None,
+            };
+            if let Some(same) = same.map(Values::Same).filter(|same| len == 0 || frequencies == same) {
+                *frequencies = same;
+                continue;
+            }
             let Verdict { certain, possible } = self.of(number, window, *wanted);
             if !has_times {
-                let same = if certain.is_empty() { Frequency::UNKNOWN } else { PRESENT };
-                let are_same = !is_probed && possible == *wanted && (same != PRESENT || certain == possible);
-                if are_same && (len == 0 || *frequencies == Values::Same(same)) {
-                    *frequencies = Values::Same(same);
-                    continue;
-                }
                 frequencies.each_mut(len).resize(len + wanted.len(), Frequency::UNKNOWN);
             }
             let appended = &mut frequencies.each_mut(len)[len..];

@@ -331,6 +331,10 @@ impl Groups for Wire<'_> {
         &self.on_gateway
     }
 
+    fn has_covering_lists(&self) -> bool {
+        self.cluster.version >= ClusterVersion::V8
+    }
+
     fn limits(&self) -> Limits {
         self.limits
     }

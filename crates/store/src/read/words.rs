@@ -101,14 +101,19 @@ impl Superblock<'_> {
 
     /// Appends how often the postings have a word.
     pub fn append_times(&mut self, word: Followed, wanted: &Masks, out: &mut Vec<Frequency>) {
+        self.append_times_above(word, 0, wanted, out);
+    }
+
+    /// The same for postings that are known to have it at least so many times.
+    pub fn append_times_above(&mut self, word: Followed, fewest: u32, wanted: &Masks, out: &mut Vec<Frequency>) {
         if word == Followed::OWN {
             return self.append_own_times(wanted, out);
         }
         let start = out.len();
-        out.resize(start + wanted.len(), Frequency::exactly(0));
+        out.resize(start + wanted.len(), Frequency::exactly(fewest));
         let out = &mut out[start..];
         let mut left = *wanted;
-        for times in 1.. {
+        for times in fewest + 1.. {
             if !self.may_have(word, times) {
                 break;
             }
