@@ -6,11 +6,11 @@
 //! # How a search runs
 //!
 //! ```text
-//! "oak" and "table", price under 90, by rank
+//! "oak" and "table", tagged "rustic", price under 90, by rank
 //!
-//!  gateway            group of "oak", the rarer word                       group of "table"
-//!     |--- pass --->  scan: drop postings by signature, price and rank
-//!     |               a sample to count, and the best few --- probe --->   which have the word?
+//!  gateway            group of "oak", the rarer word                       group of "rustic"
+//!     |--- pass --->  scan: the list itself tells "table", price and rank
+//!     |               a sample to count, and the best few --- probe --->   which have the tag?
 //!     |               collect the matches               <--- bitmap ----
 //!     |<-- top k ---  (another round, if the page or the count is still open)
 //! ```
@@ -19,17 +19,18 @@
 //! in one of them: the rarest word if all are required, or every word if any will do. Each list of the driver set *drives* one
 //! *pass*, which its group runs from start to end:
 //!
-//! 1. It scans the list 4,096 postings at a time. Signatures rule out most documents that lack another word, and codes
-//!    beside the postings decide most filters (`group/prefilter.rs`).
-//! 2. Once the page is full, its last hit is the *threshold*. Blocks and postings whose upper bounds are below that are
-//!    skipped, as in Block-Max WAND (`group/pruning.rs`).
-//! 3. The *candidates* that are left are *probed* for at the other lists' groups, all at once. The first round takes just
-//!    enough to count to the limit and to fill the page, and later ones are sized by the share that passed, with
-//!    ever more to spare. This is Fagin's threshold algorithm, with its random accesses batched (`group/pass.rs`).
+//! 1. It scans the list through a *window* of 4,096 postings (`group/window.rs`). A list *covers* the commoner words of a short
+//!    text, the most filtered keywords, and some columns, and decides those by itself (`group/prefilter.rs`).
+//! 2. Once the page is full, its last hit is the *threshold*. Superblocks are taken best first, and postings whose upper
+//!    bounds are below the threshold are skipped (`group/pruning.rs`, `group/score_bounds.rs`).
+//! 3. For whatever the list does not cover, such as the tag above, the *candidates* that are left are *probed* for at the other
+//!    lists' groups, all at once. The first round takes just enough to count to the limit and to fill the page, and later ones
+//!    are sized by the share that passed, with ever more to spare. This is Fagin's threshold algorithm, with its random
+//!    accesses batched (`group/pass.rs`). A list that is shorter than the candidates is fetched instead (`group/fetched.rs`).
 //! 4. Matches go to the *collectors*: the top k, the total and the aggregations (`group/collect/`).
 //!
 //! The gateway merges the passes' results. It chooses drivers by [`Estimates`] of document frequencies that it has kept from
-//! earlier searches. Exact ones, which BM25 needs, come back with the first round of probes.
+//! earlier searches. Exact ones, which BM25 needs, come back with the first round of probes, even if that has no candidate.
 //!
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
 //! What only a document's text can decide is left until the best candidates are known (`gateway/two_phase.rs`).

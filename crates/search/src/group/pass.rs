@@ -2,14 +2,14 @@
 //!
 //! A round has up to three parts:
 //!
-//! 1. While the count is short of its limit, the *counting scan* goes on from the newest postings towards the oldest, until
+//! 1. While the count is short of its limit, the *counting scan* goes on through the driver's postings, until
 //!    it has enough candidates that their matches should reach the limit. These are ranked too.
-//! 2. The *ranking scan* covers all older postings, and *nominates* those with the highest upper bounds.
+//! 2. The *ranking scan* covers all the other postings, and *nominates* those with the highest upper bounds.
 //! 3. Both kinds of candidates are probed for together. Most of the first kind stay in [their superblocks](super::deferred).
 //!
 //! The top k are final once their threshold is at least the bound of every candidate that was not nominated. Otherwise the
 //! next round nominates more, and the one after it all that are competitive. Candidates that need no probe go straight to
-//! the collectors, so a search of one word and some filters takes no round at all.
+//! the collectors, so a search that the list covers takes no round at all, unless it lacks the weights of other words.
 //!
 //! The candidates of the counting scan are the *sample*. A score is *weighed* once the document frequencies of all its terms
 //! are known, which may take the first round of probes. A candidate is *open* while a probe has still to decide something of it.

@@ -143,7 +143,7 @@ impl State {
     }
 }
 
-/// A word has the signatures to go by, and a marked term needs nothing.
+/// A word is mostly covered, and a marked term needs nothing.
 fn is_copied(list: &List) -> bool {
     let is_one_term = matches!(&list.terms[..], [term] if term.field_and_value().is_some());
     is_one_term && list.mark.is_none() && !list.is_in_signature && !list.is_scored
