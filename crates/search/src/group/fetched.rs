@@ -7,6 +7,7 @@
 use super::Peers;
 use super::filter_cache::postings_in;
 use super::pass::{Execution, postings_of};
+use super::scan::Cursor;
 use super::verify::Site;
 use crate::step::{List, Reply, Request, Step, unexpected};
 use crate::tuning::rounds::FETCHED_PER_CANDIDATE;
@@ -18,17 +19,22 @@ use std::ops::Range;
 const POSTINGS_PER_HELD_CANDIDATE: u64 = 4;
 
 impl<P: Peers> Execution<'_, P> {
-    /// Is told how many times as many candidates are still to come as have been probed for. Tells whether it fetched any list.
-    pub async fn fetch_short_lists(&mut self, growth: f64) -> Result<bool, Error> {
+    /// Is told how many times as many candidates the count and the page still need as they have had. Tells whether it
+    /// fetched any list.
+    pub async fn fetch_short_lists(&mut self, cursor: Cursor, needed: f64) -> Result<bool, Error> {
         let (site, tests) = (self.site(), self.presence.tests);
         let held: usize = tests.iter().filter_map(|test| Some(test.fetched.get()?.len())).sum();
         let room = POSTINGS_PER_HELD_CANDIDATE * u64::from(self.pass.limits.round_candidates);
         let mut room = room.saturating_sub(held as u64);
+        let (left, left_over_done) = (cursor.postings_left(self.reader) as f64, cursor.left_over_done(self.reader));
         let mut wanted = Vec::new();
         for test in tests.iter().filter(|test| test.is_fetchable()) {
             let list = &self.pass.lists[test.place];
             let Some(postings) = postings_of(list, &self.results.statistics) else { continue };
-            let candidates = growth * self.probed[test.place] as f64;
+            // While any posting may have an optional word, its bound is too high for it to be skipped.
+            let is_required = || self.pass.condition.clauses().iter().any(|clause| clause.as_list() == Some(list.id));
+            let growth = if list.is_scored && !is_required() { left_over_done } else { left_over_done.min(needed) };
+            let candidates = left.min(growth * self.probed[test.place] as f64);
             let is_worth_a_round = candidates > self.pass.limits.short_list.into();
             if is_worth_a_round
                 && list.terms.len() == 1

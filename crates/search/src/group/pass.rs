@@ -229,14 +229,12 @@ impl<'a, P: Peers> Execution<'a, P> {
             } else if !self.is_weighed() && !cursor.is_at_end() {
                 return Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its score names"));
             }
-            if sampled > 0 {
-                let matching = (counted + 1) as f64 / (sampled + 1) as f64;
-                let to_count = self.counters.total.missing() as f64 / matching;
-                let to_rank = if is_ranked { 0 } else { self.nominees_wanted(ranking_scans, Some(matching)) };
-                let to_come = (to_count + CANDIDATES_PER_NOMINEE * to_rank as f64) / sampled as f64;
-                if self.fetch_short_lists(to_come.min(cursor.left_over_done(self.reader))).await? {
-                    (sampled, counted, samples, match_rate) = (0, 0, 0, FIRST_MATCH_RATE);
-                }
+            let matching = (counted + 1) as f64 / (sampled + 1) as f64;
+            let to_count = self.counters.total.missing() as f64 / matching;
+            let to_rank = if is_ranked { 0 } else { self.nominees_wanted(ranking_scans, Some(matching)) };
+            let needed = (to_count + CANDIDATES_PER_NOMINEE * to_rank as f64) / sampled.max(1) as f64;
+            if self.fetch_short_lists(cursor, needed).await? {
+                (sampled, counted, samples, match_rate) = (0, 0, 0, FIRST_MATCH_RATE);
             }
         }
         Ok(())
