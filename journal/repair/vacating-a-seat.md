@@ -35,8 +35,8 @@ one can answer. So a survivor's introduction now gives the other survivor's addr
 ## The price
 
 Before, the zone that came back could stand in for a survivor that had died meanwhile, if its member had only been cut off. Now it needs both peers in order to vote. An empty disk at the dead
-member's address cures that by itself. A replacement at another address does not, since the log must first record the address. So `--without-seed` also gives the vacant seat its vote back,
-until the named peer is heard. That override is outside the model.
+member's address cures that by itself. A replacement at another address does not, since the log must first record the address. So `--without-seed` with `--lost-for-good` gives the vacant seat its vote back,
+unless the named peer is heard first. That override is outside the model. At first `--without-seed` did so alone, which [lost writes](../bugs/t-without-seed-left-a-false-vacancy.md).
 
 ## Checks
 

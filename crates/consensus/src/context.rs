@@ -20,8 +20,10 @@ pub struct Config {
     /// Whether to found a new cluster if no replica has any state. One replica with this set is enough.
     pub may_found: bool,
     /// An operator's override: recover without this peer. It is safe only if our own disk has not been rolled back.
-    /// It also gives any other seat its vote back, which is safe only if that peer stays away until this is committed.
     pub absent: Option<usize>,
+    /// A further override: give the third seat its vote back without that peer. It is safe only if that one never runs again
+    /// with its disk, where the seat would still be vacant.
+    pub is_absent_for_good: bool,
     /// How long both of its peers must have missed a replica before they vacate its seat.
     pub vacate_after: Duration,
 }

@@ -75,7 +75,8 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             ..Default::default()
         };
         let seating = image.seating();
-        let is_seating_overruled = context.config.absent.zip(seating.0.excluded()).is_some_and(|(it, seat)| it != seat);
+        let lost = context.config.absent.filter(|_| context.config.is_absent_for_good);
+        let is_seating_overruled = lost.zip(seating.0.excluded()).is_some_and(|(it, seat)| it != seat);
         context.publish_seating(seating.0);
         let voters = ConfState::from(((0..replicas).map(raft_id), []));
         let silent = slog::Logger::root(slog::Discard, slog::o!());

@@ -49,6 +49,12 @@ pub struct Options {
     /// Start a coordinator although this seed is down. Acknowledged writes can be lost if --dir is an older copy
     #[arg(long, value_name = "HOST:PORT")]
     without_seed: Option<String>,
+    // Gains a majority when one seat is vacant and another's machine is lost with its address. Off, since that machine
+    // would not wait for the vacant seat if it returned. There is no gain to measure. See
+    // journal/bugs/t-without-seed-left-a-false-vacancy.md.
+    /// With --without-seed: that seed will never run again with its disk, so a member whose seat is vacant may vote again
+    #[arg(long, requires = "without_seed")]
+    lost_for_good: bool,
     // Gains a node its name back at a former address. Off, since an old machine that returned would oust a successor
     // that is only down. Give it once that successor is gone for good. There is no gain to measure. See
     // journal/bugs/c10-an-old-machine-ousted-its-successor.md.
@@ -149,7 +155,8 @@ impl Options {
             "--partitions, --groups and --after-epoch go with --found"
         );
         let mut settled = self.settings.or(file).settle(self.found.map(|nodes| self.sets.for_nodes(nodes.get())))?;
-        settled.config.without = self.without_seed;
+        let is_lost_for_good = self.lost_for_good;
+        settled.config.without = self.without_seed.map(|seed| epochal_node::AbsentSeed { seed, is_lost_for_good });
         settled.config.takes_back = self.take_back;
         Ok(settled)
     }

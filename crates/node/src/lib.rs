@@ -46,9 +46,18 @@ pub struct Config {
     pub found: Option<Size>,
     /// An operator's override for a coordinator: start without waiting for this seed. It vouches that the data
     /// directory is not an older copy.
-    pub without: Option<String>,
+    pub without: Option<AbsentSeed>,
     /// An operator's word that the node which replaced this machine is gone for good. An empty directory then replaces it.
     pub takes_back: bool,
+}
+
+/// A seed that a coordinator is to do without.
+#[derive(Clone, Debug)]
+pub struct AbsentSeed {
+    /// As it is among the seeds.
+    pub seed: String,
+    /// An operator's word that it will never run again with its disk. A member whose seat is vacant then votes again.
+    pub is_lost_for_good: bool,
 }
 
 /// A running node. It runs for as long as its process does.
@@ -94,7 +103,7 @@ impl Node {
     async fn assemble(host: &Host, config: Config) -> io::Result<Arc<Node>> {
         let Config { member, listen, seeds, found, without, takes_back } = config;
         let seat = check_seeds(&member, &seeds)?;
-        let absent = without.map(|seed| place_of_absent(&seed, &seeds)).transpose()?;
+        let absent = without.as_ref().map(|it| place_of_absent(&it.seed, &seeds)).transpose()?;
         let identity = read_identity(host, &member.name).await?;
         let cluster = match &identity {
             Some(identity) => Some(identity.cluster),
@@ -125,6 +134,7 @@ impl Node {
                 me,
                 may_found: found.is_some(),
                 absent,
+                is_absent_for_good: without.is_some_and(|it| it.is_lost_for_good),
                 vacate_after: epochal_coordinator::VACATE_AFTER,
             };
             Coordinator::start(host, &rpc, seat, &seeds)

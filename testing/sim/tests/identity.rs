@@ -591,7 +591,8 @@ fn a_member_says_that_it_waits_for_the_successor_and_can_do_without() {
         assert!(status.contains("It waits for other-c:9300"), "{status}");
         assert!(status.contains("`--without-seed c:9300`"), "{status}");
 
-        let without_c = |seed| boot(&world, seed, Config { without: Some("c:9300".into()), ..config(seed, SEEDS) });
+        let absent = epochal_node::AbsentSeed { seed: "c:9300".into(), is_lost_for_good: false };
+        let without_c = |seed| boot(&world, seed, Config { without: Some(absent.clone()), ..config(seed, SEEDS) });
         let nodes = join_all(["a", "b"].map(without_c)).await;
         sleep(10 * SECOND).await;
         create_index(&nodes[0], "shop").await;

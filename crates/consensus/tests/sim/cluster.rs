@@ -113,14 +113,18 @@ impl Cluster {
     }
 
     pub async fn start_with(&self, me: usize, may_found: bool) {
-        self.boot(me, may_found, None).await;
+        self.boot(me, may_found, None, false).await;
     }
 
     pub async fn start_without(&self, me: usize, absent: usize) {
-        self.boot(me, false, Some(absent)).await;
+        self.boot(me, false, Some(absent), false).await;
     }
 
-    async fn boot(&self, me: usize, may_found: bool, absent: Option<usize>) {
+    pub async fn start_without_for_good(&self, me: usize, lost: usize) {
+        self.boot(me, false, Some(lost), true).await;
+    }
+
+    async fn boot(&self, me: usize, may_found: bool, absent: Option<usize>, is_absent_for_good: bool) {
         let peers = Vec::from_iter(self.machines.iter().map(|it| Peer::anyone_at(&format!("{}:1", it.name()))));
         let host = self.machines[me].boot();
         let rpc = Rpc::bind(&host, peers[me].address(), peers[me].address()).await.unwrap();
@@ -129,7 +133,7 @@ impl Cluster {
             applied: Default::default(),
             restores: Default::default(),
         });
-        let config = Config { peers, me, may_found, absent, vacate_after: self.vacate_after };
+        let config = Config { peers, me, may_found, absent, is_absent_for_good, vacate_after: self.vacate_after };
         let consensus = Consensus::start(&host, &rpc, config, ledger.clone());
         self.processes.lock()[me] = Some(Process { host, consensus, ledger });
     }

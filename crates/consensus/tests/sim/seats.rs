@@ -103,7 +103,7 @@ fn a_vacant_seat_stands_in_for_a_survivor_only_on_an_operators_word() {
             assert!(cluster.propose(survivor).await.1.is_err());
             cluster.holds(5 * SECOND, "nobody leads", || !cluster.leads(survivor) && !cluster.leads(absent)).await;
 
-            cluster.start_without(if overrules_itself { absent } else { survivor }, lost).await;
+            cluster.start_without_for_good(if overrules_itself { absent } else { survivor }, lost).await;
             cluster.commit(3).await;
             cluster.until("all seats vote", || cluster.seating(absent) == Seating::Full).await;
             cluster.machines[lost].wipe();
@@ -111,4 +111,27 @@ fn a_vacant_seat_stands_in_for_a_survivor_only_on_an_operators_word() {
             cluster.converge().await;
         });
     }
+}
+
+#[test]
+fn a_survivor_that_was_only_down_misses_nothing_that_was_committed() {
+    check(3, async |cluster| {
+        let [forgetful, down, absent] = vacate(&cluster).await;
+        cluster.commit(3).await;
+        cluster.machines[down].kill();
+        cluster.world.heal();
+        cluster.start_without(absent, down).await;
+        cluster.start_without(forgetful, down).await;
+        cluster.holds(10 * SECOND, "nobody leads", || !cluster.leads(forgetful) && !cluster.leads(absent)).await;
+
+        // The two survivors would not wait for whatever had been committed meanwhile.
+        cluster.machines[absent].freeze();
+        cluster.machines[forgetful].power_cut();
+        cluster.machines[forgetful].wipe();
+        cluster.start(forgetful).await;
+        cluster.start(down).await;
+        cluster.commit(3).await;
+        cluster.machines[absent].thaw();
+        cluster.converge().await;
+    });
 }

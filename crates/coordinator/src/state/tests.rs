@@ -775,7 +775,14 @@ fn the_log_keeps_a_replaced_members_old_machine_out_before_anything_is_committed
     successor.member.address = "elsewhere:1".into();
     let log = [member(0, 0), member(1, 0), member(2, 0), successor];
     let peers = vec![epochal_platform::rpc::Peer::anyone_at(""); 3];
-    let seat = crate::Seat { peers, me: 0, may_found: false, absent: None, vacate_after: crate::VACATE_AFTER };
+    let seat = crate::Seat {
+        peers,
+        me: 0,
+        may_found: false,
+        absent: None,
+        is_absent_for_good: false,
+        vacate_after: crate::VACATE_AFTER,
+    };
     let objection = |address, entries: usize| {
         let commands = log[..entries].iter().cloned().map(Command::Register);
         crate::server::ledger::Ledger::objection(&seat, address, &[], commands)
