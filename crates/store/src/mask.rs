@@ -114,12 +114,17 @@ impl Masks {
     pub fn each_among(&self, wanted: &Masks, mut each: impl FnMut(usize)) {
         let mut before = 0;
         for (&own, &wanted) in self.0.iter().zip(&wanted.0) {
+            let len = wanted.count_ones() as usize;
             let mut rest = own;
+            if own == wanted {
+                (before..before + len).for_each(&mut each);
+                rest = 0;
+            }
             while rest != 0 {
                 each(before + (wanted & (rest - 1) & !rest).count_ones() as usize);
                 rest &= rest - 1;
             }
-            before += wanted.count_ones() as usize;
+            before += len;
         }
     }
 

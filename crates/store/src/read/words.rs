@@ -112,13 +112,14 @@ impl Superblock<'_> {
         let start = out.len();
         out.resize(start + wanted.len(), Frequency::exactly(fewest));
         let out = &mut out[start..];
+        let most_bounded = if self.has_signatures() { MAX_SIGNED_TIMES } else { 1 };
         let mut left = *wanted;
         for times in fewest + 1.. {
             if !self.may_have(word, times) {
                 break;
             }
             let Verdict { certain, possible } = self.has(word, times, left);
-            let is_last = times >= MAX_SIGNED_TIMES && certain.is_empty();
+            let is_last = times >= most_bounded && certain.is_empty();
             certain.each_among(wanted, |place| out[place].min = times);
             possible.each_among(wanted, |place| out[place].max = if is_last { u32::MAX } else { times });
             if is_last || possible.is_empty() {
