@@ -48,6 +48,8 @@ The machine was overloaded, so each pair ran side by side on the same cores, and
 
 Both also had records that end at any bit, which saved about 11 more of the lists' 930 bytes.
 
+With narrower coverage, 4 million listings in 4 groups and 11% garbage, the lists took 595 bytes a listing and the rows 70. Features were 182 of those, records 127, codes 57 and marks 11.
+
 ## Upkeep
 
 A profile of merges was flat: fetching rows for bounds and codes took 16%, sorting features 10%, rewriting rows 8%, and packing, unpacking and moving features 13%. That was with 3 groups, and rows take more with 13.
