@@ -4,43 +4,59 @@ use crate::corpus::{Load, Write};
 use crate::feeds::Feeder;
 use crate::meter::cpu_time;
 use crate::progress;
-use crate::stores::{self, Kept, Pace, Upkeep};
+use crate::stores::{self, Kept, NODE_MEMORY, Pace, Upkeep};
 use anyhow::Result;
+use epochal_model::{Quota, Seq};
 use epochal_platform::Host;
 use epochal_store::ByHand;
 use rayon::prelude::*;
-use std::{fs, path::Path, time::Duration};
+use std::{fs, ops::Range, path::Path, time::Duration};
 use tokio::runtime::Handle;
 
 const WRITES_AN_EPOCH: usize = 8192;
 /// For the memtables of one range together.
 const MEMTABLE_BYTES: usize = 512 << 20;
 const VERSIONS_A_RANGE: u64 = 500_000;
+const MAX_LEARNT_FROM: u64 = 10_000_000;
 const MAX_RANGES: u64 = 128;
 /// What is being merged is on the disk twice.
 const MAX_BYTES_MERGED_AT_ONCE: u64 = 25 << 30;
 
 /// Leaves a directory for each store in `path`. Gives what loading took the groups that are held.
 pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Result<Upkeep> {
-    let count = (load.versions() / VERSIONS_A_RANGE).next_power_of_two().clamp(8, MAX_RANGES);
+    let count = 1 + (load.versions() / VERSIONS_A_RANGE).next_power_of_two().clamp(8, MAX_RANGES);
     let path_of = |range: u64| path.join(format!("range-{range}"));
-    let fill = |range: u64, first: &[Kept]| {
+    let open = |range: u64, memtable_bytes: usize| {
         let host = Host::real(&path_of(range))?;
-        let open = |place| Kept::open(&host, runtime, place, MEMTABLE_BYTES / feeder.stores(), range << 16);
-        let mut stores = (0..feeder.stores()).map(open).collect::<Result<Vec<_>>>()?;
-        stores.iter().zip(first).for_each(|(store, first)| store.jobs.borrow_vocabularies(&first.jobs));
-        let [start, end] = [range, range + 1].map(|range| load.versions() * range / count);
+        let open = |place| Kept::open(&host, runtime, place, memtable_bytes, range << 16);
+        (0..feeder.stores()).map(open).collect::<Result<Vec<_>>>()
+    };
+    let writes = |seqs: Range<Seq>| Vec::from_iter(seqs.map(|seq| Write { old: None, new: Some(load.version(seq)) }));
+
+    // The first range learns how common the words are, and the others go by that.
+    let learnt_from = (load.versions() / 2).min(MAX_LEARNT_FROM);
+    let mut first = open(0, Quota::Postings.of(NODE_MEMORY))?;
+    let lessons = writes(0..learnt_from);
+    stores::write(&mut first, feeder, &Vec::from_iter(lessons.chunks(WRITES_AN_EPOCH)), (Pace::LOADING, 1), |_, _| {
+        Ok(())
+    })?;
+    first.par_iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
+    drop(lessons);
+    progress("flushed the first range");
+
+    let fill = |range: u64| {
+        let mut stores = open(range, MEMTABLE_BYTES / feeder.stores())?;
+        stores.iter().zip(&first).for_each(|(store, first)| store.jobs.borrow_vocabularies(&first.jobs));
+        let [start, end] =
+            [range - 1, range].map(|it| learnt_from + (load.versions() - learnt_from) * it / (count - 1));
         for first in (start..end).step_by(WRITES_AN_EPOCH) {
-            let writes =
-                (first..end).take(WRITES_AN_EPOCH).map(|seq| Write { old: None, new: Some(load.version(seq)) });
-            let feeds = [feeder.feeds(&Vec::from_iter(writes))?];
+            let feeds = [feeder.feeds(&writes(first..end.min(first + WRITES_AN_EPOCH as Seq)))?];
             stores.iter_mut().try_for_each(|store| store.apply(&feeds, Pace::LOADING))?;
         }
         stores.iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
         Ok(stores)
     };
-    let first: Vec<Kept> = fill(0, &[])?;
-    let ranges = (1..count as u32).into_par_iter().with_max_len(1).map(|range| fill(range.into(), &first));
+    let ranges = (1..count as u32).into_par_iter().with_max_len(1).map(|range| fill(range.into()));
     let mut ranges = ranges.collect::<Result<Vec<_>>>()?;
     ranges.insert(0, first);
     progress("flushed the load");

@@ -12,6 +12,8 @@ use rayon::prelude::*;
 use std::{sync::mpsc, thread, time::Duration};
 use tokio::runtime::Handle;
 
+/// Of a node of eight cores.
+pub const NODE_MEMORY: usize = 16 << 30;
 /// As on a node.
 const MEMTABLE_AGE: Duration = Duration::from_secs(20);
 
@@ -56,6 +58,8 @@ impl std::ops::AddAssign for Upkeep {
 pub struct Kept {
     pub jobs: ByHand,
     pub upkeep: Upkeep,
+    /// Whether it merges as it goes. What is loaded is merged afterwards, in parallel.
+    pub merges: bool,
     /// Among [`Feeds::changes`].
     place: usize,
 }
@@ -71,7 +75,7 @@ impl Kept {
     ) -> Result<Kept> {
         let options = Options { searched: true, memtable_bytes, memtable_age: MEMTABLE_AGE };
         let store = runtime.block_on(Store::open(host, host.dir().subdir(&place.to_string())?, options))?;
-        Ok(Kept { jobs: ByHand::new(store, first_segment), upkeep: Upkeep::default(), place })
+        Ok(Kept { jobs: ByHand::new(store, first_segment), upkeep: Upkeep::default(), merges: false, place })
     }
 
     /// Applies an epoch, and then does all the jobs that are due. So each run has the same segments at the same epochs.
@@ -97,8 +101,7 @@ impl Kept {
         }
         let flushed = cpu_time();
         self.upkeep.flushing += flushed - applied;
-        // What is loaded is merged afterwards, in parallel.
-        while pace.readable_epochs > 0 && self.upkeep.flushes > flushes && self.jobs.merge()? {
+        while self.merges && self.upkeep.flushes > flushes && self.jobs.merge()? {
             self.upkeep.merges += 1;
         }
         self.upkeep.merging += cpu_time() - flushed;

@@ -4,7 +4,7 @@ use crate::corpus::{Edits, Load};
 use crate::feeds::Feeder;
 use crate::meter::{Meter, Tally, cpu_time, finish};
 use crate::report::{Cost, Results};
-use crate::stores::{self, Kept, Pace};
+use crate::stores::{self, Kept, NODE_MEMORY, Pace};
 use crate::{Options, build, progress, searches};
 use anyhow::{Result, ensure};
 use epochal_model::{Epoch, GroupId, Index, Quota, Search, SortBy, SortKey, Term};
@@ -19,8 +19,6 @@ use std::sync::{Arc, mpsc};
 use std::{fs, path::Path, thread};
 use tokio::runtime::Handle;
 
-/// Of a node of eight cores.
-const NODE_MEMORY: usize = 16 << 30;
 /// Searches read at the watermark, which is about so far behind the last epoch applied.
 const EPOCHS_BEHIND: u64 = 4;
 
@@ -87,11 +85,15 @@ impl Run<'_> {
         let host = Host::real(&path)?;
         let open = |place| Kept::open(&host, self.runtime, place, Quota::Postings.of(NODE_MEMORY), 0);
         let mut stores = (0..feeder.stores()).into_par_iter().map(open).collect::<Result<Vec<_>>>()?;
+        // The stand-in's merges would only hold a short run up.
+        let merged = if options.edits > options.listings / 20 { stores.len() } else { held.len() };
+        stores[..merged].iter_mut().for_each(|store| store.merges = true);
         progress("opened the stores");
         self.serve(&mut stores, &feeder, nearby, results)?;
         progress("searched");
 
         stores.truncate(held.len());
+        stores.iter_mut().for_each(|store| store.merges = false);
         stores.par_iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
         stores.iter().try_for_each(|store| results.add_store(store, options.bytes))?;
         drop(stores);
