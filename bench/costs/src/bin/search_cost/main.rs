@@ -79,6 +79,9 @@ struct Options {
     /// Print so many of the dearest searches, with their plans.
     #[arg(long, default_value_t = 0)]
     slowest: usize,
+    /// Name threads `timed` while they run the passes that count, for `perf report --comm timed`.
+    #[arg(long)]
+    profile: bool,
     /// Print where the bytes of the files go.
     #[arg(long)]
     bytes: bool,

@@ -57,13 +57,15 @@ pub struct Meter<'a> {
     /// If set, the search fails once it has said where its first passes go.
     pub only_plans: bool,
     pub notes_plans: bool,
+    /// Whether the thread is named `timed` during the held groups' passes.
+    pub names_thread: bool,
     pub tally: Mutex<Tally>,
 }
 
 impl<'a> Meter<'a> {
     pub fn new(held: &'a [GroupId], snapshots: &'a [Snapshot], filters: &'a [FilterCache]) -> Meter<'a> {
         let (account, tally) = (Account::unlimited(), Mutex::default());
-        Meter { held, snapshots, filters, account, only_plans: false, notes_plans: false, tally }
+        Meter { held, snapshots, filters, account, only_plans: false, notes_plans: false, names_thread: false, tally }
     }
 
     fn place_of(&self, group: GroupId) -> usize {
@@ -159,11 +161,14 @@ impl Groups for Meter<'_> {
             return Err(ErrorKind::Unavailable.because("the search is only being planned"));
         }
         let mut pass = call.send(group, step);
+        let name = |name| (self.names_thread && self.held.contains(&group)).then(|| rustix::thread::set_name(name));
         let timed = poll_fn(|context| {
+            name(c"timed");
             let (rows, began) = (rows_read(), cpu_time());
             let polled = pass.as_mut().poll(context);
             work.cpu += cpu_time() - began;
             work.rows_read += rows_read() - rows;
+            name(c"untimed");
             polled
         });
         let answer = timed.await?;

@@ -114,7 +114,11 @@ impl Results {
         );
         self.print_stores(run);
         let checksums = all.0.iter().map(|cost| xxh3_64(format!("{:?}", cost.found).as_bytes()));
-        println!("{check}; checksum {:x}", checksums.fold(0, u64::wrapping_add));
+        // Otherwise the planner's estimates decide which searches are among them.
+        if self.stores == u64::from(options.groups) {
+            println!("The answers' checksum is {:x}", checksums.fold(0, u64::wrapping_add));
+        }
+        println!("{check}");
     }
 
     fn print_classes(&self, run: &Run, all: &Class) {

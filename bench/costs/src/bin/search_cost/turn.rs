@@ -150,10 +150,11 @@ impl Run<'_> {
             let mut meter = Meter::new(feeder.held, &snapshots, &filters);
             meter.notes_plans = options.slowest > 0;
             if number >= schedule.first_timed {
+                meter.names_thread = options.profile;
                 caches.flush();
             }
             let began = cpu_time();
-            let (found, messages) = timed_search(&meter, &estimates, index, &request);
+            let (found, messages) = finish(search(&meter, &estimates, index, &request));
             let all = cpu_time() - began;
             let Tally { held, stood_in, plans } = meter.tally.into_inner();
             let share = held.passes as f64 / (held.passes + stood_in.passes).max(1) as f64;
@@ -189,17 +190,6 @@ impl Run<'_> {
             Ok(())
         })
     }
-}
-
-/// A function of its own, so that a profile can tell it from the searches that prepare for it.
-#[inline(never)]
-fn timed_search(
-    meter: &Meter,
-    estimates: &Estimates,
-    index: &Index,
-    request: &Search,
-) -> (Result<epochal_model::Found, epochal_model::Error>, u64) {
-    finish(search(meter, estimates, index, request))
 }
 
 /// Tells the estimates of a search's terms, as hours of other searches would have.
