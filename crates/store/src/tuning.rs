@@ -36,10 +36,10 @@ pub mod counting {
     /// If more of a run than this are wanted, to look them all up is quicker than to pick them out.
     pub const MAX_PICKED: u32 = 40;
     /// A list is kept if it has one of so many rows. For a rarer one, too many others die between its searches.
-    pub const MAX_ROWS_PER_POSTING: usize = 256;
+    pub const MAX_ROWS_PER_POSTING: usize = 1024;
     /// To look for one delete in a list takes as long as to ask the bitmap about so many postings, if the list has no
     /// map.
-    pub const POSTINGS_PER_DELETE: usize = 24;
+    pub const POSTINGS_PER_DELETE: usize = 8;
 }
 
 /// What lists have beside their postings.

@@ -2,25 +2,24 @@
 
 use super::part::Kind;
 use super::{Numbers, Snapshot, Superblock};
-use crate::mask::Masks;
+use crate::mask::{Masks, Verdict};
 use crate::rank::ones;
-use crate::segment::{LiveList, RUN};
+use crate::segment::{LeftBehind, LiveView, RUN};
 use crate::tuning::counting::MAX_TAKEN_BACK;
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::Seq;
-use std::sync::Arc;
 
 /// With fewer of a superblock's postings wanted than this, it is not worth finding out about the others for later searches.
-const MIN_WANTED_TO_REMEMBER: usize = SUPERBLOCK * BLOCK / 4;
+const MIN_WANTED_TO_REMEMBER: usize = SUPERBLOCK * BLOCK / 8;
 /// With fewer than this, it is not even worth bringing up to date what earlier searches have found.
-const MIN_WANTED_TO_RECALL: usize = SUPERBLOCK * BLOCK / 16;
+const MIN_WANTED_TO_RECALL: usize = SUPERBLOCK * BLOCK / 64;
 
 /// Tells which of one list's postings in one part are alive, for a search that will ask about all of its superblocks.
-/// What it finds is [kept](crate::segment::LiveList) for later ones.
+/// What it finds is [kept](crate::segment::LiveView) for later ones.
 pub struct Liveness<'a> {
     snapshot: &'a Snapshot,
     /// Set once a superblock has been worth it.
-    known: Option<Option<Arc<LiveList>>>,
+    known: Option<Option<LiveView<'a>>>,
 }
 
 impl<'a> Liveness<'a> {
@@ -36,26 +35,40 @@ impl<'a> Liveness<'a> {
         if self.known.is_none() && weight >= MIN_WANTED_TO_RECALL {
             self.known = Some(self.recall(superblock));
         }
-        let Some(Some(known)) = &self.known else { return superblock.alive(wanted) };
-        if let Some(alive) = known.get(superblock.number, self.snapshot.epoch) {
-            return alive & wanted;
-        } else if weight < MIN_WANTED_TO_REMEMBER {
-            return superblock.alive(wanted);
-        }
-        let all = superblock.select(superblock.blocks(), &(0..Seq::MAX));
-        let alive = superblock.alive(all);
-        known.put(superblock.number, self.snapshot.epoch, alive);
-        alive & wanted
+        let Some(Some(known)) = &mut self.known else { return superblock.alive(wanted) };
+        Liveness::ask(known, superblock, wanted, weight).unwrap_or_else(|LeftBehind| {
+            self.known = Some(None);
+            superblock.alive(wanted)
+        })
     }
 
-    fn recall(&self, superblock: &Superblock<'a>) -> Option<Arc<LiveList>> {
+    fn ask(
+        known: &mut LiveView,
+        superblock: &mut Superblock<'a>,
+        wanted: Masks,
+        weight: usize,
+    ) -> Result<Masks, LeftBehind> {
+        Ok(match known.get(superblock.number)? {
+            Some(Verdict { certain, possible }) if certain == possible => certain & wanted,
+            Some(Verdict { certain, possible }) => (certain & wanted) | superblock.alive((possible - certain) & wanted),
+            None if weight < MIN_WANTED_TO_REMEMBER => superblock.alive(wanted),
+            None => {
+                let all = superblock.select(superblock.blocks(), &(0..Seq::MAX));
+                let alive = superblock.alive(all);
+                known.put(superblock.number, alive)?;
+                alive & wanted
+            }
+        })
+    }
+
+    fn recall(&self, superblock: &Superblock<'a>) -> Option<LiveView<'a>> {
         let Snapshot { epoch, ref allowance, .. } = *self.snapshot;
         let Kind::Segment(segment, _) = superblock.part.kind else { return None };
         // An epoch that the live docs serve sees all the deletes that the segment was opened with, which are in no log.
         let is_served = segment.live_docs.as_ref().is_some_and(|live_docs| live_docs.serves(epoch));
         let list =
             superblock.postings.whole_list().filter(|list| is_served && !list.rows.is_vast() && list.len > BLOCK)?;
-        segment.live_postings.of(&list, epoch, allowance)
+        segment.live_postings.of(list, epoch, allowance)
     }
 }
 

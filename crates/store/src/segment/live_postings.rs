@@ -2,13 +2,14 @@
 //!
 //! To ask the [live bitmap](super::live_bitmap) about a posting takes its offset, which is most of what counting it costs.
 //! But few of a list's rows die between two such searches. So the answers are kept, with the epoch that they are right
-//! for, and the segment logs its deletes. A search for a later epoch first clears the bits of those that came between.
+//! for, and the segment logs its deletes. A search for a later epoch first clears the bits of those that came between. One
+//! for an earlier epoch asks the rows of just those.
 //!
 //! It is only a cache. A list that nobody has counted for as long as the log reaches back is forgotten.
 
-use super::List;
+use super::{List, rows::Rows};
 use crate::checked::Checked;
-use crate::mask::Masks;
+use crate::mask::{Masks, Verdict};
 use crate::tuning::counting::{MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::{Epoch, Seq};
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// The log has one delete for so many rows, which is what the commonest words could follow,
-const ROWS_PER_LOGGED_DELETE: usize = 256;
+const ROWS_PER_LOGGED_DELETE: usize = 128;
 /// and so many are never too many.
 const FEW_DELETES: usize = 512;
 
@@ -56,8 +57,8 @@ pub struct LivePostings(Mutex<Contents>);
 struct Contents {
     /// By where each starts in the file, with the last epoch for which it was wanted.
     lists: BTreeMap<usize, (Epoch, Arc<LiveList>)>,
-    /// The seqs that each epoch killed, oldest first. It has every delete after the epoch `logged_after`.
-    log: VecDeque<(Epoch, Checked<Box<[Seq]>>)>,
+    /// The offsets that each epoch killed, oldest first. It has every delete after the epoch `logged_after`.
+    log: VecDeque<(Epoch, Checked<Box<[u32]>>)>,
     logged_after: Epoch,
     logged_deletes: usize,
     /// Set while there are lists.
@@ -65,7 +66,7 @@ struct Contents {
 }
 
 /// One list's live postings.
-pub struct LiveList {
+struct LiveList {
     state: Mutex<State>,
     _grant: Grant,
 }
@@ -76,23 +77,41 @@ struct State {
     superblocks: Vec<Option<Alive>>,
 }
 
+/// A list's live postings as one search sees them. Others may bring them up to later epochs meanwhile.
+pub struct LiveView<'a> {
+    postings: &'a LivePostings,
+    list: List<'a>,
+    live: Arc<LiveList>,
+    /// The places of those that were killed after the search's epoch and up to `followed_to`, ascending.
+    killed_later: Vec<usize>,
+    followed_to: Epoch,
+}
+
+/// The live postings are of an epoch that the log cannot lead back from.
+pub struct LeftBehind;
+
 type Alive = Checked<[Mask; SUPERBLOCK]>;
 
 impl LivePostings {
-    /// Takes note of an epoch's kills in a segment of so many rows, before any snapshot can show them.
-    pub fn kill(&self, seqs: &[Seq], epoch: Epoch, rows: usize) {
+    /// Takes note of an epoch's kills among a segment's rows, before any snapshot can show them.
+    pub fn kill(&self, seqs: &[Seq], epoch: Epoch, rows: &Rows) {
         let contents = &mut *self.0.lock();
         if contents.lists.is_empty() {
             *contents = Contents { logged_after: contents.logged_after.max(epoch), ..Contents::default() };
             return;
         }
-        contents.log.push_back((epoch, Checked::new(seqs.into())));
-        contents.logged_deletes += seqs.len();
+        let own = rows.seqs();
+        let offsets =
+            Box::<[u32]>::from_iter(seqs.iter().filter(|seq| own.contains(seq)).map(|seq| (seq - own.start) as u32));
+        contents.logged_deletes += offsets.len();
+        contents.log.extend((!offsets.is_empty()).then(|| (epoch, Checked::new(offsets))));
         while contents.logged_deletes > max_logged_deletes(rows) {
-            let (oldest, seqs) = contents.log.pop_front().expect("the deletes are in it");
-            contents.logged_after = contents.logged_after.max(oldest);
-            contents.logged_deletes -= seqs.get().len();
-            contents.lists.retain(|_, (wanted_for, _)| *wanted_for >= oldest);
+            let (oldest, offsets) = contents.log.pop_front().expect("the deletes are in it");
+            contents.logged_deletes -= offsets.get().len();
+            if contents.logged_after < oldest {
+                contents.logged_after = oldest;
+                contents.lists.retain(|_, (wanted_for, _)| *wanted_for >= oldest);
+            }
         }
     }
 
@@ -103,22 +122,27 @@ impl LivePostings {
     }
 
     /// A list's, brought up to an epoch, if it is worth keeping and there is room.
-    pub fn of(&self, list: &List, epoch: Epoch, allowance: &Arc<Allowance>) -> Option<Arc<LiveList>> {
+    pub fn of<'a>(&'a self, list: List<'a>, epoch: Epoch, allowance: &Arc<Allowance>) -> Option<LiveView<'a>> {
         if list.len.saturating_mul(MAX_ROWS_PER_POSTING) < list.rows.len() as usize {
             return None;
         }
-        let live = self.0.lock().find_or_add(list, epoch, allowance)?;
+        let live = self.0.lock().find_or_add(&list, epoch, allowance)?;
         let mut state = live.state.lock();
         if state.epoch < epoch {
-            let deletes = self.0.lock().deletes(state.epoch, epoch, FEW_DELETES.max(list.len / POSTINGS_PER_DELETE));
-            match deletes {
-                Some(seqs) => list.places_of(seqs).into_iter().for_each(|place| state.remove(place)),
+            match self.killed(&list, state.epoch, epoch) {
+                Some(places) => state.remove(&places),
                 None => state.superblocks.fill(None),
             }
             state.epoch = epoch;
         }
         drop(state);
-        Some(live)
+        Some(LiveView { postings: self, list, live, killed_later: Vec::new(), followed_to: epoch })
+    }
+
+    /// The places of a list's postings that were killed after one epoch and up to another, if they are quickly found.
+    fn killed(&self, list: &List, after: Epoch, through: Epoch) -> Option<Vec<usize>> {
+        let offsets = self.0.lock().deletes(after, through, FEW_DELETES.max(list.len / POSTINGS_PER_DELETE))?;
+        Some(list.places_of(offsets.into_iter().map(|offset| list.rows.seq_of_posting(offset)).collect()))
     }
 }
 
@@ -131,7 +155,7 @@ impl Contents {
         let superblocks = list.blocks().div_ceil(SUPERBLOCK);
         let _grant = allowance.grant(superblocks * size_of::<Option<Alive>>())?;
         if self.log_grant.is_none() {
-            self.log_grant = Some(allowance.grant(max_logged_deletes(list.rows.len() as usize) * size_of::<Seq>())?);
+            self.log_grant = Some(allowance.grant(max_logged_deletes(list.rows) * size_of::<u32>())?);
         }
         let state = Mutex::new(State { epoch, superblocks: vec![None; superblocks] });
         let live = Arc::new(LiveList { state, _grant });
@@ -140,50 +164,71 @@ impl Contents {
     }
 
     /// Those after one epoch and up to another, unless they are more than `max`, or the log lacks some.
-    fn deletes(&self, after: Epoch, through: Epoch, max: usize) -> Option<Vec<Seq>> {
+    fn deletes(&self, after: Epoch, through: Epoch, max: usize) -> Option<Vec<u32>> {
         let [start, end] = [after, through].map(|bound| self.log.partition_point(|(epoch, _)| *epoch <= bound));
-        let kills = || self.log.range(start..end).map(|(_, seqs)| &seqs.get()[..]);
-        let is_usable = self.logged_after <= after && kills().map(<[Seq]>::len).sum::<usize>() <= max;
+        let kills = || self.log.range(start..end).map(|(_, offsets)| &offsets.get()[..]);
+        let is_usable = self.logged_after <= after && kills().map(<[u32]>::len).sum::<usize>() <= max;
         is_usable.then(|| Vec::from_iter(kills()).concat())
     }
 }
 
-impl LiveList {
-    /// A superblock's, if they are known for just this epoch.
+impl LiveView<'_> {
+    /// Which of a superblock's postings are alive, if some search has found them. Few are only possible.
     #[inline]
-    pub fn get(&self, superblock: usize, epoch: Epoch) -> Option<Masks> {
-        let state = self.state.lock();
-        state.superblocks[superblock].as_ref().filter(|_| state.epoch == epoch).map(|alive| Masks(*alive.get()))
+    pub fn get(&mut self, superblock: usize) -> Result<Option<Verdict>, LeftBehind> {
+        self.with_state(superblock, |state, killed_later| {
+            state.get(superblock).map(|certain| Verdict { certain, possible: certain | killed_later })
+        })
     }
 
-    /// Offers all of a superblock's postings that were alive at an epoch.
-    pub fn put(&self, superblock: usize, epoch: Epoch, alive: Masks) {
-        let mut state = self.state.lock();
-        if state.epoch == epoch {
-            state.superblocks[superblock] = Some(Checked::new(alive.0));
+    /// Offers all of a superblock's postings that are alive.
+    pub fn put(&mut self, superblock: usize, alive: Masks) -> Result<(), LeftBehind> {
+        self.with_state(superblock, |state, killed_later| {
+            state.superblocks[superblock] = Some(Checked::new((alive - killed_later).0));
+        })
+    }
+
+    #[inline]
+    fn with_state<T>(&mut self, superblock: usize, work: impl FnOnce(&mut State, Masks) -> T) -> Result<T, LeftBehind> {
+        let mut state = self.live.state.lock();
+        if self.followed_to < state.epoch {
+            self.killed_later
+                .extend(self.postings.killed(&self.list, self.followed_to, state.epoch).ok_or(LeftBehind)?);
+            self.killed_later.sort();
+            self.followed_to = state.epoch;
         }
+        let first = self.killed_later.partition_point(|place| place / (SUPERBLOCK * BLOCK) < superblock);
+        let mut killed_later = Masks::NONE;
+        for place in self.killed_later[first..].iter().take_while(|&place| place / (SUPERBLOCK * BLOCK) == superblock) {
+            killed_later.0[place / BLOCK % SUPERBLOCK] |= 1 << (place % BLOCK);
+        }
+        Ok(work(&mut state, killed_later))
     }
 }
 
 impl State {
-    fn remove(&mut self, place: usize) {
-        if let Some(alive) = &mut self.superblocks[place / (SUPERBLOCK * BLOCK)] {
+    #[inline]
+    fn get(&self, superblock: usize) -> Option<Masks> {
+        self.superblocks[superblock].as_ref().map(|alive| Masks(*alive.get()))
+    }
+
+    fn remove(&mut self, places: &[usize]) {
+        for places in places.chunk_by(|a, b| a / (SUPERBLOCK * BLOCK) == b / (SUPERBLOCK * BLOCK)) {
+            let Some(alive) = &mut self.superblocks[places[0] / (SUPERBLOCK * BLOCK)] else { continue };
             let mut masks = *alive.get();
-            masks[place / BLOCK % SUPERBLOCK] &= !(1 << (place % BLOCK));
+            places.iter().for_each(|place| masks[place / BLOCK % SUPERBLOCK] &= !(1 << (place % BLOCK)));
             *alive = Checked::new(masks);
         }
     }
 }
 
-fn max_logged_deletes(rows: usize) -> usize {
-    FEW_DELETES.max(rows / ROWS_PER_LOGGED_DELETE)
+fn max_logged_deletes(rows: &Rows) -> usize {
+    FEW_DELETES.max(rows.len() as usize / ROWS_PER_LOGGED_DELETE)
 }
 
 #[test]
 fn a_flipped_mark_of_a_live_posting_is_not_served() {
-    let state = Mutex::new(State { epoch: Epoch(1), superblocks: vec![None] });
-    let list = LiveList { state, _grant: Allowance::new(0).grant(0).unwrap() };
-    list.put(0, Epoch(1), Masks::NONE);
-    list.state.lock().superblocks[0].as_mut().unwrap().tamper()[3] ^= 2;
-    assert!(crate::Damage::catch(|| list.get(0, Epoch(1))).is_err());
+    let mut state = State { epoch: Epoch(1), superblocks: vec![Some(Checked::new(Masks::NONE.0))] };
+    state.superblocks[0].as_mut().unwrap().tamper()[3] ^= 2;
+    assert!(crate::Damage::catch(|| state.get(0)).is_err());
 }

@@ -44,7 +44,7 @@ pub use lines::CONTENT_BYTES;
 pub use list::List;
 pub use list_writer::{ListWriter, Posting};
 pub use live_bitmap::{LiveBitmap, RUN};
-pub use live_postings::{Allowance, LiveList};
+pub use live_postings::{Allowance, LeftBehind, LiveView};
 pub use payload::{Payload, Slice};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
@@ -148,7 +148,7 @@ impl Segment {
             None => seqs.iter().filter_map(|&seq| self.rows.find(seq)).collect(),
         };
         self.deletes.kill_all(&rows, epoch);
-        self.live_postings.kill(seqs, epoch, self.rows.len() as usize);
+        self.live_postings.kill(seqs, epoch, &self.rows);
     }
 
     /// Takes over a delete from a part that this segment replaces.
