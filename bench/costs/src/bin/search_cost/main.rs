@@ -79,7 +79,7 @@ struct Options {
     /// Print so many of the dearest searches, with their plans.
     #[arg(long, default_value_t = 0)]
     slowest: usize,
-    /// Name threads `timed` while they run the passes that count, for `perf report --comm timed`.
+    /// Name threads `timed` while they run the passes that count, so that a profile can tell those.
     #[arg(long)]
     profile: bool,
     /// Print where the bytes of the files go.
