@@ -64,6 +64,11 @@ impl DiskClaims {
         self.claimed.load(Relaxed)
     }
 
+    /// How many of the bytes that are free could be claimed.
+    pub fn spare(&self, free_bytes: u64) -> u64 {
+        free_bytes.saturating_sub(self.bytes() + self.kept_free.load(Relaxed))
+    }
+
     /// Claims so many of the bytes that are free, if they can be spared.
     pub fn claim(self: &Arc<Self>, bytes: u64, free_bytes: u64) -> Option<DiskClaim> {
         let claim = DiskClaim(self.clone(), bytes);

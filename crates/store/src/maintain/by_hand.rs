@@ -50,7 +50,7 @@ impl ByHand {
             for settled in segments {
                 table.push(Candidate { dead_share: 0.0, debt_bytes: 0.0, ..Candidate::of(settled) });
                 sources.push(vec![settled.clone()]);
-                while let Some(run) = store.policy().choose(&table, false) {
+                while let Some(run) = store.policy().choose(&table, f64::INFINITY) {
                     let rows = table[run.clone()].iter().map(|source| source.rows).sum();
                     let bytes = table[run.clone()].iter().map(|source| source.bytes).sum();
                     table.splice(run.clone(), [Candidate { rows, bytes, ..table[run.start] }]);

@@ -16,6 +16,8 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 /// square of their number. So small merges share one, up to this many bytes and this many merges.
 const MAX_BATCH_BYTES: u64 = 8 << 20;
 const MAX_BATCH_MERGES: usize = 256;
+/// A merge may write more than was expected.
+const ROOM_FOR_A_BYTE: f64 = 1.25;
 
 /// Neighbouring segments that one lane is merging, with the rows to leave out.
 pub(super) struct Claim {
@@ -29,15 +31,20 @@ pub(super) struct Claim {
 impl Claim {
     /// One merge of any size, or several small ones, each in another table.
     pub(super) fn next(store: &Arc<Shared>) -> Option<Vec<Claim>> {
+        let room = store.maintenance.spare_bytes.load(Relaxed) as f64 / ROOM_FOR_A_BYTE;
+        // If none seems to fit, to try one is what has the disk looked at again.
+        Claim::within(store, room).or_else(|| Claim::within(store, f64::INFINITY))
+    }
+
+    fn within(store: &Arc<Shared>, room: f64) -> Option<Vec<Claim>> {
         let mut claimed = store.maintenance.claimed.lock();
         let checkpoint = store.state.read().checkpoint.clone();
-        let is_tight = store.maintenance.is_tight.load(Relaxed);
         let mut batch = Vec::new();
         let mut bytes = 0;
         for (&index, segments) in &checkpoint.tables {
             let candidate = |it: &Settled| Candidate { claimed: claimed.contains(&it.segment.id), ..Candidate::of(it) };
             let table: Vec<Candidate> = segments.iter().map(candidate).collect();
-            let Some(chosen) = store.policy().choose(&table, is_tight) else { continue };
+            let Some(chosen) = store.policy().choose(&table, room) else { continue };
             let sources = segments[chosen].to_vec();
             bytes += sources.iter().map(|source| source.segment.bytes()).sum::<u64>();
             if !batch.is_empty() && (bytes > MAX_BATCH_BYTES || batch.len() == MAX_BATCH_MERGES) {
@@ -66,16 +73,16 @@ impl Claim {
         self.sources.iter().map(of_source).sum()
     }
 
-    /// Room for the result, and a quarter more, if the disk has it. A merge can wait, but a log that finds no room
+    /// Room for the result, if the disk has it. A merge can wait, but a log that finds no room
     /// takes the node out of action.
     fn room(&self) -> io::Result<Option<DiskClaim>> {
         let live_bytes = |Settled { segment, dead, .. }: &Settled| {
             segment.bytes() as f64 * (1.0 - f64::from(dead.len()) / f64::from(segment.rows.len().max(1)))
         };
-        let bytes = (1.25 * self.sources.iter().map(live_bytes).sum::<f64>()).ceil() as u64;
-        let room = self.store.host.disk_claims().claim(bytes, self.store.dir.free_bytes()?);
-        self.store.maintenance.is_tight.store(room.is_none(), Relaxed);
-        Ok(room)
+        let bytes = (ROOM_FOR_A_BYTE * self.sources.iter().map(live_bytes).sum::<f64>()).ceil() as u64;
+        let (claims, free_bytes) = (self.store.host.disk_claims(), self.store.dir.free_bytes()?);
+        self.store.maintenance.spare_bytes.store(claims.spare(free_bytes), Relaxed);
+        Ok(claims.claim(bytes, free_bytes))
     }
 }
 

@@ -56,8 +56,8 @@ pub struct Maintenance {
     manifest: Mutex<()>,
     /// The segments that are being merged.
     claimed: Mutex<BTreeSet<u64>>,
-    /// Whether the last merge that was chosen found no room on the disk.
-    is_tight: AtomicBool,
+    /// The room that the last merge found on the disk.
+    spare_bytes: AtomicU64,
     /// See [`ByHand`].
     pub is_by_hand: AtomicBool,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
@@ -71,7 +71,7 @@ impl Maintenance {
             lanes: Default::default(),
             manifest: Default::default(),
             claimed: Default::default(),
-            is_tight: Default::default(),
+            spare_bytes: u64::MAX.into(),
             is_by_hand: Default::default(),
             borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),

@@ -103,23 +103,24 @@ impl Policy {
 
     /// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
     ///
-    /// Only one that pays debts may be of any size, since the counts that they cancel can be anywhere. So none is chosen
-    /// while the disk `is_tight`, where it would keep all the others waiting.
-    pub fn choose(&self, table: &[Candidate], is_tight: bool) -> Option<Range<usize>> {
+    /// None writes more than there is `room` for. Within that, only one that pays debts may be of any size, since the
+    /// counts that they cancel can be anywhere.
+    pub fn choose(&self, table: &[Candidate], room: f64) -> Option<Range<usize>> {
         let free = || table.iter().filter(|segment| !segment.claimed);
         let busy = free().count() < table.len();
         let bytes = sum(table, |segment| segment.bytes);
         // The oldest segment's debts have nothing left to cancel.
         let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
 
-        if !busy && !is_tight && table.len() > 1 && debts(table) > MAX_DEBT * bytes {
+        if !busy && table.len() > 1 && debts(table) > MAX_DEBT * bytes {
             let paying = best(table, |sources| (sources.len() > 1).then(|| debts(sources) + sources.len() as f64));
-            if paying.is_some() {
+            if paying.clone().is_some_and(|run| sum(&table[run], Candidate::live_bytes) <= room) {
                 return paying;
             }
         }
         let half = MAX_JOINED * sum(table, Candidate::live_bytes);
-        let max_dead = if half > self.full_segment_bytes { MAX_DEAD_IF_LARGE } else { self.max_dead };
+        // A large table may have as many dead bytes as one that is just short of being large.
+        let max_dead = (self.max_dead * self.full_segment_bytes / half).clamp(MAX_DEAD_IF_LARGE, self.max_dead);
         let crowded = free().count() + usize::from(busy) > self.max_segments(table);
         let littered = free().map(Candidate::dead_bytes).sum::<f64>() > max_dead * bytes;
         if !crowded && !littered {
@@ -128,7 +129,7 @@ impl Policy {
         let max_written = half.min(self.full_bytes(table)) * if busy { MAX_BESIDE } else { 1.0 };
         best(table, |sources| {
             let written = sum(sources, Candidate::live_bytes);
-            if written > max_written && (busy || sources.len() > 1) {
+            if written > room || written > max_written && (busy || sources.len() > 1) {
                 return None;
             }
             let freed = sum(sources, Candidate::dead_bytes) / written;
@@ -174,7 +175,7 @@ fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_g
                 older.dead_share += (1.0 - older.dead_share) * FLUSH_BYTES / TABLE_BYTES;
             }
             table.push(segment(FLUSH_BYTES));
-            while let Some(run) = policy.choose(&table, false) {
+            while let Some(run) = policy.choose(&table, f64::INFINITY) {
                 let bytes = sum(&table[run.clone()], Candidate::live_bytes);
                 assert!(bytes <= 2e9 && bytes <= policy.merge_bytes(&table) as f64);
                 written += bytes;
