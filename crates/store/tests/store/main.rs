@@ -3,9 +3,11 @@
 mod damage;
 mod faults;
 mod formats;
+mod liveness;
 mod model;
 mod rules;
 mod threads;
+mod tight_disk;
 
 use epochal_model::Epoch;
 use epochal_platform::{Dir, Host, Task, sim::World};
