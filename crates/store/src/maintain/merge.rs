@@ -1,7 +1,7 @@
 //! A merge: joins neighbouring segments into one, without the rows that were dead at the checkpoint.
 
 use super::Breaks;
-use super::policy::Candidate;
+use super::policy::{Candidate, most_written};
 use crate::checkpoint::Settled;
 use crate::deletes::{Handover, RowSet};
 use crate::segment::{self, Input, Segment};
@@ -76,10 +76,9 @@ impl Claim {
     /// Room for the result, if the disk has it. A merge can wait, but a log that finds no room
     /// takes the node out of action.
     fn room(&self) -> io::Result<Option<DiskClaim>> {
-        let live_bytes = |Settled { segment, dead, .. }: &Settled| {
-            segment.bytes() as f64 * (1.0 - f64::from(dead.len()) / f64::from(segment.rows.len().max(1)))
-        };
-        let bytes = (ROOM_FOR_A_BYTE * self.sources.iter().map(live_bytes).sum::<f64>()).ceil() as u64;
+        let candidates = |segments: &Vec<Settled>| Vec::from_iter(segments.iter().map(Candidate::of));
+        let table = self.store.state.read().checkpoint.tables.get(&self.index).map(candidates).unwrap_or_default();
+        let bytes = (ROOM_FOR_A_BYTE * most_written(&candidates(&self.sources), &table)) as u64;
         let (claims, free_bytes) = (self.store.host.disk_claims(), self.store.dir.free_bytes()?);
         self.store.maintenance.spare_bytes.store(claims.spare(free_bytes), Relaxed);
         Ok(claims.claim(bytes, free_bytes))

@@ -114,7 +114,7 @@ impl Policy {
 
         if !busy && table.len() > 1 && debts(table) > MAX_DEBT * bytes {
             let paying = best(table, |sources| (sources.len() > 1).then(|| debts(sources) + sources.len() as f64));
-            if paying.clone().is_some_and(|run| sum(&table[run], Candidate::live_bytes) <= room) {
+            if paying.clone().is_some_and(|run| most_written(&table[run], table) <= room) {
                 return paying;
             }
         }
@@ -129,7 +129,7 @@ impl Policy {
         let max_written = half.min(self.full_bytes(table)) * if busy { MAX_BESIDE } else { 1.0 };
         best(table, |sources| {
             let written = sum(sources, Candidate::live_bytes);
-            if written > room || written > max_written && (busy || sources.len() > 1) {
+            if most_written(sources, table) > room || written > max_written && (busy || sources.len() > 1) {
                 return None;
             }
             let freed = sum(sources, Candidate::dead_bytes) / written;
@@ -144,6 +144,11 @@ impl Policy {
             }
         })
     }
+}
+
+/// The bytes that a merge of some of a table's segments may write. Dead terms' counts stay until they meet their debts.
+pub fn most_written(sources: &[Candidate], table: &[Candidate]) -> f64 {
+    sum(sources, Candidate::live_bytes) + sum(sources, Candidate::dead_bytes).min(sum(table, |it| it.debt_bytes))
 }
 
 /// Of the runs of segments that could be merged, the one that is worth most.
