@@ -22,7 +22,7 @@ pub mod merging {
     pub const MIN_AVERAGE_BYTES: f64 = 8e6;
     /// A table may always have so many more segments than merges could bring it down to, or each flush would be merged
     /// at once.
-    pub const YOUNG_SEGMENTS: usize = 3;
+    pub const YOUNG_SEGMENTS: usize = 4;
     /// Merges rest less for each segment beyond so many more than are wanted.
     pub const SPARE_SEGMENTS: usize = 2;
 }
