@@ -50,7 +50,7 @@ fn share_left_by_merges(choices: u64, terms: u8) -> f64 {
 
         let bytes = || store.export().space().current_bytes;
         let before = bytes();
-        machine.set_disk_room(Some(before * 8 / 100));
+        machine.set_disk_room(Some(before / 8));
         let _task = maintain(&host, &store);
         tokio::time::sleep(Duration::from_secs(60)).await;
         bytes() as f64 / before as f64
