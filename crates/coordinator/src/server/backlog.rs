@@ -1,7 +1,8 @@
 //! Bounds the work that is sealed ahead of the watermark.
 //!
 //! A write waits for all that was sealed before it, and a batch may spend the whole of its allowance, however cheap others
-//! like it have been. So batches of *heavy* requests wait here, oldest first, while light proposals pass them. If an epoch
+//! like it have been. So batches of *heavy* requests wait here, oldest first, while light proposals pass them. While light
+//! writes are arriving, only as many are let in as delay an epoch by [`MAX_DELAY`], which their latest epochs tell. If an epoch
 //! of them has kept others waiting for long, the next waits about as long again, which lets requests of many steps get on.
 //!
 //! A [second try](crate::Batch::second_try) can be a patch of ten bytes that takes many seconds. That time is owed afterwards, and
@@ -17,6 +18,10 @@ use std::time::Duration;
 const MAX_UNDER_WAY: u64 = 1_200_000_000;
 /// One batch of up to this may always be under way, so an ordinary bulk does not queue behind another client's great ones.
 const MIDDLING: u64 = 128_000_000;
+/// What heavy batches may add to the time that a light write takes.
+const MAX_DELAY: Duration = Duration::from_millis(60);
+/// For so long after a light write, another is expected.
+const LIGHT_SPELL: Duration = Duration::from_secs(1);
 /// A stall is not always the fault of its epoch.
 const MAX_REST: Duration = Duration::from_secs(2);
 /// A second try that takes no more owes nothing. It does for any document that is not outgrown.
@@ -31,6 +36,11 @@ pub(super) struct Backlog {
     under_way: BTreeMap<ProposalId, u64>,
     last_light: Duration,
     last_finished: Duration,
+    light_spell_ends: Duration,
+    /// How long an epoch takes to reach the watermark while no heavy batch is under way.
+    usual_transit: Duration,
+    /// The allowance that may be under way during a spell of light writes, once that has been measured.
+    budget: Option<u64>,
     rest_ends: Duration,
     /// The one that is under way.
     second_try: Option<SecondTry>,
@@ -64,6 +74,9 @@ impl Backlog {
         if heavy_allowance(proposal).is_none_or(|allowance| allowance <= MIDDLING) {
             self.last_light = now;
         }
+        if is_other_write(proposal) && heavy_allowance(proposal).is_none() {
+            self.light_spell_ends = now + LIGHT_SPELL;
+        }
         if let Some(under_way) = &mut self.second_try {
             under_way.holds_up_writes |= is_other_write(proposal);
         }
@@ -83,10 +96,11 @@ impl Backlog {
             BTreeMap::from_iter(new.into_iter().filter_map(|it| Some(((it.deadline, it.id), heavy_allowance(it)?))));
         let mut total: u64 = self.under_way.values().sum();
         let mut has_middling = self.under_way.values().any(|&allowance| allowance <= MIDDLING);
+        let budget = self.budget.filter(|_| now < self.light_spell_ends).unwrap_or(MAX_UNDER_WAY);
         let mut held = BTreeSet::new();
         for ((_, id), allowance) in by_age {
             let is_next = held.is_empty() && now >= self.rest_ends;
-            let has_room = total <= MIDDLING || total + allowance <= MAX_UNDER_WAY;
+            let has_room = total <= MIDDLING || total + allowance <= budget;
             if is_next && has_room || allowance <= MIDDLING && !has_middling {
                 total += allowance;
                 has_middling |= allowance <= MIDDLING;
@@ -110,6 +124,18 @@ impl Backlog {
 
     /// Takes note that the watermark has reached an epoch, or that it was not sealed after all.
     pub fn finish(&mut self, batches: &[ProposalId], sealed_at: Duration, now: Duration) {
+        let transit = now - sealed_at;
+        if batches.is_empty() {
+            if self.under_way.is_empty() && self.last_finished <= sealed_at {
+                self.usual_transit = (3 * self.usual_transit + transit.min(MAX_REST)) / 4;
+            }
+            return;
+        }
+        // By Little's law, so much would have taken just the time that is allowed.
+        let of_allowed = transit.div_duration_f64(self.usual_transit + MAX_DELAY);
+        let fitting = (self.under_way.values().sum::<u64>() as f64 / of_allowed) as u64;
+        self.budget = Some(fitting.min(MAX_UNDER_WAY));
+
         self.under_way.retain(|id, _| !batches.contains(id));
         let took = now - sealed_at.max(std::mem::replace(&mut self.last_finished, now));
         if self.last_light > sealed_at {
@@ -153,6 +179,21 @@ mod tests {
         let allowances = [MAX_UNDER_WAY, MAX_UNDER_WAY, MIDDLING, MIDDLING, MAX_LIGHT_ALLOWANCE];
         let waiting = Vec::from_iter((1..).zip(allowances).map(|(number, allowance)| batch(number, allowance)));
         assert_eq!(held(&backlog, &waiting, SECOND), [2, 4]);
+    }
+
+    #[test]
+    fn while_light_writes_arrive_heavy_ones_get_what_the_replicas_apply_in_a_moment() {
+        let sixth = MAX_UNDER_WAY / 6;
+        let bulks = |first| Vec::from_iter((first..first + 6).map(|number| batch(number, sixth)));
+        for (usual, with_bulks, expected) in [(10, 50, 6), (10, 200, 2), (10, 1000, 1), (200, 250, 6)] {
+            let mut backlog = Backlog::default();
+            (0..30).for_each(|_| backlog.finish(&[], Duration::ZERO, Duration::from_millis(usual)));
+            let first = backlog.begin(&bulks(0));
+            backlog.finish(&first, SECOND, SECOND + Duration::from_millis(with_bulks));
+            backlog.note_arrival(&batch(99, 1), 3 * SECOND);
+            let let_in = |now| 6 - held(&backlog, &bulks(10), now).len();
+            assert_eq!([let_in(3 * SECOND), let_in(3 * SECOND + LIGHT_SPELL)], [expected, 6]);
+        }
     }
 
     #[test]

@@ -231,9 +231,9 @@ impl Sealer {
         sealed: Epoch,
         mut progress: watch::Receiver<Reached>,
     ) {
+        let _ = progress.wait_for(|at| at.announced >= sealed).await;
+        self.backlog.lock().finish(batches, proposed_at, self.host.now());
         if !batches.is_empty() {
-            let _ = progress.wait_for(|at| at.announced >= sealed).await;
-            self.backlog.lock().finish(batches, proposed_at, self.host.now());
             self.arrived.notify_one();
         }
     }
