@@ -2,6 +2,8 @@
 
 /// What a node takes beside its shares: threads, buffers, and the allocator's part-filled pages.
 const FIXED_BYTES: usize = 512 << 20;
+/// A larger node has more to spare for writes, since several other shares stop growing. See `journal/writes/parallel-applying.md`.
+const SMALL_NODE_BYTES: usize = 4 << 30;
 
 /// Something that would grow with the load, if it were not held to a share of the budget.
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +41,7 @@ impl Quota {
         match self {
             Quota::Documents => (budget / 64).min(120_000_000),
             Quota::Postings => (budget / 32).min(250_000_000),
-            Quota::Recent => budget / 12,
+            Quota::Recent => budget / 12 + budget.saturating_sub(SMALL_NODE_BYTES - FIXED_BYTES) / 16,
             Quota::Window => (budget / 512).min(16 << 20),
             Quota::Accounts => budget / 3,
             Quota::Connections => budget / 8,
