@@ -85,6 +85,20 @@ impl DeleteEpochs {
         self.run(row).deletes.lock().iter().rfind(|delete| delete.is_of(row)).map_or(Epoch(0), |delete| delete.epoch())
     }
 
+    /// The same for many rows that ascend, all of which are dead by now. It walks each run's list once.
+    pub fn getter(&self) -> impl FnMut(RowId) -> Epoch {
+        let (mut run, mut epochs) = (None, [Epoch(0); RUN_ROWS as usize]);
+        move |row| {
+            if run.replace(row / RUN_ROWS) != Some(row / RUN_ROWS) {
+                epochs.fill(Epoch(0));
+                for delete in self.run(row).deletes.lock().iter() {
+                    epochs[(delete.0 % u64::from(RUN_ROWS)) as usize] = delete.epoch();
+                }
+            }
+            epochs[(row % RUN_ROWS) as usize]
+        }
+    }
+
     /// Whether a dead row had died by an epoch.
     #[inline]
     pub fn is_by(&self, row: RowId, epoch: Epoch) -> bool {
@@ -162,6 +176,7 @@ fn an_epoch_is_kept_until_no_hold_is_before_it() {
     drop(old);
     epochs.forget();
     assert_eq!([600, 601].map(|row| epochs.get(row)), [Epoch(FAR + 5), Epoch(0)]);
+    assert_eq!([88, 600, 601].map(epochs.getter()), [Epoch(0), Epoch(FAR + 5), Epoch(0)]);
     assert!(epochs.is_by(601, Epoch(FAR)) && !epochs.is_by(600, Epoch(FAR + 4)));
 }
 

@@ -240,7 +240,8 @@ impl<'a> Handover<'a> {
         let killed: Vec<u64> = from.words().collect();
         self.carried.resize(killed.len(), 0);
         let new = killed.iter().zip(&self.carried).map(|(killed, carried)| killed & !carried);
-        self.renumber(new, |old, row| to.inherit_delete(row, from.epochs.get(old)));
+        let mut epoch_of = from.epochs.getter();
+        self.renumber(new, |old, row| to.inherit_delete(row, epoch_of(old)));
         self.carried.iter_mut().zip(killed).for_each(|(carried, killed)| *carried |= killed);
     }
 
