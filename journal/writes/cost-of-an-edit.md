@@ -1,7 +1,7 @@
 # The cost of an edit
 
 > **In short.** Applying an edit went from 69 µs to 33, mostly by keeping short terms as integers and touching less memory. The present search then made
-> it about a fifth dearer.
+> it about a fifth dearer. [The guards](#making-the-guards-cheap) that came later now cost much less than they did.
 
 At the peak, every zone applies 60,000 edits a second, on the cores that also answer searches. In a profile of the
 first version's cluster an edit cost each zone 50 to 90 µs, two thirds of it in the partition.
@@ -99,3 +99,29 @@ flushes and merges. The work for an edit itself does not depend on the partition
 **A wrong guess:** that to prefetch a block's 128 rows at once would hide their misses. The processor seems to drop most. Twenty ahead took 40% off that read.
 
 **Not built:** one staging log, one call and one report for all of a node's partitions. That would make their number nearly free, and is the next step.
+
+## Making the guards cheap
+
+In `b2e1ba4` an edit took 243 µs on three replicas at saturation, and the budget was 97. **The changes below save about a tenth, so that budget is missed.**
+The profile of three nodes stays flat: no function has 4%, and the threads that apply partitions have 21% in all.
+
+| Guard | Why it was dear | What it does now | Gain |
+| --- | --- | --- | --- |
+| The glance at a slice | It looked every id up a second time, cold, in a snapshot for each request. | Each part already has bounds on its column of costs. Ids are looked up only if the highest cost, times a request's items, could be costly. The findings are the same. | From 0.8 to 3.5% of the samples to 0.03%, without decoding the slice. An index with documents of over some 15 KB keeps the old cost. |
+| The scrub | Every store was read at 16 MiB a second, so one of 1 GB every minute. | The first 128 MiB keep that pace, and the rest get 1 MiB a second, or what ends the pass in an hour. | By arithmetic, a thirteenth of the reads at 1 GB. Damage that nothing reads is found there in 15 minutes, not 1. Stores under 128 MB or over 56 GB are as before. |
+| Parity | A flush prefetched each term's entry, but not its two bytes of parity, which are in other arrays. | It prefetches all three. | 0.4 µs |
+
+The other gains are samples of the functions concerned, for each write and replica, in two builds of `edit_cost 300000 900000 --cluster-version 7` that ran side by side, once.
+The generator, which is the same in both, differed by 10%. In all, an edit went from 38.5 to 37.0 µs, with other changes of the same day.
+
+| Change | Gain |
+| --- | --- |
+| A flush steps over the gaps of a sparse column, and a read of a document skips the tombstones' column. | 0.4 µs |
+| JSON is scanned 16 bytes at a time, arrays are skipped by counting quotes, and keys are sorted only if two hashes meet. | 0.25 µs |
+| An old version's columns are read in one go, and a new version is kept only if the epoch writes it again. | 0.1 µs, which is within the noise |
+| A new segment takes over deletes with one walk of each run's list, where it made one for each delete. | That walk took 0.65 µs. |
+
+**A wrong guess:** that both versions of a repriced listing are analysed in full. The old one's unchanged strings and arrays were already passed over by comparing bytes.
+The new one must be analysed, since it gets a new posting for each term. To go much lower, an edit would have to leave its unchanged postings in place, which is another design.
+
+**Only reasoned about:** compressing sources by hash lookups in place of the trie. That might save 1% of an edit, and would store more.

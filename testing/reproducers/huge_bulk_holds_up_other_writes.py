@@ -2,7 +2,7 @@
 """While one bulk of tens of megabytes is applied, another client's small write with a `timeout` of 2 s times out.
 
 Promised (contract, Failures): no request, however costly, stops other clients' writes.
-Cause: all items of a bulk share an epoch, epochs are applied in order, and each replica applies on one thread. So a write
+Cause: all items of a bulk share an epoch, and epochs are applied in order. So a write
 that is sealed after the bulk waits for the whole of it. How long that is depends on the machine.
 Control: the same writes before the bulk.
 """
