@@ -6,7 +6,24 @@ Cause: the coordinator keeps no more than that, so the id holds the search.
 Control: the same scroll before the others.
 """
 from rig import *
-from scroll_id_of_version_6_outgrows_the_url import fill, judge, scroll
+
+
+def scroll(c, size):
+    """The id of a scroll whose search has about so many bytes."""
+    search = {"size": 1, "query": {"ids": {"values": ["1"] + [f"{n:0400}" for n in range(size // 403)]}}}
+    return c.must("POST", "/shop/_search?scroll=10m&timeout=60s", search)["_scroll_id"]
+
+
+def fill(c):
+    assert until(c.takes_writes, 90)
+    c.must("PUT", "/shop/_doc/1?timeout=60s", {"n": 1})
+
+
+def judge(c):
+    id = scroll(c, 60_000)
+    c.must("POST", "/_search/scroll?timeout=60s", {"scroll_id": id})
+    status, _ = c.ask("GET", f"/_search/scroll/{id}?timeout=60s")
+    return status != 200 and f"the id has {len(id)} bytes, and in a URL it got {status or 'a reset'}"
 
 
 def body(c):
