@@ -14,12 +14,12 @@ pub mod pace {
     pub const MAX_CALM_PAUSE: Duration = Duration::from_millis(50);
     /// In a busy epoch every gateway also stages a slice on every partition. The pause is then at least this for each.
     pub const PAUSE_PER_SLICE: Duration = Duration::from_micros(100);
-    /// A data node's syncs and calls go with the slices that it stages, and take about a fifth of this for each.
+    /// A data node's syncs and calls go with the slices that it stages, and take about a quarter of this for each.
     pub const PAUSE_PER_SLICE_OF_A_NODE: Duration = Duration::from_micros(1700);
     /// An edit whose batch misses an epoch waits for two pauses, and should still be acknowledged within 250 ms.
     pub const MAX_PAUSE: Duration = Duration::from_millis(70);
-    /// With cores to spare, an epoch reaches the watermark in about this time. Beyond it, it is mostly waiting for them.
-    pub const CALM_TRANSIT: Duration = Duration::from_millis(25);
+    /// A pause is drawn out by half for a gateway that is late, but by no more than this, since it may have died.
+    pub const MAX_WAIT_FOR_REGULARS: Duration = Duration::from_millis(15);
     /// The requests a second at which the pause is longest.
     pub const BUSY_RATE: f64 = 3000.0;
     pub const BUSY_RATE_IF_CROWDED: f64 = 500.0;
@@ -28,7 +28,7 @@ pub mod pace {
     /// An epoch then holds what they apply in about this time. No write is acknowledged while they work on one.
     pub const MAX_EPOCH_WORK: Duration = Duration::from_millis(200);
     /// An epoch that takes longer than this to reach the watermark calls for no longer a pause.
-    pub const MAX_TRANSIT: Duration = Duration::from_millis(70);
+    pub const MAX_TRANSIT: Duration = Duration::from_millis(50);
 }
 
 /// How soon a node asks another member.

@@ -5,8 +5,8 @@
 //! Beyond that, it follows the time that epochs take: they are short while cores are spare, and long and cheap when they are not.
 
 use crate::tuning::pace::{
-    BUSY_RATE, BUSY_RATE_IF_CROWDED, CALM_TRANSIT, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE, MIN_PAUSE,
-    PAUSE_PER_PAIR, PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
+    BUSY_RATE, BUSY_RATE_IF_CROWDED, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE, MIN_PAUSE, PAUSE_PER_PAIR,
+    PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
 };
 use crate::{Intent, Proposal, Roster};
 use epochal_model::{Roles, cost::MAX_EPOCH_ALLOWANCE};
@@ -71,9 +71,8 @@ impl Load {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
         let for_a_node = PAUSE_PER_SLICE_OF_A_NODE * REPLICAS * slices / data_nodes.max(1);
         let for_slices = (PAUSE_PER_SLICE * slices).max(for_a_node).min(MAX_PAUSE);
-        let for_transit = transit + transit.saturating_sub(CALM_TRANSIT);
         let share_of = |rate: f64| (self.requests / rate).min(1.0);
-        let for_load = for_transit.min(MAX_PAUSE.mul_f64(share_of(BUSY_RATE_IF_CROWDED)));
+        let for_load = transit.min(MAX_PAUSE.mul_f64(share_of(BUSY_RATE_IF_CROWDED)));
         let for_load = for_load.max(for_slices.mul_f64(share_of(BUSY_RATE)));
         for_load.max(for_size.clamp(MIN_PAUSE, MAX_CALM_PAUSE))
     }
@@ -91,13 +90,13 @@ mod tests {
 
     #[test]
     fn slow_epochs_are_spaced_out_only_if_many_requests_share_them() {
-        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [5, 12, 55]);
+        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [5, 12, 40]);
         assert_eq!([pause(20.0, 40, TWELVE_NODES), pause(3000.0, 2, TWELVE_NODES)], [3, 20]);
     }
 
     #[test]
-    fn busy_epochs_are_short_until_they_wait_for_cores_and_then_grow_up_to_a_bound() {
-        assert_eq!([10, 25, 35, 70].map(|transit| pause(6000.0, transit, TWELVE_NODES)), [20, 25, 45, 70]);
+    fn busy_epochs_are_short_until_they_wait_for_cores() {
+        assert_eq!([10, 25, 50].map(|transit| pause(6000.0, transit, TWELVE_NODES)), [20, 25, 50]);
     }
 
     /// Replicas apply so much a second, and three times that is proposed. Gives the longest epoch, in seconds.

@@ -9,7 +9,7 @@ use super::regulars::Regulars;
 use super::time_of_day::TimeOfDay;
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
-use crate::tuning::pace::MAX_TRANSIT;
+use crate::tuning::pace::{MAX_TRANSIT, MAX_WAIT_FOR_REGULARS};
 use crate::{Intent, Proposal, ProposalId, Verdict};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
@@ -202,7 +202,7 @@ impl Sealer {
             let _ = timeout(pause, self.until_full_or(|_| false)).await;
             let has_all_regulars =
                 |queue: &VecDeque<Waiting>| regulars.are_all_among(queue.iter().map(|it| &it.proposal));
-            let _ = timeout(pause / 2, self.until_full_or(has_all_regulars)).await;
+            let _ = timeout(MAX_WAIT_FOR_REGULARS.min(pause / 2), self.until_full_or(has_all_regulars)).await;
         }
     }
 
