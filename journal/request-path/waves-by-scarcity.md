@@ -20,4 +20,6 @@ One cluster of 12 nodes with 3 million listings ran the main job on 32 quiet cor
 
 At 17,000 every variant was overloaded. The medians are good to about 0.7 ms, as the third and fourth rows show.
 
+**The choice** is one round, and three times more what a round takes beyond 1 ms. That is meant to give the last row while cores are spare, and the third when they are not. It was not itself among the variants.
+
 **A wrong guess** was that waves are most of the median on twelve gateways too. Each had only 670 reads a second, and so a gap of 1.8 ms. The rule matters more as gateways get busier.

@@ -7,7 +7,8 @@
 //! tasks wait for cores.
 
 use crate::tuning::waves::{
-    CALM_FETCHES, FULL_WAVE, GAP_IN_ROUNDS, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, RATE_SPAN,
+    CALM_FETCHES, FULL_WAVE, GAP_FOR_A_SLOW_ROUND, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, QUICK_ROUND,
+    RATE_SPAN,
 };
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -74,8 +75,8 @@ impl Waves {
         let reads = state.reads_per_second * RATE_SPAN.as_secs_f64() + f64::from(self.reads.swap(0, Relaxed));
         state.reads_per_second = reads / (RATE_SPAN + elapsed).as_secs_f64();
         let fetches = state.reads_per_second * partitions as f64;
-        state.gap =
-            GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(round * GAP_IN_ROUNDS).min(self.max_gap);
+        let by_scarcity = round + GAP_FOR_A_SLOW_ROUND * round.saturating_sub(QUICK_ROUND);
+        state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(by_scarcity).min(self.max_gap);
         state.gap
     }
 
