@@ -187,13 +187,16 @@ impl Server {
         let work = work(request.method(), request.uri().path());
         let is_read = work.map_or(request.method().is_safe(), |work| work == Work::Read);
         let watch = watch_client(socket, is_read, was_jammed.swap(false, Relaxed));
-        let answer = self.answer((request, socket), &account, &deadline, &warnings, visit, &mut pretty);
-        let outcome = tokio::select! {
-            biased;
-            outcome = AssertUnwindSafe(answer).catch_unwind() => outcome.unwrap_or_else(|_| Err(Failure::panic())),
-            refusal = watch, if work != Some(Work::Write) => {
-                was_jammed.store(true, Relaxed);
-                Err(refusal?)
+        let outcome = {
+            // Pinned where it is made, since it is large to move.
+            let answer = pin!(self.answer((request, socket, work), &account, &deadline, &warnings, visit, &mut pretty));
+            tokio::select! {
+                biased;
+                outcome = AssertUnwindSafe(answer).catch_unwind() => outcome.unwrap_or_else(|_| Err(Failure::panic())),
+                refusal = watch, if work != Some(Work::Write) => {
+                    was_jammed.store(true, Relaxed);
+                    Err(refusal?)
+                }
             }
         };
         let reply = outcome.unwrap_or_else(|failure| failure.for_request(has_key).into());
@@ -217,7 +220,7 @@ impl Server {
 
     async fn answer(
         &self,
-        (request, socket): (hyper::Request<Incoming>, RawFd),
+        (request, socket, work): (hyper::Request<Incoming>, RawFd, Option<Work>),
         account: &Account,
         deadline: &Deadline,
         warnings: &Warnings,
@@ -226,7 +229,6 @@ impl Server {
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
         let upload = Upload::new(&head.headers, body);
-        let work = work(&head.method, head.uri.path());
         let Caller { key, owner, application, .. } = self.let_in(&head, &upload, visit, work)?;
         self.check_cluster(&head)?;
         work.map_or(Ok(()), |work| self.gateway.admit(work))?;
