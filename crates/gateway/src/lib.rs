@@ -32,7 +32,7 @@ pub use relay::serve_as_relay;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
 
-use admission::turns::Turns;
+use admission::{starts::Starts, turns::Turns};
 use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime, Pool, WallTime};
 use epochal_platform::{Host, rpc::Rpc};
@@ -64,6 +64,7 @@ struct Shared {
     work: Arc<heat::Work>,
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
+    starts: Starts,
     joint_fetches: Arc<JointFetches>,
     pool: Arc<Pool>,
     recorder: Arc<read::timeline::Recorder>,
@@ -96,6 +97,7 @@ impl Gateway {
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
             turns: Turns::new(),
+            starts: Starts::new(host.workers()),
             joint_fetches: JointFetches::new(host, routes),
             pool: pool.clone(),
             recorder: Arc::default(),

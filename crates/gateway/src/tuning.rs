@@ -41,6 +41,9 @@ pub mod waves {
     /// wait.
     pub const MAX_GAP: Duration = Duration::from_millis(5);
     pub const MAX_GAP_WITH_OWN_CORES: Duration = Duration::from_millis(2);
+    /// The reads of a wave that have not started after this long line up, and so many for each worker start at a time.
+    pub const LONG_WAVE: Duration = Duration::from_millis(2);
+    pub const STARTS_PER_WORKER: usize = 2;
     /// The rate of reads is taken over about this long.
     pub const RATE_SPAN: Duration = Duration::from_millis(250);
 }

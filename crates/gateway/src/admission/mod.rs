@@ -7,6 +7,7 @@
 
 mod backlog;
 mod refusals;
+pub mod starts;
 pub mod turns;
 
 use crate::admission::backlog::Backlog;

@@ -38,7 +38,7 @@ use futures::future::{join, try_join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{collections::BTreeMap, future::poll_fn, pin::pin, time::Duration};
 use tokio::time::Instant;
 
 pub(crate) const HOUSEKEEPING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -306,18 +306,20 @@ impl Gateway {
     ) -> Result<F::Output, Void> {
         let timeline = Timeline::new(&self.0.recorder, epoch, resources.began);
         resources.progress.lock().begin_attempt(epoch);
-        let turn = match timeline.during(Phase::GatewayQueue, self.0.turns.take(ticket)).await {
-            Ok(turn) => turn,
+        // Speculative reads set out one by one.
+        let wave = (!matches!(kind, Kind::Speculative(_))).then_some(view);
+        let queue = async {
+            let turn = self.0.turns.take(ticket).await?;
+            Ok((turn, self.0.starts.wait(wave.map_or(Duration::ZERO, |it| it.learnt.elapsed())).await))
+        };
+        let (turn, mut start) = match timeline.during(Phase::GatewayQueue, queue).await {
+            Ok(both) => both,
             Err(overloaded) => return Ok(Err(overloaded)),
         };
         resources.progress.lock().turn_to(Activity::Working);
         let attempt = Arc::new(Attempt {
             turn,
-            // Speculative reads set out one by one.
-            in_wave: Mutex::new(match kind {
-                Kind::Speculative(_) => None,
-                Kind::Newest { .. } | Kind::Pinned { .. } => self.0.watermarks.waves.join(view.asked),
-            }),
+            in_wave: Mutex::new(wave.and_then(|it| self.0.watermarks.waves.join(it.asked))),
             account: resources.account.part(),
             deadline: Deadline::at(resources.deadline),
             timeline,
@@ -325,7 +327,12 @@ impl Gateway {
         });
         let gateway = self.0.clone();
         let catalog = view.catalog.clone();
-        let read = pin!(body(Reader { gateway, epoch, catalog, kind, asked: resources.now, attempt: attempt.clone() }));
+        let mut read =
+            pin!(body(Reader { gateway, epoch, catalog, kind, asked: resources.now, attempt: attempt.clone() }));
+        let read = poll_fn(|cx| {
+            let _start = start.take();
+            read.as_mut().poll(cx)
+        });
         let read = read.inspect(|_| {
             attempt.turn.finish();
             resources.progress.lock().turn_to(Activity::Waiting);

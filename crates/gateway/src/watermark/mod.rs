@@ -120,6 +120,8 @@ pub(crate) struct View {
     /// The catalog has nothing from after this epoch.
     pub sealed: Epoch,
     pub asked: Duration,
+    /// When its round ended.
+    pub learnt: Instant,
 }
 
 impl View {
@@ -269,7 +271,7 @@ impl Watermarks {
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
             };
-            let view = View { epoch, time, catalog, sealed, asked };
+            let view = View { epoch, time, catalog, sealed, asked, learnt: Instant::now() };
             if recent.back().is_some_and(|last| last.epoch == epoch) {
                 recent.pop_back();
             }
