@@ -6,7 +6,7 @@
 //! Each call is made once. If its reply stops short, or the epoch is gone, the reads fetch the rest for themselves. So one
 //! read's large documents cost the others no more than one full reply, and every error is found by the read that it concerns.
 
-use super::MAX_DOCUMENTS_IN_A_FETCH;
+use super::documents::MAX_DOCUMENTS_IN_A_FETCH;
 use crate::waves::Departure;
 use epochal_model::{Document, Epoch, IndexId, PartitionId, ReplicaSet, Seq, SourceFilter};
 use epochal_platform::Host;
