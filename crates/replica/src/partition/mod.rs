@@ -62,12 +62,15 @@ use second_look::SecondLook;
 use staging::Staging;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, sync::Arc, time::Duration};
+use tokio::time::Instant;
 use transfer::Packer;
 use transfer_pace::TransferPace;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// More than wait at some dozens of gateways.
 const MAX_FOUND_COSTLY: usize = 1024;
+/// When a relay's slice is put off, its gateway sends it again at once, before it has stood in line. From the line it asks later.
+const NEWCOMER_FOR: Duration = Duration::from_millis(20);
 const FEED_WAIT: Duration = Duration::from_secs(2);
 const FEED_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 1 << 20;
@@ -89,7 +92,7 @@ pub(crate) struct Partition {
     editor: Mutex<Editor>,
     suspects: Mutex<Suspects>,
     /// The latest batches that were found costly, and their excess. They ask often for their turn, and are not examined each time.
-    found_costly: Mutex<VecDeque<(ProposalId, u64)>>,
+    found_costly: Mutex<VecDeque<(ProposalId, u64, Instant)>>,
     ceilings: Ceilings,
     footprints: Footprints,
     transfer_pace: Mutex<TransferPace>,
@@ -395,8 +398,9 @@ impl Partition {
             true => Ok(false),
             false => throttle.take_turn().map(|()| false).map_err(Refusal::Busy),
         };
-        if is_in_debt && let Some(&(_, excess)) = self.found_costly.lock().iter().find(|it| it.0 == stage.batch) {
-            return take_turn(excess);
+        if is_in_debt && let Some(&(_, excess, found)) = self.found_costly.lock().iter().find(|it| it.0 == stage.batch)
+        {
+            return if found.elapsed() < NEWCOMER_FOR { Err(Refusal::Busy(Duration::ZERO)) } else { take_turn(excess) };
         }
         let finding = if is_in_debt {
             let (suspects, replica, slice) = (self.suspects.lock().clone(), self.replica.clone(), stage.slice.clone());
@@ -410,7 +414,7 @@ impl Partition {
             Finding::Ordinary => Ok(is_in_debt),
             Finding::Costly(excess) => {
                 let mut found = self.found_costly.lock();
-                found.push_front((stage.batch, excess));
+                found.push_front((stage.batch, excess, Instant::now()));
                 found.truncate(MAX_FOUND_COSTLY);
                 // During a debt a newcomer is to join its gateway's line, and not to pass those who stand in it.
                 if is_in_debt { Err(Refusal::Busy(Duration::ZERO)) } else { take_turn(excess) }
