@@ -35,8 +35,11 @@ The machines have no performance counters to prove that.
 | Code in huge pages | 4% and 6% on the Xeon, and nothing that could be seen on the EPYC | See below. |
 | A step is slow by its own time | At most 2.6% and 3.5% | That is the gain from having no slow mode at all, alternated on `b2e1ba4`. The change was not timed apart. |
 | A call is encoded once | At most 0.5% | Half of what encoding steps took in the first profile |
-| `_source` filters pass a list of strings at once, and compare a few patterns directly | About half of the filtering, or 1% | Its ratio to decompressing in the two profiles, which are of different machines |
+| `_source` filters pass a list of strings at once, and compare a few patterns directly | 0.5 to 1% | On the Xeon, filtering went from 2.7% to 2.2% of a profile, while decompressing went from 2.9% to 3.9%. |
+| No joint fetch where the gateway holds every partition | A wait, for no CPU | Side by side: 519, 493 and 476 µs a search, against 539, 476 and 473 |
 | Options that are not given are not hashed | At most 0.8% | What hashing and removing keys took in the first profile |
+
+Without LTO, three nodes side by side took 519, 493 and 476 µs a search with all this, and 549, 534 and 497 before. That includes a node's own calls running in their caller, and the cost of shorter waves.
 
 **Huge pages.** The program has 31 MB of code, and a search runs a little on each of many pages. Three equal nodes ran side by side at 3,500 searches a second, some with their code
 copied into huge pages. Those took 514, 533 and 513 µs a search, and the others 553, 524 and 556, in two runs with the roles swapped. What was kept has the kernel collapse the file's own
@@ -61,3 +64,4 @@ What would close the gap is less code run cold: a profile-guided build (`tools/p
 ## Holding the counts
 
 `bench/costs` has a test of allocations, calls and bytes. It runs in the simulator, since with real threads the sharing of calls, and so every count, follows the machine's speed.
+One seed was not enough: over five, an edit's bytes ranged from 3,153 to 3,377, and a search's calls from 2.23 to 2.37.
