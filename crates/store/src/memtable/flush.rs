@@ -6,12 +6,11 @@ use crate::column::{Column, ColumnKey};
 use crate::damage::ensure_intact;
 use crate::deletes::RowSet;
 use crate::segment::{ListWriter, Posting, Rewinds, Source, SourceColumn, SourceTerms};
-use crate::vocabulary::{Host, Numbered, Vocabulary};
+use crate::vocabulary::{Cell, Host, Numbered, Vocabulary};
 use crate::{RowId, codec::prefetch, maintain::Breaks, rank};
 use epochal_model::{Epoch, FieldId, Seq, Signature, Term};
 use epochal_platform::Dir;
 use parking_lot::RwLockReadGuard;
-use smallvec::SmallVec;
 use std::{io, sync::Arc};
 
 /// So many postings are offered while the signatures of the next are on their way into the cache.
@@ -124,6 +123,7 @@ impl Source for Frozen<'_> {
             field: None,
             signatures: None,
             was_host: false,
+            texts: [None; RUN],
         }
     }
 }
@@ -167,6 +167,8 @@ struct SortedTerms<'a> {
     signatures: Option<&'a Column>,
     /// Whether that term's postings knew their words instead.
     was_host: bool,
+    /// Those of the run that is being offered.
+    texts: [Option<&'a [Cell]>; RUN],
 }
 
 impl<'a> SortedTerms<'a> {
@@ -216,6 +218,9 @@ impl SourceTerms for SortedTerms<'_> {
             prefetch(self.list(middle), 0);
             self.prefetch_rows(self.list(near));
             self.prefetch_words(self.list(next));
+            if let Some(numbered) = self.numbered.filter(|_| self.was_host) {
+                numbered.prefetch_hosts(self.terms.text(near), self.terms.text(middle));
+            }
         }
         self.ahead.next().map(|term| self.term = term).is_some()
     }
@@ -252,10 +257,13 @@ impl SourceTerms for SortedTerms<'_> {
                 list.offer(run.iter().map(|&it| posting(it, self.signature(it))))?;
                 continue;
             };
-            let texts = SmallVec::<[_; RUN]>::from_iter(run.iter().map(|&it| numbered.text(host, self.row(it))));
+            for (place, &posting) in run.iter().enumerate() {
+                self.texts[place] = numbered.text(host, self.row(posting));
+            }
+            let texts = &self.texts;
             // Only a posting that does not know its words needs a signature.
             let signature = |it, is_known| if is_known { Signature::FULL.0 } else { self.signature(it) };
-            let postings = run.iter().zip(&texts).map(|(&it, text)| posting(it, signature(it, text.is_some())));
+            let postings = run.iter().zip(texts).map(|(&it, text)| posting(it, signature(it, text.is_some())));
             list.offer_accompanied(postings, |place| texts[place].map(|text| host.covered(text)))?;
         }
         Ok(())

@@ -23,7 +23,7 @@ mod band;
 mod numbering;
 mod saved;
 
-pub use numbering::{Host, Numbered};
+pub use numbering::{Cell, Host, Numbered};
 pub use saved::fold;
 
 use crate::checked::Checked;

@@ -48,6 +48,8 @@ pub struct Census {
     rows: BTreeMap<FieldId, f64>,
     /// By number, how many of those rows have the word.
     counts: Vec<u32>,
+    /// By number, the [step](step_of) of that count after the last flush.
+    steps: Vec<u8>,
     /// By number, the top of the word's band, under a bit of parity. Unlike the entries, these fit in the cache.
     highs: Vec<u8>,
     /// By hash, how often words without a number have been seen lately, and the sum of that.
@@ -126,8 +128,6 @@ struct Numbering<'a> {
     vocabulary: &'a Vocabulary,
     census: &'a mut Census,
     cells: Vec<Cell>,
-    /// A bit for each word whose band is due to be revised.
-    counted: Vec<u64>,
 }
 
 impl Vocabulary {
@@ -151,7 +151,7 @@ impl Vocabulary {
             (words.entries.len() as u32, *words.complete_until.get())
         };
         census.counts.resize(first_new as usize, 0);
-        let mut numbering = Numbering { vocabulary: self, census, cells: Vec::new(), counted: Vec::new() };
+        let mut numbering = Numbering { vocabulary: self, census, cells: Vec::new() };
         let (mut text_fields, mut guest_fields) = (BTreeSet::new(), BTreeSet::new());
         let mut starts = Vec::new();
         let mut mentions = Vec::with_capacity(2 * BATCH);
@@ -269,20 +269,11 @@ impl Numbering<'_> {
         mentions.clear();
     }
 
-    #[inline]
+    #[inline(always)]
     fn note(&mut self, mention: &Mention<'_>, number: u32) {
         let cell = &mut self.cells[mention.cell];
         *cell = Cell::new(number, 0, cell.times());
-        let number = number as usize;
-        let count = &mut self.census.counts[number];
-        *count += 1;
-        // Each time that it has doubled, and later each time that it has grown by a quarter or so.
-        if *count >> count.trailing_zeros() < if *count < 16 { 2 } else { 8 } {
-            if self.counted.len() <= number / 64 {
-                self.counted.resize(self.census.counts.len().div_ceil(64), 0);
-            }
-            self.counted[number / 64] |= 1 << (number % 64);
-        }
+        self.census.counts[number as usize] += 1;
     }
 
     /// Whether a word is to get a number. The less room is left, the commoner it must be, so there is always some for a
@@ -311,7 +302,7 @@ impl Numbering<'_> {
 
     /// Gives the numbers of the words that are new or have changed, ascending.
     fn revise_bands(&mut self, first_new: u32, first_seq: Seq) -> Vec<u32> {
-        let Census { counts, versions, rows, highs, .. } = &mut *self.census;
+        let Census { counts, steps, versions, rows, highs, .. } = &mut *self.census;
         let lock = &self.vocabulary.words;
         let checked = |high: Class| evened(high.into(), PARITY_BIT) as u8;
         let words = lock.read();
@@ -321,9 +312,13 @@ impl Numbering<'_> {
         if self.vocabulary.is_frozen.load(Relaxed) {
             return Vec::new();
         }
-        let counted = self.counted.iter().zip((0..).step_by(64));
-        let counted = counted.flat_map(|(&bits, first)| ones(bits).map(move |bit| first + bit));
-        let due = Vec::from_iter(counted.take_while(|&it| it < first_new).chain(first_new..counts.len() as u32));
+        steps.resize(counts.len(), 0);
+        let mut due = Vec::new();
+        for ((&count, step), number) in counts.iter().zip(steps).zip(0..) {
+            if std::mem::replace(step, step_of(count)) < *step || number >= first_new {
+                due.push(number);
+            }
+        }
         let mut changed = Vec::new();
         for numbers in due.chunks(BATCH) {
             let words = lock.read();
@@ -361,7 +356,22 @@ impl Numbering<'_> {
     }
 }
 
+/// A band is revised each time that its word's count has doubled, and later each time that it has grown by a quarter or so.
+#[inline]
+fn step_of(count: u32) -> u8 {
+    let bits = u32::BITS - count.leading_zeros();
+    (4 * bits + bits.checked_sub(5).map_or(0, |shift| count >> (shift + 2) & 3)) as u8
+}
+
 impl Numbered {
+    /// Starts one cache miss of [`host`](Self::host) for each of two terms. The `near` one has been `far` before.
+    #[inline]
+    pub fn prefetch_hosts(&self, near: &[u8], far: &[u8]) {
+        let words = self.vocabulary.words.read();
+        words.entries.prefetch_slot(Key::new(far).secret_hash);
+        words.entries.prefetch_likely_entry(Key::new(near).secret_hash);
+    }
+
     /// `None` if none of a term's postings can know any words.
     pub fn host(&self, term: &[u8]) -> Option<Host> {
         let field = Term::field_of(term)?;
