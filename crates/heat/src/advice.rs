@@ -47,7 +47,7 @@ impl Heat {
         let forecast = if writes.events >= MIN_WRITES { Forecast::new(index, writes) } else { Forecast::default() };
         let mut draft = Draft::new(index, samples, forecast);
         if self.is_sure() || self.is_unwritten {
-            draft.shrink();
+            draft.shrink(|term| self.filter_uses.contains_key(term));
         }
         // A shard must be over the limit by more than chance would put one of some hundreds.
         let lists_a_shard = searches.events as f64 / f64::from(index.shards);
@@ -97,14 +97,15 @@ impl<'a> Draft<'a> {
         draft
     }
 
-    /// Sends cold terms home, and gives fewer pieces to those that have far too many.
-    fn shrink(&mut self) {
+    /// Sends cold terms home, and gives fewer pieces to those that have far too many. A filter that is in use stays, or it
+    /// would lose its mark.
+    fn shrink(&mut self, is_filter: impl Fn(&Term) -> bool) {
         let index = self.index;
         for split in index.splits.iter().filter(|split| index.can_place(&split.term, 0)) {
             let term = &split.term;
             let home = vec![self.index.shard_of(split.term.as_bytes())];
             let (load, pieces) = &self.terms[term];
-            if peak(*load) < MIN_MOVED / 2.0 && !self.forecast.is_heavy(term) && *pieces != home {
+            if peak(*load) < MIN_MOVED / 2.0 && !self.forecast.is_heavy(term) && !is_filter(term) && *pieces != home {
                 self.lift(term);
                 self.put(term, home.clone());
                 self.advice.insert(term.clone(), home);

@@ -3,14 +3,14 @@
 //! A filter without one is tested against a copy of its list, which is somewhat slower, and costs nothing unless it is
 //! used. A mark costs every document some bytes, whether or not anybody searches.
 
-use crate::Heat;
 use crate::advice::MIN_SEARCHES;
 use crate::sample::is_word;
-use crate::tuning::filters::{MAX_GUESSED, MIN_FILTER_LOAD, MIN_GUESSED_SHARE};
+use crate::tuning::filters::{MAX_GUESSED, MIN_EARNED_SHARE, MIN_FILTER_LOAD, MIN_GUESSED_SHARE, USES_TO_REPAY_ALL};
+use crate::{Heat, Sample};
 use epochal_model::{Index, Term};
 use std::cmp::Reverse;
 
-/// No mark is worth reissuing more documents.
+/// A mark that takes more reissues must first be earned by the searches that did without it.
 const MAX_REISSUED: f64 = 10e6;
 
 impl Heat {
@@ -22,7 +22,20 @@ impl Heat {
         let is_much_searched =
             |term: &Term| self.searches.events >= MIN_SEARCHES && self.searches.share(term) >= MIN_FILTER_LOAD;
         let is_cheap = |term: &Term| self.share_of_documents(term) * self.versions as f64 <= MAX_REISSUED;
-        index.unmarked_terms().find(|term| is_much_searched(term) && is_cheap(term)).cloned().into_iter().collect()
+        let has_paid = |&(term, &uses): &(&Term, &u64)| {
+            uses as f64 >= USES_TO_REPAY_ALL * self.share_of_documents(term).max(MIN_EARNED_SHARE)
+        };
+        let earned =
+            || self.filter_uses.iter().filter(has_paid).map(|(term, _)| term).find(|term| index.can_mark(term));
+        let hot = index.unmarked_terms().find(|term| is_much_searched(term) && is_cheap(term));
+        hot.or_else(earned).cloned().into_iter().collect()
+    }
+
+    pub(crate) fn count_filters(&mut self, searches: &Sample) {
+        let mut uses = std::mem::take(&mut self.filter_uses);
+        searches.filters.0.iter().for_each(|(term, count)| *uses.entry(term.clone()).or_default() += count);
+        uses.retain(|term, _| self.share_of_documents(term) >= MIN_EARNED_SHARE);
+        self.filter_uses = uses;
     }
 
     fn commonest_keywords(&self, index: &Index) -> Vec<Term> {

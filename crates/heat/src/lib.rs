@@ -16,12 +16,12 @@ mod tests;
 mod tuning;
 
 pub use advice::Advice;
-pub use sample::{Counter, Sample};
+pub use sample::{Counter, Sample, keywords_without_columns};
 
 use advice::{MIN_SEARCHES, MIN_WRITES};
 use common_words::WordCounts;
-use epochal_model::{Index, WordHash};
-use std::collections::BTreeSet;
+use epochal_model::{Index, Term, WordHash};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// What is known of the traffic of one index.
@@ -33,6 +33,8 @@ pub struct Heat {
     writes: Sample,
     searches: Sample,
     words: WordCounts,
+    /// How many searches have ever named each of the common keywords.
+    filter_uses: BTreeMap<Term, u64>,
     period: Period,
     /// Whether there are no writes to speak of. Their sample then still tells which words are common.
     is_unwritten: bool,
@@ -90,6 +92,7 @@ impl Heat {
     /// Takes in the work of some searches.
     pub fn add_searches(&mut self, sample: Sample) {
         self.period.searches += sample.events;
+        self.count_filters(&sample);
         self.searches.absorb(sample, FULL_SEARCHES);
     }
 

@@ -3,7 +3,8 @@
 //! It takes no account of splits, so a sample stays true when placements change.
 
 use crate::common_words::SignedWords;
-use epochal_model::{FieldId, FieldKind, GroupId, Index, Signature, SignedWord, Term};
+use epochal_compat::Since;
+use epochal_model::{FieldId, FieldKind, GroupId, Index, Query, Signature, SignedWord, Term};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -12,6 +13,8 @@ use std::collections::BTreeMap;
 const NAMED: f64 = 0.02;
 /// A counter that has more terms than this drops the lesser half.
 const MAX_TERMS: usize = 1 << 13;
+/// A filter that is used often is among the first so many of any second.
+const MAX_FILTERS: usize = 256;
 /// In bytes. Longer terms are never split, since a split travels with every epoch.
 const MAX_TERM_BYTES: usize = 48;
 /// A smaller sample is no evidence of a sudden change.
@@ -34,6 +37,8 @@ pub struct Sample {
     /// How many steps each group has kept waiting.
     pub(crate) delays: BTreeMap<GroupId, u64>,
     pub(crate) signed: SignedWords,
+    /// How many searches have named each keyword that no column has.
+    pub(crate) filters: Since<8, BTreeMap<Term, u64>>,
 }
 
 /// Makes a [`Sample`], in bounded memory.
@@ -45,6 +50,7 @@ pub struct Counter {
     terms: HashMap<Term, u64>,
     delays: BTreeMap<GroupId, u64>,
     signed: SignedWords,
+    filters: BTreeMap<Term, u64>,
 }
 
 impl Counter {
@@ -75,6 +81,15 @@ impl Counter {
         self.signed.add(words.into_iter());
     }
 
+    /// Counts a search's use of one of its [`keywords_without_columns`].
+    pub fn filter(&mut self, term: Term) {
+        if term.as_bytes().len() <= MAX_TERM_BYTES
+            && (self.filters.len() < MAX_FILTERS || self.filters.contains_key(&term))
+        {
+            *self.filters.entry(term).or_default() += 1;
+        }
+    }
+
     /// Counts a step that had to wait for a core.
     pub fn delay(&mut self, group: GroupId) {
         *self.delays.entry(group).or_default() += 1;
@@ -97,8 +112,9 @@ impl Counter {
 
     /// All that was counted.
     pub fn finish(self) -> Sample {
-        let Counter { events, by_home, words, terms, delays, signed } = self;
-        let mut sample = Sample { events, by_home, words, terms: BTreeMap::new(), delays, signed };
+        let Counter { events, by_home, words, terms, delays, signed, filters } = self;
+        let mut sample =
+            Sample { events, by_home, words, terms: BTreeMap::new(), delays, signed, filters: Since(filters) };
         let least = NAMED * sample.mean();
         sample.terms.extend(terms.into_iter().filter(|&(_, count)| count as f64 >= least));
         sample
@@ -147,6 +163,24 @@ impl Sample {
         newer.delays.into_iter().for_each(|(group, count)| *self.delays.entry(group).or_default() += count);
         let least = NAMED / 4.0 * self.mean();
         self.terms.retain(|_, count| *count as f64 >= least);
+    }
+}
+
+/// Visits the keywords that a query tests one by one, and that no list can tell of unless they have marks.
+pub fn keywords_without_columns(index: &Index, query: &Query, visit: &mut impl FnMut(Term)) {
+    let (id, value) = match query {
+        Query::Term(id, value) => (id, value),
+        Query::Terms(id, values) if values.len() == 1 => (id, &values[0]),
+        Query::Constant(inner) | Query::Boost(inner, _) => return keywords_without_columns(index, inner, visit),
+        Query::FunctionScore(scored) => return keywords_without_columns(index, &scored.query, visit),
+        Query::Bool(clauses) => {
+            let clauses = [&clauses.must, &clauses.filter, &clauses.should, &clauses.must_not].into_iter().flatten();
+            return clauses.for_each(|clause| keywords_without_columns(index, clause, visit));
+        }
+        _ => return,
+    };
+    if index.schema.fields.get(usize::from(id.0)).is_some_and(|it| it.kind == FieldKind::Keyword && !it.doc_values) {
+        visit(Term::new(*id, value.as_bytes()));
     }
 }
 

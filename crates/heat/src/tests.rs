@@ -122,6 +122,24 @@ fn once_a_filter_is_known_other_keywords_are_marked_only_if_they_are_searched() 
 }
 
 #[test]
+fn a_common_keyword_earns_a_mark_by_being_filtered_on_however_large_the_index() {
+    let mut bench = Bench::new();
+    let sample = bench.sample(20_000, &[("vintage", 5), ("unsought", 5), ("rare", 1)]);
+    bench.heat.add_writes(sample, 400_000_000);
+    let mut counter = Counter::default();
+    (0..1000).flat_map(|_| ["vintage", "rare"]).for_each(|tag| counter.filter(term(tag)));
+    let second = counter.finish();
+    (0..700).for_each(|_| bench.heat.add_searches(second.clone()));
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), []);
+    (0..700).for_each(|_| bench.heat.add_searches(second.clone()));
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), [term("vintage")]);
+    bench.index.mark_filter(&term("vintage"), 0);
+    bench.write(10, &[("vintage", 5)]);
+    assert!(bench.index.split(&term("vintage")).is_some_and(|split| split.mark().is_some()));
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), []);
+}
+
+#[test]
 fn a_new_index_takes_its_few_commonest_keywords_for_filters() {
     let mut bench = Bench::new();
     let hot = [("a", 90), ("b", 80), ("c", 70), ("d", 60), ("e", 50), ("f", 40), ("g", 30)];

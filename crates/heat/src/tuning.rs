@@ -56,4 +56,9 @@ pub mod filters {
     pub const MIN_GUESSED_SHARE: f64 = 0.1;
     /// In units of a mean shard's searches.
     pub const MIN_FILTER_LOAD: f64 = 2.0;
+    /// So many searches that test a copy of a list, and not a mark, lose as much CPU as it takes to reissue every document.
+    /// Both grow with the index. A keyword earns its mark when its searches have lost its share of that.
+    pub const USES_TO_REPAY_ALL: f64 = 20e6;
+    /// A keyword in fewer of the documents is rather a driver than a filter.
+    pub const MIN_EARNED_SHARE: f64 = 0.02;
 }

@@ -130,6 +130,13 @@ impl Index {
         unmarked.map(|split| &split.term).filter(|term| self.can_place(term, 0))
     }
 
+    /// Whether a term, split or not, has no mark, and could be given one now.
+    pub fn can_mark(&self, term: &Term) -> bool {
+        self.split(term).is_none_or(|split| split.mark.is_none())
+            && self.can_place(term, 0)
+            && self.free_mark().is_some()
+    }
+
     fn free_mark(&self) -> Option<Mark> {
         Mark::all().find(|&mark| self.splits.iter().all(|other| other.mark != Some(mark)))
     }

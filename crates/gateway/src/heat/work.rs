@@ -1,7 +1,7 @@
 //! How many postings this gateway's searches have read, by term and by shard.
 
-use epochal_heat::{Counter, Sample};
-use epochal_model::{GroupId, Index, IndexId, Term};
+use epochal_heat::{Counter, Sample, keywords_without_columns};
+use epochal_model::{GroupId, Index, IndexId, Query, Term};
 use epochal_platform::{requests, rpc::Rpc};
 use epochal_replica::{Phase, Timing};
 use parking_lot::Mutex;
@@ -53,6 +53,13 @@ impl Work {
         if timing.of(Phase::ReplicaQueue) > DELAY.max(timing.of(Phase::Working)) {
             self.0.lock().entry(index.id).and_modify(|work| work.recent.delay(group));
         }
+    }
+
+    /// Not before cluster version 8.
+    pub fn note_filters(&self, index: &Index, query: &Query) {
+        keywords_without_columns(index, query, &mut |term| {
+            self.0.lock().entry(index.id).and_modify(|work| work.recent.filter(term));
+        });
     }
 
     pub fn count(&self, index: &Index, group: GroupId, term: &Term, postings: u64) {

@@ -510,6 +510,9 @@ impl Reader {
 
     /// The best matches, without their documents.
     pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
+        if self.cluster_version() >= ClusterVersion::V8 {
+            self.gateway.work.note_filters(index, &search.query);
+        }
         let groups = IndexAtEpoch::new(self, index, Some(search));
         self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
     }
