@@ -102,7 +102,7 @@ flushes and merges. The work for an edit itself does not depend on the partition
 
 ## Making the guards cheap
 
-In `b2e1ba4` an edit took 243 µs on three replicas at saturation, and the budget was 97. **The changes below save about a tenth, so that budget is missed.**
+In `b2e1ba4` an edit took 243 µs on three replicas at saturation, and the budget was 97. **By their sum, the changes below save under a tenth, so that budget is missed.**
 The profile of three nodes stays flat: no function has 4%, and the threads that apply partitions have 21% in all.
 
 | Guard | Why it was dear | What it does now | Gain |

@@ -52,9 +52,12 @@ These are single runs on 32 virtual cores, **whose host withheld a third to a ha
 One thread of a partition can apply about 75,000 listings a second, so the third row shows that chunks work. We take its stall for the flushes, of which a store runs one at a time.
 A listing took at least 95 µs of CPU on three replicas, so 32 cores could not reach 350,000 even if none were idle.
 
+**Without idle cores there is no gain.** With three nodes on four shared cores, `huge_bulk_holds_up_other_writes.py` had a write wait for 2.4, 3.5 and 2.8 s on `b2e1ba4`, and for 3.3, 3.0
+and 2.9 s with chunks. With the larger feeds and the budget below, it waited for 4.0, 3.7 and 3.7 s. `costly_bulks_stop_other_writes.py` still fails there. Its writes are all to one document, and so in one chunk.
+
 **A wrong guess:** that one thread for each replica was why three nodes loaded half as fast. It was the throttle. A twelfth of 8G for 7 s, at 1,350 bytes a listing, is 70,000 a second. Feeds
 have since grown, which lowered that limit to 56,000, below the peak's 60,000 edits. So the share is now a sixteenth more of what a node has over 4G, which allows 80,000 at 8G. We left slack
-below the fifth that was tried, as that run was short of CPU. Three nodes still need more `--memory` to load as fast as twelve.
+below the fifth that was tried, as that run was short of CPU. A single node of 8G then took a million listings in 9.2 s, with 4.2 GB. Three nodes still need more `--memory` to load as fast as twelve.
 
 **Not built:** letting go of slices and feeds after 2 s, not 7. That would save about a quarter of the memory, but a replica that lags by a few seconds would have to read its peers' logs.
 
