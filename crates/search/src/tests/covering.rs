@@ -302,3 +302,16 @@ fn a_list_that_is_shorter_than_the_candidates_is_fetched() {
         }
     });
 }
+
+#[test]
+fn a_range_that_has_all_of_the_matches_counts_beyond_its_share() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        stock(&mut cluster, 0..2400, usual_title).await;
+        stock(&mut cluster, 2400..20_000, with_word("walnut", 1)).await;
+        let query = Bool { must_not: words(&["walnut"]), ..all(&["oak"]) };
+        let search = Search { count_up_to: 1500, ..page(&query, SortBy::Score) };
+        let (found, _) = cluster.check(Limits { range_postings: 20, ..LIMITS }, cluster.latest(), &search).await;
+        assert_eq!(found.total, Total::Exactly(1200));
+    });
+}
