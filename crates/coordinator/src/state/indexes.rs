@@ -283,8 +283,10 @@ impl State {
         };
         let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
         for id in &dropped {
-            self.prune_catalog().entries.retain(|entry| entry.index.id != *id);
-            self.prune_catalog().conversions.0.remove(id);
+            // Each edit raises the catalog's version, which members of the last release must count alike.
+            let catalog = self.prune_catalog();
+            catalog.entries.retain(|entry| entry.index.id != *id);
+            catalog.conversions.0.remove(id);
             self.next_seqs.remove(id);
         }
         dropped

@@ -458,6 +458,15 @@ fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
 }
 
 #[test]
+fn dropping_an_index_raises_the_catalogs_version_by_one_as_in_the_last_release() {
+    let mut state = cluster();
+    decide(&mut state, 1, Intent::DeleteIndex("things".into()));
+    let version = state.catalog.version;
+    assert_eq!(pass(&mut state, Duration::from_secs(60)).dropped, [INDEX]);
+    assert_eq!(state.catalog.version, version + 1);
+}
+
+#[test]
 fn a_slow_read_gets_its_pin_however_many_clients_hold() {
     let mut state = cluster();
     let day = Duration::from_secs(86_400);
