@@ -21,7 +21,7 @@ class Director(faults.Director):
     def __init__(self, cluster, record, seed, chosen, say, client, detour):
         super().__init__(cluster, record, seed, [], say)
         self.client, self.detour = client, detour
-        self.actions = {name: action for name, action in {**FAULTS, **MISHAPS}.items() if name in chosen}
+        self.actions = {name: action for name, action in {**FAULTS, **MISHAPS, "vacant-seat": faults.vacant_seat}.items() if name in chosen}
 
     def found(self):
         self.cluster.use_host_names()
@@ -34,9 +34,6 @@ class Director(faults.Director):
                 return False
         time.sleep(max(3, end - time.monotonic()))
         return self.settle()
-
-    def note(self, kind, since, **about):
-        self.record({"kind": kind, "t0": since, "t1": time.monotonic(), **about})
 
     def everybody(self):
         return list(self.cluster.nodes.values())
