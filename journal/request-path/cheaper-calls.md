@@ -5,7 +5,7 @@
 **The problem.** Calls, sockets and wake-ups took about 170 µs of a search on three nodes, and 400 or more on twelve. The aim was 55. On three nodes every step and
 fetch is local, and yet each was framed, checksummed and passed through two tasks and an in-memory pipe. One of those tasks began all of the node's steps.
 
-**How it was measured.** A throwaway build, on the branch `epochs-lab`, read its switches from shared memory, and they took turns every second or two within one run.
+**How it was measured.** A throwaway build, with [this patch](cheaper-calls.patch), read its switches from shared memory, and they took turns every second or two within one run.
 No answers were compared with the oracle in these runs.
 
 ## A node's own calls

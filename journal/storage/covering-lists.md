@@ -43,7 +43,7 @@ The machine was overloaded, so each pair ran side by side on the same cores, and
 
 | Change | Bytes of titles' features | Flush and merge, µs an edit | |
 | --- | --- | --- | --- |
-| One width → adaptive Golomb | 314 → 295 | 22.4 → 24.1 | Lost. A large table merges each version ten times or more. It is on the branch `lists-golomb`. |
+| One width → adaptive Golomb | 314 → 295 | 22.4 → 24.1 | Lost. A large table merges each version ten times or more. Its code is in [a patch](golomb-features.patch). |
 | One width → Rice | 314 → 298 | 32.0 → 32.0 | Kept |
 
 Both also had records that end at any bit, which saved about 11 more of the lists' 930 bytes.
