@@ -20,6 +20,9 @@ One cluster of 12 nodes with 3 million listings ran the main job on 32 quiet cor
 
 At 17,000 every variant was overloaded. The medians are good to about 0.7 ms, as the third and fourth rows show.
 
-**The choice** is one round, and three times more what a round takes beyond 1 ms. That is meant to give the last row while cores are spare, and the third when they are not. It was not itself among the variants.
+**The choice** is at most four rounds.
+
+**A blend lost.** It was one round, and three times more what a round takes beyond 1 ms, and was meant to give the last row while cores are spare. But it took a slow member for a lack of cores, and
+multiplied the delay. In `a_full_wave_does_not_wait_for_a_slow_member`, a read's 2.4 ms became 4.4 to 4.6 on two seeds of seven.
 
 **A wrong guess** was that waves are most of the median on twelve gateways too. Each had only 670 reads a second, and so a gap of 1.8 ms. The rule matters more as gateways get busier.

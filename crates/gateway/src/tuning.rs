@@ -32,9 +32,8 @@ pub mod waves {
     pub const CALM_FETCHES: f64 = 1200.0;
     /// The gap between waves grows by this for each fetch a second above that.
     pub const GAP_PER_FETCH: Duration = Duration::from_nanos(1250);
-    /// But it is no longer than a round of the watermark takes, and so many times more what that takes beyond a quick one.
-    pub const GAP_FOR_A_SLOW_ROUND: u32 = 3;
-    pub const QUICK_ROUND: Duration = Duration::from_millis(1);
+    /// But it is no longer than so many rounds of the watermark take.
+    pub const GAP_IN_ROUNDS: u32 = 4;
     /// So many reads in a wave can afford a call to the third member.
     pub const FULL_WAVE: f64 = 6.0;
     /// Nodes that share a machine run out of CPU first. With a machine each, a search's round trips leave less time to

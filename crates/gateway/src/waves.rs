@@ -7,8 +7,7 @@
 //! tasks wait for cores.
 
 use crate::tuning::waves::{
-    CALM_FETCHES, FULL_WAVE, GAP_FOR_A_SLOW_ROUND, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, QUICK_ROUND,
-    RATE_SPAN,
+    CALM_FETCHES, FULL_WAVE, GAP_IN_ROUNDS, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, RATE_SPAN,
 };
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -75,7 +74,7 @@ impl Waves {
         let reads = state.reads_per_second * RATE_SPAN.as_secs_f64() + f64::from(self.reads.swap(0, Relaxed));
         state.reads_per_second = reads / (RATE_SPAN + elapsed).as_secs_f64();
         let fetches = state.reads_per_second * partitions as f64;
-        let by_scarcity = round + GAP_FOR_A_SLOW_ROUND * round.saturating_sub(QUICK_ROUND);
+        let by_scarcity = GAP_IN_ROUNDS * round;
         state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(by_scarcity).min(self.max_gap);
         state.gap
     }
@@ -142,7 +141,7 @@ fn quick_rounds_keep_waves_short_and_fetches_wait_only_for_the_rest_of_their_wav
     epochal_platform::sim::World::run(0, |_| async {
         let waves = Waves::new(false);
         (0..10_000).for_each(|_| waves.count_read());
-        assert!(waves.revise_gap(4, Duration::from_micros(300)) < Duration::from_millis(1));
+        assert_eq!(waves.revise_gap(4, Duration::from_micros(300)), Duration::from_micros(1200));
         let [_straggler, first, second] = [1, 2, 2].map(|round| waves.join(Duration::from_secs(round)));
         let mut departure = std::pin::pin!(waves.next_fetches().unwrap().wait());
         drop(first);
