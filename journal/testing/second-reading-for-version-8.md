@@ -39,3 +39,8 @@ The real `de33e19` maps that key and gives one hit on this directory, so the tes
 | Bulks during a fill | [One bug](../bugs/t-an-item-passed-one-for-a-reserved-alias.md) |
 | 26 files for `import` | [Three bugs](../bugs/t-import-misread-three-more-files.md) |
 | A client leaves during a `_delete_by_query` | It stops, as in `b2e1ba4`. That is promise 156, which is not kept yet. |
+
+## A retry that was not held up
+
+`a_retry_that_is_held_up_until_its_key_has_expired_does_not_make_its_index_again` failed on two seeds of twelve once epochs were paced differently. A simulated packet may take no time, so the retry
+was sealed in the millisecond before its gateway froze, and rightly got its first result. The test now cuts the gateway off for that millisecond, as its sibling does. Its assertions, seed and times are the same.

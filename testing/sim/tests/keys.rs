@@ -115,16 +115,19 @@ fn a_retry_that_is_held_up_until_its_key_has_expired_does_not_make_its_index_aga
         cluster.run_on(other, delete).unwrap().await.unwrap().unwrap();
         sleep(595 * SECOND).await;
 
+        // A packet may take no time at all, so without the cut the retry could be answered before its gateway freezes.
+        let cut = cluster.impose(&[slow], &Condition::apart_from(&cluster.shape.except(&[slow])));
         let retry = cluster.run_on(slow, write_anywhere).unwrap();
         sleep(SECOND / 1_000_000).await;
         let frozen = cluster.impose(&[slow], &[Condition::Frozen]);
+        cluster.lift(cut);
         sleep(70 * SECOND).await;
         cluster.lift(frozen);
 
         let outcome = retry.await.unwrap();
         let again = cluster.run_on(other, delete).unwrap().await.unwrap();
         assert!(again.is_err_and(|error| error.kind == ErrorKind::IndexNotFound), "the index is back");
-        assert!(outcome.is_err_and(|error| error.reason.contains("forgotten")));
+        assert!(outcome.as_ref().is_err_and(|error| error.reason.contains("forgotten")), "{outcome:?}");
     });
 }
 
