@@ -28,3 +28,4 @@ remembered by a search that wants an eighth of a superblock, not a quarter. Thos
 Feeds could name each dead version under its words, so that a list follows only its own deaths. That would add some 13 postings to every edit, and change the feeds' format.
 By the workload's distribution, the hundred commonest words have nearly all of the postings that facets count, and each is counted every few seconds at the peak, which the log reaches.
 In a profile of facets at 10 million, asking the live bitmap took 5% of the CPU, following the log 2%, and counting codes 8%.
+At 400 million, all liveness together was about 7% of the passes' CPU, which bounds what deaths by term could gain.

@@ -1,6 +1,7 @@
 # Measuring a group at its true size
 
 > **In short.** `search_cost` builds one whole group of 400 million listings on one machine in 13 minutes. On `b2e1ba4` a search takes 5.0 ms there, as it does on a real cluster.
+> With covering lists it takes 3.5 ms, where the aim was 1.0.
 
 **The problem.** The last rewrite of the search was tuned at 20 million listings, and its costs at 400 million showed only on a cluster of 255 cores. Fixed costs
 decide at the one size, and the lengths of lists at the other. [The program's guide](../../bench/costs/README.md) says what it does now, and what it leaves out.
@@ -38,6 +39,35 @@ A profile of the load was flat: no function had over 7%. The indexer works for a
 The p99.9 was 241,886 µs, and a search sent 8,145 candidates. The groups took 563 bytes for each listing, 179 of them in rows. A loaded version took 31.7 µs:
 8.5 to apply, 10.6 to flush and 12.5 to merge. An edit took 22.8 µs to apply and 12.2 to flush, and the indexer 16.0, for 755 bytes of feeds. Only three merges fell
 within the run, which is too few for a figure.
+
+## With covering lists
+
+`cb6716e8` with [live postings at any epoch](live-postings-at-any-epoch.md) and [the lazier merges](../storage/merges-that-fit.md), once, by the same command on another machine of that kind.
+All 200 answers were exact. To shorten the load, a scratch change had the indexer skip new documents' postings in other groups. A profiler was attached, which the baseline had not.
+The gateway's time rose from 78 µs to 155, probably because of that.
+
+| Class | Of CPU | Mean, µs | Of the baseline | p50 | p99 | Sent no candidate | Postings scanned | Rows read |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| All words, sorted | 15% | 1,324 | 0.49 | 869 | 8,622 | 90% | 225,750 | 1 |
+| All words, scored | 11% | 1,887 | 0.50 | 1,174 | 12,401 | 90% | 370,821 | 4 |
+| All words, facet | 6% | 3,373 | 0.69 | 1,094 | 46,559 | 91% | 458,562 | 13 |
+| One word | 24% | 4,720 | 0.77 | 1,182 | 59,192 | 88% | 1,303,090 | 757 |
+| One word, facet | 13% | 23,988 | 0.93 | 7,467 | 179,817 | 87% | 3,844,789 | 13,563 |
+| Any word, sorted | 7% | 6,832 | 0.87 | 2,453 | 88,083 | 81% | 402,648 | 4,081 |
+| Any word, scored | 6% | 11,075 | 0.64 | 3,628 | 167,779 | 82% | 1,175,517 | 4,982 |
+| Any word, facet | 13% | 67,830 | 0.76 | 30,030 | 514,363 | 79% | 12,030,221 | 16,874 |
+| No word | 3% | 1,320 | 0.96 | 836 | 8,536 | 89% | 49,813 | 0 |
+| No word, facet | 2% | 6,785 | 0.90 | 1,217 | 50,512 | 90% | 335,266 | 0 |
+| Any of these with a topic tag | 24% | 8,791 | 1.04 | 1,935 | 91,761 | 15% | 615,303 | 7,692 |
+| **All** | | **3,471** | **0.69** | **1,057** | **51,014** | **88.6%** | 620,349 | 739 |
+
+**The aim was a fifth at the mean and at the p99, with 90% of searches sending no candidate. All three were missed.** The groups took 770 bytes for each listing, 181 of them in rows.
+A loaded version took 57.2 µs: 10.8 to apply, 28.0 to flush and 18.5 to merge. An edit took 22.0 µs to apply and 22.1 to flush, for 1,601 bytes of feeds.
+
+The five dearest searches had a topic tag, and were driven by a word of 60 million postings, which sent up to 16 million candidates. The profile was flat: allocating took 9%,
+verifying and copying lines 7%, liveness 7%, other copies 6%, finding features 5%, and counting codes 3%.
+
+Both runs had 16 searches at a time, each after reading 16 MiB, so they may have been short of memory bandwidth. The other twelve groups were not run.
 
 ## Wrong guesses
 
