@@ -26,3 +26,6 @@ At 17,000 every variant was overloaded. The medians are good to about 0.7 ms, as
 multiplied the delay. In `a_full_wave_does_not_wait_for_a_slow_member`, a read's 2.4 ms became 4.4 to 4.6 on two seeds of seven.
 
 **A wrong guess** was that waves are most of the median on twelve gateways too. Each had only 670 reads a second, and so a gap of 1.8 ms. The rule matters more as gateways get busier.
+
+**What four rounds cost.** That test passes mostly because the usual wait is longer. On three seeds it was 3.3, 2.3 and 3.2 ms, and with the slow member 4.6, 3.9 and 4.5.
+So the blend was about 1 ms quicker while all was well, and no slower otherwise. More waves also count as full and ask the third member, so a search's calls in the test of counts rose from 2.22 to 2.34.
