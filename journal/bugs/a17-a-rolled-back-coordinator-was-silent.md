@@ -36,3 +36,9 @@ Reading found no way for `seen_by` to stop a sound cluster: a replica logs only 
 that is restored or salvaged has another name, so it hears no report of the old one.
 
 The wait before the first seal was read again for one zone down, a poison epoch and a new set, not run: it needs no report that the watermark does not need too.
+
+## What is still open
+
+The reproducer failed once on a debug build of `122f869`, while seven other scripts ran. A gateway that had shown epoch 75 acknowledged one write at epoch 23, and answered 404 for the 50 lost documents.
+All three members then said that they had failed. It held in one earlier run on version 8 and in twelve later ones. On `b2e1ba4` it held in eleven runs, and a twelfth went wrong without a verdict.
+So it is a race. Its cause has not been found, and these runs cannot tell whether it is new.
