@@ -36,3 +36,9 @@ To read ahead would have taken memory without bound, and to throw the backlog aw
 **Other reads.** A second reader found that a `_mapping` or a `_cat` table that waited for a `min_epoch` still outlived such a close, and that the manual's "a read" had been narrowed to fit. Now every `GET` and `HEAD`
 is refused in the same way, and the manual says "a read" again. `any_other_read_is_refused_too_once_it_has_jammed_its_connection` failed without that. Requests that change something, such as the opening of a point in time,
 are not refused for it, since a 429 says that they had no effect.
+
+## A socket that was full with little unread
+
+`a_search_ends_with_its_connection_though_the_close_lies_behind_megabytes` failed once on a busy machine, and not in 24 further runs. A pair of plain sockets showed a likely cause six times out of six:
+about 28,000 bytes lay unread, which is under a quarter of the room, but their packets still took 119,000 of its 131,072. So the window stayed shut, and the close never came.
+A socket now also counts as backed up if its packets take over half of the room.

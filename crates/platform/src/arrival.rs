@@ -44,15 +44,17 @@ pub fn has_hung_up(_: RawFd) -> bool {
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 pub fn is_backed_up(socket: RawFd) -> bool {
-    let (mut unread, mut room): (libc::c_int, libc::c_int) = (0, libc::c_int::MAX);
-    let mut length = size_of::<libc::c_int>() as libc::socklen_t;
-    // SAFETY: each call writes one integer, or nothing if it fails.
+    let (mut unread, mut memory): (libc::c_int, [libc::c_int; 2]) = (0, [0, libc::c_int::MAX]);
+    let mut length = size_of_val(&memory) as libc::socklen_t;
+    // SAFETY: the first call writes one integer, and the second at most `length` bytes. Neither writes if it fails.
     unsafe {
         libc::ioctl(socket, libc::FIONREAD, &raw mut unread);
-        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, (&raw mut room).cast(), &mut length);
+        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, (&raw mut memory).cast(), &mut length);
     }
-    // The kernel's own records take half of the room, and more if packets are small.
-    unread > room / 4
+    let [taken, room] = memory;
+    // The kernel's own records take half of the room, and more if packets are small. It also frees a large packet only
+    // once the last byte of that has been read.
+    unread > room / 4 || unread > 0 && taken > room / 2
 }
 
 /// Only Linux says.
