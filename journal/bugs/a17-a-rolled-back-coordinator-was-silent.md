@@ -39,6 +39,6 @@ The wait before the first seal was read again for one zone down, a poison epoch 
 
 ## What is still open
 
-The reproducer failed once on a debug build of `122f869`, while seven other scripts ran. A gateway that had shown epoch 75 acknowledged one write at epoch 23, and answered 404 for the 50 lost documents.
+The reproducer failed once on a debug build of `542500f`, while seven other scripts ran. A gateway that had shown epoch 75 acknowledged one write at epoch 23, and answered 404 for the 50 lost documents.
 All three members then said that they had failed. It held in one earlier run on version 8 and in twelve later ones. On `b2e1ba4` it held in eleven runs, and a twelfth went wrong without a verdict.
 So it is a race. Its cause has not been found, and these runs cannot tell whether it is new.
