@@ -37,8 +37,22 @@ that is restored or salvaged has another name, so it hears no report of the old 
 
 The wait before the first seal was read again for one zone down, a poison epoch and a new set, not run: it needs no report that the watermark does not need too.
 
-## What is still open
+## A gateway vouched for the short log
 
-The reproducer failed once on a debug build of `542500f`, while seven other scripts ran. A gateway that had shown epoch 75 acknowledged one write at epoch 23, and answered 404 for the 50 lost documents.
-All three members then said that they had failed. It held in one earlier run on version 8 and in twelve later ones. On `b2e1ba4` it held in eleven runs, and a twelfth went wrong without a verdict.
-So it is a race. Its cause has not been found, and these runs cannot tell whether it is new.
+**How it showed.** The reproducer failed once in 14 runs, on a debug build of `542500f` while seven other scripts ran. A gateway that had shown epoch 75 acknowledged one write at epoch 23, and answered 404 for the 50 lost documents.
+All three members then said that they had failed. `b2e1ba4` held in eleven runs, but has the same code.
+
+**The cause.** The argument above says that a watermark which is back takes reports from a majority of every set. It does not, since every gateway tells the members the watermark of its last round.
+A gateway that only writes makes a round every 400 ms, so it can still hold epoch 22 when it has acknowledged 75. If the short log ends just there, and the gateway reaches the restarted members before the replicas do, they
+have their watermark back. The leader seals epoch 23, and the replicas' reports of 75 then count for it. This was found by reading, and a story in the simulation then failed. The one real failure left no log that proves it the same.
+
+**The fix** has two parts, in `coordinator/server/ledger.rs`.
+
+- A restarted member has its watermark back only once the replicas' own reports bear out the epoch at which it registered, or the watermark has passed that epoch.
+- A member raises the watermark by its own count only while no node is beyond its log. So a member that never restarted cannot confirm an epoch of another history either.
+
+Having the gateway remember the epochs that it acknowledged would have cured only the gateway that had sent the lost writes.
+
+**The tests** are `a_gateways_old_watermark_does_not_vouch_for_a_short_log`, which failed first, and `an_epoch_is_not_announced_on_the_reports_of_replicas_that_are_beyond_the_log`.
+
+**What it cost.** A member that restarts, leads before any further epoch is confirmed, and cannot hear a majority of some set, seals nothing until it does. No message or format changes.

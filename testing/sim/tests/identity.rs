@@ -770,6 +770,41 @@ fn lost_epochs_are_not_sealed_again_on_the_word_of_a_follower_that_knows_better(
     }
 }
 
+/// A gateway that has slept through the lost epochs holds just the watermark that the short log ends with.
+#[test]
+fn a_gateways_old_watermark_does_not_vouch_for_a_short_log() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            start_apart(&world, SEEDS).await;
+            let nodes = start_apart(&world, DATA_NODES).await;
+            sleep(10 * SECOND).await;
+            let roles = Roles { gateway: true, coordinator: false, documents: false, terms: false };
+            let sleeper = start_as(&world, "a-gateway", SEEDS, roles, 6).await;
+            create_index(&sleeper, "kept").await;
+            sleep(SECOND / 10).await;
+            sleeper.gateway().unwrap().templates(SECOND).await.unwrap();
+
+            let older = world.machine("b").copy_disk();
+            world.machine("a-gateway").freeze();
+            world.machine("c").kill();
+            create_index(&nodes[0], "lost").await;
+            DATA_NODES.iter().for_each(|name| world.machine(name).power_cut());
+            world.machine("a").wipe();
+            world.machine("b").restore_disk(&older);
+            let members = start_apart(&world, SEEDS).await;
+            sleep(5 * SECOND).await;
+            world.machine("a-gateway").thaw();
+            sleep(5 * SECOND).await;
+            assert!(sleeper.gateway().unwrap().templates(SECOND).await.is_err());
+
+            start_apart(&world, DATA_NODES).await;
+            sleep(10 * SECOND).await;
+            assert!(say_that_the_log_is_short(&members));
+            assert!(sleeper.gateway().unwrap().templates(SECOND).await.is_err());
+        });
+    }
+}
+
 /// The member that slept still has its watermark, so the epochs are sealed again, and their numbers show nothing.
 #[test]
 fn lost_epochs_that_were_sealed_again_are_told_from_those_that_the_replicas_have() {

@@ -67,11 +67,18 @@ impl Reached {
     /// given out again. After a restart it cannot tell before a majority of every set has reported.
     pub fn may_seal(&self) -> bool {
         let is_whole = self.sealed >= self.seen_elsewhere && self.forked_by.is_none();
-        is_whole && (self.has_watermark_back() || self.epochs_under_way() == 0)
+        is_whole && (self.has_watermark_back() || self.quorum_epoch >= self.sealed)
     }
 
+    /// Reports that add up to no more than this tell the member nothing new.
+    pub fn accounted_for(&self) -> Epoch {
+        if self.has_watermark_back() { self.announced } else { self.quorum_epoch }
+    }
+
+    /// A gateway may have slept through epochs that the log has lost, so its word for `rejoined_at` is not enough. The
+    /// replicas must bear that out. A later epoch will do, since some member has compared that with their reports.
     fn has_watermark_back(&self) -> bool {
-        self.rejoined_at.is_some_and(|epoch| self.watermark >= epoch)
+        self.rejoined_at.is_some_and(|epoch| self.watermark > epoch || self.watermark.min(self.quorum_epoch) >= epoch)
     }
 }
 
@@ -104,13 +111,17 @@ impl Ledger {
 
     /// Replicas can have an epoch that only the leader knows to be sealed. If that became the watermark and the leader
     /// stopped just then, every read would wait for its catalog. So the quorum's epoch counts only as far as the log, and
-    /// as far as another member knows that too.
+    /// as far as another member knows that too. It counts for nothing while some node is beyond the log, since that
+    /// node's history may be another.
     fn change_progress(&self, change: impl FnOnce(&mut Reached)) {
         self.progress.send_if_modified(|progress| {
             let before = *progress;
             change(progress);
-            progress.announced = progress.watermark.max(progress.quorum_epoch.min(progress.shared));
             progress.seen_elsewhere = progress.seen_elsewhere.max(progress.watermark);
+            progress.announced = progress.announced.max(progress.watermark);
+            if progress.sealed >= progress.seen_elsewhere {
+                progress.announced = progress.announced.max(progress.quorum_epoch.min(progress.shared));
+            }
             if !before.has_watermark_back() {
                 progress.seen_by_rejoining = progress.seen_elsewhere;
             }
@@ -244,4 +255,16 @@ fn a_quorums_epoch_is_announced_only_as_far_as_two_members_know_the_log() {
     assert_eq!(ledger.progress.borrow().announced, Epoch(5));
     ledger.raise_watermark(Epoch(7));
     assert_eq!(ledger.progress.borrow().announced, Epoch(7));
+}
+
+#[test]
+fn an_epoch_is_not_announced_on_the_reports_of_replicas_that_are_beyond_the_log() {
+    let ledger = Ledger::default();
+    ledger.advance(Epoch(23), Epoch(22));
+    ledger.note_unshared(0);
+    ledger.learn_seen(Epoch(24));
+    ledger.raise_quorum_epoch(Epoch(23));
+    assert_eq!(ledger.progress.borrow().announced, Epoch(22));
+    ledger.advance(Epoch(24), Epoch(0));
+    assert_eq!(ledger.progress.borrow().announced, Epoch(23));
 }

@@ -178,7 +178,7 @@ impl Coordinator {
             (_, Operation::Change(Change::Order(_))) => Answer::NotTaken,
             (Some(leader), operation) if leader == self.me => self.grant(operation).await,
             (Some(leader), operation) if forwarded.is_none() => {
-                // A leader that has restarted takes this for proof that its log lacks nothing which the replicas have.
+                // A leader of version 7 that has restarted takes this for proof that its log lacks nothing which the replicas have.
                 let progress = *self.ledger.progress.borrow();
                 let forwarded = Some(if progress.remembers_all() { progress.watermark } else { Epoch(0) });
                 let request = LeaderRequest { operation, forwarded };
@@ -299,12 +299,12 @@ impl Coordinator {
         for &Report { set, from, durable, .. } in reports {
             durable.inspect(|&durable| quorum.record(set, from, durable));
         }
-        let Reached { announced: known, seen_elsewhere, .. } = *self.ledger.progress.borrow();
+        let progress @ Reached { seen_elsewhere, .. } = *self.ledger.progress.borrow();
         let seen = reports.iter().filter_map(|report| seen_by(report, &state.roster)).max();
         if let Some(seen) = seen.filter(|&seen| seen > seen_elsewhere) {
             self.ledger.learn_seen(seen);
         }
-        if let Some(watermark) = quorum.watermark_above(known, &state.roster, &state.incarnations) {
+        if let Some(watermark) = quorum.watermark_above(progress.accounted_for(), &state.roster, &state.incarnations) {
             // Further on, a replica may have been handed over without this member's knowing.
             self.ledger.raise_quorum_epoch(watermark.min(Epoch(state.sealed.0 + MAX_QUORUM_LEAD)));
         }
