@@ -44,7 +44,7 @@ All three members then said that they had failed. `b2e1ba4` held in eleven runs,
 
 **The cause.** The argument above says that a watermark which is back takes reports from a majority of every set. It does not, since every gateway tells the members the watermark of its last round.
 A gateway that only writes makes a round every 400 ms, so it can still hold epoch 22 when it has acknowledged 75. If the short log ends just there, and the gateway reaches the restarted members before the replicas do, they
-have their watermark back. The leader seals epoch 23, and the replicas' reports of 75 then count for it. This was found by reading, and a story in the simulation then failed. The one real failure left no log that proves it the same.
+have their watermark back. The leader seals epoch 23, and the replicas' reports of 75 then count for it. This was found by reading, and a story in the simulation then failed.
 
 **The fix** has two parts, in `coordinator/server/ledger.rs`.
 
@@ -56,3 +56,14 @@ Having the gateway remember the epochs that it acknowledged would have cured onl
 **The tests** are `a_gateways_old_watermark_does_not_vouch_for_a_short_log`, which failed first, and `an_epoch_is_not_announced_on_the_reports_of_replicas_that_are_beyond_the_log`.
 
 **What it cost.** A member that restarts, leads before any further epoch is confirmed, and cannot hear a majority of some set, seals nothing until it does. No message or format changes.
+
+## Early reports counted, and proved nothing
+
+**We took that for the whole cause, and the reproducer failed again,** in one run of twelve. A log of every report then showed the rest. Reports of epoch 75 reach a restarted member before it has applied its log. Without a
+roster it could not tell them from those of a new set, so it took them for no evidence, but it kept them for the count. The replicas say nothing more for 500 ms, and by then epoch 23 was confirmed. Nearly always a gateway
+had told of a later watermark, which hid this.
+
+**The fix.** A member keeps what each set claims until its roster has that set, and weighs the claims before it counts (`coordinator/server/quorum.rs`).
+
+**The test.** With only four writes lost, no gateway makes a round in time. That is `rolled_back_coordinator_outruns_reports.py`. It failed in 13 runs of 24 with the first fix alone, and in none of 48 with both.
+A story for the simulation passed without the fix too, for a reason that was not found, and was not kept.

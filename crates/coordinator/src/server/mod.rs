@@ -296,12 +296,12 @@ impl Coordinator {
             return self.ledger.learn_fork(epoch);
         }
         let mut quorum = self.quorum.lock();
-        for &Report { set, from, durable, .. } in reports {
+        for &Report { set, from, durable, max_reported, .. } in reports {
+            quorum.record_claim(set, max_reported);
             durable.inspect(|&durable| quorum.record(set, from, durable));
         }
         let progress @ Reached { seen_elsewhere, .. } = *self.ledger.progress.borrow();
-        let seen = reports.iter().filter_map(|report| seen_by(report, &state.roster)).max();
-        if let Some(seen) = seen.filter(|&seen| seen > seen_elsewhere) {
+        if let Some(seen) = quorum.take_proof(&state.roster).filter(|&seen| seen > seen_elsewhere) {
             self.ledger.learn_seen(seen);
         }
         if let Some(watermark) = quorum.watermark_above(progress.accounted_for(), &state.roster, &state.incarnations) {
@@ -373,12 +373,6 @@ impl Coordinator {
             roster,
         }
     }
-}
-
-/// An epoch that a report proves to have been sealed. A new set is at its origin some epochs before that is.
-fn seen_by(&Report { set, max_reported, .. }: &Report, roster: &Roster) -> Option<Epoch> {
-    let layout = roster.layout.as_ref().filter(|layout| !layout.replicas(set).is_empty())?;
-    (Some(max_reported) > layout.origin_of_added(set)).then_some(max_reported)
 }
 
 fn newer_layout(state: &State, than: u64) -> Option<Arc<Roster>> {

@@ -10,6 +10,8 @@ pub(crate) struct QuorumTracker {
     reports: BTreeMap<ReplicaSet, Vec<(Incarnation, Epoch)>>,
     /// The set that last held the watermark back. While it still does, no other needs to be looked at.
     laggard: Option<ReplicaSet>,
+    /// How far sets say that they have got, until the roster has them. A member that has just started has no roster.
+    claims: Vec<(ReplicaSet, Epoch)>,
 }
 
 impl QuorumTracker {
@@ -19,6 +21,20 @@ impl QuorumTracker {
             Some(report) => *report = (from, durable).max(*report),
             None => reports.push((from, durable)),
         }
+    }
+
+    pub fn record_claim(&mut self, set: ReplicaSet, epoch: Epoch) {
+        match self.claims.iter_mut().find(|(known, _)| *known == set) {
+            Some((_, claimed)) => *claimed = epoch.max(*claimed),
+            None => self.claims.push((set, epoch)),
+        }
+    }
+
+    /// The latest epoch that the claims prove to have been sealed. A new set is at its origin some epochs before that is.
+    pub fn take_proof(&mut self, roster: &Roster) -> Option<Epoch> {
+        let layout = roster.layout.as_ref()?;
+        let placed = self.claims.extract_if(.., |(set, _)| !layout.replicas(*set).is_empty());
+        placed.filter(|&(set, epoch)| Some(epoch) > layout.origin_of_added(set)).map(|(_, epoch)| epoch).max()
     }
 
     /// The newest epoch that a majority of every set holds, given each node's present incarnation, if that is news.
