@@ -1,5 +1,6 @@
 //! The small encodings that changes and segments share. Everything is little-endian.
 
+use epochal_model::Head;
 use std::io;
 use std::ops::Range;
 
@@ -42,6 +43,18 @@ pub fn put_term(out: &mut Vec<u8>, previous: &[u8], term: &[u8]) {
         put_varint(out, length as u64);
     }
     out.extend_from_slice(&term[shared..]);
+}
+
+/// As [`put_term`], for a term that is whole in its head.
+#[inline]
+pub fn put_short_term(out: &mut Vec<u8>, previous: Head, term: Head) {
+    let differences = previous.numbered(0) ^ term.numbered(0);
+    let shared = (differences.leading_zeros() as usize / 8).min(previous.len()).min(term.len());
+    let rest = term.len() - shared;
+    let start = out.len();
+    let lengths = (shared << 4 | rest) as u128;
+    out.extend_from_slice(&(lengths << 120 | term.numbered(0) << (8 * shared) >> 8).to_be_bytes());
+    out.truncate(start + 1 + rest);
 }
 
 /// How many bytes two strings begin with alike.

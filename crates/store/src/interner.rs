@@ -41,7 +41,7 @@ impl<'a> Key<'a> {
 
 /// Unlike XXH3, it does not branch on the length. No factor can be zero: text has no byte 0xff, and a head ends in zeros.
 #[inline]
-fn hash_of(head: Head) -> u64 {
+pub(crate) fn hash_of(head: Head) -> u64 {
     let fold = |a: u64, b: u64| {
         let product = u128::from(a) * u128::from(b);
         product as u64 ^ (product >> 64) as u64

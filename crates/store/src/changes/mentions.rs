@@ -4,7 +4,7 @@
 //! looked up: each mention is appended, and one sort of plain integers brings those of a term together.
 
 use crate::RowId;
-use crate::codec::{Shape, put_term, put_varint};
+use crate::codec::{Shape, put_short_term, put_term, put_varint};
 use epochal_model::Head;
 use std::ops::Range;
 
@@ -154,16 +154,4 @@ fn by_head(numbered: &[u128]) -> Vec<u128> {
         order[first..next].sort_unstable();
     }
     order
-}
-
-/// As [`put_term`], for a term that is whole in its head.
-#[inline]
-fn put_short_term(out: &mut Vec<u8>, previous: Head, term: Head) {
-    let differences = previous.numbered(0) ^ term.numbered(0);
-    let shared = (differences.leading_zeros() as usize / 8).min(previous.len()).min(term.len());
-    let rest = term.len() - shared;
-    let start = out.len();
-    let lengths = (shared << 4 | rest) as u128;
-    out.extend_from_slice(&(lengths << 120 | term.numbered(0) << (8 * shared) >> 8).to_be_bytes());
-    out.truncate(start + 1 + rest);
 }

@@ -1,20 +1,18 @@
 //! A frozen memtable as the source of a segment.
 
-use super::stripes::{AllStripes, TermId};
-use super::{Contents, Memtable, offset};
+use super::frozen_terms::FrozenTerms;
+use super::stripes::AllStripes;
+use super::{Contents, Memtable};
 use crate::column::{Column, ColumnKey};
 use crate::damage::ensure_intact;
 use crate::deletes::RowSet;
-use crate::segment::{ListWriter, Posting, Rewinds, Source, SourceColumn, SourceTerms};
-use crate::vocabulary::{Cell, Host, Numbered, Vocabulary};
-use crate::{RowId, codec::prefetch, maintain::Breaks, rank};
-use epochal_model::{Epoch, FieldId, Seq, Signature, Term};
+use crate::segment::{Rewinds, Source, SourceColumn, SourceTerms};
+use crate::vocabulary::{Numbered, Vocabulary};
+use crate::{RowId, maintain::Breaks, rank};
+use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
 use parking_lot::RwLockReadGuard;
 use std::{io, sync::Arc};
-
-/// So many postings are offered while the signatures of the next are on their way into the cache.
-const RUN: usize = 32;
 
 /// A memtable that takes no more rows, and so can stay locked.
 pub struct Frozen<'a> {
@@ -113,18 +111,8 @@ impl Source for Frozen<'_> {
     }
 
     fn source_terms(&self) -> impl SourceTerms {
-        let ahead = self.terms.sorted(|_, _| true).into_iter();
-        SortedTerms {
-            contents: &self.contents,
-            terms: &self.terms,
-            numbered: self.numbered.as_ref(),
-            ahead,
-            term: TermId::default(),
-            field: None,
-            signatures: None,
-            was_host: false,
-            texts: [None; RUN],
-        }
+        let unread = self.terms.sorted(|_, _| true);
+        FrozenTerms::new(&self.contents, &self.terms, self.numbered.as_ref(), unread)
     }
 }
 
@@ -153,119 +141,5 @@ impl SourceColumn for &Column {
 
     fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
         out.extend_from_slice(self.keywords.text(ordinal));
-    }
-}
-
-struct SortedTerms<'a> {
-    contents: &'a Contents,
-    terms: &'a AllStripes<'a>,
-    numbered: Option<&'a Numbered>,
-    ahead: std::vec::IntoIter<TermId>,
-    term: TermId,
-    /// That of the last term that was offered, and its rows' signatures.
-    field: Option<FieldId>,
-    signatures: Option<&'a Column>,
-    /// Whether that term's postings knew their words instead.
-    was_host: bool,
-    /// Those of the run that is being offered.
-    texts: [Option<&'a [Cell]>; RUN],
-}
-
-impl<'a> SortedTerms<'a> {
-    #[inline]
-    fn list(&self, term: TermId) -> &'a [u32] {
-        let (terms, id) = self.terms.get(term);
-        terms.list(id)
-    }
-
-    #[inline]
-    fn row(&self, posting: u32) -> RowId {
-        self.contents.ranks.row(offset(posting)).expect("every posting has a row")
-    }
-
-    /// For the first [`RUN`] of some postings, which are likely to be of the same field as the last.
-    #[inline]
-    fn prefetch_rows(&self, postings: &[u32]) {
-        let rows = postings.iter().take(RUN).map(|&posting| self.row(posting));
-        if let Some(numbered) = self.numbered.filter(|_| self.was_host) {
-            rows.for_each(|row| numbered.prefetch_place(row));
-        } else if let Some(signatures) = self.signatures {
-            rows.for_each(|row| prefetch(&signatures.values, row as usize));
-        }
-    }
-
-    /// For the same postings, a little later.
-    #[inline]
-    fn prefetch_words(&self, postings: &[u32]) {
-        if let Some(numbered) = self.numbered.filter(|_| self.was_host) {
-            postings.iter().take(RUN).for_each(|&posting| numbered.prefetch(self.row(posting)));
-        }
-    }
-
-    #[inline]
-    fn signature(&self, posting: u32) -> u64 {
-        let signature = self.signatures.and_then(|signatures| signatures.of(self.row(posting)).first());
-        signature.map_or(Signature::FULL.0, |&bits| bits as u64)
-    }
-}
-
-impl SourceTerms for SortedTerms<'_> {
-    fn advance(&mut self) -> bool {
-        // In this order, the entries and their lists are all over memory.
-        if let [_, next, _, _, near, _, _, middle, _, _, _, far, ..] = *self.ahead.as_slice() {
-            let (terms, id) = self.terms.get(far);
-            terms.prefetch(id);
-            prefetch(self.list(middle), 0);
-            self.prefetch_rows(self.list(near));
-            self.prefetch_words(self.list(next));
-            if let Some(numbered) = self.numbered.filter(|_| self.was_host) {
-                numbered.prefetch_hosts(self.terms.text(near), self.terms.text(middle));
-            }
-        }
-        self.ahead.next().map(|term| self.term = term).is_some()
-    }
-
-    fn term(&self) -> &[u8] {
-        self.terms.text(self.term)
-    }
-
-    fn net(&self) -> i64 {
-        let (terms, id) = self.terms.get(self.term);
-        terms.last_net(id)
-    }
-
-    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) -> io::Result<()> {
-        let field = Term::field_of(self.term());
-        if field != self.field {
-            let column = field.and_then(|field| self.contents.column(ColumnKey::Signatures(field.column())));
-            self.signatures = column.map(|place| self.contents.column_at(place));
-            self.field = field;
-        }
-        let (terms, id) = self.terms.get(self.term);
-        let host: Option<(&Numbered, Host)> = self.numbered.and_then(|it| Some((it, it.host(self.term())?)));
-        self.was_host = host.is_some();
-        let posting = |posting: u32, signature: u64| Posting {
-            seq: base + Seq::from(offset(posting)),
-            frequency: terms.frequency(id, posting),
-            signature,
-        };
-        let mut rest = terms.verified_list(id);
-        while let Some(run @ [_, ..]) = rest.split_off(..RUN.min(rest.len())) {
-            self.prefetch_rows(rest.get(RUN..).unwrap_or(rest));
-            self.prefetch_words(rest);
-            let Some((numbered, host)) = host else {
-                list.offer(run.iter().map(|&it| posting(it, self.signature(it))))?;
-                continue;
-            };
-            for (place, &posting) in run.iter().enumerate() {
-                self.texts[place] = numbered.text(host, self.row(posting));
-            }
-            let texts = &self.texts;
-            // Only a posting that does not know its words needs a signature.
-            let signature = |it, is_known| if is_known { Signature::FULL.0 } else { self.signature(it) };
-            let postings = run.iter().zip(texts).map(|(&it, text)| posting(it, signature(it, text.is_some())));
-            list.offer_accompanied(postings, |place| texts[place].map(|text| host.covered(text)))?;
-        }
-        Ok(())
     }
 }

@@ -9,6 +9,7 @@
 
 pub mod column_cache;
 mod flush;
+mod frozen_terms;
 pub mod sorted_terms;
 mod stripes;
 mod terms;

@@ -73,7 +73,7 @@ impl Texts {
         })
     }
 
-    pub(super) fn memory(&self) -> usize {
+    pub fn memory(&self) -> usize {
         self.bytes.len() + size_of_val(&self.ends[..])
     }
 

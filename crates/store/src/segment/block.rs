@@ -66,6 +66,19 @@ impl<'a> Block<'a> {
         Block { bytes: &bytes[1 + usize::from(has_frequencies)..], len, gap_bits, frequency_bits }
     }
 
+    /// Its bytes.
+    #[inline]
+    pub fn size(&self) -> usize {
+        let packed = |bits: u8| (self.len * usize::from(bits)).div_ceil(8);
+        1 + usize::from(self.has_frequencies()) + packed(self.gap_bits) + packed(self.frequency_bits)
+    }
+
+    /// Whether any is above 1.
+    #[inline]
+    pub fn has_frequencies(&self) -> bool {
+        self.frequency_bits > 0
+    }
+
     #[inline]
     pub fn decode(&self, previous: Option<u32>, out: &mut Decoded) {
         if self.len == BLOCK {

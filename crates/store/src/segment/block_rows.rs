@@ -1,20 +1,26 @@
 //! The rows of one block of postings, read a column at a time.
 //!
-//! Writing a list means reading a row for each posting, which is most of what a flush or a merge does. So each record is
+//! Writing a list means reading a row for each posting, which is much of what a flush or a merge does. So each record is
 //! fetched and verified once, and a column then takes a few instructions for each.
 
 use super::lines::{CONTENT_BYTES, LINE_BYTES};
-use super::rows::{Cells, Overflow, Rows};
+use super::rows::{Layout, Overflow, Rows};
 use crate::codec::u64_at;
 use crate::{BLOCK, RowId};
 use std::ops::Range;
 
 /// Each row may lie across two lines.
 const MAX_BYTES: usize = 2 * LINE_BYTES * BLOCK;
+/// So many rows of the next block are fetched for each column that is read of this one.
+const AHEAD: usize = 32;
 
 pub struct BlockRows<'a> {
     segment: &'a Rows,
+    /// The block's rows, and then those of the next.
     rows: Vec<RowId>,
+    len: usize,
+    /// How many of those are in the cache, or on their way.
+    fetched: usize,
     /// The contents of the lines that have these bytes of each record, and where in them each row's begin.
     lines: Box<[u8; MAX_BYTES + size_of::<u64>()]>,
     loaded: Range<usize>,
@@ -29,6 +35,8 @@ impl<'a> BlockRows<'a> {
         BlockRows {
             segment,
             rows: Vec::new(),
+            len: 0,
+            fetched: 0,
             lines: Box::new([0; _]),
             loaded: 0..0,
             starts: [0; _],
@@ -37,33 +45,43 @@ impl<'a> BlockRows<'a> {
         }
     }
 
-    /// Turns to at most a block of rows, unless it is there already.
+    /// Turns to the first block of these rows. The others are likely to be next.
+    #[inline]
     pub fn seek(&mut self, rows: &[RowId]) {
-        if self.rows != rows {
-            rows.clone_into(&mut self.rows);
-            self.loaded = 0..0;
-        }
+        rows[..rows.len().min(2 * BLOCK)].clone_into(&mut self.rows);
+        self.len = rows.len().min(BLOCK);
+        self.fetched = self.len;
+        self.loaded = 0..0;
     }
 
+    #[inline]
     pub fn rows(&self) -> &[RowId] {
-        &self.rows
+        &self.rows[..self.len]
     }
 
     /// What each row has in the field of a column that has no `list`. Its value ascends with that.
-    pub fn fields(&mut self, cells: &Cells<'_>) -> &[u64] {
-        let field = cells.layout.field;
+    #[inline]
+    pub fn fields(&mut self, layout: &Layout) -> &[u64] {
+        let field = layout.field;
         if field.width == 0 {
-            return &[0; BLOCK][..self.rows.len()];
+            return &[0; BLOCK][..self.len];
         }
         if field.at < self.loaded.start || self.loaded.end < field.at + field.width {
             self.load(field.at);
         }
+        // The cache misses of the next block are spread over the work on this one.
+        let ahead = self.fetched..self.rows.len().min(self.fetched + AHEAD);
+        self.fetched = ahead.end;
+        self.rows[ahead].iter().for_each(|&row| prefetch_record(self.segment, row));
+
         let at = field.at - self.loaded.start;
-        let fields = &mut self.fields[..self.rows.len()];
+        let fields = &mut self.fields[..self.len];
+        let mut has_all_ones = false;
         for (out, &start) in fields.iter_mut().zip(&self.starts) {
             *out = field.extract(u64_at(&*self.lines, (usize::from(start) + at) % MAX_BYTES));
+            has_all_ones |= *out == field.mask;
         }
-        if let Overflow::Outliers(outliers) = &cells.layout.overflow {
+        if has_all_ones && let Overflow::Outliers(outliers) = &layout.overflow {
             outliers.patch(&self.segment.file, &self.rows, fields, field.mask);
         }
         fields
@@ -77,12 +95,12 @@ impl<'a> BlockRows<'a> {
         let len = self.loaded.len();
         // Rows ascend, and neighbours share their lines. Which do cannot be predicted, so each is written, and then kept or not.
         let (mut lines, mut next) = (0, 0);
-        for (start_in_lines, &row) in self.starts.iter_mut().zip(&self.rows) {
+        for (start_in_lines, &row) in self.starts.iter_mut().zip(&self.rows[..self.len]) {
             let position = first.start + row as usize * first.len() + start;
             let (number, offset) = (position / CONTENT_BYTES, position % CONTENT_BYTES);
             let last = number + usize::from(offset + len > CONTENT_BYTES);
             for number in [number, last] {
-                self.numbers[lines] = number;
+                self.numbers[lines % (2 * BLOCK)] = number;
                 lines += usize::from(number >= next);
                 next = next.max(number + 1);
             }
@@ -90,4 +108,12 @@ impl<'a> BlockRows<'a> {
         }
         file.gather(&self.numbers[..lines], &mut *self.lines);
     }
+}
+
+/// Starts loading the first and the last line of a record.
+#[inline(always)]
+pub fn prefetch_record(segment: &Rows, row: RowId) {
+    let Range { start, end } = segment.record(row);
+    segment.file.prefetch_among_many(start);
+    segment.file.prefetch_among_many(end.wrapping_sub(1));
 }

@@ -7,7 +7,7 @@ use super::blobs::Codebook;
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::file::{Format, Soundness};
 use super::{Segment, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
-use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks, vocabulary};
+use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks, rank::ones, vocabulary};
 use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
 use std::io;
@@ -44,12 +44,12 @@ pub trait SourceColumn {
 
 /// A cursor over terms in order, which starts before the first.
 pub trait SourceTerms {
-    /// Moves to the next term, if there is one.
-    fn advance(&mut self) -> bool;
+    /// Moves to the next term, if there is one, and gives its head.
+    fn advance(&mut self) -> Option<Head>;
     fn term(&self) -> &[u8];
     fn net(&self) -> i64;
-    /// Offers its postings to a list.
-    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) -> io::Result<()>;
+    /// Offers its postings to a list. It `is_alone` if no other source has the term.
+    fn offer(&mut self, base: Seq, is_alone: bool, list: &mut ListWriter<'_>) -> io::Result<()>;
 }
 
 /// A source, and what to take from it.
@@ -94,36 +94,32 @@ pub fn build<S: Source>(
 }
 
 fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> io::Result<()> {
-    fn next_head(terms: &mut impl SourceTerms) -> Option<Head> {
-        terms.advance().then(|| Head::of(terms.term()))
-    }
-
-    let cursors = inputs.iter().map(|input| (input.base, input.source.source_terms()));
-    let mut cursors: Vec<_> =
-        cursors.filter_map(|(base, mut terms)| Some((next_head(&mut terms)?, base, terms))).collect();
-    let mut long = Vec::new();
+    const ENDED: u128 = u128::MAX;
+    assert!(inputs.len() <= u64::BITS as usize, "a merge has few sources");
+    let mut cursors = Vec::from_iter(inputs.iter().map(|input| input.source.source_terms()));
+    // Each head is numbered with the place of its cursor, and one that has ended is above all.
+    let next_head =
+        |place: usize, terms: &mut _| SourceTerms::advance(terms).map_or(ENDED, |it| it.numbered(place as u32));
+    let mut heads = Vec::from_iter(cursors.iter_mut().enumerate().map(|(place, terms)| next_head(place, terms)));
     // There are too few inputs for a heap to pay.
-    while let Some(lowest) = cursors.iter().map(|&(head, ..)| head).min() {
-        let short = lowest.to_bytes();
-        let term = if lowest.is_whole() {
-            &short[..lowest.len()]
+    while let Some(lowest) = heads.iter().copied().min().filter(|&lowest| lowest != ENDED) {
+        let (head, _) = Head::split(lowest);
+        let mut sources = heads.iter().rfold(0, |sources, &it| sources << 1 | u64::from(it >> 32 == lowest >> 32));
+        if head.is_whole() {
+            list.begin(head, &[]);
         } else {
-            let alike = cursors.iter().filter(|&&(head, ..)| head == lowest);
-            alike.map(|(.., terms)| terms.term()).min().expect("one has that head").clone_into(&mut long);
-            &long
-        };
-        list.begin(term);
+            let term_at = |place: u32| cursors[place as usize].term();
+            let term = ones(sources).map(term_at).min().expect("one has that head");
+            sources = ones(sources).filter(|&place| term_at(place) == term).fold(0, |all, place| all | 1 << place);
+            list.begin(head, term);
+        }
         let mut net: i64 = 0;
-        let mut written = Ok(());
-        cursors.retain_mut(|(head, base, terms)| {
-            if written.is_err() || *head != lowest || !lowest.is_whole() && terms.term() != term {
-                return true;
-            }
+        for place in ones(sources).map(|place| place as usize) {
+            let terms = &mut cursors[place];
             net = net.wrapping_add(terms.net());
-            written = terms.offer(*base, &mut list);
-            next_head(terms).map(|next| *head = next).is_some()
-        });
-        written?;
+            terms.offer(inputs[place].base, sources.is_power_of_two(), &mut list)?;
+            heads[place] = next_head(place, terms);
+        }
         list.end(net)?;
     }
     list.finish()

@@ -16,9 +16,10 @@
 use super::file::{self, Array, Format, Opened, Output, Soundness};
 use super::lines::{CONTENT_BYTES, Lines, Seed};
 use super::payload::Contents;
-use crate::codec::{Reader, Shape, bisect, common_prefix, put_term, put_varint};
+use crate::codec::{Reader, Shape, bisect, common_prefix, put_short_term, put_term, put_varint};
 use crate::damage::{ensure_intact, evened, is_even};
-use crate::interner::Key;
+use crate::interner::{Key, hash_of};
+use epochal_model::Head;
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
 use std::sync::OnceLock;
@@ -367,7 +368,9 @@ pub struct DictionaryWriter<'a> {
     debt_bytes: u64,
     // The page that is being filled.
     entries: Vec<u8>,
-    previous: Vec<u8>,
+    previous: Head,
+    /// That term, unless it is whole in its head.
+    previous_long: Vec<u8>,
     lists_start: usize,
 }
 
@@ -383,17 +386,36 @@ impl<'a> DictionaryWriter<'a> {
             debt_bytes: Default::default(),
             entries: Default::default(),
             previous: Default::default(),
+            previous_long: Default::default(),
         }
     }
 
     /// Adds the next term, whose list has been appended. A term with no postings and no net is left out.
-    pub fn add(&mut self, term: &[u8], shape: Shape, payload: Contents, feature_bytes: usize) -> io::Result<()> {
+    ///
+    /// The term need be given only if it is not whole in its head.
+    #[inline]
+    pub fn add(
+        &mut self,
+        head: Head,
+        term: &[u8],
+        shape: Shape,
+        payload: Contents,
+        feature_bytes: usize,
+    ) -> io::Result<()> {
         let list_bytes = (self.out.position() - self.list_start) as u64;
         if shape == (Shape::List { len: 0, net: 0 }) {
             return Ok(());
         }
         let entry_start = self.entries.len();
-        put_term(&mut self.entries, &self.previous, term);
+        if head.is_whole() && self.previous.is_whole() {
+            put_short_term(&mut self.entries, self.previous, head);
+        } else {
+            let [short, previous] = [head, self.previous].map(Head::to_bytes);
+            let previous =
+                if self.previous.is_whole() { &previous[..self.previous.len()] } else { &self.previous_long };
+            put_term(&mut self.entries, previous, if head.is_whole() { &short[..head.len()] } else { term });
+            term.clone_into(&mut self.previous_long);
+        }
         shape.put(&mut self.entries);
         match shape {
             Shape::List { len: 1.., .. } => {
@@ -410,8 +432,8 @@ impl<'a> DictionaryWriter<'a> {
             }
             _ => {}
         }
-        term.clone_into(&mut self.previous);
-        self.hashes.push(Key::new(term).hash);
+        self.previous = head;
+        self.hashes.push(if head.is_whole() { hash_of(head) } else { Key::new(term).hash });
         if self.hashes.len().is_multiple_of(PAGE_ENTRIES) {
             self.end_page();
         }
@@ -428,7 +450,8 @@ impl<'a> DictionaryWriter<'a> {
         let mut next_slots = first_slots(&self.hashes, slots.len());
         for (place, &hash) in self.hashes.iter().enumerate() {
             let next = &mut next_slots[home(hash, slots.len())];
-            let at = std::mem::replace(next, *next + 1) as usize % slots.len();
+            let at = std::mem::replace(next, *next + 1) as usize;
+            let at = at.checked_sub(slots.len()).unwrap_or(at);
             slots[at] = hash as u32 & !mask | (place / PAGE_ENTRIES + 1) as u32;
         }
         let pages = self.out.array(self.out.position() as u64, self.pages.into_iter().flatten())?;
@@ -443,7 +466,7 @@ impl<'a> DictionaryWriter<'a> {
         self.out.buffer.push((self.hashes.len() - self.pages.len() * PAGE_ENTRIES) as u8);
         self.out.buffer.append(&mut self.entries);
         self.pages.push([start as u64, self.out.position() as u64]);
-        self.previous.clear();
+        self.previous = Head::default();
         self.lists_start = self.out.position();
     }
 }

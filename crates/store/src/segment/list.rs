@@ -375,7 +375,7 @@ impl<'a> List<'a> {
     }
 
     #[inline]
-    fn block_range(&self, block: usize) -> Range<usize> {
+    pub fn block_range(&self, block: usize) -> Range<usize> {
         if self.len <= BLOCK {
             return self.start..self.end;
         }

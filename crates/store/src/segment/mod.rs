@@ -17,11 +17,13 @@ mod file;
 mod footprint;
 mod lines;
 mod list;
+mod list_encoder;
 mod list_writer;
 mod live_bitmap;
 mod live_docs;
 mod live_postings;
 mod map;
+mod merged_terms;
 mod outliers;
 mod payload;
 mod payload_writer;
@@ -37,32 +39,32 @@ pub use codes::{CodeRanges, Encoding};
 pub use covered::ListValues;
 pub use dictionary::{Cursor as DictionaryCursor, Entry as Located};
 pub use extremes::Extremes;
-pub use features::{Feature, FeatureReader, Features};
+pub use features::{Feature, FeatureReader, FeatureWriter, Features};
 pub use file::{Format, Soundness, check_file, copy_stored};
 pub use footprint::Footprint;
 pub use lines::CONTENT_BYTES;
 pub use list::List;
-pub use list_writer::{ListWriter, Posting};
+pub use list_writer::ListWriter;
 pub use live_bitmap::{LiveBitmap, RUN};
 pub use live_postings::{Allowance, LeftBehind, LiveView};
 pub use payload::{Payload, Slice};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
 
+use crate::RowId;
 use crate::column::ColumnKey;
 use crate::deletes::{Deletes, RowSet};
 use crate::interner::Key;
 use crate::read::OrdinalMaps;
 use crate::vocabulary::Vocabulary;
-use crate::{BLOCK, RowId, SUPERBLOCK};
 use blobs::Codebook;
 use bytes::Bytes;
-use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
-use epochal_model::{Epoch, Seq, Signature};
+use dictionary::{Dictionary, LOOKUP_STEPS};
+use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
-use features::{CHUNK, Unpacked};
 use live_docs::LiveDocs;
 use live_postings::LivePostings;
+use merged_terms::SegmentTerms;
 use rows::Rows;
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -240,74 +242,6 @@ impl Source for Segment {
     }
 
     fn source_terms(&self) -> impl SourceTerms {
-        SegmentTerms {
-            segment: self,
-            cursor: self.dictionary.cursor(),
-            decoded: [0; _],
-            frequencies: Vec::new(),
-            signatures: Vec::new(),
-            features: Unpacked::default(),
-        }
-    }
-}
-
-struct SegmentTerms<'a> {
-    segment: &'a Segment,
-    cursor: Cursor<'a>,
-    // The block that is being offered.
-    decoded: Decoded,
-    frequencies: Vec<u32>,
-    /// Those of its superblock.
-    signatures: Vec<u64>,
-    /// Those of its chunk.
-    features: Unpacked,
-}
-
-impl SourceTerms for SegmentTerms<'_> {
-    fn advance(&mut self) -> bool {
-        self.cursor.advance()
-    }
-
-    fn term(&self) -> &[u8] {
-        &self.cursor.term
-    }
-
-    fn net(&self) -> i64 {
-        self.cursor.entry.shape.net()
-    }
-
-    fn offer(&mut self, base: Seq, out: &mut ListWriter<'_>) -> io::Result<()> {
-        let Some(list) = self.segment.list_at(self.cursor.entry) else { return Ok(()) };
-        let rows = &self.segment.rows;
-        let mut has_features = false;
-        for block in 0..list.blocks() {
-            let in_chunk = block % (CHUNK / BLOCK);
-            if in_chunk == 0 {
-                let chunk = list.features().and_then(|features| features.chunk(block * BLOCK / CHUNK));
-                has_features = chunk.inspect(|chunk| chunk.unpack(&mut self.features)).is_some();
-            }
-            if block % SUPERBLOCK == 0 {
-                self.signatures.clear();
-                list.payload().append_signatures(block / SUPERBLOCK, &mut self.signatures);
-            }
-            let signatures = self.signatures.get(block % SUPERBLOCK * BLOCK..).unwrap_or_default();
-            self.frequencies.clear();
-            list.decode_with(block, &mut self.decoded, |_, packed| packed.append_frequencies(&mut self.frequencies));
-            let postings = self.decoded.iter().zip(&self.frequencies).enumerate();
-            let postings = postings.map(|(place, (&offset, &frequency))| Posting {
-                seq: if rows.is_vast() { rows.seq(offset) } else { base + Seq::from(offset) },
-                frequency,
-                signature: signatures.get(place).copied().unwrap_or(Signature::FULL.0),
-            });
-            if !has_features {
-                out.offer(postings)?;
-                continue;
-            }
-            out.offer_carried(postings, self.features.unknown[in_chunk])?;
-            if in_chunk + 1 == self.features.unknown.len() {
-                out.carry(&self.features);
-            }
-        }
-        Ok(())
+        SegmentTerms::new(self)
     }
 }

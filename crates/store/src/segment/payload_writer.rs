@@ -1,15 +1,13 @@
 //! Writes the payloads that [`payload`](super::payload) describes, and chooses what each list's has.
 
 use super::SourceColumn;
-use super::block_rows::BlockRows;
 use super::codes::Coder;
 use super::file::Format;
 use super::payload::{Contents, SIGNATURE_PLANES, mark_planes, transposed};
-use super::rows::{Cells, Field, Rows};
-use super::rows_writer::Records;
+use super::rows::{Cells, Field, Layout, Rows};
 use crate::column::ColumnKey;
 use crate::tuning::covering::{MIN_LONG_COVERING_POSTINGS, MIN_LONG_POSTINGS, MIN_ROWS_PER_FACET_VALUE};
-use crate::{BLOCK, RowId, SUPERBLOCK};
+use crate::{BLOCK, SUPERBLOCK};
 use epochal_model::{ColumnId, Signature, Term};
 use epochal_platform::Dir;
 
@@ -22,27 +20,24 @@ pub struct PayloadWriter<'a> {
     rows: &'a Rows,
     min_long_postings: usize,
     min_long_covering_postings: usize,
-    /// Settled by the list's first superblock, at the latest.
-    contents: Option<Contents>,
-    signatures: Vec<u64>,
-    postings: Vec<RowId>,
-    /// How many of those have had their rows copied.
-    copied: usize,
-    /// The list's writer reads each block's rows through this too, so that they are fetched once.
-    pub block_rows: BlockRows<'a>,
-    columns: Vec<Copied<'a>>,
+    /// The keyword columns that are copied, each with whether it has few values.
+    facets: Vec<(ColumnId, bool)>,
+    /// For each of the segment's columns.
+    columns: Vec<Copied>,
     marks: Vec<u64>,
+    /// Each word of the records of a block.
+    words: Vec<[u64; BLOCK]>,
     records: Vec<u8>,
 }
 
-/// A column that is coded, covered or both.
-struct Copied<'a> {
-    cells: Cells<'a>,
+/// What payloads have of a column.
+struct Copied {
     coder: Option<Coder>,
     codes: Vec<u8>,
     /// Where the records of a short list have it, and those of a long one.
     whole: Option<Field>,
     remainder: Option<Field>,
+    has_planes: bool,
 }
 
 /// What is known of a list by the time that its payload is chosen.
@@ -51,68 +46,47 @@ pub struct Outlook<'t> {
     pub term: &'t [u8],
     /// Whether most of its postings have their companions.
     pub is_mostly_known: bool,
+    /// Those of its first superblock.
+    pub postings: usize,
+    /// Theirs, but those past the end are full.
+    pub signatures: &'t [u64],
 }
 
 impl<'a> PayloadWriter<'a> {
     pub fn new(rows: &'a Rows, dir: &Dir) -> PayloadWriter<'a> {
         const { assert!(MIN_LONG_POSTINGS <= SUPERBLOCK * BLOCK, "the first superblock tells whether a list is long") };
-        let copied = |cells: Cells<'a>| {
+        let copied = |Cells { layout, .. }: Cells<'a>| {
             let [whole, remainder] = [false, true].map(|is_long| {
                 let mut fields = rows.covered.record(is_long).fields.iter();
-                fields.find(|(key, field)| *key == cells.layout.key && field.width > 0).map(|&(_, field)| field)
+                fields.find(|(key, field)| *key == layout.key && field.width > 0).map(|&(_, field)| field)
             });
-            let coder = cells.layout.encoding.as_ref().map(|encoding| Coder::new(cells.layout, encoding));
-            (coder.is_some() || whole.is_some()).then(|| Copied { cells, coder, codes: Vec::new(), whole, remainder })
+            let coder = layout.encoding.as_ref().map(|encoding| Coder::new(layout, encoding));
+            let has_planes = layout.key == ColumnKey::Numbers(ColumnId::MARKS) && mark_planes(rows) > 0;
+            Copied { coder, codes: Vec::new(), whole, remainder, has_planes }
         };
+        let columns = Vec::from_iter(rows.columns().map(copied));
+        let facets = rows.columns().zip(&columns).filter_map(|(cells, copied)| match cells.layout.key {
+            ColumnKey::Keywords(id) if copied.coder.is_some() || copied.whole.is_some() => {
+                Some((id, cells.distinct() * MIN_ROWS_PER_FACET_VALUE <= rows.len() as usize))
+            }
+            _ => None,
+        });
+        let record_bits = rows.covered.short.bits.max(rows.covered.long.bits);
         PayloadWriter {
             rows,
             min_long_postings: dir.limit(MIN_LONG_POSTINGS),
             min_long_covering_postings: dir.limit(MIN_LONG_COVERING_POSTINGS),
-            contents: None,
-            signatures: Vec::new(),
-            postings: Vec::new(),
-            copied: 0,
-            block_rows: BlockRows::new(rows),
-            columns: rows.columns().filter_map(copied).collect(),
+            facets: facets.collect(),
+            columns,
             marks: Vec::new(),
+            words: vec![[0; BLOCK]; record_bits.div_ceil(64)],
             records: Vec::new(),
         }
     }
 
-    /// Takes a block's postings, and appends a superblock to `out` if they complete one.
     #[inline]
-    pub fn add(&mut self, list: Outlook, rows: &[RowId], signatures: &[u64], out: &mut Vec<u8>) {
-        if self.contents == Some(Contents::default()) {
-            return;
-        }
-        self.postings.extend_from_slice(rows);
-        self.signatures.extend_from_slice(signatures);
-        if self.postings.len() == SUPERBLOCK * BLOCK {
-            self.write(list, out);
-        } else if self.contents.is_some()
-            || list.is_mostly_known && self.postings.len() >= self.min_long_covering_postings
-        {
-            self.copy_rows(list);
-        }
-    }
-
-    /// Whether the list is known by now to have a long payload.
-    pub fn is_long(&self) -> bool {
-        self.contents.is_some_and(|contents| contents.is_long)
-    }
-
-    /// Appends what is left of the payload, and starts the next.
-    #[inline]
-    pub fn finish(&mut self, list: Outlook, out: &mut Vec<u8>) -> Contents {
-        if !self.postings.is_empty() {
-            self.write(list, out);
-        }
-        self.contents.take().unwrap_or_default()
-    }
-
-    fn choose(&self, Outlook { term, is_mostly_known }: Outlook) -> Contents {
-        let len = self.postings.len();
-        let useful = self.signatures.iter().filter(|&&signature| signature != Signature::FULL.0).count();
+    pub fn choose(&self, Outlook { term, is_mostly_known, postings: len, signatures }: Outlook) -> Contents {
+        let useful = signatures.iter().filter(|&&signature| signature != Signature::FULL.0).count();
         let is_rare = len < self.min_long_postings.min(self.rows.len() as usize / MAX_ROWS_PER_SIGNATURE);
         let has_signatures = !is_rare && 2 * useful >= len;
         let has_values = self.rows.format >= Format::V4
@@ -125,70 +99,107 @@ impl<'a> PayloadWriter<'a> {
     }
 
     /// A listing has one category, and is once among all documents. It has dozens of tags, whose lists do without.
+    #[inline]
     fn drives_often(&self, term: &[u8], is_long: bool) -> bool {
         let Some(field) = Term::field_of(term) else { return is_long };
-        let mut columns = self.columns.iter().map(|column| column.cells);
-        let facet = columns.find(|cells| cells.layout.key == ColumnKey::Keywords(field.column()));
-        facet.is_some_and(|it| is_long || it.distinct() * MIN_ROWS_PER_FACET_VALUE <= self.rows.len() as usize)
+        self.facets.iter().any(|&(column, has_few_values)| column == field.column() && (is_long || has_few_values))
     }
 
-    fn write(&mut self, list: Outlook, out: &mut Vec<u8>) {
-        let contents = self.copy_rows(list);
-        let padded = self.postings.len().next_multiple_of(BLOCK);
+    /// The places of the columns that a payload has anything of, among the segment's.
+    pub fn columns_of(&self, Contents { is_long, has_values, .. }: Contents) -> impl Iterator<Item = usize> {
+        let is_copied = move |Copied { coder, whole, remainder, has_planes, .. }: &Copied| match is_long {
+            true => coder.is_some() || *has_planes || has_values && remainder.is_some(),
+            false => has_values && whole.is_some(),
+        };
+        self.columns.iter().enumerate().filter(move |(_, copied)| is_copied(copied)).map(|(place, _)| place)
+    }
+
+    /// Takes the fields that a block's rows have in the column at a place.
+    #[inline]
+    pub fn add(
+        &mut self,
+        Contents { is_long, has_values, .. }: Contents,
+        place: usize,
+        layout: &Layout,
+        fields: &[u64],
+    ) {
+        let Copied { coder, codes, whole, remainder, has_planes } = &mut self.columns[place];
+        if is_long && *has_planes {
+            self.marks.extend(fields.iter().map(|&field| layout.value(field).unwrap_or(0) as u64));
+        }
+        let coder = coder.as_ref().filter(|_| is_long);
+        let first_code = codes.len();
+        coder.inspect(|coder| coder.put(layout, fields, codes));
+        let Some(recorded) = if is_long { *remainder } else { *whole }.filter(|_| has_values) else { return };
+        match coder {
+            Some(coder) => {
+                let remainder = |(&field, &code): (&u64, &u8)| field - coder.lowest_field(code);
+                set_all(&mut self.words, recorded, fields.iter().zip(&codes[first_code..]).map(remainder));
+            }
+            None => set_all(&mut self.words, recorded, fields.iter().map(|&field| recorded.mask.min(field))),
+        }
+    }
+
+    /// Packs the records of a block of so many postings, whose columns have all been added.
+    #[inline]
+    pub fn end_block(&mut self, contents: Contents, postings: usize) {
+        let record_bits = if contents.has_values { self.rows.covered.record(contents.is_long).bits } else { 0 };
+        if record_bits == 0 {
+            return;
+        }
+        let (start, bytes) = (self.records.len(), (postings * record_bits).div_ceil(8));
+        self.records.resize(start + bytes + size_of::<u128>(), 0);
+        let out = &mut self.records[start..];
+        let (mut bit, mut pending) = (0, 0);
+        for place in 0..postings {
+            for (words, first) in self.words.iter_mut().zip((0..record_bits).step_by(64)) {
+                let both = u128::from(std::mem::take(&mut words[place % BLOCK])) << (bit % 8) | pending;
+                out[bit / 8..][..size_of::<u128>()].copy_from_slice(&both.to_le_bytes());
+                let end = bit + (record_bits - first).min(64);
+                pending = both >> (8 * (end / 8 - bit / 8));
+                bit = end;
+            }
+        }
+        self.records.truncate(start + bytes);
+    }
+
+    /// Appends the payload of a superblock of so many postings. Signatures past the end are full.
+    #[inline]
+    pub fn end_superblock(&mut self, contents: Contents, postings: usize, signatures: &[u64], out: &mut Vec<u8>) {
+        let signatures = signatures.iter().copied().chain(std::iter::repeat(Signature::FULL.0));
+        let signatures = signatures.take(if contents.has_signatures { postings } else { 0 });
         if contents.is_long {
-            self.signatures.resize(padded, 0);
-            put_planes(&self.signatures, if contents.has_signatures { SIGNATURE_PLANES } else { 0 }, out);
+            let padded = postings.next_multiple_of(BLOCK);
+            if contents.has_signatures {
+                let signatures = Vec::from_iter(signatures.chain(std::iter::repeat_n(0, padded - postings)));
+                put_planes(&signatures, SIGNATURE_PLANES, out);
+            }
             self.marks.resize(padded, 0);
             put_planes(&self.marks, mark_planes(self.rows), out);
+            self.marks.clear();
             for Copied { codes, .. } in &mut self.columns {
-                codes.resize(codes.len() / self.postings.len() * padded, 0);
+                codes.resize(codes.len() / postings * padded, 0);
                 out.append(codes);
             }
-        } else if contents.has_signatures {
-            out.extend(self.signatures.iter().flat_map(|it| it.to_le_bytes()));
+        } else {
+            signatures.for_each(|signature| out.extend(signature.to_le_bytes()));
         }
         out.append(&mut self.records);
-        self.postings.clear();
-        self.copied = 0;
-        self.signatures.clear();
-        self.marks.clear();
     }
+}
 
-    /// Settles the contents, and makes the marks, codes and records of the postings that lack them.
-    fn copy_rows(&mut self, list: Outlook) -> Contents {
-        let contents = *self.contents.insert(self.contents.unwrap_or_else(|| self.choose(list)));
-        let Contents { is_long, has_values, .. } = contents;
-        if !is_long && !has_values {
-            return contents;
-        }
-        let has_marks = is_long && mark_planes(self.rows) > 0;
-        let mark_cells = has_marks.then(|| self.rows.column(ColumnKey::Numbers(ColumnId::MARKS))).flatten();
-        let record_bits = if has_values { self.rows.covered.record(is_long).bits } else { 0 };
-        for rows in self.postings[std::mem::replace(&mut self.copied, self.postings.len())..].chunks(BLOCK) {
-            self.block_rows.seek(rows);
-            if let Some(cells) = mark_cells {
-                let fields = self.block_rows.fields(&cells);
-                self.marks.extend(fields.iter().map(|&field| cells.layout.value(field).unwrap_or(0) as u64));
-            }
-            let mut records = Records::append(&mut self.records, rows.len(), record_bits);
-            for Copied { cells, coder, codes, whole, remainder } in &mut self.columns {
-                let coder = coder.as_ref().filter(|_| is_long);
-                let recorded = if is_long { *remainder } else { *whole }.filter(|_| has_values);
-                if coder.is_none() && recorded.is_none() {
-                    continue;
-                }
-                let fields = self.block_rows.fields(cells);
-                let first_code = codes.len();
-                coder.inspect(|coder| coder.put(cells.layout, fields, codes));
-                let Some(recorded) = recorded else { continue };
-                let codes = &codes[first_code..];
-                match coder {
-                    Some(coder) => records.set_all(recorded, |place| fields[place] - coder.lowest_field(codes[place])),
-                    None => records.set_all(recorded, |place| recorded.mask.min(fields[place])),
-                }
+/// Sets a field in each of a block's records.
+#[inline(always)]
+fn set_all(words: &mut [[u64; BLOCK]], field: Field, values: impl Iterator<Item = u64>) {
+    let shift = field.first_bit() % 64;
+    match &mut words[field.first_bit() / 64..] {
+        [low, high, ..] if shift > field.mask.leading_zeros() as usize => {
+            for ((low, high), value) in low.iter_mut().zip(high).zip(values) {
+                *low |= value << shift;
+                *high |= value >> (64 - shift);
             }
         }
-        contents
+        words => words[0].iter_mut().zip(values).for_each(|(word, value)| *word |= value << shift),
     }
 }
 

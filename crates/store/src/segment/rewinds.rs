@@ -13,6 +13,7 @@ use crate::Key;
 use crate::codec::{Reader, Shape, put_signed, put_varint};
 use crate::maintain::Breaks;
 use bytes::Bytes;
+use epochal_model::Head;
 use epochal_platform::Dir;
 use std::io;
 
@@ -44,7 +45,7 @@ impl Rewinds {
                 put_varint(&mut out.out.buffer, pins as u64);
                 put_signed(&mut out.out.buffer, difference);
             }
-            out.add(text, Shape::List { len, net: 0 }, Default::default(), 0)?;
+            out.add(Head::of(text), text, Shape::List { len, net: 0 }, Default::default(), 0)?;
         }
         out.finish()?;
         Rewinds::open(dir, segment)

@@ -1,57 +1,115 @@
 //! Finds the rows of the postings that are offered to a new segment, each of which is asked about dozens of times.
 
 use super::rows::Rows;
-use crate::RowId;
+use crate::damage::ensure_intact;
 use crate::rank::{self, RankWords, WORD_SPAN};
+use crate::{BLOCK, RowId};
 use epochal_model::Seq;
 
-pub enum RowFinder {
+pub struct RowFinder<'a> {
+    rows: &'a Rows,
+    ranks: Ranks,
+}
+
+enum Ranks {
     /// Every seq in the segment's range has a row.
     Gapless,
-    /// A copy of the ranks, which is checked in a fraction of the time that a line of the file is.
+    /// A copy of the file's, with one more word for all seqs outside the segment. It is verified when it has been used.
     Dense(RankWords),
     Sparse,
 }
 
-impl RowFinder {
-    pub fn new(rows: &Rows) -> RowFinder {
-        if rows.seqs().end - rows.seqs().start == rows.len().into() {
-            return RowFinder::Gapless;
-        }
-        let copy = rows.rank_words().map(|words| RankWords { words: words.collect(), rows: rows.len() });
-        copy.map_or(RowFinder::Sparse, RowFinder::Dense)
+/// Those of a block of postings whose rows are in the segment.
+pub struct Found {
+    pub len: usize,
+    /// What the segment's lists know them by.
+    pub offsets: [u32; BLOCK],
+    pub rows: [RowId; BLOCK],
+    /// Their places among all that were looked for.
+    pub origins: [u8; BLOCK],
+}
+
+impl Found {
+    pub const NONE: Found = Found { len: 0, offsets: [0; _], rows: [0; _], origins: [0; _] };
+
+    #[inline]
+    pub fn rows(&self) -> &[RowId] {
+        &self.rows[..self.len]
     }
 
     #[inline]
-    pub fn prefetch(&self, rows: &Rows, seqs: impl Iterator<Item = Seq>) {
-        if let RowFinder::Dense(ranks) = self {
-            let base = rows.seqs().start;
-            seqs.for_each(|seq| ranks.prefetch(seq.wrapping_sub(base) as u32));
+    pub fn origins(&self) -> impl Iterator<Item = usize> {
+        self.origins[..self.len].iter().map(|&origin| usize::from(origin))
+    }
+
+    /// Which rows were left out cannot be predicted, so each posting is written, and kept only if its row was.
+    #[inline(always)]
+    fn fill(&mut self, offsets: &[u32], find: impl Fn(u32) -> (u32, RowId, bool)) {
+        let mut len = 0;
+        for (origin, &old) in offsets.iter().enumerate() {
+            let (offset, row, is_present) = find(old);
+            self.offsets[len % BLOCK] = offset;
+            self.rows[len % BLOCK] = row;
+            self.origins[len % BLOCK] = origin as u8;
+            len += usize::from(is_present);
+        }
+        self.len = len;
+    }
+}
+
+impl<'a> RowFinder<'a> {
+    pub fn new(rows: &'a Rows) -> RowFinder<'a> {
+        let ranks = match rows.rank_words() {
+            _ if rows.seqs().end - rows.seqs().start == rows.len().into() => Ranks::Gapless,
+            Some(words) => {
+                let words = words.chain([u64::from(rows.len()) << u32::BITS]).collect();
+                Ranks::Dense(RankWords { words, rows: rows.len() })
+            }
+            None => Ranks::Sparse,
+        };
+        RowFinder { rows, ranks }
+    }
+
+    /// Looks for at most a block of postings, given by their distances from a seq.
+    #[inline]
+    pub fn find(&self, base: Seq, offsets: &[u32], found: &mut Found) {
+        assert!(offsets.len() <= BLOCK, "postings are offered a block at a time");
+        let rows = self.rows;
+        let shift = base.wrapping_sub(rows.seqs().start);
+        match &self.ranks {
+            Ranks::Gapless => found.fill(offsets, |old| {
+                let offset = shift.wrapping_add(old.into());
+                (offset as u32, offset as RowId, offset < rows.len().into())
+            }),
+            Ranks::Dense(RankWords { words, .. }) => found.fill(offsets, |old| {
+                let offset = shift.wrapping_add(old.into());
+                let (row, is_present) = row_among(words, offset);
+                (offset as u32, row, is_present)
+            }),
+            Ranks::Sparse => found.fill(offsets, |old| {
+                let row = rows.find(base + Seq::from(old));
+                let offset = if rows.is_vast() { row.unwrap_or(0) } else { (shift as u32).wrapping_add(old) };
+                (offset, row.unwrap_or(0), row.is_some())
+            }),
         }
     }
 
-    /// Tells `each` of every item's row, and whether it has one at all. If not, the row means nothing.
-    #[inline(always)]
-    pub fn each<T: Copy>(
-        &self,
-        rows: &Rows,
-        items: impl Iterator<Item = (Seq, T)>,
-        mut each: impl FnMut(Seq, T, RowId, bool),
-    ) {
-        let base = rows.seqs().start;
-        let span = rows.seqs().end - base;
-        for (seq, item) in items {
-            let offset = seq.wrapping_sub(base);
-            let (row, is_present) = match self {
-                _ if offset >= span => (0, false),
-                RowFinder::Gapless => (offset as RowId, true),
-                RowFinder::Dense(ranks) => {
-                    let (word, bit) = (ranks.word(offset as usize / WORD_SPAN as usize), offset as u32 % WORD_SPAN);
-                    (rank::rows_before(word, bit), word >> bit & 1 == 1)
-                }
-                RowFinder::Sparse => rows.find(seq).map_or((0, false), |row| (row, true)),
-            };
-            each(seq, item, row, is_present);
-        }
+    /// A row that is near a seq's, if that is quickly found. It is good only for choosing what to prefetch.
+    #[inline]
+    pub fn guess(&self, seq: Seq) -> RowId {
+        let offset = seq.wrapping_sub(self.rows.seqs().start);
+        if let Ranks::Dense(ranks) = &self.ranks { row_among(&ranks.words, offset).0 } else { offset as RowId }
     }
+
+    /// Abandons the job if a bit has flipped in what the rows were found by.
+    pub fn verify(&self) {
+        ensure_intact(!matches!(&self.ranks, Ranks::Dense(it) if !it.is_consistent()), "the set of a segment's rows");
+    }
+}
+
+#[inline(always)]
+fn row_among(words: &[u64], offset: u64) -> (RowId, bool) {
+    let word = words[(offset / u64::from(WORD_SPAN)).min(words.len() as u64 - 1) as usize];
+    let bit = offset as u32 % WORD_SPAN;
+    (rank::rows_before(word, bit), word >> bit & 1 == 1)
 }

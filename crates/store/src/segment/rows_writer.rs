@@ -140,31 +140,18 @@ fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &
 }
 
 /// Records at the end of a buffer, whose fields are zero until they are set.
-pub struct Records<'a> {
+struct Records<'a> {
     buffer: &'a mut Vec<u8>,
     start: usize,
-    len: usize,
     record_bits: usize,
 }
 
 impl<'a> Records<'a> {
     /// A field is set by way of a whole word, so the buffer has one more until the records are dropped.
-    pub fn append(buffer: &'a mut Vec<u8>, len: usize, record_bits: usize) -> Records<'a> {
+    fn append(buffer: &'a mut Vec<u8>, len: usize, record_bits: usize) -> Records<'a> {
         let start = buffer.len();
         buffer.resize(start + (len * record_bits).div_ceil(8) + size_of::<u64>(), 0);
-        Records { buffer, start, len, record_bits }
-    }
-
-    /// Sets a field in each record, to the value for its place.
-    #[inline]
-    pub fn set_all(&mut self, field: Field, value: impl Fn(usize) -> u64) {
-        let records = &mut self.buffer[self.start..];
-        // The words of neighbours may overlap, and a load waits long for a store that it only partly covers.
-        for first in 0..2 {
-            for place in (first..self.len).step_by(2) {
-                add_bits(records, place * self.record_bits + field.first_bit(), value(place));
-            }
-        }
+        Records { buffer, start, record_bits }
     }
 
     #[inline]

@@ -21,9 +21,10 @@
 
 mod band;
 mod numbering;
+mod recent;
 mod saved;
 
-pub use numbering::{Cell, Host, Numbered};
+pub use numbering::{Host, Numbered};
 pub use saved::fold;
 
 use crate::checked::Checked;
@@ -186,7 +187,9 @@ impl Words {
     }
 
     fn band(&self, number: u32) -> Band {
-        self.history(number).last().expect("it has an era").band
+        let entry = self.entries.value(number).get();
+        let history = entry.history.checked_sub(1).map(|place| self.histories[place as usize].get());
+        history.map_or(entry.band, |history| history.last().expect("it has an era").band)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Turns the texts of a frozen memtable into numbers, and tells its flush which of them each posting is to have.
 
 use super::band::{self, Band, CLASS_BITS, Class, Era, History, Sample};
+use super::recent::RecentWords;
 use super::{NO_NUMBER, NUMBER_BITS, Vocabulary};
 use crate::RowId;
 use crate::checked::Checked;
@@ -12,11 +13,13 @@ use crate::interner::{Interner, Key};
 use crate::maintain::Breaks;
 use crate::memtable::Texts;
 use crate::rank::ones;
+use crate::segment::FeatureWriter;
 use epochal_events::{Event, emit};
-use epochal_model::{FieldId, Seq, Term};
+use epochal_model::{FieldId, Head, Seq, Term};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::select_unpredictable;
 use std::io;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -36,6 +39,8 @@ const ROWS_FOR_RANKING: usize = 1 << 15;
 /// How often a word must have been seen to get a number, once half of the room is taken. It doubles as the rest halves.
 const MIN_SIGHTINGS: f64 = 8.0;
 const MIN_SIGHTING_CELLS: usize = 1024;
+/// In a text. Few words take less.
+const USUAL_WORD_BYTES: usize = 6;
 const PARITY_BIT: u32 = 7;
 
 /// What flushes keep for themselves. None of it is saved: after a start, bands just stay until enough has been counted.
@@ -55,11 +60,12 @@ pub struct Census {
     /// By hash, how often words without a number have been seen lately, and the sum of that.
     sightings: Vec<u8>,
     all_sightings: usize,
+    recent: RecentWords,
 }
 
 /// One term of one row: its number, the top of its band, and its frequency.
 #[derive(Clone, Copy)]
-pub struct Cell(u32);
+struct Cell(u32);
 
 const _: () = assert!(NUMBER_BITS + CLASS_BITS + TIMES_BITS == u32::BITS && Companions::MAX_TERMS <= 64);
 
@@ -85,17 +91,18 @@ impl Cell {
     }
 
     /// What comes before the cells of a text. Like a guest's, its frequency is 0.
-    fn header(FieldId(field): FieldId, terms: usize) -> Cell {
-        Cell(u32::from(field) << 16 | (terms as u32) << TIMES_BITS)
+    fn header(FieldId(field): FieldId, terms: usize, has_repeats: bool) -> Cell {
+        Cell(u32::from(field) << 16 | ((terms as u32) << 1 | u32::from(has_repeats)) << TIMES_BITS)
     }
 
     #[inline]
-    fn as_header(self) -> (FieldId, usize) {
-        (FieldId((self.0 >> 16) as u16), usize::from(self.0 as u16 >> TIMES_BITS))
+    fn as_header(self) -> (FieldId, usize, bool) {
+        let rest = usize::from(self.0 as u16 >> TIMES_BITS);
+        (FieldId((self.0 >> 16) as u16), rest >> 1, rest & 1 == 1)
     }
 }
 
-/// The numbered texts of a memtable's rows.
+/// The numbered texts of those of a memtable's rows that are kept, by the rows of its segment.
 pub struct Numbered {
     vocabulary: Arc<Vocabulary>,
     /// Where each row's cells start, and where the last one's end.
@@ -121,6 +128,15 @@ struct Mention<'a> {
     key: Key<'a>,
     seq: Seq,
     cell: usize,
+    text: FieldId,
+}
+
+/// The same, before it is known to need the vocabulary.
+struct Glimpse<'a> {
+    head: Head,
+    term: &'a [u8],
+    row: RowId,
+    cell: u32,
     text: FieldId,
 }
 
@@ -151,9 +167,13 @@ impl Vocabulary {
             (words.entries.len() as u32, *words.complete_until.get())
         };
         census.counts.resize(first_new as usize, 0);
-        let mut numbering = Numbering { vocabulary: self, census, cells: Vec::new() };
+        let rows = seqs.len() - dropped.len() as usize;
+        census.recent.expect(rows.max(first_new as usize));
+        let cells = Vec::with_capacity(texts.memory() / USUAL_WORD_BYTES);
+        let mut numbering = Numbering { vocabulary: self, census, cells };
         let (mut text_fields, mut guest_fields) = (BTreeSet::new(), BTreeSet::new());
-        let mut starts = Vec::new();
+        let mut starts = Vec::with_capacity(rows + 1);
+        let mut glimpses = Vec::with_capacity(2 * BATCH);
         let mut mentions = Vec::with_capacity(2 * BATCH);
         let mut batches = 0;
         let kept = || dropped.others(0..seqs.len() as RowId);
@@ -163,19 +183,23 @@ impl Vocabulary {
         for row in kept() {
             let seq = seqs[row as usize];
             let cells = &mut numbering.cells;
-            starts.resize(row as usize + 1, cells.len() as u32);
+            starts.push(cells.len() as u32);
             for (text, terms) in texts.of(row).map(|text| (text.field(), text.terms())) {
                 let header = cells.len();
                 cells.push(Cell(0));
+                let mut has_repeats = false;
                 for (term, times) in terms {
-                    mentions.push(Mention { key: Key::new(term), seq, cell: cells.len(), text });
+                    let head = Head::of(term);
+                    numbering.census.recent.prefetch(head);
+                    glimpses.push(Glimpse { head, term, row, cell: cells.len() as u32, text });
                     cells.push(Cell::new(NO_NUMBER, 0, times));
+                    has_repeats |= times > 1;
                     if times == 0 {
                         guest_fields.extend(Term::field_of(term));
                     }
                 }
                 let terms = cells.len() - header - 1;
-                cells[header] = Cell::header(text, terms);
+                cells[header] = Cell::header(text, terms, has_repeats);
                 // One of them is what brought the text here, and so says nothing of other groups' words.
                 *numbering.census.rows.entry(text).or_default() += 1.0 - 1.0 / terms.max(1) as f64;
                 text_fields.insert(text);
@@ -183,14 +207,18 @@ impl Vocabulary {
             numbering.census.end = seq + 1;
             let gap = seq - seqs[row.saturating_sub(1) as usize];
             numbering.census.versions += gap.clamp(1, MAX_VERSIONS_FOR_A_ROW) as f64;
-            if mentions.len() >= BATCH {
-                numbering.look_up(&mut mentions);
+            if glimpses.len() >= BATCH {
+                numbering.recall(&mut glimpses, seqs, &mut mentions);
+                if mentions.len() >= BATCH {
+                    numbering.look_up(&mut mentions);
+                }
                 batches += 1;
                 if batches % BATCHES_BETWEEN_BREAKS == 0 {
                     breaks.take()?;
                 }
             }
         }
+        numbering.recall(&mut glimpses, seqs, &mut mentions);
         numbering.look_up(&mut mentions);
         starts.push(numbering.cells.len() as u32);
 
@@ -220,6 +248,28 @@ impl Numbering<'_> {
         common.chunks(BATCH).for_each(|ids| self.look_up(&mut ids.iter().map(mention).collect()));
     }
 
+    /// Numbers the words that have been met lately, and passes the others on.
+    fn recall<'t>(&mut self, glimpses: &mut Vec<Glimpse<'t>>, seqs: &[Seq], mentions: &mut Vec<Mention<'t>>) {
+        let Census { recent, counts, .. } = &mut *self.census;
+        for glimpses in glimpses.chunks(64) {
+            let mut unknown = 0;
+            for (place, &Glimpse { head, cell, .. }) in glimpses.iter().enumerate() {
+                let found = recent.find(head);
+                let cell = &mut self.cells[cell as usize];
+                *cell = Cell::new(select_unpredictable(found > 0, found.wrapping_sub(1), NO_NUMBER), 0, cell.times());
+                if let Some(count) = counts.get_mut(found.saturating_sub(1) as usize) {
+                    *count += u32::from(found > 0);
+                }
+                unknown |= u64::from(found == 0) << place;
+            }
+            mentions.extend(ones(unknown).map(|place| {
+                let Glimpse { head, term, row, cell, text } = glimpses[place as usize];
+                Mention { key: Key::with_head(term, head), seq: seqs[row as usize], cell: cell as usize, text }
+            }));
+        }
+        glimpses.clear();
+    }
+
     fn look_up(&mut self, mentions: &mut Vec<Mention<'_>>) {
         let lock = &self.vocabulary.words;
         let words = lock.read();
@@ -230,7 +280,10 @@ impl Numbering<'_> {
             behind(LEAD).inspect(|it| words.entries.prefetch_likely_entry(it.key.secret_hash));
             if let Some(mention) = behind(2 * LEAD) {
                 match words.entries.find(mention.key) {
-                    Some(number) => self.note(mention, number),
+                    Some(number) => {
+                        self.note(mention, number);
+                        self.census.recent.remember(Head::of(mention.key.bytes), number);
+                    }
                     None => new.push(mention),
                 }
             }
@@ -364,26 +417,27 @@ fn step_of(count: u32) -> u8 {
 }
 
 impl Numbered {
-    /// Starts one cache miss of [`host`](Self::host) for each of two terms. The `near` one has been `far` before.
-    #[inline]
-    pub fn prefetch_hosts(&self, near: &[u8], far: &[u8]) {
-        let words = self.vocabulary.words.read();
-        words.entries.prefetch_slot(Key::new(far).secret_hash);
-        words.entries.prefetch_likely_entry(Key::new(near).secret_hash);
+    /// If not, no posting in a field can know any words.
+    pub fn has_hosts_in(&self, field: FieldId) -> bool {
+        self.text_fields.contains(&field) || self.guest_fields.contains(&field)
     }
 
-    /// `None` if none of a term's postings can know any words.
-    pub fn host(&self, term: &[u8]) -> Option<Host> {
-        let field = Term::field_of(term)?;
-        let is_guest = !self.text_fields.contains(&field);
-        if is_guest && !self.guest_fields.contains(&field) {
-            return None;
-        }
+    /// For each of a few terms of such fields, what it takes for its postings to know any words, if they can.
+    pub fn hosts<'t>(&self, terms: impl Iterator<Item = &'t [u8]>) -> Vec<Option<Host>> {
         let words = self.vocabulary.words.read();
-        match words.entries.find(Key::new(term)) {
-            Some(number) => Some(Host { text: words.text(number), number, low: words.band(number).low, is_guest }),
-            None => (!is_guest).then_some(Host { text: field, number: NO_NUMBER, low: Band::UNNUMBERED.low, is_guest }),
-        }
+        let keys = Vec::from_iter(terms.map(Key::new).inspect(|key| words.entries.prefetch_slot(key.secret_hash)));
+        keys.iter().for_each(|key| words.entries.prefetch_likely_entry(key.secret_hash));
+        let host = |key: Key<'_>| {
+            let field = Term::field_of(key.bytes)?;
+            let is_guest = !self.text_fields.contains(&field);
+            match words.entries.find(key) {
+                Some(number) => Some(Host { text: words.text(number), number, low: words.band(number).low, is_guest }),
+                None => {
+                    (!is_guest).then_some(Host { text: field, number: NO_NUMBER, low: Band::UNNUMBERED.low, is_guest })
+                }
+            }
+        };
+        keys.into_iter().map(host).collect()
     }
 
     /// Starts the first of the two cache misses that a row's words take.
@@ -400,29 +454,34 @@ impl Numbered {
         }
     }
 
-    /// The text that a host's posting is to know, if its row has brought it.
+    /// Adds a host's posting to its features, with the words of its text that it covers. Tells whether its row has that text.
     #[inline]
-    pub fn text(&self, host: Host, row: RowId) -> Option<&[Cell]> {
+    pub fn add_posting(&self, host: Host, row: RowId, features: &mut FeatureWriter) -> bool {
+        let Some((text, has_repeats)) = self.text(host, row) else {
+            features.add_unknown(1);
+            return false;
+        };
+        let is_covered = |cell: &Cell| (cell.high() >= host.low) & (cell.number() != host.number);
+        if has_repeats {
+            features.add(text.iter().filter(|cell| is_covered(cell)).map(|cell| (cell.number(), cell.times())));
+        } else {
+            features.add_flagged(text.iter().map(|cell| (cell.number(), is_covered(cell))));
+        }
+        true
+    }
+
+    /// The text that a host's posting is to know, if its row has brought it, and whether any word is repeated in it.
+    #[inline]
+    fn text(&self, host: Host, row: RowId) -> Option<(&[Cell], bool)> {
         let &[start, end] = self.starts.get(row as usize..)?.first_chunk()?;
         let mut rest = &self.cells[start as usize..end as usize];
-        let cells = loop {
-            let (field, terms) = rest.split_off_first()?.as_header();
+        let (cells, has_repeats) = loop {
+            let (field, terms, has_repeats) = rest.split_off_first()?.as_header();
             let cells = rest.split_off(..terms)?;
             if field == host.text {
-                break cells;
+                break (cells, has_repeats);
             }
         };
-        (!host.is_guest || cells.iter().any(|cell| cell.number() == host.number)).then_some(cells)
-    }
-}
-
-impl Host {
-    /// The numbers and frequencies of those words of a text that its posting covers.
-    #[inline]
-    pub fn covered(self, text: &[Cell]) -> impl Iterator<Item = (u32, u32)> {
-        // Which they are cannot be predicted, so they are first found without a branch.
-        let is_covered = |cell: &Cell| (cell.high() >= self.low) & (cell.number() != self.number);
-        let covered = text.iter().rfold(0, |covered, cell| covered << 1 | u64::from(is_covered(cell)));
-        ones(covered).map(|place| text[place as usize]).map(|cell| (cell.number(), cell.times()))
+        (!host.is_guest || cells.iter().any(|cell| cell.number() == host.number)).then_some((cells, has_repeats))
     }
 }

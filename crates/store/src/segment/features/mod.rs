@@ -14,14 +14,15 @@ mod gaps;
 mod reader;
 #[cfg(test)]
 mod tests;
+mod unpacked;
 mod writer;
 
 pub use reader::FeatureReader;
+pub use unpacked::Unpacked;
 pub use writer::FeatureWriter;
 
 use super::lines::{CONTENT_BYTES, Lines};
-use crate::codec::{Reader, bisect};
-use crate::rank::ones;
+use crate::codec::bisect;
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use gaps::{OVERREAD, RUN_KEYS, each_group};
 use std::ops::{ControlFlow, Range};
@@ -94,12 +95,10 @@ impl<'a> Features<'a> {
         let Range { start, end } = Some(self.range(number)).filter(|range| !range.is_empty())?;
         // A page of the dictionary always follows.
         let head = self.file.number(start, size_of::<u64>()).to_le_bytes();
-        let mut reader = Reader(&head);
-        let [keys, planes] = [(); 2].map(|()| reader.varint().expect("a chunk's head has two short numbers") as usize);
-        let directory = start + head.len() - reader.0.len();
+        let (keys, planes, has_unknown, rest) = unpacked::head_of(&head);
+        let directory = start + head.len() - rest.len();
         let postings = CHUNK.min(self.postings - number * CHUNK);
-        let has_unknown = planes & 1 == 1;
-        Some(Chunk { file: self.file, postings, has_unknown, keys, planes: planes >> 1, directory, end })
+        Some(Chunk { file: self.file, postings, has_unknown, keys, planes, directory, end })
     }
 
     /// Starts loading what a search of a chunk begins with.
@@ -108,7 +107,8 @@ impl<'a> Features<'a> {
         self.file.prefetch(self.chunks_start().wrapping_add(before as usize), 3);
     }
 
-    fn range(&self, number: usize) -> Range<usize> {
+    /// Where a chunk is in the file.
+    pub fn range(&self, number: usize) -> Range<usize> {
         let mut window = self.file.window();
         let mut start = |number: usize| match number {
             0 => self.chunks_start(),
@@ -136,61 +136,7 @@ pub struct Chunk<'a> {
     end: usize,
 }
 
-/// All that a chunk says, for a merge to carry along.
-#[derive(Default)]
-pub struct Unpacked {
-    /// By block.
-    pub unknown: Vec<Mask>,
-    /// The features of other words, each [at](Feature::at) its place, ascending.
-    facts: Vec<u64>,
-    buffers: [Vec<u8>; 2],
-}
-
 impl Chunk<'_> {
-    pub fn unpack(&self, Unpacked { unknown, facts, buffers: [runs, plane] }: &mut Unpacked) {
-        facts.clear();
-        let mut window = self.file.window();
-        let mut planes = (0..self.planes).map(|it| (Feature(window.number(self.directory + 4 * it, 4) as u32), it));
-        let mut next_plane = planes.next();
-        let mut unpack_planes_below = |fact: u64, facts: &mut Vec<u64>| {
-            while let Some((feature, number)) = next_plane.filter(|(feature, _)| feature.at(0) < fact) {
-                let start = self.plane_start(number);
-                let words = self.file.read_into(start..start + self.plane_bytes(), plane).as_chunks().0;
-                for (&word, first) in words.iter().zip((feature.at(0)..).step_by(64)) {
-                    facts.extend(ones(u64::from_le_bytes(word)).map(|bit| first + u64::from(bit)));
-                }
-                next_plane = planes.next();
-            }
-            next_plane.map_or(u64::MAX, |(feature, _)| feature.at(0))
-        };
-        let bits = place_bits(self.postings);
-        let mut next_dense = unpack_planes_below(0, facts);
-        let mut runs = self.file.read_into(self.runs_start()..self.plane_start(0) + OVERREAD, runs);
-        let fact_of = |&key: &u64| key >> bits << PLACE_BITS | key & ((1 << bits) - 1);
-        let mut lowest = 0;
-        for first in (0..self.keys).step_by(RUN_KEYS) {
-            let read = each_group(runs, RUN_KEYS.min(self.keys - first), &mut lowest, |keys| {
-                if fact_of(&keys[keys.len() - 1]) < next_dense {
-                    facts.extend(keys.iter().map(fact_of));
-                    return ControlFlow::Continue(());
-                }
-                for fact in keys.iter().map(fact_of) {
-                    next_dense = unpack_planes_below(fact, facts);
-                    facts.push(fact);
-                }
-                ControlFlow::Continue(())
-            });
-            runs = &runs[read.continue_value().expect("nothing cuts it short")..];
-        }
-        unpack_planes_below(u64::MAX, facts);
-
-        unknown.clear();
-        unknown.resize(self.postings.div_ceil(BLOCK), 0);
-        for &fact in facts.iter().take_while(|&&fact| Feature::of(fact) == Feature::UNKNOWN) {
-            unknown[fact as usize / BLOCK] |= 1 << (fact as usize % BLOCK);
-        }
-    }
-
     /// Where a feature's plane starts, if it has one.
     fn plane(&self, feature: Feature) -> Option<usize> {
         let mut window = self.file.window();

@@ -4,9 +4,9 @@ use super::{CHUNK, Feature, FeatureReader, FeatureWriter};
 use crate::column::{Column, ColumnKey};
 use crate::deletes::RowSet;
 use crate::maintain::Breaks;
-use crate::segment::{Format, Input, ListWriter, Posting, Segment, Source, SourceColumn, SourceTerms, build};
+use crate::segment::{Format, Input, ListWriter, Segment, Source, SourceColumn, SourceTerms, build};
 use crate::{BLOCK, Key, Mask, Masks, RowId, SUPERBLOCK};
-use epochal_model::{Seq, Signature};
+use epochal_model::{Head, Seq};
 use epochal_platform::sim::World;
 use fastrand::Rng;
 use std::{io, ops::Range};
@@ -63,8 +63,8 @@ struct OneTerm {
 }
 
 impl SourceTerms for OneTerm {
-    fn advance(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_passed, true)
+    fn advance(&mut self) -> Option<Head> {
+        (!std::mem::replace(&mut self.is_passed, true)).then(|| Head::of(TERM))
     }
 
     fn term(&self) -> &[u8] {
@@ -75,10 +75,17 @@ impl SourceTerms for OneTerm {
         0
     }
 
-    fn offer(&mut self, _: Seq, list: &mut ListWriter<'_>) -> io::Result<()> {
+    fn offer(&mut self, _: Seq, _: bool, list: &mut ListWriter<'_>) -> io::Result<()> {
         self.seqs.chunks(100).try_for_each(|seqs| {
-            let posting = |&seq: &Seq| Posting { seq, frequency: version(seq).0, signature: Signature::FULL.0 };
-            list.offer_accompanied(seqs.iter().map(posting), |place| version(seqs[place]).1.map(Vec::into_iter))
+            let offsets = Vec::from_iter(0..seqs.len() as u32);
+            list.offer(seqs[0], &offsets, &Vec::from_iter(seqs.iter().map(|&seq| version(seq).0)))?;
+            for origin in list.found.origins() {
+                match version(seqs[origin]).1 {
+                    Some(words) => list.features.add(words.into_iter()),
+                    None => list.features.add_unknown(1),
+                }
+            }
+            Ok(())
         })
     }
 }

@@ -1,9 +1,10 @@
 //! Gathers a list's features, and packs them a chunk at a time.
 
 use super::gaps::{self, RUN_KEYS};
+use super::unpacked::head_of;
 use super::{CHUNK, END_BYTES, Feature, KEY_BYTES, PLACE_BITS, SKIP_BYTES};
 use super::{Unpacked, place_bits};
-use crate::codec::{put_fixed, put_varint};
+use crate::codec::{gallop, put_fixed, put_varint};
 use crate::tuning::covering::MAX_POSTINGS_PER_PLANE_BIT;
 use crate::{BLOCK, Mask};
 use std::ops::Range;
@@ -19,6 +20,8 @@ pub struct FeatureWriter {
     /// How many postings the list has so far, and how many of those are known.
     len: usize,
     known: usize,
+    /// Whether the features of some of those are yet to be carried over.
+    is_carrying: bool,
     /// Those of the first chunk that is not finished, and of the next. Each feature's places ascend.
     facts: [Vec<u64>; 2],
     // These two are only of such chunks too.
@@ -33,8 +36,16 @@ pub struct FeatureWriter {
 }
 
 impl FeatureWriter {
-    /// In place of the new place of a posting that a merge has left out.
-    pub const LEFT_OUT: u32 = u32::MAX;
+    /// Takes the postings up to so many, as far as they have not been added, for unknown. Then packs the chunks that are whole.
+    #[inline]
+    pub fn fill_to(&mut self, len: usize) {
+        if self.len < len {
+            self.add_unknown(len - self.len);
+        }
+        while (self.ends.len() + 1) * CHUNK <= self.len && !self.is_carrying {
+            self.end_chunk();
+        }
+    }
 
     /// Adds so many postings of whose other words nothing is known.
     #[inline]
@@ -68,21 +79,44 @@ impl FeatureWriter {
             facts.truncate(before);
             return self.add_unknown(1);
         }
-        self.add_carried();
+        self.add_known(1);
     }
 
-    /// Adds a known posting, whose features are yet to be [carried](Self::carry) over. Returns its place.
+    /// The same for a posting that has each of its words once. Those that are not flagged are left out.
     #[inline]
-    pub fn add_carried(&mut self) -> u32 {
-        self.known += 1;
-        self.len += 1;
-        self.len as u32 - 1
+    pub fn add_flagged(&mut self, words: impl ExactSizeIterator<Item = (u32, bool)>) {
+        assert!(words.len() <= MAX_FEATURES, "a text has few words");
+        self.spare.resize(self.spare.len().max(MAX_FEATURES), 0);
+        let new: &mut [u64; MAX_FEATURES] = self.spare.first_chunk_mut().expect("it has been enlarged");
+        let (first, mut len) = (Feature::FIRST_WORD.at(self.len as u16), 0);
+        for (number, is_flagged) in words {
+            debug_assert!(number < Feature::WORDS);
+            new[len % MAX_FEATURES] = first + (u64::from(number) << PLACE_BITS);
+            len += usize::from(is_flagged);
+        }
+        self.facts[self.len / CHUNK - self.ends.len()].extend_from_slice(&new[..len]);
+        self.add_known(1);
     }
 
-    /// Takes over the features of another list's chunk, given the new place of each of its postings.
-    pub fn carry(&mut self, Unpacked { facts, .. }: &Unpacked, places: &[u32]) {
+    /// Adds so many known postings, whose features are yet to be [carried](Self::carry) over. Returns the first one's place.
+    #[inline]
+    pub(super) fn add_carried(&mut self, postings: usize) -> u32 {
+        self.is_carrying = true;
+        self.add_known(postings);
+        (self.len - postings) as u32
+    }
+
+    #[inline]
+    fn add_known(&mut self, postings: usize) {
+        self.known += postings;
+        self.len += postings;
+    }
+
+    /// Takes over the features of another list's chunk, all of whose postings have been [placed](Unpacked::place).
+    pub fn carry(&mut self, Unpacked { facts, places, .. }: &Unpacked) {
+        self.is_carrying = false;
         let first = (self.ends.len() * CHUNK) as u32;
-        let of_words = &facts[facts.partition_point(|&fact| Feature::of(fact) < Feature::FIRST_WORD)..];
+        let of_words = &facts[gallop(0, facts.len(), |at| Feature::of(facts[at]) < Feature::FIRST_WORD)..];
         let reached = (self.len - first as usize).div_ceil(CHUNK);
         for (out, first) in self.facts[..reached].iter_mut().zip((first..).step_by(CHUNK)) {
             let mut len = out.len();
@@ -97,9 +131,23 @@ impl FeatureWriter {
         }
     }
 
-    /// Takes the frequencies of the list's own term in one of its blocks.
-    pub fn note_repeats(&mut self, block: usize, frequencies: &[u32]) {
-        let all = (block * BLOCK..).zip(frequencies.iter().copied());
+    /// Takes the packed features of a list of one block as they are, for a list with just the same postings. Tells whether it
+    /// could.
+    #[inline]
+    pub fn adopt(&mut self, chunk: &[u8], postings: usize) -> bool {
+        let (_, _, has_unknown, _) = head_of(chunk);
+        if !has_unknown {
+            self.add_known(postings);
+            self.chunks.extend_from_slice(chunk);
+            self.ends.push(chunk.len());
+        }
+        !has_unknown
+    }
+
+    /// Takes the frequencies of the list's own term, from a place on.
+    #[inline]
+    pub fn note_repeats(&mut self, first: usize, frequencies: &[u32]) {
+        let all = (first..).zip(frequencies.iter().copied());
         self.repeats.extend(all.filter(|&(_, frequency)| frequency > 1));
     }
 
@@ -108,18 +156,13 @@ impl FeatureWriter {
         self.known > 0 && 2 * self.known >= self.len
     }
 
-    /// Packs the chunks that lie within so many blocks. All of their features must have been given.
-    #[inline]
-    pub fn settle(&mut self, blocks: usize) {
-        while (self.ends.len() + 1) * CHUNK <= blocks * BLOCK {
-            self.end_chunk();
-        }
-    }
-
     /// Appends the list's features, if it has any, and starts the next.
     #[inline]
     pub fn finish(&mut self, out: &mut Vec<u8>) {
         if self.has_any() {
+            if self.len <= BLOCK {
+                self.repeats.clear();
+            }
             while self.ends.len() * CHUNK < self.len {
                 self.end_chunk();
             }
