@@ -2,6 +2,7 @@
 //!
 //! It runs on the partitions, as they apply an epoch, and gives the same bytes on each replica.
 
+mod positions;
 mod regrouping;
 mod short_texts;
 
@@ -34,6 +35,10 @@ pub struct Indexer {
     short_texts: ShortTexts,
     shards: Vec<Shard>,
     distinct_keywords: usize,
+    /// Not before cluster version 8.
+    writes_positions: bool,
+    /// How many numbers the rows have in their columns of positions.
+    position_numbers: usize,
 }
 
 /// How a version's covered values reach the groups.
@@ -97,6 +102,8 @@ impl Indexer {
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
             short_texts: ShortTexts::new(index, version >= ClusterVersion::V8),
             distinct_keywords: 0,
+            writes_positions: version >= ClusterVersion::V8,
+            position_numbers: 0,
             shards: (0..index.shards)
                 .map(|shard| Shard { group: placement.group_of_shard(shard), postings_written: 0 })
                 .collect(),
@@ -190,10 +197,27 @@ impl Indexer {
         }
         self.short_texts.clear();
         self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::MARKS, marks));
+        if self.writes_positions && positions::are_worthwhile(analysis) {
+            self.add_positions(seq, analysis);
+        }
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
         self.count_objects(analysis, 1);
         if let Some((seq, analysis)) = old {
             self.remove_fields(seq, analysis);
+        }
+    }
+
+    #[inline(never)]
+    fn add_positions(&mut self, seq: Seq, analysis: &Analysis) {
+        let group_of = |term: &[u8]| {
+            let (home, split) = self.place(term);
+            self.shards[split.map_or(home, |split| split.shard_at(seq)) as usize].group.0
+        };
+        let Some(numbers) = positions::numbers(analysis, group_of) else { return };
+        self.position_numbers += numbers.len();
+        self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::HAS_POSITIONS, 0));
+        for (group, column, number) in numbers {
+            self.groups[usize::from(group)].writer.number(column, number);
         }
     }
 

@@ -87,6 +87,11 @@ impl Indexers {
         self.searched.short_texts.companion_bytes + of_next
     }
 
+    /// How many numbers they have in their columns of positions.
+    pub fn position_numbers(&self) -> usize {
+        self.searched.position_numbers + self.next.as_ref().map_or(0, |(_, next)| next.position_numbers)
+    }
+
     /// The changes of each group that has any, and then their wide rows.
     pub fn finish(self) -> Vec<(GroupId, Bytes)> {
         let next = self.next.into_iter().flat_map(|(regrouping, next)| regrouping.to.ids().zip(next.finish()));

@@ -26,6 +26,7 @@ mod nested;
 mod orders;
 mod partitioning;
 mod pattern;
+mod positions;
 mod precision;
 mod query;
 mod recursion;
@@ -68,6 +69,7 @@ pub use nested::{Nested, NestedId, NestedLevel, ObjectSort, Reduction};
 pub use orders::{Order, Policy, Size};
 pub use partitioning::Partitioning;
 pub use pattern::Pattern;
+pub use positions::{Position, PositionCode, TaggedWord};
 pub use precision::{Precision, histogram_bucket};
 pub use query::{
     Bool, Bucket, BucketOrder, Found, Fuzzy, Hit, LoosePhrase, PhraseBound, Query, Search, SortBy, SortKey, SortMode,

@@ -64,8 +64,11 @@ pub enum Query {
     PhraseBound(PhraseBound),
     /// See [`Nested`].
     Nested(Arc<Nested>),
-    /// What the engine makes of a phrase in nested objects, whose records have the positions of their words.
+    /// What the engine makes of a phrase, to find it by positions: those in the records of nested objects, or from cluster
+    /// version 8 those in rows. It matches no version without them.
     WeighedPhrase(Box<WeighedPhrase>),
+    /// The versions that have no [positions](crate::PositionCode), with score 1. The engine makes it.
+    WithoutPositions,
 }
 
 /// A phrase with all that it takes to find it in a text, and to score it.

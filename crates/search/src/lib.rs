@@ -33,6 +33,7 @@
 //! earlier searches. Exact ones, which BM25 needs, come back with the first round of probes, even if that has no candidate.
 //!
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
+//! A phrase is a list whose frequencies the pass works out from its words' positions (`group/positions.rs`). Short documents have none.
 //! What only a document's text can decide is left until the best candidates are known (`gateway/two_phase.rs`).
 //! A query of nested objects has ordinary lists for its drivers, and is decided by a record in each candidate's row (`nested/`).
 //!
@@ -51,6 +52,7 @@ mod limits;
 mod nested;
 mod order;
 mod packing;
+mod phrase;
 mod place;
 mod score;
 mod slop;

@@ -7,6 +7,7 @@
 use crate::condition::{Condition, ListId};
 use crate::functions::{ANY_VALUE, Functions};
 use crate::nested::{READS_FOR_A_RECORD, highest_score};
+use epochal_compat::Since;
 use epochal_model::{ColumnId, FieldId, Nested, Seq, Weight, length, recursive};
 use epochal_store::Bounds;
 use serde::{Deserialize, Serialize};
@@ -41,7 +42,7 @@ pub enum Score {
     },
 }
 
-/// The highest score that a phrase can have, by the frequencies of its words.
+/// The score of a phrase, or until that is known the highest that it can have, by the frequencies of its words.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PhraseScore {
     /// Each has the weight of the phrase.
@@ -49,6 +50,14 @@ pub struct PhraseScore {
     pub has_slop: bool,
     /// It comes last, as in [`Score::listed`], so that this is the very score if every occurrence that may be there is.
     pub boost: f32,
+    /// That of the [phrase's own list](crate::phrase::PhraseList). With this, there may be no `terms` to bound it by.
+    pub whole: Since<8, Option<Bm25>>,
+}
+
+impl PhraseScore {
+    pub fn highest_without_terms(&self) -> f64 {
+        self.whole.0.as_ref().map_or(0.0, |whole| f64::from(whole.weight * self.boost))
+    }
 }
 
 /// A product in which zero beats even the infinite bound of a term that is not weighed yet.
@@ -195,7 +204,8 @@ impl Score {
                 blend(highest, sum, *others)
             }
             Score::Combined(inner, functions) => functions.apply(inner.bound(of_term), functions.highest),
-            Score::Phrase(PhraseScore { terms, has_slop, boost }) => {
+            Score::Phrase(phrase) if phrase.terms.is_empty() => phrase.highest_without_terms(),
+            Score::Phrase(PhraseScore { terms, has_slop, boost, .. }) => {
                 let lowest = terms.iter().map(of_term).reduce(f32::min).unwrap_or(0.0);
                 // With a slop, it may have more occurrences than any of its words.
                 f64::from(if *has_slop && lowest > 0.0 { terms[0].weight } else { lowest } * boost)
@@ -210,7 +220,7 @@ impl Score {
             Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) | Score::Nested { .. } => true,
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().all(Score::is_bounded_by_sum),
             Score::When(_, inner) => inner.is_bounded_by_sum(),
-            Score::Phrase(phrase) => phrase.boost <= 1.0 && !phrase.has_slop,
+            Score::Phrase(phrase) => phrase.boost <= 1.0 && !phrase.has_slop && !phrase.terms.is_empty(),
             Score::Combined(inner, _) => matches!(**inner, Score::Constant(_)),
         }
     }
@@ -257,9 +267,8 @@ impl Score {
         match self {
             Score::Constant(_) | Score::Listed(..) | Score::Nested { .. } => {}
             Score::Term(term) => out.push(term.list),
-            Score::Pooled(terms) | Score::Phrase(PhraseScore { terms, .. }) => {
-                out.extend(terms.iter().map(|term| term.list))
-            }
+            Score::Pooled(terms) => out.extend(terms.iter().map(|term| term.list)),
+            Score::Phrase(phrase) => out.extend(phrase.terms.iter().chain(&phrase.whole.0).map(|term| term.list)),
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().for_each(|part| part.probed_lists(out)),
             Score::Combined(inner, functions) => {
                 functions.clauses.iter().for_each(|clause| clause.filter.probed_lists(out));
@@ -305,7 +314,13 @@ impl Bm25 {
 
     #[inline]
     pub fn score(&self, frequency: u32, norm: f32) -> f32 {
-        self.weight - self.weight / (1.0 + frequency as f32 * norm)
+        self.score_at(frequency as f32, norm)
+    }
+
+    /// The same for a frequency that need not be whole.
+    #[inline]
+    pub fn score_at(&self, frequency: f32, norm: f32) -> f32 {
+        self.weight - self.weight / (1.0 + frequency * norm)
     }
 
     /// The highest score that any document can have.

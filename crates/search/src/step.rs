@@ -5,8 +5,10 @@ use crate::buckets::Buckets;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::nested::READS_FOR_A_RECORD;
 use crate::packing::{PackedFrequencies, PackedSeqs};
+use crate::phrase::PhraseList;
 use crate::place::Place;
 use crate::score::{FieldStatistics, Score};
+use epochal_compat::Since;
 use epochal_model::{
     Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, NestedLevel,
     Schema, Seq, SortBy, SortKey, Term, TermsAggregation, Value, Wildcard, WordWeight,
@@ -90,6 +92,28 @@ pub enum Request {
         seqs: Range<Seq>,
         max: u32,
     },
+    /// Whether the versions with this text have positions. From cluster version 8.
+    HasPositions(FieldId),
+    /// Likewise.
+    Positions(PositionsWanted),
+}
+
+/// Asks where some words are in a text, in those of some versions whose postings of them the group has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PositionsWanted {
+    pub field: FieldId,
+    pub terms: Vec<Term>,
+    pub seqs: PackedSeqs,
+}
+
+/// The answer to that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WordPositions {
+    /// For each version, how many occurrences it has.
+    pub counts: PackedFrequencies,
+    /// For each occurrence, the place of its term, and its [`Position`](epochal_model::Position).
+    pub terms: PackedFrequencies,
+    pub positions: PackedFrequencies,
 }
 
 /// Asks for the first terms of one field between two bounds.
@@ -121,7 +145,8 @@ impl Request {
     pub fn terms(&self) -> Box<dyn Iterator<Item = &Term> + '_> {
         match self {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
-            Request::Expand(_) => Box::new([].into_iter()),
+            Request::Expand(_) | Request::HasPositions(_) => Box::new([].into_iter()),
+            Request::Positions(wanted) => Box::new(wanted.terms.iter()),
             Request::Pass(pass) => Box::new(pass.lists.iter().flat_map(|list| &list.terms)),
             Request::Probe(probes) => {
                 Box::new(probes.iter().flat_map(|probe| &probe.lists).flat_map(|list| &list.terms))
@@ -154,6 +179,13 @@ pub enum Reply {
         /// The group has no others below this.
         end: Seq,
     },
+    HasPositions {
+        /// It may be set for versions that are dead.
+        some: bool,
+        /// Likewise, it may be unset.
+        all: bool,
+    },
+    Positions(WordPositions),
 }
 
 impl Reply {
@@ -168,6 +200,7 @@ impl Reply {
             }
             Reply::Listed { postings, .. } => postings.unpacked_bytes(),
             Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } => 0,
+            Reply::HasPositions { .. } | Reply::Positions(_) => 0,
         }
     }
 }
@@ -252,6 +285,7 @@ pub struct List {
     pub is_in_signature: bool,
     /// If so, and they are few enough to be worth testing for, each one's weight.
     pub weights: SmallVec<[WordWeight; 1]>,
+    pub phrase: Since<8, Option<Box<PhraseList>>>,
 }
 
 impl Pass {

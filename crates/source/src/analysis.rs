@@ -6,6 +6,7 @@ use crate::json::Cursor;
 use crate::nested::NestedFindings;
 use crate::terms::Terms;
 use crate::value::coerce;
+use crate::word_order::{Occurrence, WordOrder};
 use crate::words::words_in;
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
@@ -187,6 +188,17 @@ impl Analysis {
         self.findings.terms.iter()
     }
 
+    /// How many words its texts have, with their repeats. It is short of that if they are too many to have positions.
+    #[inline]
+    pub fn word_count(&self) -> usize {
+        self.findings.order.len()
+    }
+
+    /// Where those are, unless they are too many, by field and then by position. Nested objects have theirs in their record.
+    pub fn occurrences(&self) -> Option<Vec<Occurrence>> {
+        self.findings.order.occurrences(|field| self.length(field).is_some())
+    }
+
     /// The covered values, ascending by column and then by value. Only numbers repeat.
     pub fn covered(&self) -> impl Iterator<Item = (ColumnId, Covered<'_>)> {
         self.findings.cells.iter().map(|(id, cell)| (id.column(), cell.get(&self.findings.keywords)))
@@ -210,6 +222,7 @@ impl Analysis {
 #[derive(Default)]
 struct Findings {
     terms: Terms,
+    order: WordOrder,
     /// By field, for indexed texts and keywords that have a value. An empty text is a value of length 0.
     lengths: Vec<Option<u32>>,
     cells: Vec<(FieldId, Cell)>,
@@ -230,6 +243,7 @@ enum Cell {
 impl Findings {
     fn clear(&mut self) {
         self.terms.clear();
+        self.order.clear();
         self.lengths.clear();
         self.cells.clear();
         self.keywords.clear();
@@ -290,13 +304,14 @@ impl Findings {
         let mut last_position = None;
         analyzer.run(text, meter, &mut |token| {
             check_length(token.word)?;
-            *self.terms.frequency(id, token.word) += 1;
+            self.order.add_word(self.terms.count(id, token.word), token.position);
             words += 1;
             overlaps += u32::from(last_position.replace(token.position) == Some(token.position));
             // Terms are charged for after each value, but one value may make more than can be held.
             let unpaid = self.cost() - paid;
             if unpaid as u64 > meter.left() { meter.charge(unpaid) } else { Ok(()) }
         })?;
+        self.order.end_value(id);
         *self.lengths[usize::from(id.0)].get_or_insert(0) += words;
         self.overlaps.resize(self.overlaps.len().max(usize::from(id.0) + 1), 0);
         self.overlaps[usize::from(id.0)] += overlaps;
@@ -305,11 +320,13 @@ impl Findings {
 
     #[inline]
     fn add_words(&mut self, id: FieldId, text: &str) {
-        let length = self.lengths[usize::from(id.0)].get_or_insert(0);
+        let mut words = 0;
         words_in(text, &mut self.lower_cased, |word| {
-            *self.terms.frequency(id, word) += 1;
-            *length += 1;
+            self.order.add_word(self.terms.count(id, word), words);
+            words += 1;
         });
+        self.order.end_value(id);
+        *self.lengths[usize::from(id.0)].get_or_insert(0) += words;
     }
 
     /// A value that is one term, however often it is given.

@@ -40,6 +40,7 @@ mod projection;
 mod templates;
 mod terms;
 mod value;
+mod word_order;
 mod words;
 
 pub use analysis::{Analysis, Covered};
@@ -62,6 +63,7 @@ pub use projection::Projection;
 pub use value::{
     Notation, key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,
 };
+pub use word_order::Occurrence;
 pub use words::words;
 
 /// As much of a client's text as an error should quote. Errors are stored and sent, and the text may be megabytes.

@@ -75,6 +75,20 @@ impl Terms {
     /// The frequency of a term, which is added with 0 if it is new.
     #[inline(always)]
     pub fn frequency(&mut self, field: FieldId, value: &str) -> &mut u32 {
+        let place = self.place(field, value);
+        &mut self.found[place].frequency
+    }
+
+    /// Adds 1 to that, and gives the term's place in the order.
+    #[inline(always)]
+    pub fn count(&mut self, field: FieldId, value: &str) -> usize {
+        let place = self.place(field, value);
+        self.found[place].frequency += 1;
+        place
+    }
+
+    #[inline(always)]
+    fn place(&mut self, field: FieldId, value: &str) -> usize {
         if self.found.len() >= MANY_TERMS && !self.is_interleaved {
             self.turn_to(field);
         }
@@ -82,14 +96,13 @@ impl Terms {
             self.grow();
         }
         let (prefix, prefix_len) = Term::prefix(field);
-        let place = match Head::of(value.as_bytes()).after(prefix[0]).filter(|_| prefix_len == 1) {
+        match Head::of(value.as_bytes()).after(prefix[0]).filter(|_| prefix_len == 1) {
             Some(head) => match self.search(self.hasher.hash_one(head), |found| found.head == head.to_bytes()) {
                 Ok(repeat) => repeat,
                 Err(slot) => self.add(Found { head: head.to_bytes(), long: 0..0, slot, field, frequency: 0 }),
             },
             None => self.place_of_long(field, &prefix[..prefix_len], value),
-        };
-        &mut self.found[place].frequency
+        }
     }
 
     fn place_of_long(&mut self, field: FieldId, prefix: &[u8], value: &str) -> usize {

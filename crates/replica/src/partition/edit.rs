@@ -191,7 +191,10 @@ impl<'a> Edit<'a> {
         }
         let meter = CostMeter::new(available - first_cost);
         let known_keywords = self.postings.distinct_keywords();
-        let companion_bytes = self.postings.companion_bytes();
+        let cost_of_texts = |postings: &Indexers| {
+            prices::COMPANION_BYTE * postings.companion_bytes() + prices::POSITION * postings.position_numbers()
+        };
+        let of_earlier_texts = cost_of_texts(&self.postings);
         self.surcharge = old_size.unwrap_or(0) / 2;
         let outcome = self.write(item, row, buffers, &meter, for_outgrown);
         let is_unpaid = meter.is_over() || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::NoRoom);
@@ -201,7 +204,7 @@ impl<'a> Edit<'a> {
             (buffers.old, buffers.new) = Default::default();
         }
         // This is known too late to refuse the item, but is small, and counts against the request's later ones.
-        let of_companions = (prices::COMPANION_BYTE * (self.postings.companion_bytes() - companion_bytes)) as u64;
+        let of_texts = (cost_of_texts(&self.postings) - of_earlier_texts) as u64;
         self.budget.pay(Bill {
             payer,
             // An analyzer that has failed may have looked whether there was room for terms that it never charged for.
@@ -209,7 +212,7 @@ impl<'a> Edit<'a> {
                 Err(error) if error.kind == ErrorKind::BadDocument => available,
                 _ => first_cost + meter.spent(),
             },
-            cost: first_cost + meter.spent() + of_companions + self.surcharge,
+            cost: first_cost + meter.spent() + of_texts + self.surcharge,
             distinct_keywords: self.postings.distinct_keywords() - known_keywords,
         });
         outcome

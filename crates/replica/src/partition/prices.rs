@@ -14,6 +14,8 @@ pub(super) const SHOWN_BYTE: usize = 8;
 pub(super) const KEYS_AT_A_GLANCE: usize = 1024;
 /// A short text's words are only copied, to each group that has one of them.
 pub(super) const COMPANION_BYTE: usize = 1;
+/// A word's position goes to one group.
+pub(super) const POSITION: usize = COVERED_VALUE;
 const COVERED_VALUE: usize = 24;
 const COVERED_BYTE: usize = 4;
 /// A keyword that is new to a group's column in this chunk enters two hash tables: the feed's and the memtable's.

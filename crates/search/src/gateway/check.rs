@@ -1,4 +1,4 @@
-//! What only a document's text can decide: a phrase, since postings have no positions, and a prefix that has too many words
+//! What only a document's text can decide: a phrase in a version without positions, and a prefix that has too many words
 //! to look up. Postings find the candidates, whose documents are then read.
 
 use super::compile::field;
@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::ops::{Bound, RangeBounds};
 
 /// The most candidates of a check that needs them all at once. The versions that pass go with every later step.
-const MAX_CANDIDATES: usize = 100_000;
+pub const MAX_CANDIDATES: usize = 100_000;
 /// After the first few they come in pages, since each group would otherwise make a hit of every one.
 pub const CANDIDATES_IN_A_PAGE: usize = 8 << 10;
 /// How many are read and checked at a time, between which the gateway's thread is free for others.
@@ -72,11 +72,15 @@ impl Check {
         let Some(weight) = searcher.weigh_phrase(id, stretches).await? else {
             return Ok(Check { field: id, test: Test::Never, candidates: Query::None, upper_bound: Query::None });
         };
+        let without_positions = |query| {
+            let filter = Vec::from_iter(searcher.groups.has_covering_lists().then_some(Query::WithoutPositions));
+            Query::Bool(Bool { must: vec![query], filter, ..Bool::default() })
+        };
         Ok(Check {
             field: id,
             test: Test::Phrase(Phrase::new(stretches, slop, weight)),
-            candidates: phrase::with_words(id, stretches),
-            upper_bound: phrase::upper_bound(id, stretches, slop, weight),
+            candidates: without_positions(phrase::with_words(id, stretches)),
+            upper_bound: without_positions(phrase::upper_bound(id, stretches, slop, weight)),
         })
     }
 
@@ -88,25 +92,26 @@ impl Check {
         Ok(Query::Terms(self.field, searcher.first_words_in(&range, sampled, |_| true).await?))
     }
 
-    /// A query for the documents that pass, of those that match the `context`. `None` if too many would have to be read.
+    /// A query for the documents that pass, of those that match the `context`. `None` if over `max` would have to be read.
     pub(super) async fn of_all_candidates(
         &self,
         searcher: &Searcher<'_, impl Groups>,
         context: &[&Query],
+        max: usize,
     ) -> Result<Option<Query>, Error> {
         let filter = context.iter().copied().chain([&self.candidates]).cloned().collect();
         let first_reads = searcher.groups.limits().first_reads.max(1) as usize;
         let mut search = bare_search(Query::Bool(Bool { filter, ..Bool::default() }), SortBy::Seq, first_reads);
         let account = searcher.groups.account().part();
         let mut candidates: Vec<Hit> = Vec::new();
-        while candidates.len() <= MAX_CANDIDATES {
+        while candidates.len() <= max {
             let below = candidates.last().map_or(Seq::MAX, |hit| hit.seq);
             let page = searcher.run(&search, 0..below).await?.hits;
             let is_last = page.len() < search.size;
             // Their buffer grows by doubling.
             account.charge(2 * size_of_val(&page[..]))?;
             candidates.extend(page.into_iter().map(|hit| Hit { sort: Default::default(), ..hit }));
-            if is_last && candidates.len() <= MAX_CANDIDATES {
+            if is_last && candidates.len() <= max {
                 return Ok(Some(self.of_hits(searcher, &candidates, searcher.groups.account()).await?));
             }
             search.size = CANDIDATES_IN_A_PAGE;
@@ -120,7 +125,9 @@ impl Check {
             Test::Range(..) => format!(
                 "a range or prefix on [{name}] covers too many terms, and over {MAX_CANDIDATES} documents pass the clauses around it"
             ),
-            _ => format!("more than {MAX_CANDIDATES} documents have all the words of a phrase in [{name}]"),
+            _ => format!(
+                "more than {MAX_CANDIDATES} documents without positions have all the words of a phrase in [{name}]"
+            ),
         };
         ErrorKind::IllegalArgument.because(format!(
             "{what}; each would have to be read, to aggregate or exclude the matches; add a word or a filter"

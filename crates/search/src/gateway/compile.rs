@@ -1,17 +1,20 @@
 //! Turns a query into a condition and a score over lists and columns.
 
 use super::expand::TermRange;
+use super::phrase::{bounding_words, with_words};
 use super::{Estimates, Groups, Searcher};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::functions::{Clause, Functions};
 use crate::nested::{flatten, uniform_score};
 use crate::order;
+use crate::phrase::{NumberedPhrase, PhraseList};
 use crate::place::Place;
 use crate::score::{Bm25, PhraseScore, Score, times};
 use crate::step::Terms;
+use epochal_compat::Since;
 use epochal_model::{
-    Bool, BoostMode, Error, ErrorKind, Field, FieldId, FieldKind, FunctionScore, Index, Mark, Nested, PhraseBound,
-    Query, Search, SortBy, Term, Weight,
+    Bool, BoostMode, ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, FunctionScore, Index, Mark, Nested,
+    PhraseBound, Query, Search, SortBy, Term, WeighedPhrase, Weight,
 };
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
@@ -56,6 +59,7 @@ pub struct CompiledList {
     pub estimate: Option<u64>,
     /// Whether that was this one, which makes the estimate exact.
     pub is_measured: bool,
+    pub phrase: Option<PhraseList>,
 }
 
 impl Compiled {
@@ -65,9 +69,24 @@ impl Compiled {
 }
 
 impl CompiledList {
+    fn without_terms(place: Place) -> CompiledList {
+        CompiledList {
+            place,
+            terms: Terms::new(),
+            is_scored: false,
+            piece_of: None,
+            keywords: None,
+            mark: None,
+            signed_text: None,
+            estimate: None,
+            is_measured: false,
+            phrase: None,
+        }
+    }
+
     /// All of its terms are of one field, or of none.
     pub fn field(&self) -> Option<FieldId> {
-        Term::field_of(self.terms[0].as_bytes())
+        Term::field_of(self.terms.first()?.as_bytes())
     }
 
     /// Whether no document has two of its terms.
@@ -209,8 +228,9 @@ impl Compiler<'_> {
                 return Ok((Condition::among(seqs), boost.map_or(Score::ZERO, |boost| Score::listed(scores, boost))));
             }
             Query::Nested(nested) => return self.nested(nested, boost, depth + 1),
-            Query::WeighedPhrase(_) => {
-                return Err(ErrorKind::IllegalArgument.because("a phrase in nested objects needs a nested query"));
+            Query::WeighedPhrase(phrase) => return self.phrase(phrase, boost, depth + 1),
+            Query::WithoutPositions => {
+                Condition::column(ColumnId::HAS_POSITIONS, Predicate::Exists, Vec::new()).negated()
             }
             Query::Synonyms(..)
             | Query::Phrase(..)
@@ -329,7 +349,40 @@ impl Compiler<'_> {
         let terms = bound.words.iter().map(|word| Ok(self.term(bound.field, word, 1.0)?.weighed(bound.weight)));
         let terms: Vec<Bm25> = terms.collect::<Result<_, Error>>()?;
         let condition = Condition::all(terms.iter().map(|term| Condition::In(term.list)));
-        Ok((condition, Score::Phrase(PhraseScore { terms, has_slop: bound.has_slop, boost })))
+        Ok((condition, Score::Phrase(PhraseScore { terms, has_slop: bound.has_slop, boost, whole: Since(None) })))
+    }
+
+    /// The lists of its words find the candidates, and bound their scores. Its own list decides.
+    fn phrase(
+        &mut self,
+        phrase: &WeighedPhrase,
+        boost: Option<f32>,
+        depth: usize,
+    ) -> Result<(Condition, Score), Error> {
+        let &WeighedPhrase { field: id, ref stretches, slop, weight } = phrase;
+        if self.index.schema.nested_around(&field(self.index, id)?.path).is_some() {
+            return Err(ErrorKind::IllegalArgument.because("a phrase in nested objects needs a nested query"));
+        }
+        let (words, others) =
+            boost.and_then(|_| bounding_words(stretches, slop)).unwrap_or((Vec::new(), stretches.clone()));
+        let terms = words.iter().map(|word| Ok(self.term(id, word, 1.0)?.weighed(weight)));
+        let terms: Vec<Bm25> = terms.collect::<Result<_, Error>>()?;
+        let (others, _) = self.query(&with_words(id, &others), None, depth)?;
+        let has_words = Condition::all(terms.iter().map(|term| Condition::In(term.list)).chain([others]));
+
+        let list = ListId(self.lists.len() as u32);
+        let phrase = Arc::new(NumberedPhrase::new(self.index, phrase));
+        self.lists.push(CompiledList {
+            is_scored: boost.is_some(),
+            is_measured: true,
+            phrase: Some(PhraseList { phrase, has_words: has_words.clone() }),
+            ..CompiledList::without_terms(Place::Split(Arc::new([])))
+        });
+        let whole = Since(Some(self.bm25(id, list, 1.0)?.weighed(weight)));
+        let score =
+            boost.map_or(Score::ZERO, |boost| Score::Phrase(PhraseScore { terms, has_slop: slop > 0, boost, whole }));
+        // Under a `Not`, its list never drives.
+        Ok((Condition::all([has_words, Condition::In(list).negated().negated()]), score))
     }
 
     fn weighed(
@@ -374,10 +427,15 @@ impl Compiler<'_> {
 
     /// A new list of one term, whose frequencies are wanted.
     fn term(&mut self, id: FieldId, value: &str, boost: f32) -> Result<Bm25, Error> {
-        let is_text = field(self.index, id)?.kind == FieldKind::Text;
         let term = Term::new(id, value.as_bytes());
         let list = self.lists_of([(Place::of(self.index, &term), term)])[0];
-        self.lists[list.0 as usize].is_scored = is_text;
+        let term = self.bm25(id, list, boost)?;
+        self.lists[list.0 as usize].is_scored = term.is_text;
+        Ok(term)
+    }
+
+    fn bm25(&self, id: FieldId, list: ListId, boost: f32) -> Result<Bm25, Error> {
+        let is_text = field(self.index, id)?.kind == FieldKind::Text;
         Ok(Bm25 { list, field: id, is_text, weight: boost, mean_length: None })
     }
 
@@ -435,11 +493,7 @@ impl Compiler<'_> {
         let first = self.lists.len() as u32;
         self.lists.extend(terms.chunk_by(|a, (place, is_alone, ..)| a.0 == *place && !is_alone).map(|together| {
             CompiledList {
-                place: together[0].0.clone(),
                 terms: together.iter().map(|(_, _, term, _)| term.clone()).collect(),
-                is_scored: false,
-                piece_of: None,
-                keywords: None,
                 mark: if let [(_, _, term, _)] = together {
                     self.index.split(term).and_then(|it| it.mark())
                 } else {
@@ -448,7 +502,7 @@ impl Compiler<'_> {
                 estimate: together.iter().map(|&(.., estimate)| estimate).sum(),
                 signed_text: Term::field_of(together[0].2.as_bytes())
                     .and_then(|field| self.index.schema.signature_sources().nth(field.0.into())?),
-                is_measured: false,
+                ..CompiledList::without_terms(together[0].0.clone())
             }
         }));
         (first..self.lists.len() as u32).map(ListId).collect()

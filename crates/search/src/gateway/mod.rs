@@ -10,6 +10,7 @@ mod fuzzy;
 mod nested;
 mod phrase;
 mod plan;
+mod positions;
 mod profile;
 mod rewrite;
 mod spellings;
@@ -59,7 +60,7 @@ pub trait Groups: Sized + Sync {
         Limits::NORMAL
     }
 
-    /// Whether the groups write covering lists, as they do from cluster version 8. It decides only which list drives.
+    /// Whether the groups write covering lists and positions, and know the steps that came with those in cluster version 8.
     fn has_covering_lists(&self) -> bool {
         true
     }

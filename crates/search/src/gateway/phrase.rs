@@ -160,7 +160,7 @@ impl Phrase {
 pub fn occurrences<'a, W>(
     stretches: &'a [Vec<Vec<Option<W>>>],
     has: impl Fn(usize, &W) -> bool + Copy + 'a,
-    starts: Range<usize>,
+    starts: impl Iterator<Item = usize> + 'a,
 ) -> impl Iterator<Item = Range<usize>> + 'a {
     let fits = move |reading: &[Option<W>], at: usize| {
         (at..).zip(reading).all(|(at, word)| word.as_ref().is_none_or(|word| has(at, word)))
@@ -192,15 +192,20 @@ pub fn occurrences<'a, W>(
 /// The documents that have all the words of some reading, in any order.
 pub fn with_words(field: FieldId, stretches: &[Stretch]) -> Query {
     let all = |filter| Query::Bool(Bool { filter, ..Bool::default() });
-    let reading = |words: &Reading| all(words.iter().flatten().map(|word| Query::Term(field, word.clone())).collect());
+    let term = |word: &String| Query::Term(field, word.clone());
+    // Lone words that share a group become one list.
+    let reading = |words: &Reading| match &words[..] {
+        [Some(word)] => term(word),
+        _ => all(words.iter().flatten().map(term).collect()),
+    };
     let stretch = |stretch: &Stretch| {
         Query::Bool(Bool { should: stretch.iter().map(reading).collect(), minimum_should_match: 1, ..Bool::default() })
     };
     all(stretches.iter().map(stretch).collect())
 }
 
-/// A query for those documents, with scores that the phrase's are never above.
-pub fn upper_bound(field: FieldId, stretches: &[Stretch], slop: u32, weight: Weight) -> Query {
+/// The words by whose frequencies a phrase's is bounded, and its other stretches. `None` if it has no such bound.
+pub fn bounding_words(stretches: &[Stretch], slop: u32) -> Option<(Vec<String>, Vec<Stretch>)> {
     let only_word = |stretch: &Stretch| match &stretch[..] {
         [reading] if reading.len() == 1 => reading[0].clone(),
         _ => None,
@@ -211,10 +216,14 @@ pub fn upper_bound(field: FieldId, stretches: &[Stretch], slop: u32, weight: Wei
         0 => only_word(&stretches[0]).is_some() && stretches.iter().flatten().all(|reading| reading.len() == 1),
         _ => words.len() == stretches.iter().flatten().flatten().flatten().count(),
     };
-    if !is_bounded {
+    is_bounded.then(|| (words, stretches.iter().filter(|stretch| only_word(stretch).is_none()).cloned().collect()))
+}
+
+/// A query for the documents [with its words](with_words), with scores that the phrase's are never above.
+pub fn upper_bound(field: FieldId, stretches: &[Stretch], slop: u32, weight: Weight) -> Query {
+    let Some((words, others)) = bounding_words(stretches, slop) else {
         return Query::Boost(Query::Constant(with_words(field, stretches).into()).into(), weight.rarity * ROUNDING);
-    }
-    let others: Vec<Stretch> = stretches.iter().filter(|stretch| only_word(stretch).is_none()).cloned().collect();
+    };
     let must = vec![Query::PhraseBound(PhraseBound { field, words, weight, has_slop: slop > 0 })];
     Query::Bool(Bool { must, filter: vec![with_words(field, &others)], ..Bool::default() })
 }

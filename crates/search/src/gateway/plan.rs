@@ -5,12 +5,14 @@ use crate::Limits;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::limits::HIGH_COUNT_LIMIT;
 use crate::order::{self, Threshold};
+use crate::phrase::PhraseList;
 use crate::score::Bm25;
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
 use crate::tuning::plan::{
     HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, SCORED_UNSIGNED_HANDICAP,
     SHORT_LISTS_PER_ROUND, SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
 };
+use epochal_compat::Since;
 use epochal_model::{Hit, Index, Search, Seq, SignedWord, Term};
 use std::cmp::Reverse;
 use std::fmt;
@@ -143,6 +145,13 @@ impl<'a> Plan<'a> {
         let mut lists = vec![driver];
         condition.probed_lists(&mut lists);
         score.probed_lists(&mut lists);
+        let phrase_of = |id: ListId| {
+            let PhraseList { phrase, has_words } = query.list(id).phrase.as_ref()?;
+            Some(Box::new(PhraseList { phrase: phrase.clone(), has_words: has_words.given(&known) }))
+        };
+        for place in 0..lists.len() {
+            phrase_of(lists[place]).into_iter().for_each(|phrase| phrase.has_words.probed_lists(&mut lists));
+        }
         lists.sort_unstable();
         lists.dedup();
         let signed_text = query.list(driver).signed_text;
@@ -163,6 +172,7 @@ impl<'a> Plan<'a> {
                 mark: list.mark,
                 is_in_signature,
                 weights: list.terms.iter().filter(|_| is_tested).map(weight).collect(),
+                phrase: Since(phrase_of(id)),
             }
         };
         let range_postings = self.range_postings(driver, lists.len() > 1, &condition, count_limit);
@@ -212,7 +222,7 @@ impl<'a> Plan<'a> {
 
     fn describe(&self, id: ListId) -> String {
         let list = self.query.list(id);
-        let term = &list.terms[0];
+        let Some(term) = list.terms.first() else { return "a phrase".into() };
         let name = match term.field_and_value() {
             Some((field, value)) => {
                 format!("{}:{}", self.index.schema.field(field).name, String::from_utf8_lossy(value))

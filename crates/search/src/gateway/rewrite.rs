@@ -1,11 +1,11 @@
 //! Replaces the queries that postings cannot answer by themselves with ones that they can.
 //!
-//! A fuzzy word or a pattern becomes the words that it stands for, and synonyms get a weight to share. A phrase, or a prefix
-//! of too many words, takes a [`Check`] of documents. Where it can, that is left to [`two_phase`](super::two_phase), and
+//! A fuzzy word or a pattern becomes the words that it stands for, and synonyms get a weight to share. A phrase in a version
+//! without positions, or a prefix of too many words, takes a [`Check`] of documents. Where it can, that is left to [`two_phase`](super::two_phase), and
 //! otherwise it becomes the versions that pass. All of it is read at the search's epoch, so the new query means just what
 //! the old one did.
 
-use super::check::Check;
+use super::check::{Check, MAX_CANDIDATES};
 use super::compile::field;
 use super::expand::{MAX_TERMS, TermRange};
 use super::{Groups, Searcher};
@@ -76,7 +76,7 @@ pub fn bare_search(query: Query, by: SortBy, size: usize) -> Search {
 pub struct Setting<'a> {
     /// The clauses that are required around it. Its rewriting need only be right about documents that match them all,
     /// which spares a phrase most of its candidates.
-    context: &'a [&'a Query],
+    pub context: &'a [&'a Query],
     is_scored: bool,
     /// Whether a check may be left for later here,
     defers: bool,
@@ -151,7 +151,7 @@ impl<G: Groups> Searcher<'_, G> {
                     None => Query::None,
                 },
                 Query::Fuzzy(fuzzy) if !has_only_a_column(self.index, fuzzy.field) => self.respell(fuzzy).await?,
-                Query::Phrase(..) => self.check_or_defer(query, setting).await?,
+                Query::Phrase(..) => self.rewrite_phrase(query, setting).await?,
                 Query::LoosePhrase(loose) => self.complete(loose, setting).await?,
                 Query::TermRange(id, from, to) if is_text(self.index, *id) => {
                     self.list_range(*id, from, to, setting).await?
@@ -222,7 +222,7 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(rewritten)
     }
 
-    async fn check_or_defer(&self, query: &Query, setting: Setting<'_>) -> Result<Query, Error> {
+    pub(super) async fn check_or_defer(&self, query: &Query, setting: Setting<'_>) -> Result<Query, Error> {
         if let Some(for_records) = self.leave_to_records(query).await? {
             return Ok(for_records);
         }
@@ -230,7 +230,7 @@ impl<G: Groups> Searcher<'_, G> {
             return Ok(query.clone());
         }
         let check = Check::new(self, query).await?;
-        match check.of_all_candidates(self, setting.context).await? {
+        match check.of_all_candidates(self, setting.context, MAX_CANDIDATES).await? {
             Some(versions) => Ok(versions),
             None if setting.defers => Ok(query.clone()),
             None => Err(check.too_many_candidates(self.index)),
@@ -277,7 +277,7 @@ impl<G: Groups> Searcher<'_, G> {
             let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
             return if self.is_nested(id) { self.rewrite_for_objects(&any, setting.is_scored).await } else { Ok(any) };
         }
-        self.check_or_defer(&Query::LoosePhrase(LoosePhrase { places, completions: None, ..*loose }), setting).await
+        self.rewrite_phrase(&Query::LoosePhrase(LoosePhrase { places, completions: None, ..*loose }), setting).await
     }
 
     /// The weight of the commonest of some words, unless no document has any.

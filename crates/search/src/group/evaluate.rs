@@ -171,7 +171,16 @@ impl Scorer<'_, '_> {
     }
 
     fn phrase(&mut self, phrase: &PhraseScore) -> Values<f64> {
-        let Some(first) = phrase.terms.first() else { return Values::Same(0.0) };
+        let bounds = self.bounds_of_phrase(phrase);
+        let Some(whole) = &phrase.whole.0 else { return bounds };
+        let exact = self.candidates.frequencies_of(whole.list).zip(self.norms(whole), |frequency, norm| {
+            (frequency.min == frequency.max).then(|| whole.score_at(f32::from_bits(frequency.min), norm) * phrase.boost)
+        });
+        exact.zip(&bounds, |exact, bound| exact.map_or(bound, f64::from))
+    }
+
+    fn bounds_of_phrase(&mut self, phrase: &PhraseScore) -> Values<f64> {
+        let Some(first) = phrase.terms.first() else { return Values::Same(phrase.highest_without_terms()) };
         // Each occurrence has a place of its own for each word. With a slop, each has at least one word in a new place.
         let take = |(lowest, repeats): (u32, u32), frequency: Frequency| {
             (lowest.min(frequency.max), repeats.saturating_add(frequency.max.saturating_sub(1)))

@@ -10,6 +10,7 @@ mod factors;
 mod fetched;
 mod filter_cache;
 mod pass;
+mod positions;
 mod prefilter;
 mod probe;
 mod pruning;
@@ -53,6 +54,8 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::Expand(expansion) => dictionary::expand(snapshot, expansion),
         Request::Probe(probes) => probe::answer(snapshot, group, probes)?,
         Request::List { term, seqs, max } => filter_cache::postings_in(snapshot, term, seqs, *max as usize),
+        Request::HasPositions(field) => positions::survey(snapshot, *field),
+        Request::Positions(wanted) => positions::answer(snapshot, wanted)?,
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,
     }))

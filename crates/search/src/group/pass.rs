@@ -113,7 +113,7 @@ pub struct Execution<'a, P> {
     pub local_lists: Vec<(usize, ListReader<'a>)>,
     by: &'a SortKey,
     /// `None` if the order has no use for scores.
-    score: Option<Score>,
+    pub score: Option<Score>,
     pub sources: Sources<'a>,
     pub presence: Presence<'a>,
     pub pruner: Pruner<'a>,

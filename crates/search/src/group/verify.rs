@@ -115,6 +115,10 @@ impl<'a, P: Peers> Execution<'a, P> {
         for (Addresses { lists, candidates }, answers) in addresses.values().zip(&answers) {
             lists.iter().zip(answers).for_each(|(&list, found)| raise(&mut batches, list, candidates, found));
         }
+        if self.pass.lists.iter().any(|list| list.phrase.0.is_some()) {
+            // Boxed, lest every pass's future be larger.
+            Box::pin(self.decide_phrases(&mut batches, &purposes)).await?;
+        }
         for (purpose, mut batch) in purposes.into_iter().zip(batches) {
             batch.retain(&self.truths(&batch).map(|truth| truth == Truth::Yes));
             self.add_work(self.driver, batch.len() as u64);

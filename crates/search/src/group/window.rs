@@ -62,7 +62,9 @@ impl<'a> Tests<'a> {
     pub fn new(pass: &'a Pass, cached: impl Fn(&List) -> Option<CachedList>) -> Tests<'a> {
         let are_few = pass.lists.len() <= 1 + MAX_TESTED_LISTS;
         let has_words = |list: &List| list.weights.len() == list.terms.len();
-        let is_tested = |list: &List| list.id != pass.driver && (are_few || list.mark.is_some() || has_words(list));
+        let is_tested = |list: &List| {
+            list.id != pass.driver && list.phrase.0.is_none() && (are_few || list.mark.is_some() || has_words(list))
+        };
         let mut words = Vec::new();
         let test = |(place, list): (usize, &'a List)| {
             let first = words.len();

@@ -122,6 +122,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::Phrase(..) | Query::LoosePhrase(_) => false,
         // These cannot be asked of an object.
         Query::Ids(_) | Query::FunctionScore(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
+        Query::WithoutPositions => false,
     };
     matches.then_some(1.0)
 }

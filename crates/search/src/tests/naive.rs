@@ -259,7 +259,11 @@ impl<'a> Naive<'a> {
                 let others = f64::from(*others);
                 return Some(best * (1.0 - others) + scores.iter().sum::<f64>() * others);
             }
-            Query::Weighed(..) | Query::Versions(_) | Query::PhraseBound(_) | Query::WeighedPhrase(_) => {
+            Query::WithoutPositions
+            | Query::Weighed(..)
+            | Query::Versions(_)
+            | Query::PhraseBound(_)
+            | Query::WeighedPhrase(_) => {
                 unreachable!("only the engine makes these")
             }
             Query::Nested(_) => unreachable!("these documents have no nested objects"),

@@ -70,6 +70,7 @@ pub fn write<S: Source>(
     let record_bytes = record_bits.div_ceil(8);
     let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
         matches!(key, ColumnKey::Numbers(id) if ![ColumnId::SLOT, ColumnId::MARKS, ColumnId::SEQ_NO].contains(id))
+            && !matches!(key, ColumnKey::Numbers(id) if id.is_of_positions())
             && bounds.min < bounds.max
     };
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));

@@ -1,0 +1,56 @@
+//! Chooses how a phrase is found: by positions in the versions that have them, and by a [`Check`] in the others.
+
+use super::check::{Check, stretches_of};
+use super::compile::field;
+use super::rewrite::Setting;
+use super::{Groups, Searcher};
+use crate::place::Place;
+use crate::step::{Reply, Request, unexpected};
+use epochal_model::{Error, FieldId, Query, Stretch, Term, WeighedPhrase};
+use futures::future::{try_join, try_join_all};
+use std::collections::BTreeSet;
+
+impl<G: Groups> Searcher<'_, G> {
+    /// Takes a phrase whose words are all finished.
+    pub(super) async fn rewrite_phrase(&self, query: &Query, setting: Setting<'_>) -> Result<Query, Error> {
+        let (id, stretches, slop) = match query {
+            Query::Phrase(id, stretches) => (*id, stretches.clone(), 0),
+            Query::LoosePhrase(loose) => (loose.field, stretches_of(loose), loose.slop),
+            _ => unreachable!("no other query is a phrase"),
+        };
+        field(self.index, id)?;
+        if !self.groups.has_covering_lists() || self.is_nested(id) {
+            return self.check_or_defer(query, setting).await;
+        }
+        let ((some, all), weight) =
+            try_join(self.have_positions(id, &stretches), self.weigh_phrase(id, &stretches)).await?;
+        let Some(weight) = weight else { return Ok(Query::None) };
+        if !some {
+            return self.check_or_defer(query, setting).await;
+        }
+        let by_positions = Query::WeighedPhrase(WeighedPhrase { field: id, stretches, slop, weight }.into());
+        if all {
+            return Ok(by_positions);
+        }
+        // If the others are few, to read them all at once spares the search its two phases.
+        let few = self.groups.limits().first_reads.saturating_sub(1) as usize;
+        let by_reading = match Check::new(self, query).await?.of_all_candidates(self, setting.context, few).await? {
+            Some(versions) => versions,
+            None => self.check_or_defer(query, setting).await?,
+        };
+        // No version is in both. If the query is rewritten again, one that is found twice still scores once.
+        Ok(Query::Best(vec![by_positions, by_reading], 0.0))
+    }
+
+    /// Whether some of a phrase's matches may have positions, and whether all do. Each has a row in the group of a word.
+    async fn have_positions(&self, id: FieldId, stretches: &[Stretch]) -> Result<(bool, bool), Error> {
+        let first_words = stretches.iter().take(1).flatten().flatten().flatten();
+        let groups = first_words.flat_map(|word| Place::of(self.index, &Term::new(id, word.as_bytes())).groups());
+        let ask = async |group| match self.ask(group, Request::HasPositions(id)).await? {
+            Reply::HasPositions { some, all } => Ok((some, all)),
+            _ => Err(unexpected(group)),
+        };
+        let answers = try_join_all(Vec::from_iter(BTreeSet::from_iter(groups).into_iter().map(ask))).await?;
+        Ok((answers.iter().any(|it| it.0), answers.iter().all(|it| it.1)))
+    }
+}

@@ -1,0 +1,110 @@
+//! Finds a phrase by the positions of its words.
+
+use crate::condition::Condition;
+use crate::place::Place;
+use crate::{occurrences, windows};
+use epochal_model::{FieldId, Index, Position, Reading, Term, WeighedPhrase};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What makes a list that of a phrase. Such a list has no terms and is in no group. A version's frequency in it is that of
+/// the phrase, as the bits of an `f32`, since an occurrence with a slop counts as less than one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhraseList {
+    pub phrase: Arc<NumberedPhrase>,
+    /// Whether a version has the words at all.
+    pub has_words: Condition,
+}
+
+/// A phrase whose words are places in a list.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct NumberedPhrase {
+    pub field: FieldId,
+    /// They are distinct.
+    pub words: Vec<(Term, Place)>,
+    stretches: Vec<Vec<Vec<Option<u32>>>>,
+    slop: u32,
+}
+
+impl NumberedPhrase {
+    pub fn new(index: &Index, WeighedPhrase { field, stretches, slop, .. }: &WeighedPhrase) -> NumberedPhrase {
+        let mut numbers = BTreeMap::from_iter(stretches.iter().flatten().flatten().flatten().map(|word| (word, 0)));
+        numbers.values_mut().zip(0..).for_each(|(number, place)| *number = place);
+        let numbered = |reading: &Reading| reading.iter().map(|word| word.as_ref().map(|it| numbers[it])).collect();
+        let terms = numbers.keys().map(|word| Term::new(*field, word.as_bytes()));
+        NumberedPhrase {
+            field: *field,
+            words: terms.map(|term| (term.clone(), Place::of(index, &term))).collect(),
+            stretches: stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect(),
+            slop: *slop,
+        }
+    }
+}
+
+/// Finds one phrase in text after text.
+pub struct Matcher<'a> {
+    phrase: &'a NumberedPhrase,
+    /// By word, the places that it can fill. Only a phrase with a slop needs them.
+    fills: Vec<u64>,
+    /// The places that are no gaps.
+    places: Vec<usize>,
+    /// By word, how far into a reading of the first stretch it is, wherever it is the first word of one.
+    leads: Vec<Vec<u32>>,
+    comparisons: usize,
+    starts: Vec<usize>,
+    text: Vec<u64>,
+    /// About how many comparisons it has made.
+    pub work: usize,
+}
+
+impl<'a> Matcher<'a> {
+    pub fn new(phrase: &'a NumberedPhrase) -> Matcher<'a> {
+        let mut fills = vec![0; phrase.words.len()];
+        let mut places = Vec::new();
+        for (place, stretch) in phrase.stretches.iter().enumerate().take(u64::BITS as usize) {
+            let words = || stretch.iter().flatten().flatten().map(|&word| word as usize);
+            words().for_each(|word| fills.get_mut(word).into_iter().for_each(|fills| *fills |= 1 << place));
+            places.extend(words().next().map(|_| place));
+        }
+        let mut leads = vec![Vec::new(); phrase.words.len()];
+        for reading in phrase.stretches.iter().take(1).flatten() {
+            let first = (0..).zip(reading).find_map(|(offset, word)| Some((offset, (*word)? as usize)));
+            first.into_iter().for_each(|(offset, word)| leads.get_mut(word).into_iter().for_each(|it| it.push(offset)));
+        }
+        let comparisons = phrase.stretches.iter().flatten().map(Vec::len).sum();
+        Matcher { phrase, fills, places, leads, comparisons, starts: Vec::new(), text: Vec::new(), work: 0 }
+    }
+
+    /// Its frequency in a text that has its words in just these positions, which ascend.
+    pub fn frequency(&mut self, words: &[(Position, u32)]) -> f32 {
+        let values = words.chunk_by(|a, b| a.0.value() == b.0.value());
+        match self.phrase.slop {
+            slop @ 1.. if self.places.len() > 1 => values.map(|words| self.with_slop(words, slop as usize)).sum(),
+            _ => values.map(|words| self.in_a_row(words)).sum::<usize>() as f32,
+        }
+    }
+
+    fn in_a_row(&mut self, words: &[(Position, u32)]) -> usize {
+        self.starts.clear();
+        for &(position, word) in words {
+            let offsets = self.leads[word as usize].iter().filter(|&&offset| offset <= position.in_value());
+            self.starts.extend(offsets.map(|offset| (position.0 - offset) as usize));
+        }
+        self.starts.sort_unstable();
+        self.starts.dedup();
+        self.work += words.len() + self.starts.len() * self.comparisons;
+        let has = |position: usize, word: &u32| words.binary_search(&(Position(position as u32), *word)).is_ok();
+        occurrences(&self.phrase.stretches, has, self.starts.iter().copied()).count()
+    }
+
+    fn with_slop(&mut self, words: &[(Position, u32)], slop: usize) -> f32 {
+        let place = |position: Position| (position.0 - words[0].0.0) as usize;
+        self.text.clear();
+        self.text.resize(place(words[words.len() - 1].0) + 1, 0);
+        words.iter().for_each(|&(position, word)| self.text[place(position)] |= self.fills[word as usize]);
+        self.work += self.places.len() * (self.text.len() + self.places.len() * words.len());
+        let near_enough = windows(&self.text, self.places.iter().copied()).filter(|window| window.moves <= slop);
+        near_enough.fold(0.0, |frequency, window| frequency + 1.0 / (1.0 + window.moves as f32))
+    }
+}
