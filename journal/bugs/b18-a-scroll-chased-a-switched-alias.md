@@ -25,5 +25,8 @@ Copies by a query and scrolls ran through an alias that was switched 262 times, 
 
 ## What is still open
 
+Nothing, from cluster version 8 on. There the second attempt takes a pin that belongs to no index (`Intent::OpenScroll`), and chooses its indexes in the pinned epoch, so it cannot lose. The first attempt
+still pins an index, so that deleting the index frees its disk at once. The rest of this section is about version 7.
+
 The two siblings that try until their `timeout` break the promise that requests succeed. `testing/reproducers/moving_aliases_starve_scrolls_and_queries.py` is expected to fail: with no fault, a scroll of a pattern got a 503
 while four of its aliases kept moving. The script also sends updates by a query to an index that keeps being replaced. On a busy machine one of those got a 503 too. More often they lose the index after they have begun, and get a 404, a 409 or a 504.

@@ -8,12 +8,14 @@
 mod batches;
 pub mod filter_path;
 mod get;
+#[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod manage;
 pub mod observe;
 mod pins;
 pub mod reply;
 pub mod request;
 pub mod route;
+#[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod search;
 pub mod warnings;
 mod write;
@@ -22,6 +24,14 @@ pub use manage::backup::{
     SETTINGS_LEFT_BEHIND, definition as backup_definition, render_page as backup_page, templates as backup_templates,
 };
 pub use manage::definition::check as check_definition;
+
+/// What the endpoints of other crates share with those of this one.
+pub mod shared {
+    pub use crate::manage::selection::Selection;
+    pub use crate::search::scroll::Begun;
+    pub use crate::search::{Scroll, SearchBody};
+    pub use crate::write::assignments::Assignments;
+}
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.
 const PRIMARY_TERM: u64 = 1;

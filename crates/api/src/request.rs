@@ -12,7 +12,8 @@ use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_TIMEOUT: Duration = Duration::from_secs(60 * 60);
@@ -166,6 +167,7 @@ impl<'a> Request<'a> {
 }
 
 /// When a request must be answered, counted from the arrival of its head at this machine.
+#[derive(Clone)]
 pub struct Deadline {
     arrived: Instant,
     /// When it arrived, by the wall clock. A fresh read's `now` is no earlier.
@@ -184,6 +186,11 @@ impl Deadline {
         let began = Instant::now();
         let now = WallTime(jiff::Timestamp::now().as_millisecond());
         Deadline { arrived: began.checked_sub(unread).unwrap_or(began), now, timeout: OnceLock::new() }
+    }
+
+    /// For work that begins at this moment, on behalf of a request that arrived at some time of day.
+    pub fn at(now: WallTime) -> Deadline {
+        Deadline { arrived: Instant::now(), now, timeout: OnceLock::new() }
     }
 
     /// The first call wins, so that the URL overrides the body.

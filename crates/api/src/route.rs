@@ -11,9 +11,26 @@ use crate::{get, pins, search};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::Work;
 use epochal_model::TemplateKind;
+use futures::future::BoxFuture;
 use hyper::Method;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
+
+/// A method, an index, and the rest of a path.
+pub type Route<'a> = (&'a str, Option<&'a str>, &'a [&'a str]);
+
+/// The endpoints of the crates above this one.
+pub trait MoreEndpoints: Sync {
+    /// Runs the endpoint of a route, if it has one.
+    fn route<'a>(&'a self, route: Route<'a>, request: Request<'a>) -> Option<BoxFuture<'a, Result<Reply>>>;
+}
+
+/// None.
+impl MoreEndpoints for () {
+    fn route<'a>(&'a self, _: Route<'a>, _: Request<'a>) -> Option<BoxFuture<'a, Result<Reply>>> {
+        None
+    }
+}
 
 /// Runs the endpoint that a method and a path name.
 pub async fn route(
@@ -23,6 +40,7 @@ pub async fn route(
     node_name: &str,
     traffic: &Traffic,
     census: &Census,
+    more: &dyn MoreEndpoints,
 ) -> Result<Reply> {
     let segments = segments(path)?;
     let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
@@ -59,9 +77,6 @@ pub async fn route(
         ("POST" | "PUT", Some(index), ["_create", id]) => write::single(request, Verb::Create, index, Some(id)).await,
         ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
         ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
-        ("POST", Some(index), ["_delete_by_query"]) => Box::pin(write::by_query::delete(request, index)).await,
-        ("POST", Some(index), ["_update_by_query"]) => Box::pin(write::by_query::update(request, index)).await,
-        ("POST", None, ["_reindex"]) => Box::pin(write::by_query::reindex(request)).await,
 
         ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, indexes::single(index)?).await,
         ("DELETE", None, ["_search", "point_in_time"]) => pins::close(request).await,
@@ -135,7 +150,10 @@ pub async fn route(
         ("DELETE", None, ["_epochal", "fills", index]) => Box::pin(fills::cancel(request, index)).await,
         ("POST", None, ["_epochal", "restore", index]) => Box::pin(write::restore(request, index)).await,
 
-        _ => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
+        route => match more.route(route, request) {
+            Some(endpoint) => endpoint.await,
+            None => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
+        },
     }
 }
 
@@ -153,6 +171,7 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
         ("_search" | "_count" | "_msearch" | "_mget" | "_explain" | "_source" | "_analyze", _) => Some(Work::Read),
         ("_validate" | "_field_caps", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
+        ("_delete_by_query" | "_update_by_query" | "_reindex", Some(task)) if !task.is_empty() => None,
         ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_update_by_query" | "_reindex", _) => {
             Some(Work::Write)
         }

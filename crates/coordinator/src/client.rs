@@ -10,8 +10,9 @@ use crate::tuning::client::{
     CALM_RETRY, EAGER_ATTEMPTS, HEDGE, HEDGE_FOR_A_BYTE, MAX_HEDGE_FOR_SIZE, RENEWAL_PATIENCE, RETRY,
 };
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Verdict, majority};
+use crate::{JobId, JobInfo, JobRequest};
 use epochal_compat::Supported;
-use epochal_model::{Epoch, Index, IndexId, Member, NodeId, Order};
+use epochal_model::{Epoch, IdempotencyKey, Index, IndexId, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Peer, Request, Rpc};
 use futures::{
     StreamExt,
@@ -363,7 +364,20 @@ impl Client {
 
     /// The text of this length that was attached to a pin by an epoch, unless the pin has gone. It waits for any member.
     pub async fn attachment(&self, pin: Pin, bytes: usize, epoch: Epoch) -> Option<Arc<str>> {
-        let request = &ReadAttachment { pin, bytes, epoch };
+        self.read_from_any(&ReadAttachment { pin, bytes, epoch }).await
+    }
+
+    /// One job, or all that are running, as of an epoch or a later one. It never gives up.
+    pub async fn jobs(&self, only: Option<JobId>, epoch: Epoch) -> Vec<JobInfo> {
+        self.read_from_any(&ReadJobs(only, epoch)).await
+    }
+
+    /// Likewise, the request and the key of a job that is running.
+    pub async fn request_of_job(&self, id: JobId, epoch: Epoch) -> Option<(Arc<JobRequest>, IdempotencyKey)> {
+        self.read_from_any(&ReadJobRequest(id, epoch)).await
+    }
+
+    async fn read_from_any<T: Default, R: Request<Reply = Option<T>>>(&self, request: &R) -> T {
         // The leader has enough to do.
         let first = self.responsive_from(self.leader.load(Relaxed) + 1);
         let ask = |turn: usize| async move {
@@ -372,12 +386,12 @@ impl Client {
             }
             loop {
                 match self.rpc.download(&self.members[(first + turn) % self.members.len()], request).await {
-                    Ok(Some(attachment)) => return attachment,
+                    Ok(Some(found)) => return found,
                     _ => sleep(CALM_RETRY).await,
                 }
             }
         };
-        (0..self.members.len()).map(ask).collect::<FuturesUnordered<_>>().next().await?
+        (0..self.members.len()).map(ask).collect::<FuturesUnordered<_>>().next().await.unwrap_or_default()
     }
 
     async fn ask_majority<R: Request>(&self, request: &R, patience: Duration) -> Option<Vec<R::Reply>> {

@@ -12,6 +12,7 @@
 
 mod catalog;
 mod client;
+mod job;
 mod messages;
 mod proposal;
 mod roster;
@@ -23,6 +24,7 @@ mod tuning;
 pub use catalog::{Catalog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::{Config as Seat, VACATE_AFTER};
+pub use job::{JOB_LEASE, JobAnswer, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId};
 pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,

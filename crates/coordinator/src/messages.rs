@@ -4,9 +4,9 @@ use crate::proposal::{Admission, Registration};
 use crate::roster::Change;
 use crate::tuning::client::LARGE_PROPOSAL_BYTES;
 use crate::{Catalog, Fingerprint, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
-use crate::{Intent, Omitted};
+use crate::{Intent, JobId, JobInfo, JobRequest, Omitted};
 use epochal_compat::Since;
-use epochal_model::{Epoch, Index, IndexId, LogTime, NodeId, Progress, ReplicaSet, WallTime};
+use epochal_model::{Epoch, IdempotencyKey, Index, IndexId, LogTime, NodeId, Progress, ReplicaSet, WallTime};
 use epochal_platform::requests;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -24,6 +24,8 @@ requests! {
     227 => ShareHeadroom -> Option<Headroom>,
     228 => ReadIndexes -> (u64, Vec<Arc<Index>>),
     232 => ReadAttachment -> Option<Option<Arc<str>>>,
+    240 => ReadJobs -> Option<Vec<JobInfo>>,
+    241 => ReadJobRequest -> Option<Option<(Arc<JobRequest>, IdempotencyKey)>>,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -184,6 +186,15 @@ pub(crate) struct ReadAttachment {
     /// It was attached by then.
     pub epoch: Epoch,
 }
+
+/// Asks for one job, or for all that are running. The answer is `None` if the member does not get to the epoch soon. It is
+/// sent from version 8 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadJobs(pub Option<JobId>, pub Epoch);
+
+/// Likewise, for what it takes to resume a job.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadJobRequest(pub JobId, pub Epoch);
 
 /// Asks one member for its watermark. The answer is `None` if it cannot give one soon.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! What the coordinator is asked to decide, and what it decides.
 
-use crate::{Grounds, Limits, Pin, Roster, Target};
+use crate::{Grounds, JobChange, JobId, JobState, JobStep, Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
     Alias, AliasChange, Application, Epoch, EpochHead, Error, Fill, FillChange, Grouping, IdempotencyKey, Index,
@@ -176,6 +176,19 @@ pub enum Intent {
     ChangeFills(FillChange),
     /// Take note that an index that is being converted has no live version below this one. From version 8.
     AdvanceConversion(IndexId, Seq),
+    /// Like [`Intent::Bookmark`], for a request that is or may become a job. From version 8.
+    KeepStep(Box<JobStep>),
+    /// Hold, cancel or rethrottle a job. From version 8.
+    ChangeJob(JobId, JobChange),
+    /// Like [`Intent::OpenPointInTime`], for a scroll of whichever indexes there are in its epoch. From version 8.
+    OpenScroll {
+        /// How long it outlives its last use.
+        keep_alive: Duration,
+        /// Drawn at random for this pin alone.
+        token: u64,
+        /// What `now` is to mean under it.
+        now: WallTime,
+    },
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.
@@ -293,6 +306,8 @@ pub enum Outcome {
     Bookmarked(Bookmark),
     /// The epoch's time of day.
     Ticked(Option<WallTime>),
+    /// Where a job stands.
+    Job(Box<JobState>),
 }
 
 /// Why a request with an idempotency key was left out.

@@ -130,6 +130,11 @@ impl Failure {
         self.kind == Some(ErrorKind::KeyReused)
     }
 
+    /// Whether the write may or may not take effect.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.kind == Some(ErrorKind::OutcomeUnknown)
+    }
+
     /// Whether sending the request again would be of no use.
     pub fn is_final(&self) -> bool {
         self.status < 429

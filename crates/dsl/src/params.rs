@@ -8,6 +8,7 @@ use std::{borrow::Cow, time::Duration};
 const MAX_PARAMS: usize = 64;
 
 /// The parameters that have not been taken yet.
+#[derive(Default)]
 pub struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
 
 impl<'a> Params<'a> {

@@ -20,6 +20,7 @@ mod nodes;
 mod security;
 mod settings;
 mod status;
+mod tasks;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -56,6 +57,9 @@ enum Command {
     Secrets(security::issue::Options),
     /// Show the watermark, the leader and every node's state
     Status(client::Target),
+    /// Show, wait for or cancel the tasks of a cluster, such as a reindex
+    #[command(subcommand)]
+    Tasks(tasks::Command),
     /// Load a file of NDJSON, JSON or CSV, or copy an index from a running OpenSearch
     Import(import::Options),
     /// Write one epoch of every index to a directory, while the cluster carries on
@@ -98,6 +102,7 @@ fn run(command: Command) -> Result<()> {
         Command::Nodes(command) => nodes::run(command),
         Command::Secrets(options) => security::issue::run(&options),
         Command::Status(target) => status::run(&target),
+        Command::Tasks(command) => tasks::run(command),
         Command::Import(options) => import::run(&options),
         Command::Backup(options) => backup::run(&options),
         Command::Restore(options) => backup::restore::run(&options),

@@ -24,7 +24,7 @@ pub struct Terms {
 }
 
 /// Until when a change may be proposed, and under which key.
-struct Due {
+pub(crate) struct Due {
     by: Instant,
     patience: Option<Arc<Patience>>,
 }
@@ -220,8 +220,7 @@ impl Gateway {
         key: IdempotencyKey,
         timeout: Duration,
     ) -> Result<Bookmark, Error> {
-        let patience = if bookmark.step == 0 { Patience::begin(self, key, timeout) } else { Patience::endless(key) };
-        let due = Due { by: deadline(timeout), patience: Some(patience) };
+        let due = self.due_of_step(bookmark.step, key, timeout);
         match self.0.decide_once(Intent::Bookmark(bookmark), Limits::Enforced, &due).await? {
             Outcome::Bookmarked(bookmark) => Ok(bookmark),
             _ => Err(outcome_unknown()),
@@ -230,6 +229,11 @@ impl Gateway {
 
     async fn change(&self, intent: Intent, key: Option<IdempotencyKey>, timeout: Duration) -> Result<(), Error> {
         self.0.decide_once(intent, Limits::Enforced, &self.due(key, timeout)).await.map(drop)
+    }
+
+    pub(crate) fn due_of_step(&self, step: u64, key: IdempotencyKey, timeout: Duration) -> Due {
+        let patience = if step == 0 { Patience::begin(self, key, timeout) } else { Patience::endless(key) };
+        Due { by: deadline(timeout), patience: Some(patience) }
     }
 
     fn due(&self, key: Option<IdempotencyKey>, timeout: Duration) -> Due {
@@ -276,8 +280,22 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
+        let intent = Intent::OpenPointInTime { index: index.into(), keep_alive, token: self.0.host.random(), now };
+        self.open_clients_pin(intent, timeout).await
+    }
+
+    /// The same for whichever indexes there are in that epoch. It outlives them. The cluster must be at version 8.
+    pub async fn open_pin_of_scroll(
+        &self,
+        now: WallTime,
+        keep_alive: Duration,
+        timeout: Duration,
+    ) -> Result<Pin, Error> {
+        self.open_clients_pin(Intent::OpenScroll { keep_alive, token: self.0.host.random(), now }, timeout).await
+    }
+
+    async fn open_clients_pin(&self, intent: Intent, timeout: Duration) -> Result<Pin, Error> {
         let (this, by) = (self.0.clone(), deadline(timeout));
-        let intent = Intent::OpenPointInTime { index: index.into(), keep_alive, token: this.host.random(), now };
         let mut opening = Box::pin(async move { this.open_pin(intent, by + HOUSEKEEPING_TIMEOUT).await });
         if let Ok(opened) = timeout_at(by, &mut opening).await {
             return opened;
@@ -335,7 +353,7 @@ impl Gateway {
         let by = deadline(timeout);
         let view = timeout_at(by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
         let mut pins = Vec::new();
-        for info in view.catalog.pins.iter().filter(|info| info.index.is_some() && info.pin.epoch <= view.epoch) {
+        for info in view.catalog.pins.iter().filter(|info| info.is_clients() && info.pin.epoch <= view.epoch) {
             let opened = timeout_at(by, self.0.opening_of(info, view.epoch)).await.map_err(|_| no_majority())?;
             pins.push(PinInfo { opened: Since(opened), ..*info });
         }
@@ -430,7 +448,7 @@ impl Shared {
     }
 
     /// Like [`Shared::decide`], but all copies of a request that has a key get the outcome of the first.
-    async fn decide_once(&self, intent: Intent, limits: Limits, due: &Due) -> Result<Outcome, Error> {
+    pub(crate) async fn decide_once(&self, intent: Intent, limits: Limits, due: &Due) -> Result<Outcome, Error> {
         let by = due.by;
         let key = due.patience.as_ref().map(|it| it.key);
         match (intent, key) {

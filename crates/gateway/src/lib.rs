@@ -9,6 +9,7 @@
 mod admin;
 mod admission;
 mod heat;
+mod jobs;
 mod old_pins;
 mod patterns;
 mod punctual;
@@ -24,6 +25,9 @@ mod write;
 pub use admin::{Remapped, Terms};
 pub use admission::Work;
 pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, MAX_ALIASES, Pin, PinInfo};
+pub use epochal_coordinator::{
+    JOB_LEASE, JobAnswer, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
+};
 pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{Profile, Speller, Spelling, matches_object, occurrences, rank_objects, windows};
 pub use read::timeline::{SearchTimes, TimeSums};

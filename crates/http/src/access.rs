@@ -59,11 +59,13 @@ impl Right {
                 ["_cluster", "health", ..] | ["_cat", "nodes" | "indices" | "shards" | "health" | "aliases", ..],
             )
             | ("GET", None, ["_epochal", "status" | "fills"] | ["_epochal", "console", ..])
+            | ("GET", None, ["_tasks"] | ["_tasks", _])
             | ("GET", Some("metrics"), ["gateway"]) => Right::Read,
 
             ("POST" | "PUT", _, ["_bulk"])
             | ("POST", Some(_), ["_delete_by_query" | "_update_by_query"])
             | ("POST", None, ["_reindex"])
+            | ("POST", None, ["_delete_by_query" | "_update_by_query" | "_reindex", _, "_rethrottle"])
             | ("POST" | "PUT" | "DELETE", Some(_), ["_doc"] | ["_doc" | "_create" | "_update", _])
             | ("GET" | "POST", _, ["_refresh" | "_flush"]) => Right::Write,
 

@@ -16,6 +16,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
 use epochal_gateway::{Gateway, Work};
+use epochal_jobs::Jobs;
 use epochal_model::{Account, ErrorKind, Holder, Quota};
 use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
@@ -65,6 +66,7 @@ struct Server {
     restore_budget: Budget,
     traffic: Traffic,
     census: Census,
+    jobs: Jobs,
     aside: Aside,
     /// One for each key, if there are several.
     holders: Vec<Holder>,
@@ -85,6 +87,7 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
     let budget = Budget::new(gateway.memory(), keys);
     let holders = if keys > 1 { Vec::from_iter((0..keys).map(|_| Holder::default())) } else { Vec::new() };
     let server = Arc::new(Server {
+        jobs: Jobs::start(&gateway),
         gateway,
         node_name,
         access,
@@ -269,8 +272,15 @@ impl Server {
             deadline,
             warnings,
         };
-        let endpoint =
-            pin!(Some(route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic, &self.census)));
+        let endpoint = pin!(Some(route(
+            &head.method,
+            head.uri.path(),
+            request,
+            &self.node_name,
+            &self.traffic,
+            &self.census,
+            &self.jobs
+        )));
         let mut reply = self.aside.run(account, deadline, endpoint).await?;
         // It may have joined its cluster only meanwhile.
         self.check_cluster(&head)?;

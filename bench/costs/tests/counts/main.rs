@@ -133,7 +133,8 @@ async fn send(gateway: Gateway, meters: Arc<(Traffic, Census)>, method: Method, 
         deadline,
         warnings: &Default::default(),
     };
-    let (status, answer) = route(&method, path, request, "gateway", &meters.0, &meters.1).await.unwrap().into_parts();
+    let (status, answer) =
+        route(&method, path, request, "gateway", &meters.0, &meters.1, &()).await.unwrap().into_parts();
     let answer = str::from_utf8(&answer).unwrap();
     assert!(status == 200 && !answer.contains(r#""errors":true"#), "{answer}");
 }

@@ -11,6 +11,7 @@ use crate::pins;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::params::Params;
@@ -121,8 +122,9 @@ struct PinUseAsJson {
 impl Scroll {
     /// `None` if the search is of no index, and so has nothing to pin.
     ///
-    /// If an alias is switched or an index deleted before the first page is read, it begins again. That could go on for
-    /// as long as the deletions do, so from then on it settles for the first page of a scroll that has ended.
+    /// If an alias is switched or an index deleted before the first page is read, it begins again, under a pin that
+    /// depends on no index. Before cluster version 8 there is none, and it could go on for as long as the deletions do. So
+    /// there it settles for the first page of a scroll that has ended.
     pub async fn begin(
         request: &Request<'_>,
         account: &Account,
@@ -137,7 +139,12 @@ impl Scroll {
             let choose = |reader| async move { own_fault(name_to_pin(&reader, body)) };
             let chosen = request.read(options, choose).await?;
             let Some(name) = chosen.value? else { return Ok(None) };
-            let pin = match request.gateway.open_pin(&name, now, keep_alive, request.deadline.left()).await {
+            let opened = if is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await? {
+                request.gateway.open_pin_of_scroll(now, keep_alive, request.deadline.left()).await
+            } else {
+                request.gateway.open_pin(&name, now, keep_alive, request.deadline.left()).await
+            };
+            let pin = match opened {
                 // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
                 Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => {
                     Pin { epoch: chosen.epoch, token: 0 }
@@ -195,13 +202,15 @@ impl Scroll {
         min_epoch: Option<Epoch>,
     ) -> Result<Read<Answer>> {
         let options = ReadOptions { min_epoch, pin: Some(self.pit), timeout: request.deadline.left() };
-        let Scroll { now, ref cursor, .. } = *self;
+        let Scroll { now, ref cursor, pit } = *self;
         let read = |reader: Reader| async move {
-            let pinned = reader.pinned_index().ok_or_else(ended)?;
-            // A pin ends with its index, so that must be one of the scroll's own.
-            let is_foreign = |own: Vec<Arc<Index>>| !own.is_empty() && own.iter().all(|index| index.id != pinned.id);
-            if cursor.total.is_none() && body.indexes(&reader).is_ok_and(is_foreign) {
-                return Err(ended());
+            if !reader.is_pin_of_scroll(pit.pin) {
+                let pinned = reader.pinned_index().ok_or_else(ended)?;
+                // A pin ends with its index, so that must be one of the scroll's own.
+                let is_foreign = |own: Vec<Arc<Index>>| !own.is_empty() && own.iter().all(|it| it.id != pinned.id);
+                if cursor.total.is_none() && body.indexes(&reader).is_ok_and(is_foreign) {
+                    return Err(ended());
+                }
             }
             own_fault(page(&reader.asked_at(now), body, cursor.clone()).await)
         };
@@ -226,6 +235,16 @@ impl Scroll {
     /// Goes back to the first hit of the index that it is in. It keeps the indexes that the first page chose.
     pub fn rewind(&mut self) {
         self.cursor.after = None;
+    }
+
+    /// Whether it is known to have no further hit.
+    pub fn is_finished(&self) -> bool {
+        self.cursor.total.is_some() && self.cursor.indexes.is_empty()
+    }
+
+    /// Of all matches, once it has had its first page.
+    pub fn total(&self) -> u64 {
+        self.cursor.total.unwrap_or(0)
     }
 
     pub fn pin(&self) -> Pin {

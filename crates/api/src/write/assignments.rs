@@ -66,6 +66,7 @@ impl Assignments {
         self.patches.iter().map(Vec::len).sum()
     }
 
+    /// The source that the script makes of another.
     pub fn apply(&self, source: Bytes) -> Result<Bytes> {
         self.patches.iter().try_fold(source, |source, patch| Ok(merge(&source, patch)?.map_or(source, Bytes::from)))
     }

@@ -1,8 +1,7 @@
 //! Writes: one document at a time, or in `_bulk`.
 
-mod assignments;
+pub mod assignments;
 mod bulk;
-pub mod by_query;
 mod item;
 mod shown;
 

@@ -1,7 +1,7 @@
 //! What may change after a release: nothing without a new version, and then only by adding.
 
 use crate::Schema;
-use crate::sources::{AFTER_NAME, BETWEEN_MEMBERS, JSON_CRATE};
+use crate::sources::{AFTER_NAME, BETWEEN_MEMBERS, JSON_CRATES};
 use epochal_compat::ClusterVersion;
 
 /// All that would keep the two from working together.
@@ -34,7 +34,7 @@ fn only_adds(old: &str, new: &str, released: ClusterVersion) -> bool {
         let is_kept = |(old, new): (&&str, &&str)| variant_parts(old).eq(variant_parts(new).filter(is_released));
         return new_members.len() >= old_members.len() && old_members.iter().zip(&new_members).all(is_kept);
     }
-    if name.split(' ').next() == Some(JSON_CRATE) {
+    if name.split(' ').next().is_some_and(|of_crate| JSON_CRATES.contains(&of_crate)) {
         new_members.retain(|field| old_members.contains(field) || !field.contains("#[serde(default"));
     } else {
         new_members.retain(is_released);

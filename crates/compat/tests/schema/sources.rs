@@ -14,8 +14,8 @@ pub const BETWEEN_MEMBERS: &str = " | ";
 
 /// No other node reads what these serialize.
 const OTHER_CRATES: [&str; 2] = ["epochal", "source"];
-/// This crate writes JSON: scroll ids, and the bookmarks of writes by a query, which any gateway may have to read.
-pub const JSON_CRATE: &str = "api";
+/// These crates write JSON: scroll ids, and the cursors of jobs, which any gateway may have to read.
+pub const JSON_CRATES: [&str; 2] = ["api", "jobs"];
 /// The constants that name a layout which is written by hand.
 const LAYOUT_NAMES: [&str; 2] = ["MAGIC", "VERSION"];
 
@@ -43,7 +43,7 @@ fn read_folder(of_crate: &str, folder: &Path, items: &mut Vec<String>) {
         } else if path.extension().is_some_and(|extension| extension == "rs") {
             let source = fs::read_to_string(&path).unwrap();
             // A file that only deserializes JSON reads clients' requests.
-            if of_crate != JSON_CRATE || source.contains("Serialize") {
+            if !JSON_CRATES.contains(&of_crate) || source.contains("Serialize") {
                 items.extend(describe_file(of_crate, &source));
             }
         }

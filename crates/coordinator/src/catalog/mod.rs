@@ -48,6 +48,8 @@ pub struct Catalog {
     /// The first epoch of each cluster version from 8 on, ascending.
     pub(crate) first_epochs: Since<8, Vec<(Epoch, ClusterVersion)>>,
     pub(crate) conversions: Since<8, BTreeMap<IndexId, Conversion>>,
+    /// While there are none, gateways need not look for jobs to resume.
+    pub running_jobs: Since<8, usize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +93,15 @@ pub struct PinInfo {
     pub keep_alive: Duration,
     /// What `now` means under it.
     pub opened: Since<7, Option<WallTime>>,
+    /// Whether it is a client's though it has no index, and so outlives the deletion of any.
+    pub is_of_scroll: Since<8, bool>,
+}
+
+impl PinInfo {
+    /// Whether clients may list it and close it, and it counts against their limits.
+    pub fn is_clients(&self) -> bool {
+        self.index.is_some() || self.is_of_scroll.0
+    }
 }
 
 impl Catalog {

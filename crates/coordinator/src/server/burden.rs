@@ -144,6 +144,7 @@ impl Tally<'_> {
                 template.weight() + WEIGHT_OF_WEIGHING + patterns(template) * others
             }
             Intent::Attach(_, text) => text.len(),
+            Intent::KeepStep(step) => step.new.as_ref().map_or(0, |new| new.request.body.len()),
             _ => 0,
         }
     }

@@ -121,6 +121,8 @@ impl Coordinator {
         rpc.serve_with(&this, Self::share_headroom);
         rpc.serve_with(&this, Self::read_indexes);
         rpc.serve_with(&this, Self::read_attachment);
+        rpc.serve_with(&this, |this, ReadJobs(only, epoch)| this.read_at(epoch, move |state| state.jobs(only)));
+        rpc.serve_with(&this, |this, ReadJobRequest(id, epoch)| this.read_at(epoch, move |it| it.request_of_job(id)));
         rpc.serve_with(&this, Self::hold_renewal);
         host.spawn(this.clone().keep_renewals()).detach();
         host.spawn(this.clone().detect_failures()).detach();
@@ -357,9 +359,14 @@ impl Coordinator {
         self: Arc<Self>,
         ReadAttachment { pin, bytes, epoch }: ReadAttachment,
     ) -> Option<Option<Arc<str>>> {
+        self.read_at(epoch, |state| state.attachment(pin).filter(|text| text.len() == bytes)).await
+    }
+
+    /// Looks at the state, unless the member does not get to an epoch soon.
+    async fn read_at<T>(self: Arc<Self>, epoch: Epoch, look: impl FnOnce(&State) -> T) -> Option<T> {
         self.ledger.wait_until(|progress| progress.sealed >= epoch).await;
         let state = self.ledger.state.lock();
-        (state.sealed >= epoch).then(|| state.attachment(pin).filter(|text| text.len() == bytes))
+        (state.sealed >= epoch).then(|| look(&state))
     }
 
     async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {

@@ -285,7 +285,7 @@ fn take_one_epoch(
         // that was aimed under other rules is turned away.
         Intent::Remap(..) | Intent::RemapAll(_) | Intent::ChangeSettings(..) => 0,
         // A pin must get the index that its name stands for when the epoch ends.
-        Intent::OpenPin { .. } | Intent::OpenPointInTime { .. } => 2,
+        Intent::OpenPin { .. } | Intent::OpenPointInTime { .. } | Intent::OpenScroll { .. } => 2,
         _ => 1,
     });
     taken

@@ -7,6 +7,7 @@ mod conversions;
 mod copies;
 mod fills;
 mod indexes;
+mod jobs;
 mod keys;
 mod pins;
 mod receipts;
@@ -27,6 +28,7 @@ use epochal_events::{Event, emit};
 use epochal_model::{
     AliasChange, Application, Epoch, EpochHead, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime,
 };
+use jobs::Jobs;
 use keys::Keys;
 use receipts::KeyReceipt;
 use repartitioning::Repartitioning;
@@ -93,6 +95,7 @@ pub(crate) struct State {
     receipts_of_applications: Since<8, BTreeMap<Application, BTreeMap<u128, KeyReceipt>>>,
     /// By job. See [`fills`].
     fill_deadlines: Since<8, BTreeMap<u64, LogTime>>,
+    jobs: Since<8, Jobs>,
 }
 
 /// The epoch being sealed.
@@ -228,6 +231,7 @@ impl State {
 
         // Renewals come first, so that a pin which was renewed in time does not expire.
         self.apply_renewals();
+        self.prolong_jobs();
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
         self.close_expired_pins(expiry.0);
@@ -324,6 +328,7 @@ impl State {
                 Ok(outcome) => Ok(outcome),
                 Err(verdict) => return verdict,
             },
+            (Intent::KeepStep(step), Some(KeyUse::Claim(key))) => self.keep_step(key, *step, draft),
             (intent, None) => self.carry_out(intent, limits, draft),
             (intent, Some(KeyUse::Claim(key))) => self.carry_out_once(key, intent, limits, draft),
             (intent, Some(KeyUse::UnlessClaimed(key))) => match self.find_key(key) {
@@ -345,6 +350,8 @@ impl State {
             Intent::Nothing => Ok(Outcome::Done),
             Intent::Tick(_) => Ok(Outcome::Ticked(self.time_of_day())),
             Intent::Bookmark(bookmark) => Ok(Outcome::Bookmarked(bookmark)),
+            Intent::KeepStep(step) => Ok(Outcome::Bookmarked(step.bookmark)),
+            Intent::ChangeJob(id, change) => Ok(self.change_job(id, change)),
             Intent::CreateIndex(name, sharding, schema, aliases) => {
                 self.create_index(name, sharding, schema, aliases, limits)
             }
@@ -373,11 +380,12 @@ impl State {
             Intent::OpenPin { index, keep_alive, token } => {
                 // A read that is slow enough to need a pin may outlast its epoch's place among the times of day.
                 let opened = self.time_of_day().filter(|_| index.is_none());
-                self.open_pin(index.as_deref(), keep_alive, token, opened)
+                self.open_pin(index.as_deref(), false, keep_alive, token, opened)
             }
             Intent::OpenPointInTime { index, keep_alive, token, now } => {
-                self.open_pin(Some(&index), keep_alive, token, Some(now))
+                self.open_pin(Some(&index), false, keep_alive, token, Some(now))
             }
+            Intent::OpenScroll { keep_alive, token, now } => self.open_pin(None, true, keep_alive, token, Some(now)),
             Intent::Attach(pin, text) => self.attach(pin, text),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));

@@ -22,27 +22,30 @@ impl State {
     pub(super) fn open_pin(
         &mut self,
         index: Option<&str>,
+        is_of_scroll: bool,
         keep_alive: Duration,
         token: u64,
         opened: Option<WallTime>,
     ) -> Result<Outcome, Error> {
         let index = index.map(|name| self.catalog.index_at(name, self.sealed)).transpose()?.map(|index| index.id);
+        let is_clients = index.is_some() || is_of_scroll;
         // A gateway's own pin lasts for one read, which clients' pins must not be able to deny its answer.
-        if let Some((set, _)) = self.pin_refusal.filter(|&(_, until)| index.is_some() && self.time() < until) {
+        if let Some((set, _)) = self.pin_refusal.filter(|&(_, until)| is_clients && self.time() < until) {
             let reason = format!("the old versions that points in time keep press on the space of {set}; close some");
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        if self.catalog.pins.iter().filter(|info| info.index.is_some() == index.is_some()).count() >= MAX_PINS {
+        if self.catalog.pins.iter().filter(|info| info.is_clients() == is_clients).count() >= MAX_PINS {
             return Err(ErrorKind::Overloaded.because(format!("{MAX_PINS} points in time are open; close some")));
         }
         let pin = Pin { epoch: self.sealed, token };
         self.pin_deadlines.insert(pin, self.time() + keep_alive + PIN_GRACE);
-        self.edit_catalog().pins.push(PinInfo { pin, index, keep_alive, opened: Since(opened) });
+        let info = PinInfo { pin, index, keep_alive, opened: Since(opened), is_of_scroll: Since(is_of_scroll) };
+        self.edit_catalog().pins.push(info);
         Ok(Outcome::Opened(pin))
     }
 
     pub(super) fn attach(&mut self, pin: Pin, text: Arc<str>) -> Result<Outcome, Error> {
-        if self.catalog.pin(pin).is_none_or(|info| info.index.is_none()) {
+        if self.catalog.pin(pin).is_none_or(|info| !info.is_clients()) {
             return Err(ErrorKind::PinMissing.because("the point in time has ended"));
         }
         let taken: usize = self.attachments.0.values().map(|text| text.len()).sum();
@@ -93,7 +96,7 @@ impl State {
 
     /// Leaves a backup's pin alone, and tells of it what it would of one that is not open.
     pub(super) fn close_point_in_time(&mut self, pin: Pin) -> bool {
-        self.catalog.pin(pin).is_some_and(|info| info.index.is_some()) && self.close_pin(pin)
+        self.catalog.pin(pin).is_some_and(PinInfo::is_clients) && self.close_pin(pin)
     }
 
     /// Tells whether the pin was open.

@@ -97,6 +97,21 @@ impl State {
         repeat
     }
 
+    pub(super) fn bookmark_of(&self, key: IdempotencyKey) -> Option<&Bookmark> {
+        self.receipt_of(key)?.bookmark()
+    }
+
+    /// Keeps a request's receipt and pin for as long as if it had just taken a step.
+    pub(super) fn prolong_receipt(&mut self, key: IdempotencyKey) {
+        let (place, expires) = (self.place_of(key.with_body(), key), self.time() + KEY_TTL);
+        if let Some(receipt) = self.receipts_mut(place.application).get_mut(&place.request) {
+            receipt.expires = expires;
+        }
+        if let Some(pin) = self.pin_of(place) {
+            self.prolong_pin(pin, KEY_TTL);
+        }
+    }
+
     fn pin_of(&self, place: Place) -> Option<Pin> {
         self.receipt(place)?.bookmark()?.pin
     }

@@ -29,6 +29,7 @@ mod scoring;
 mod scrolls;
 mod searches;
 mod suggestions;
+mod tasks;
 mod templates;
 mod transport;
 mod writes;

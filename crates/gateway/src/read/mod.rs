@@ -478,6 +478,11 @@ impl Reader {
         self.catalog.is_newer(id, epoch)
     }
 
+    /// Whether a pin is that of a scroll which goes on whatever becomes of its indexes.
+    pub fn is_pin_of_scroll(&self, pin: Pin) -> bool {
+        self.catalog.pin(pin).is_some_and(|info| info.is_of_scroll.0)
+    }
+
     /// The index that the point in time was opened on, if this is one.
     pub fn pinned_index(&self) -> Option<Arc<Index>> {
         let index = self

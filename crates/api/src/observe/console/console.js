@@ -212,6 +212,25 @@ function drawLoad(verb, loads, pieces) {
   return html("div", { class: "load" }, svg("svg", { viewBox: `0 0 ${width} 1`, preserveAspectRatio: "none" }, bars), caption);
 }
 
+// Tasks
+
+async function watchTasks() {
+  // The cluster's part of the page tells of a gateway that does not answer.
+  const { tasks } = await ask("/_tasks?detailed&group_by=none&timeout=2s").catch(() => ({ tasks: [] }));
+  $("jobs").hidden = tasks.length === 0;
+  show("tasks", "", tasks.map(drawTask));
+}
+
+function drawTask({ node, id, description, status }) {
+  const counts = ["created", "updated", "deleted", "noops", "version_conflicts"];
+  const done = counts.reduce((sum, name) => sum + (status[name] ?? 0), 0);
+  const bar = html("i", {});
+  bar.style.setProperty("--share", `${Math.min(100, (100 * done) / Math.max(1, status.total ?? 0))}%`);
+  const figures = [status.total !== undefined && `${number(done)} of ${number(status.total)}`, status.phase];
+  const name = html("span", { title: description }, `${node}:${id} ${description}`);
+  return html("div", { class: "replica" }, name, bar, html("span", {}, figures.filter(Boolean).join(", ")));
+}
+
 // Searching
 
 /** The names of each index's text fields. */
@@ -299,4 +318,5 @@ function drawHit({ _id, _source }, words, fields, hasChanged) {
 
 $("form").addEventListener("input", () => search({ isNew: true }));
 repeat(STATUS_PAUSE_MS, watch);
+repeat(SEARCH_PAUSE_MS, watchTasks);
 repeat(SEARCH_PAUSE_MS, () => search({ isNew: false }));

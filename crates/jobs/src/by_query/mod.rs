@@ -3,33 +3,48 @@
 
 mod run;
 
-use super::assignments::Assignments;
-use crate::manage::selection::Selection;
-use crate::reply::Reply;
-use crate::request::Request;
-use crate::search::SearchBody;
+use crate::Jobs;
+use epochal_api::request::Request;
+use epochal_api::route::segments;
+use epochal_api::shared::{Assignments, SearchBody, Selection};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::json_tree;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::url_query;
+use epochal_gateway::Pin;
 use epochal_model::{Action, Document, Expect, ExternalVersion, Extras, IndexId, SourceFilter, Write};
 use epochal_platform::in_proportion_to;
 use serde_json::{Value as Json, json};
-use std::time::Duration;
+use std::sync::Arc;
 
-/// It does the work of many requests, so it has longer than the others unless the client says.
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+pub const DELETE: usize = 0;
+pub const UPDATE: usize = 1;
+pub const COPY: usize = 2;
+
 const DEFAULT_BATCH: u64 = 1000;
 const MAX_BATCH: u64 = 10_000;
 /// Every write repeats the name. No index or alias has a longer one.
 const MAX_NAME_BYTES: usize = 255;
 
-struct Job {
+/// A job of one of the three kinds above.
+pub struct ByQuery<const VERB: usize>(Plan);
+
+pub fn add_kinds(jobs: &Jobs) {
+    jobs.add_kind::<ByQuery<DELETE>>(Arc::default());
+    jobs.add_kind::<ByQuery<UPDATE>>(Arc::default());
+    jobs.add_kind::<ByQuery<COPY>>(Arc::default());
+}
+
+struct Plan {
+    /// The indexes that it reads, as the request names them.
+    source: String,
     search: SearchBody,
     task: Task,
     max_docs: u64,
     proceeds_on_conflicts: bool,
+    /// The last one that ended before it had been used.
+    lost_pin: Option<Pin>,
 }
 
 /// What is done with each match.
@@ -49,29 +64,38 @@ struct Destination {
     may_repeat_version: Option<bool>,
 }
 
-pub async fn delete(mut request: Request<'_>, index: &str) -> Result<Reply> {
-    let mut body = begin(&request, "delete_by_query")?;
+fn parse(verb: usize, request: &mut Request<'_>) -> Result<Plan> {
+    let path = segments(request.line.1.path())?;
+    match verb {
+        DELETE => parse_delete(request, &path[0]),
+        UPDATE => parse_update(request, &path[0]),
+        _ => parse_copy(request),
+    }
+}
+
+fn parse_delete(request: &mut Request<'_>, index: &str) -> Result<Plan> {
+    let mut body = request.search_object("delete_by_query")?;
     url_query::move_into(&mut body, &mut request.params);
     let query = body.take("query").ok_or_else(|| Failure::invalid("query is missing"))?;
     // Java's client sends the size of a batch as `size`.
     let batch = request.params.number("scroll_size")?.or(body.read("size", json::count)?);
     body.ignore(&["_source"]);
     let search = json!({"query": query, "_source": false});
-    Job::parse(&mut request, body, Task::Delete, index, search, batch)?.run(&request).await
+    Plan::parse(request, body, Task::Delete, index, search, batch)
 }
 
-pub async fn update(mut request: Request<'_>, index: &str) -> Result<Reply> {
-    let mut body = begin(&request, "update_by_query")?;
+fn parse_update(request: &mut Request<'_>, index: &str) -> Result<Plan> {
+    let mut body = request.search_object("update_by_query")?;
     url_query::move_into(&mut body, &mut request.params);
     let search = body.take("query").map(|query| ("query", query)).into_iter().collect();
     let batch = request.params.number("scroll_size")?.or(body.read("size", json::count)?);
     let assignments =
         body.take("script").map(|script| Assignments::parse(script, &request.body)).transpose()?.unwrap_or_default();
-    Job::parse(&mut request, body, Task::Update(assignments), index, search, batch)?.run(&request).await
+    Plan::parse(request, body, Task::Update(assignments), index, search, batch)
 }
 
-pub async fn reindex(mut request: Request<'_>) -> Result<Reply> {
-    let mut body = begin(&request, "reindex")?;
+fn parse_copy(request: &mut Request<'_>) -> Result<Plan> {
+    let mut body = request.search_object("reindex")?;
     let mut source = Object::new("source", body.require("source")?)?;
     let index = json::strings("index", source.require("index")?)?.join(",");
     let batch = source.read("size", json::count)?;
@@ -95,16 +119,11 @@ pub async fn reindex(mut request: Request<'_>) -> Result<Reply> {
     if destination.only_creates && destination.may_repeat_version.is_some() {
         return Err(Failure::invalid("create operations only support internal versioning, use index instead"));
     }
-    Job::parse(&mut request, body, Task::Copy(destination), &index, search, batch)?.run(&request).await
+    Plan::parse(request, body, Task::Copy(destination), &index, search, batch)
 }
 
-fn begin(request: &Request<'_>, name: &'static str) -> Result<Object> {
-    request.deadline.set(DEFAULT_TIMEOUT);
-    request.search_object(name)
-}
-
-impl Job {
-    /// Takes the options that both requests have, and refuses any others.
+impl Plan {
+    /// Takes the options that all three requests have, and refuses any others.
     fn parse(
         request: &mut Request<'_>,
         mut body: Object,
@@ -112,7 +131,7 @@ impl Job {
         index: &str,
         search: Json,
         batch: Option<u64>,
-    ) -> Result<Job> {
+    ) -> Result<Plan> {
         let params = &mut request.params;
         if let Some(value) = params.take("conflicts") {
             body.set("conflicts", value.into());
@@ -128,10 +147,6 @@ impl Job {
         body.finish()?;
 
         let selection = Selection::from_params(params)?;
-        params.allow("wait_for_completion", &["true"])?;
-        if params.take("requests_per_second").is_some_and(|rate| !rate.starts_with('-')) {
-            request.warnings.add("[requests_per_second] has no effect: batches give way by themselves in an overload");
-        }
         params.take_preference()?;
         params.ignore(&["refresh", "request_cache", "scroll", "slices", "wait_for_active_shards"]);
         params.finish()?;
@@ -147,7 +162,7 @@ impl Job {
         if matches!(task, Task::Copy(_)) && search.source == SourceFilter::Nothing {
             return Err(Failure::invalid("_source:false is not supported in this context"));
         }
-        Ok(Job { search, task, max_docs, proceeds_on_conflicts })
+        Ok(Plan { source: index.into(), search, task, max_docs, proceeds_on_conflicts, lost_pin: None })
     }
 }
 

@@ -1,0 +1,120 @@
+//! What gateways and the coordinator say to each other of jobs, the requests that go on after their clients have left.
+//! All of it is from cluster version 8.
+
+use crate::Bookmark;
+use bytes::Bytes;
+use epochal_model::WallTime;
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// For so long after its runner was last heard of, nobody else may take a job.
+pub const JOB_LEASE: Duration = Duration::from_secs(4);
+
+/// Counts a cluster's jobs from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct JobId(pub u64);
+
+/// Names one run of a job on one gateway. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+/// The request that began a job. A gateway that resumes the job parses it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobRequest {
+    /// Its method.
+    pub method: String,
+    /// The path of its URL.
+    pub path: String,
+    /// Those of the URL's parameters that are for the job's kind.
+    pub parameters: String,
+    /// Its body.
+    pub body: Bytes,
+}
+
+/// A job that is to be put on record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewJob {
+    /// Names the code that runs it.
+    pub kind: String,
+    /// For operators.
+    pub description: String,
+    /// When its request arrived.
+    pub started: WallTime,
+    /// The most documents a second.
+    pub rate: Option<f32>,
+    /// What began it.
+    pub request: Arc<JobRequest>,
+    /// Whether the step fails if there is no room for the job. Otherwise the job goes on without a record.
+    pub must_be_recorded: bool,
+}
+
+/// The reply to the request that began a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobAnswer {
+    /// Its HTTP status.
+    pub status: u16,
+    /// Its JSON.
+    pub body: String,
+}
+
+/// A step of a request. It is proposed under the request's key, like a plain [`Bookmark`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobStep {
+    /// Who has made it.
+    pub run: RunId,
+    /// The cursor.
+    pub bookmark: Bookmark,
+    /// Set until the request is on record as a job, if it should be.
+    pub new: Option<NewJob>,
+    /// Its progress, as JSON for operators. `None` leaves that as it was.
+    pub progress: Option<String>,
+    /// Set if this ends it.
+    pub answer: Option<JobAnswer>,
+}
+
+/// A change to a job that is on record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum JobChange {
+    /// Give this run the lease, unless another has it.
+    Hold(RunId),
+    /// Ask its runner to stop.
+    Cancel,
+    /// Give it another rate, or none.
+    Rethrottle(Option<f32>),
+}
+
+/// A job, as operators see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobInfo {
+    /// Its number.
+    pub id: JobId,
+    /// See [`NewJob`].
+    pub kind: String,
+    /// Likewise.
+    pub description: String,
+    /// Likewise.
+    pub started: WallTime,
+    /// Likewise.
+    pub rate: Option<f32>,
+    /// For how long it has run, in log time.
+    pub age: Duration,
+    /// Whether it has been asked to stop.
+    pub is_cancelled: bool,
+    /// Who has the lease.
+    pub run: Option<RunId>,
+    /// See [`JobStep::progress`].
+    pub progress: String,
+    /// Set once it has ended.
+    pub answer: Option<JobAnswer>,
+}
+
+/// Where a request stands after a step or a change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobState {
+    /// The one that holds, unless the request has ended and its key has expired.
+    pub bookmark: Option<Bookmark>,
+    /// Whether that is the one which was proposed.
+    pub is_taken: bool,
+    /// Unless it is not on record.
+    pub job: Option<JobInfo>,
+}

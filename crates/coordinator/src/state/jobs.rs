@@ -1,0 +1,205 @@
+//! The record of jobs. A job's cursor is a [bookmark](super::receipts), which also sees to it that nothing is applied
+//! twice. The record adds what another gateway needs to go on unasked: the request, its key, and a lease.
+//!
+//! No answer depends on the lease. It only keeps two gateways from doing the same work.
+
+use super::{Draft, State};
+use crate::catalog::Limits;
+use crate::job::{JOB_LEASE, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId};
+use crate::proposal::{Bookmark, Intent, Outcome};
+use epochal_compat::Since;
+use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, LogTime};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// One application may have half of the places and of the bytes that are free.
+const MAX_RUNNING: usize = 200;
+const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// Of the jobs that have ended, the latest are remembered.
+const MAX_ENDED: usize = 1000;
+const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Jobs {
+    last: u64,
+    running: BTreeMap<JobId, Job>,
+    /// In the order in which they ended.
+    ended: VecDeque<Job>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Job {
+    info: JobInfo,
+    key: IdempotencyKey,
+    /// Tells apart the uses of its key.
+    began: Epoch,
+    recorded: LogTime,
+    lease: LogTime,
+    /// Until it ends.
+    request: Option<Arc<JobRequest>>,
+}
+
+impl PartialEq for Job {
+    fn eq(&self, other: &Job) -> bool {
+        self.info.id == other.info.id
+    }
+}
+
+impl Job {
+    fn info(&self, now: LogTime) -> JobInfo {
+        if self.info.answer.is_some() {
+            return self.info.clone();
+        }
+        let age = std::time::Duration::from_millis(now.0 - self.recorded.0);
+        JobInfo { age, run: self.info.run.filter(|_| now <= self.lease), ..self.info.clone() }
+    }
+
+    /// Tells whether the run has the lease now.
+    fn lease_to(&mut self, run: RunId, now: LogTime) -> bool {
+        if self.info.run == Some(run) || self.lease < now {
+            (self.info.run, self.lease) = (Some(run), now + JOB_LEASE);
+        }
+        self.info.run == Some(run)
+    }
+}
+
+impl Jobs {
+    fn all(&self) -> impl Iterator<Item = &Job> {
+        self.running.values().chain(self.ended.iter().rev())
+    }
+
+    fn has_room_for(&self, new: &NewJob, key: IdempotencyKey) -> bool {
+        let weight = |job: &Job| if job.key.application == key.application { 2 } else { 1 };
+        let bytes = |job: &Job| job.request.as_ref().map_or(0, |request| request.body.len());
+        let taken: usize = self.running.values().map(|job| weight(job) * bytes(job)).sum();
+        self.running.values().map(weight).sum::<usize>() < MAX_RUNNING
+            && taken + 2 * new.request.body.len() <= MAX_REQUEST_BYTES
+    }
+
+    fn remember(&mut self, ended: Job) {
+        self.ended.push_back(ended);
+        let bytes = |job: &Job| job.info.answer.as_ref().map_or(0, |answer| answer.body.len());
+        while self.ended.len() > MAX_ENDED || self.ended.iter().map(bytes).sum::<usize>() > MAX_ANSWER_BYTES {
+            self.ended.pop_front();
+        }
+    }
+}
+
+impl State {
+    /// One job whether or not it has ended, or else all that are running.
+    pub fn jobs(&self, only: Option<JobId>) -> Vec<JobInfo> {
+        let is_wanted = |job: &&Job| only.map_or(job.info.answer.is_none(), |id| id == job.info.id);
+        self.jobs.0.all().filter(is_wanted).map(|job| job.info(self.time())).collect()
+    }
+
+    /// What it takes to resume a job that is running.
+    pub fn request_of_job(&self, id: JobId) -> Option<(Arc<JobRequest>, IdempotencyKey)> {
+        let job = self.jobs.0.running.get(&id)?;
+        Some((job.request.clone()?, job.key))
+    }
+
+    pub(super) fn keep_step(
+        &mut self,
+        key: IdempotencyKey,
+        step: JobStep,
+        draft: &mut Draft,
+    ) -> Result<Outcome, Error> {
+        let JobStep { run, bookmark, new, progress, answer } = step;
+        let now = self.time();
+        let former = self.bookmark_of(key).cloned();
+        let mut id = former.as_ref().and_then(|former| self.job_of(key, former));
+        if id.and_then(|id| self.jobs.0.running.get_mut(&id)).is_some_and(|job| !job.lease_to(run, now)) {
+            return Ok(self.state_of_job(id, former, false));
+        }
+        let new = match new.filter(|_| id.is_none()) {
+            Some(new) if self.jobs.0.has_room_for(&new, key) => Some(new),
+            Some(NewJob { must_be_recorded: true, .. }) => {
+                let reason = "there is no room for another task with a request of this size; wait for some to end";
+                return Err(ErrorKind::Overloaded.because(reason));
+            }
+            _ => None,
+        };
+        let kept = match self.carry_out_once(key, Intent::Bookmark(bookmark), Limits::Enforced, draft)? {
+            Outcome::Bookmarked(kept) => kept,
+            other => return Ok(other),
+        };
+        let is_taken = former.as_ref().is_none_or(|former| former.step < kept.step);
+        if let Some(new) = new {
+            id = Some(self.record_job(new, key, kept.began, run));
+        }
+        if let Some(job) = id.filter(|_| is_taken).and_then(|id| self.jobs.0.running.get_mut(&id)) {
+            job.info.progress = progress.unwrap_or(std::mem::take(&mut job.info.progress));
+            if answer.is_some() {
+                job.info = JobInfo { answer, run: None, ..job.info(now) };
+                let id = job.info.id;
+                self.end_job(id);
+            }
+            // A bookmark alone closes only a client's pin.
+            if let Some(pin) = former.and_then(|former| former.pin).filter(|&pin| Some(pin) != kept.pin) {
+                self.close_pin(pin);
+            }
+        }
+        Ok(self.state_of_job(id, Some(kept), is_taken))
+    }
+
+    pub(super) fn change_job(&mut self, id: JobId, change: JobChange) -> Outcome {
+        let now = self.time();
+        let mut bookmark = None;
+        if let Some(job) = self.jobs.0.running.get_mut(&id) {
+            match change {
+                JobChange::Hold(run) => _ = job.lease_to(run, now),
+                JobChange::Cancel => job.info.is_cancelled = true,
+                JobChange::Rethrottle(rate) => job.info.rate = rate,
+            }
+            let key = job.key;
+            bookmark = self.bookmark_of(key).cloned();
+        }
+        self.state_of_job(Some(id), bookmark, false)
+    }
+
+    /// A job's bookmark and pin last for as long as it does, even while no gateway runs it.
+    pub(super) fn prolong_jobs(&mut self) {
+        for key in Vec::from_iter(self.jobs.0.running.values().map(|job| job.key)) {
+            self.prolong_receipt(key);
+        }
+    }
+
+    fn job_of(&self, key: IdempotencyKey, bookmark: &Bookmark) -> Option<JobId> {
+        let is_it = |job: &&Job| {
+            (job.began, job.key.key, job.key.body) == (bookmark.began, key.key, key.body)
+                && job.key.application.0.may_be(key.application.0)
+        };
+        self.jobs.0.all().find(is_it).map(|job| job.info.id)
+    }
+
+    fn record_job(&mut self, new: NewJob, key: IdempotencyKey, began: Epoch, run: RunId) -> JobId {
+        let NewJob { kind, description, started, rate, request, .. } = new;
+        let now = self.time();
+        self.jobs.0.last += 1;
+        let id = JobId(self.jobs.0.last);
+        let (age, progress) = Default::default();
+        let (is_cancelled, run, answer) = (false, Some(run), None);
+        let info = JobInfo { id, kind, description, started, rate, age, is_cancelled, run, progress, answer };
+        let job = Job { info, key, began, recorded: now, lease: now + JOB_LEASE, request: Some(request) };
+        self.jobs.0.running.insert(id, job);
+        self.count_jobs();
+        id
+    }
+
+    fn end_job(&mut self, id: JobId) {
+        if let Some(job) = self.jobs.0.running.remove(&id) {
+            self.jobs.0.remember(Job { request: None, ..job });
+        }
+        self.count_jobs();
+    }
+
+    fn count_jobs(&mut self) {
+        self.edit_catalog().running_jobs = Since(self.jobs.0.running.len());
+    }
+
+    fn state_of_job(&self, id: Option<JobId>, bookmark: Option<Bookmark>, is_taken: bool) -> Outcome {
+        let job = id.and_then(|id| self.jobs(Some(id)).pop());
+        Outcome::Job(Box::new(JobState { bookmark, is_taken, job }))
+    }
+}

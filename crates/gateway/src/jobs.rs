@@ -1,0 +1,83 @@
+//! The coordinator's record of jobs, for whoever runs them.
+
+use crate::admin::outcome_unknown;
+use crate::{Gateway, deadline, no_majority};
+use epochal_compat::ClusterVersion;
+use epochal_coordinator::{Intent, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, Outcome};
+use epochal_model::{Error, ErrorKind, IdempotencyKey};
+use epochal_platform::Host;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout_at;
+
+impl Gateway {
+    /// The source of its time, randomness and tasks.
+    pub fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    /// Whether the cluster has reached a version.
+    pub async fn is_at(&self, version: ClusterVersion, timeout: Duration) -> Result<bool, Error> {
+        self.0.is_at(version, deadline(timeout)).await
+    }
+
+    /// Refuses a feature until the cluster has version 8.
+    pub async fn require_version_8(&self, feature: &str, timeout: Duration) -> Result<(), Error> {
+        if self.is_at(ClusterVersion::V8, timeout).await? {
+            return Ok(());
+        }
+        let reason = format!("{feature} needs cluster version 8; finish the upgrade first");
+        Err(ErrorKind::IllegalArgument.because(reason))
+    }
+
+    /// Keeps a step's bookmark under a key, unless a copy of the request has come as far. Before cluster version 8 that
+    /// is all, and the request gets no record.
+    pub async fn keep_step(&self, step: JobStep, key: IdempotencyKey, timeout: Duration) -> Result<JobState, Error> {
+        let due = self.due_of_step(step.bookmark.step, key, timeout);
+        let offered = step.bookmark.clone();
+        let has_jobs = self.0.is_at(ClusterVersion::V8, deadline(timeout)).await?;
+        let intent = if has_jobs { Intent::KeepStep(step.into()) } else { Intent::Bookmark(step.bookmark) };
+        match self.0.decide_once(intent, Default::default(), &due).await? {
+            Outcome::Job(state) => Ok(*state),
+            Outcome::Bookmarked(kept) => {
+                let is_taken = (kept.step, &kept.state) == (offered.step, &offered.state);
+                Ok(JobState { bookmark: Some(kept), is_taken, job: None })
+            }
+            _ => Err(outcome_unknown()),
+        }
+    }
+
+    /// Holds, cancels or rethrottles a job. The cluster must be at version 8.
+    pub async fn change_job(&self, id: JobId, change: JobChange, timeout: Duration) -> Result<JobState, Error> {
+        match self.0.decide(Intent::ChangeJob(id, change), deadline(timeout)).await? {
+            Outcome::Job(state) => Ok(*state),
+            _ => Err(outcome_unknown()),
+        }
+    }
+
+    /// Whether any job was running a moment ago. As a rule it takes no call.
+    pub async fn has_running_jobs(&self) -> bool {
+        self.0.watermarks.good_enough().await.is_ok_and(|view| view.catalog.running_jobs.0 > 0)
+    }
+
+    /// One job whether or not it has ended, or else all that are running.
+    pub async fn jobs(&self, only: Option<JobId>, timeout: Duration) -> Result<Vec<JobInfo>, Error> {
+        let read = async {
+            let view = self.0.watermarks.fresh().await?;
+            if self.0.coordinator.roster().cluster_version < ClusterVersion::V8 {
+                return Ok(Vec::new());
+            }
+            Ok(self.0.coordinator.jobs(only, view.epoch).await)
+        };
+        timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?
+    }
+
+    /// The request and the key of a job that is running.
+    pub async fn request_of_job(
+        &self,
+        id: JobId,
+        timeout: Duration,
+    ) -> Result<Option<(Arc<JobRequest>, IdempotencyKey)>, Error> {
+        let read = async { Ok(self.0.coordinator.request_of_job(id, self.0.watermarks.fresh().await?.epoch).await) };
+        timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?
+    }
+}

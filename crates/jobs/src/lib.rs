@@ -1,0 +1,20 @@
+//! Jobs: requests that take many steps, go on after their clients have left, and survive their gateway.
+//!
+//! A kind of job implements [`Job`]. It says how to take one step from a *cursor* to the next. The runner does the rest:
+//! it keeps each cursor in the coordinator, paces the steps, tries them again, obeys `_cancel` and `_rethrottle`, and
+//! resumes the jobs whose gateway has gone. Another crate adds a kind with [`Jobs::add_kind`], and its endpoint calls
+//! [`Jobs::run`].
+//!
+//! All time, randomness and tasks come from the gateway's host, so this crate runs in the simulator.
+
+mod by_query;
+mod job;
+mod route;
+mod run;
+mod runner;
+mod step;
+mod tasks;
+
+pub use job::{Job, Stage};
+pub use runner::Jobs;
+pub use step::Step;

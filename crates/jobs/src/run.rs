@@ -1,0 +1,246 @@
+//! Takes one job through its steps.
+//!
+//! Most writes by a query are small, so a job begins as a plain request. It is refused, or ends, within its client's
+//! `timeout`, and leaves nothing in the coordinator unless it has an `Idempotency-Key`. If it goes on after its first step,
+//! or its client does not wait, it gets a key and a record.
+//!
+//! With a key, the coordinator keeps a bookmark of the last step, and each batch has a key of its own. Whoever resumes the
+//! job goes on from the bookmark, and whatever it writes is refused once that has moved or gone. Before cluster version 8
+//! there are bookmarks but no records, so only a copy of the request resumes it.
+
+use crate::step::News;
+use crate::{Job, Stage, Step};
+use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::{Bookmark, Gateway, JOB_LEASE, JobAnswer, JobChange, JobId, JobState, JobStep, NewJob, RunId};
+use epochal_model::ErrorKind;
+use epochal_platform::Task;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// How often a run whose client waits looks at the job, while another has the lease.
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
+
+pub(crate) struct Run<J> {
+    pub job: J,
+    pub step: Step,
+    pub id: RunId,
+    /// Until the coordinator has been offered it.
+    pub new: Option<NewJob>,
+    /// Whether a client waits for the answer.
+    pub is_awaited: bool,
+    pub heartbeat: Option<Task>,
+}
+
+/// What is to be kept next.
+struct Next<Cursor> {
+    stage: Stage<Cursor>,
+    /// That of the last cursor, which an ended stage no longer has.
+    progress: Option<String>,
+    /// If so, it is not kept if a batch has followed the last bookmark.
+    is_provisional: bool,
+}
+
+impl<J: Job> Run<J> {
+    /// Runs a job from its beginning, or from wherever an earlier copy of its request has left it.
+    pub async fn begin(mut self) -> Result<JobAnswer> {
+        let outcome = async {
+            let first = Next { stage: Stage::New, progress: None, is_provisional: false };
+            let stage = if self.step.key.is_some() { self.keep(0, first).await? } else { Stage::New };
+            self.all_steps(stage).await
+        };
+        let outcome = outcome.await;
+        self.step.close_own_pin().await;
+        outcome.map_err(|failure| self.step.truthful(failure))
+    }
+
+    /// Runs a job whose lease it has just been given.
+    pub async fn resume(mut self, state: JobState) -> Result<JobAnswer> {
+        self.step.note_effect();
+        let stage = self.settle(state).await?;
+        self.all_steps(stage).await
+    }
+
+    async fn all_steps(&mut self, mut stage: Stage<J::Cursor>) -> Result<JobAnswer> {
+        let mut may_cancel = true;
+        loop {
+            let next = match stage {
+                Stage::New => self.begin_job().await?,
+                Stage::Running(cursor) => self.advance(cursor, may_cancel).await?,
+                Stage::Ended { status, body } => return Ok(JobAnswer { status, body }),
+            };
+            let number = self.step.key.map_or(0, |_| self.step.bookmark.step + 1);
+            if self.wants_record(&next.stage) && self.step.key.is_none() {
+                self.step.key = Some(self.step.sent.random_key());
+            }
+            stage = if self.step.key.is_some() { self.keep(number, next).await? } else { next.stage };
+            // An earlier run has applied a batch of this step, which the counts must not leave out.
+            may_cancel = self.step.bookmark.step >= number;
+        }
+    }
+
+    fn wants_record(&self, stage: &Stage<J::Cursor>) -> bool {
+        let must = self.new.as_ref().is_some_and(|new| new.must_be_recorded);
+        match stage {
+            Stage::New => false,
+            Stage::Running(cursor) => must || !J::may_start_over(cursor),
+            Stage::Ended { .. } => must,
+        }
+    }
+
+    async fn begin_job(&mut self) -> Result<Next<J::Cursor>> {
+        self.step.close_own_pin().await;
+        let stage = match self.job.begin(&mut self.step).await {
+            Err(failure) if self.step.key.is_some() && failure.is_final() => {
+                self.new = None;
+                Stage::ended(self.step.truthful(failure).into())
+            }
+            stage => stage?,
+        };
+        let progress = if let Stage::Running(cursor) = &stage { Some(self.progress(cursor)) } else { None };
+        Ok(Next { stage, progress, is_provisional: false })
+    }
+
+    async fn advance(&mut self, standing: J::Cursor, may_cancel: bool) -> Result<Next<J::Cursor>> {
+        self.step.take_turn().await;
+        if let Some(stage) = self.cancelled(&standing).filter(|_| may_cancel) {
+            return Ok(Next { stage, progress: Some(self.progress(&standing)), is_provisional: J::REPLAYS });
+        }
+        let (stage, cursor) = loop {
+            let mut cursor = standing.clone();
+            let failure = match self.job.advance(&mut self.step, &mut cursor).await {
+                Ok(stage) => break (stage, cursor),
+                Err(failure) => failure,
+            };
+            if failure.is_key_reused() {
+                // The bookmark stays, for a gateway that can cut the batch as the first one did.
+                let reason = "another copy of this request wrote a batch that is too large for this gateway";
+                return Err(ErrorKind::OutcomeUnknown.because(reason).into());
+            }
+            let waited = if self.step.key.is_some() { self.step.wait_out(failure).await } else { Err(failure) };
+            match waited {
+                Ok(()) if J::REPLAYS => {}
+                // To keep the same cursor under a new number turns away whatever this try has left on its way.
+                Ok(()) => break (None, standing),
+                // A retry of the request goes on from the bookmark.
+                Err(failure) if !failure.is_final() && self.step.news.borrow().job.is_none() => return Err(failure),
+                Err(failure) => {
+                    let cancelled = self.cancelled(&cursor).filter(|_| !failure.is_final());
+                    break (Some(cancelled.unwrap_or_else(|| self.job.fail(&self.step, &cursor, failure))), cursor);
+                }
+            }
+        };
+        let progress = Some(self.progress(&cursor));
+        let is_provisional = matches!(stage, Some(Stage::New));
+        Ok(Next { stage: stage.unwrap_or(Stage::Running(cursor)), progress, is_provisional })
+    }
+
+    fn cancelled(&self, cursor: &J::Cursor) -> Option<Stage<J::Cursor>> {
+        self.step.is_cancelled().then(|| self.job.cancel(&self.step, cursor))?
+    }
+
+    fn progress(&self, cursor: &J::Cursor) -> String {
+        self.step.with_pace(self.job.progress(cursor)).to_string()
+    }
+
+    /// Has a bookmark kept, and gives the stage that holds, which may be another run's.
+    async fn keep(&mut self, number: u64, next: Next<J::Cursor>) -> Result<Stage<J::Cursor>> {
+        let is_first = number == 0 && matches!(next.stage, Stage::New);
+        let mut state = self.propose(number, next).await?;
+        // Until a batch has been applied, the request may have been refused, and so a copy of it starts over.
+        if is_first
+            && state.job.is_none()
+            && matches!(self.note(&state)?, Stage::Running(earlier) if J::may_start_over(&earlier))
+        {
+            let anew = Next { stage: Stage::New, progress: None, is_provisional: true };
+            state = self.propose(self.step.bookmark.step + 1, anew).await?;
+        }
+        self.settle(state).await
+    }
+
+    /// Sees to it that this run may go on from a state, by waiting for the lease if another has it.
+    async fn settle(&mut self, mut state: JobState) -> Result<Stage<J::Cursor>> {
+        loop {
+            let stage = self.note(&state)?;
+            if !state.is_taken && matches!(stage, Stage::Running(_)) {
+                self.step.note_effect();
+            }
+            let Some(job) = state.job.as_ref().filter(|job| job.answer.is_none()) else { return Ok(stage) };
+            self.step.be_patient();
+            if job.run != Some(self.id) {
+                self.heartbeat = None;
+                if !self.is_awaited || self.step.news.receiver_count() == 0 {
+                    return Err(ErrorKind::OutcomeUnknown.because("another gateway has taken the task over").into());
+                }
+                sleep(LOOK_AGAIN).await;
+                let hold = self.step.gateway().change_job(job.id, JobChange::Hold(self.id), JOB_LEASE).await;
+                state = hold.unwrap_or(state);
+                continue;
+            }
+            if self.heartbeat.is_none() {
+                self.step.inherit(job);
+                let beat = heartbeat(self.step.gateway().clone(), job.id, self.id, self.step.news.clone());
+                self.heartbeat = Some(self.step.gateway().host().spawn(beat));
+            }
+            // A gateway that had not heard of the upgrade may have ended the request, but not its record.
+            if state.is_taken || J::REPLAYS && !matches!(stage, Stage::Ended { .. }) {
+                return Ok(stage);
+            }
+            let again = Next { stage, progress: None, is_provisional: false };
+            state = self.propose(self.step.bookmark.step + 1, again).await?;
+        }
+    }
+
+    async fn propose(&mut self, number: u64, next: Next<J::Cursor>) -> Result<JobState> {
+        let Next { stage, progress, is_provisional } = next;
+        let key = self.step.key.expect("only a request with a key has bookmarks");
+        let pin = if let Stage::Running(cursor) = &stage { J::pin(cursor) } else { None };
+        let state = serde_json::to_vec(&stage).expect("a cursor serializes");
+        let began = self.step.bookmark.began;
+        let bookmark = Bookmark { began, step: number, starts_over: is_provisional, pin, state };
+        let new = self.new.clone().filter(|_| self.wants_record(&stage));
+        let answer = if let Stage::Ended { status, body } = stage { Some(JobAnswer { status, body }) } else { None };
+        let step = JobStep { run: self.id, bookmark, new, progress, answer };
+        loop {
+            // A key that was made up has no earlier attempts, however long ago its request arrived.
+            let gateway = self.step.gateway().clone();
+            let gateway = if self.step.has_clients_key { gateway } else { gateway.for_request(Duration::ZERO) };
+            let kept = gateway.keep_step(step.clone(), key, self.step.time_left()).await;
+            if kept.as_ref().err().is_none_or(|error| error.kind == ErrorKind::OutcomeUnknown) {
+                self.step.own_pin.take_if(|own| Some(*own) == pin);
+            }
+            match kept.map_err(Failure::from) {
+                Ok(state) => {
+                    self.new.take_if(|_| step.new.is_some());
+                    return Ok(state);
+                }
+                Err(failure) if failure.is_final() => return Err(failure),
+                Err(failure) => self.step.pause_after(failure).await?,
+            }
+        }
+    }
+
+    /// Takes note of what the coordinator has said, and gives the stage in it.
+    fn note(&mut self, JobState { bookmark, job, .. }: &JobState) -> Result<Stage<J::Cursor>> {
+        if job.is_some() {
+            self.step.news.send_modify(|news| news.job.clone_from(job));
+        }
+        if let Some(JobAnswer { status, body }) = job.as_ref().and_then(|job| job.answer.clone()) {
+            return Ok(Stage::Ended { status, body });
+        }
+        let forgotten = || ErrorKind::OutcomeUnknown.because("the task has ended, and its answer has been forgotten");
+        self.step.bookmark = bookmark.clone().ok_or_else(forgotten)?;
+        serde_json::from_slice(&self.step.bookmark.state).map_err(|_| Failure::panic())
+    }
+}
+
+/// Keeps the lease during a long step or a wait, and learns of operators' orders.
+async fn heartbeat(gateway: Gateway, job: JobId, run: RunId, news: watch::Sender<News>) {
+    loop {
+        sleep(HEARTBEAT).await;
+        if let Ok(JobState { job: Some(job), .. }) = gateway.change_job(job, JobChange::Hold(run), JOB_LEASE).await {
+            news.send_modify(|news| news.job = Some(job));
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! What a job has to work with, and the one policy for its pace and its retries.
+
+use bytes::Bytes;
+use epochal_api::request::{Deadline, Request};
+use epochal_api::warnings::Warnings;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::params::Params;
+use epochal_gateway::{Bookmark, Gateway, JobInfo, JobRequest, Pin, Work};
+use epochal_model::{Account, Application, Epoch, ErrorKind, IdempotencyKey};
+use hyper::{HeaderMap, Method, Uri};
+use serde_json::{Value as Json, json};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// A job gives up once it has made no progress for so long.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10 * 60);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// However low its rate, a step waits no longer, as in OpenSearch.
+const LONGEST_WAIT: Duration = Duration::from_secs(60 * 60);
+
+/// A request that owns its parts, so that it can outlive its client.
+pub(crate) struct Sent {
+    pub gateway: Gateway,
+    pub account: Account,
+    pub deadline: Deadline,
+    pub request: Arc<JobRequest>,
+    line: (Method, Uri),
+    owner: u64,
+    application: Application,
+    headers: HeaderMap,
+    warnings: Warnings,
+}
+
+impl Sent {
+    pub fn new(
+        gateway: Gateway,
+        request: Arc<JobRequest>,
+        (owner, application): (u64, Application),
+        account: Account,
+        deadline: Deadline,
+    ) -> Result<Sent> {
+        let line = request.method.parse().ok().zip(request.path.parse().ok()).ok_or_else(Failure::panic)?;
+        let (headers, warnings) = Default::default();
+        Ok(Sent { gateway, account, deadline, request, line, owner, application, headers, warnings })
+    }
+
+    /// As it arrived.
+    pub fn whole(&self) -> Result<Request<'_>> {
+        Ok(Request { params: Params::parse(&self.request.parameters)?, body: self.request.body.clone(), ..self.bare() })
+    }
+
+    fn bare(&self) -> Request<'_> {
+        Request {
+            gateway: &self.gateway,
+            headers: &self.headers,
+            line: (&self.line.0, &self.line.1),
+            owner: self.owner,
+            application: self.application,
+            params: Params::default(),
+            body: Bytes::new(),
+            account: &self.account,
+            deadline: &self.deadline,
+            warnings: &self.warnings,
+        }
+    }
+
+    /// A key for a request that came with none.
+    pub fn random_key(&self) -> IdempotencyKey {
+        let random = [(); 2].map(|()| self.gateway.host().random().to_le_bytes());
+        IdempotencyKey::new(random.as_flattened(), &[]).of(self.owner).of_application(self.application)
+    }
+}
+
+/// What others may learn of a run, and what it learns from the coordinator.
+#[derive(Clone, Default)]
+pub(crate) struct News {
+    /// Whether it waits out failures, and so no longer ends with its client's `timeout`.
+    pub is_patient: bool,
+    pub job: Option<JobInfo>,
+}
+
+/// A job's surroundings during a step.
+pub struct Step {
+    pub(crate) sent: Sent,
+    /// The client's, or else one that was made up when the job went on after its first step.
+    pub(crate) key: Option<IdempotencyKey>,
+    pub(crate) has_clients_key: bool,
+    /// The last one, if there is a key.
+    pub(crate) bookmark: Bookmark,
+    /// Set once it, or an earlier copy, may have written something.
+    pub(crate) has_effect: bool,
+    /// The one that it has opened, unless a bookmark may name it.
+    pub(crate) own_pin: Option<Pin>,
+    pub(crate) news: watch::Sender<News>,
+    /// Until it has a record, which has the present one.
+    rate: Option<f32>,
+    /// When the last step began, and how many documents it handled.
+    last: (Instant, u64),
+    throttled: Duration,
+    pause: Duration,
+    /// When this run began, and for how long others had run the job before.
+    began: (Instant, Duration),
+}
+
+impl Step {
+    pub(crate) fn new(sent: Sent, key: Option<IdempotencyKey>, rate: Option<f32>) -> Step {
+        let age = Duration::from_millis(sent.deadline.took_ms());
+        Step {
+            sent,
+            key,
+            has_clients_key: key.is_some(),
+            bookmark: Bookmark::default(),
+            has_effect: false,
+            own_pin: None,
+            news: watch::Sender::default(),
+            rate,
+            last: (Instant::now(), 0),
+            throttled: Duration::ZERO,
+            pause: FIRST_PAUSE,
+            began: (Instant::now(), age),
+        }
+    }
+
+    /// Goes on with the times of earlier runs.
+    pub(crate) fn inherit(&mut self, job: &JobInfo) {
+        let progress: Json = serde_json::from_str(&job.progress).unwrap_or_default();
+        self.throttled = Duration::from_millis(progress["throttled_millis"].as_u64().unwrap_or(0));
+        self.began = (Instant::now(), job.age);
+    }
+
+    /// The gateway that runs it.
+    pub fn gateway(&self) -> &Gateway {
+        &self.sent.gateway
+    }
+
+    /// A request without parameters or a body, which has the job's sender, account and deadline.
+    pub fn request(&self) -> Request<'_> {
+        self.sent.bare()
+    }
+
+    /// The timeout for whatever it calls.
+    pub fn time_left(&self) -> Duration {
+        self.sent.deadline.left()
+    }
+
+    /// The `took` of its answer.
+    pub fn took_ms(&self) -> u64 {
+        (self.began.0.elapsed() + self.began.1).as_millis() as u64
+    }
+
+    /// The epoch in which the request was first seen, if it has a key.
+    pub fn first_seen(&self) -> Option<Epoch> {
+        self.key.map(|_| self.bookmark.began)
+    }
+
+    /// The key for a batch of writes, given a name that no other batch of the job has, and what the batch holds. A batch
+    /// with this key is applied once, and only until the step has ended.
+    pub fn key_of_batch(&self, name: impl FnOnce(u128) -> String, contents: &[&[u8]]) -> Option<IdempotencyKey> {
+        let key = self.key?;
+        Some(self.bookmark.bind(key, IdempotencyKey::new(name(key.key).as_bytes(), contents)))
+    }
+
+    /// Takes note that it has opened a pin, which is closed unless a cursor comes to name it.
+    pub fn note_pin(&mut self, pin: Pin) {
+        self.own_pin = Some(pin);
+    }
+
+    /// Takes note that something may have been written. From then on the job waits out failures, and its patience is new.
+    pub fn note_effect(&mut self) {
+        self.has_effect = true;
+        self.be_patient();
+    }
+
+    /// Counts documents against `requests_per_second`.
+    pub fn count(&mut self, documents: usize) {
+        self.last.1 += documents as u64;
+    }
+
+    /// The most documents a second.
+    pub fn rate(&self) -> Option<f32> {
+        self.news.borrow().job.as_ref().map_or(self.rate, |job| job.rate)
+    }
+
+    /// Whether it has been asked to stop. A step that waits for long should look.
+    pub fn is_cancelled(&self) -> bool {
+        self.news.borrow().job.as_ref().is_some_and(|job| job.is_cancelled)
+    }
+
+    /// Adds to a status or an answer what OpenSearch's say of the pace.
+    pub fn with_pace(&self, mut object: Json) -> Json {
+        let wait = self.next_turn().saturating_duration_since(Instant::now());
+        object["throttled_millis"] = json!(self.throttled.as_millis() as u64);
+        object["requests_per_second"] = json!(self.rate().unwrap_or(-1.0));
+        object["throttled_until_millis"] = json!(wait.as_millis() as u64);
+        object
+    }
+
+    /// Any other kind of failure would tell the client that nothing was done.
+    pub fn truthful(&self, failure: Failure) -> Failure {
+        if !self.has_effect {
+            return failure;
+        }
+        let reason = format!("stopped part of the way through: {}", failure.reason);
+        Failure::from(ErrorKind::OutcomeUnknown.because(reason)).for_request(self.has_clients_key)
+    }
+
+    /// Pauses if a failure may pass, and otherwise gives it back. The client can wait by itself, as long as there is
+    /// nothing to leave half done.
+    pub async fn wait_out(&mut self, failure: Failure) -> Result<()> {
+        // Only a key makes it safe to send again what may have been applied, and only its result makes the counts right.
+        let may_pass = match failure.status {
+            429 | 503 => !self.is_cancelled(),
+            _ => failure.is_outcome_unknown() && self.key.is_some(),
+        };
+        if may_pass { self.pause_after(failure).await } else { Err(failure) }
+    }
+
+    pub(crate) async fn pause_after(&mut self, failure: Failure) -> Result<()> {
+        if !self.is_patient() || self.time_left() <= self.pause {
+            return Err(failure);
+        }
+        tracing::debug!("a job will try again: {}", failure.reason);
+        sleep(self.pause).await;
+        self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        Ok(())
+    }
+
+    pub(crate) fn is_patient(&self) -> bool {
+        self.news.borrow().is_patient
+    }
+
+    pub(crate) fn be_patient(&mut self) {
+        self.sent.deadline = Deadline::at(self.sent.deadline.now);
+        self.sent.deadline.set(PATIENCE);
+        self.pause = FIRST_PAUSE;
+        self.news.send_if_modified(|news| !std::mem::replace(&mut news.is_patient, true));
+    }
+
+    /// Waits until the next step is within the rate, and the gateway has room for it beside its clients' requests.
+    pub(crate) async fn take_turn(&mut self) {
+        let mut news = self.news.subscribe();
+        while Instant::now() < self.next_turn() && !self.is_cancelled() {
+            let began = Instant::now();
+            let _ = timeout_at(self.next_turn(), news.changed()).await;
+            self.throttled += began.elapsed();
+        }
+        if self.is_patient() {
+            self.be_patient();
+            while let Err(overloaded) = self.gateway().admit(Work::Write)
+                && self.wait_out(overloaded.into()).await.is_ok()
+            {}
+            self.be_patient();
+        }
+        self.last = (Instant::now(), 0);
+    }
+
+    fn next_turn(&self) -> Instant {
+        let seconds = self.rate().map_or(0.0, |rate| self.last.1 as f64 / f64::from(rate));
+        self.last.0 + Duration::from_secs_f64(seconds.min(LONGEST_WAIT.as_secs_f64()))
+    }
+
+    pub(crate) async fn close_own_pin(&mut self) {
+        if let Some(pin) = self.own_pin.take() {
+            self.gateway().abandon_pin(pin, self.time_left()).await;
+        }
+    }
+}

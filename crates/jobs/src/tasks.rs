@@ -1,0 +1,193 @@
+//! `_tasks` and `_rethrottle`: jobs, as OpenSearch's clients know them.
+
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::params::Params;
+use epochal_gateway::{JobChange, JobId, JobInfo};
+use epochal_model::Pattern;
+use serde_json::{Map, Value as Json, json};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// A task's name begins with its node's. A job belongs to no node.
+const NODE: &str = "epochal";
+/// As in OpenSearch.
+const DEFAULT_WAIT: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(100);
+
+pub fn name_of(id: JobId) -> String {
+    format!("{NODE}:{}", id.0)
+}
+
+fn id_of(name: &str) -> Result<JobId> {
+    match name.split_once(':').map(|(node, number)| (node, number.parse())) {
+        Some((NODE, Ok(number))) => Ok(JobId(number)),
+        Some((_, Ok(_))) => Err(missing(name)),
+        _ => Err(Failure::illegal(format!("malformed task id {name}"))),
+    }
+}
+
+fn missing(name: &str) -> Failure {
+    Failure::new(
+        404,
+        "resource_not_found_exception",
+        format!("task [{name}] isn't running and hasn't stored its results"),
+    )
+}
+
+/// Takes `requests_per_second`, which is `None` for no limit.
+pub fn take_rate(params: &mut Params<'_>) -> Result<Option<Option<f32>>> {
+    let parse = |text: &str| match text.parse::<f32>() {
+        Ok(-1.0 | f32::INFINITY) => Ok(None),
+        Ok(rate) if rate > 0.0 => Ok(Some(rate)),
+        _ => {
+            Err(Failure::illegal("[requests_per_second] must be a float greater than 0. Use -1 to disable throttling."))
+        }
+    };
+    params.take("requests_per_second").as_deref().map(parse).transpose()
+}
+
+pub async fn describe(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    let (id, waits) = (id_of(name)?, take_wait(&mut request)?);
+    request.finish_without_body()?;
+    let job = look_up(&request, id, waits).await?;
+    let mut task = json!({"completed": job.answer.is_some(), "task": render(&job, true)});
+    if let Some(answer) = &job.answer {
+        let mut body: Json = serde_json::from_str(&answer.body).map_err(|_| Failure::panic())?;
+        // An answer that lists its failures has its counts too.
+        if body.get("error").is_some() && body.get("failures").is_none() {
+            task["error"] = body["error"].take();
+        } else {
+            task["response"] = body;
+        }
+    }
+    Ok(Reply::ok(&task))
+}
+
+pub async fn list(mut request: Request<'_>) -> Result<Reply> {
+    let is_detailed = request.params.flag("detailed")?.unwrap_or(false);
+    let grouping = request.params.take("group_by");
+    let waits = take_wait(&mut request)?;
+    let mut jobs = select(&mut request).await?;
+    for job in jobs.iter_mut().filter(|_| waits) {
+        *job = look_up(&request, job.id, true).await?;
+    }
+    Ok(Reply::ok(&match grouping.as_deref().unwrap_or("nodes") {
+        "nodes" => by_node(&jobs, is_detailed),
+        "parents" => json!({"tasks": by_name(&jobs, is_detailed)}),
+        "none" => json!({"tasks": jobs.iter().map(|job| render(job, is_detailed)).collect::<Json>()}),
+        other => {
+            return Err(Failure::illegal(format!("[group_by] must be [nodes], [parents] or [none], not [{other}]")));
+        }
+    }))
+}
+
+pub async fn cancel(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
+    let waits = take_wait(&mut request)?;
+    let ids = match name {
+        Some(name) => request.finish_without_body().and_then(|()| id_of(name)).map(|id| vec![id])?,
+        None => select(&mut request).await?.iter().map(|job| job.id).collect(),
+    };
+    let mut jobs = Vec::new();
+    for id in ids {
+        jobs.push(change(&request, id, "", JobChange::Cancel).await?);
+    }
+    for job in jobs.iter_mut().filter(|_| waits) {
+        *job = look_up(&request, job.id, true).await?;
+    }
+    Ok(Reply::ok(&by_node(&jobs, false)))
+}
+
+/// The job's kind must begin with `kind`.
+pub async fn rethrottle(mut request: Request<'_>, name: &str, kind: &str) -> Result<Reply> {
+    let rate = take_rate(&mut request.params)?.ok_or_else(|| Failure::invalid("requests_per_second must be set"))?;
+    request.finish_without_body()?;
+    let job = change(&request, id_of(name)?, kind, JobChange::Rethrottle(rate)).await?;
+    Ok(Reply::ok(&by_node(&[job], true)))
+}
+
+fn take_wait(request: &mut Request<'_>) -> Result<bool> {
+    let waits = request.params.flag("wait_for_completion")?.unwrap_or(false);
+    if waits {
+        request.deadline.set(DEFAULT_WAIT);
+    }
+    Ok(waits)
+}
+
+/// The running jobs that the rest of the parameters choose.
+async fn select(request: &mut Request<'_>) -> Result<Vec<JobInfo>> {
+    let mut chooses = |parameter| {
+        let list = request.params.take(parameter).filter(|list| !list.is_empty()).map(String::from);
+        move |name: &str| list.as_ref().is_none_or(|list| list.split(',').any(|it| Pattern::new(it).fits(name)))
+    };
+    let (has_action, has_node) = (chooses("actions"), chooses("nodes"));
+    // No job has a parent.
+    let wants_children = request.params.take("parent_task_id").is_some();
+    request.finish_without_body()?;
+    let mut jobs = request.gateway.jobs(None, request.deadline.left()).await?;
+    jobs.retain(|job| has_action(&job.kind) && (has_node(NODE) || has_node("_all")) && !wants_children);
+    Ok(jobs)
+}
+
+async fn look_up(request: &Request<'_>, id: JobId, waits: bool) -> Result<JobInfo> {
+    loop {
+        let job = request.gateway.jobs(Some(id), request.deadline.left()).await?.pop();
+        let job = job.ok_or_else(|| missing(&name_of(id)))?;
+        if job.answer.is_some() || !waits {
+            return Ok(job);
+        } else if request.deadline.left() < 3 * POLL {
+            let reason = format!("Timed out waiting for completion of [{}]", name_of(id));
+            return Err(Failure::new(408, "timeout_exception", reason));
+        }
+        sleep(POLL).await;
+    }
+}
+
+async fn change(request: &Request<'_>, id: JobId, kind: &str, change: JobChange) -> Result<JobInfo> {
+    // That there is such a job also shows that the cluster is at version 8.
+    if !look_up(request, id, false).await?.kind.starts_with(kind) {
+        return Err(missing(&name_of(id)));
+    }
+    request.gateway.change_job(id, change, request.deadline.left()).await?.job.ok_or_else(|| missing(&name_of(id)))
+}
+
+fn by_node(jobs: &[JobInfo], is_detailed: bool) -> Json {
+    if jobs.is_empty() {
+        return json!({"nodes": {}});
+    }
+    let node = json!({
+        "name": NODE,
+        "transport_address": "",
+        "host": "",
+        "ip": "",
+        "roles": [],
+        "tasks": by_name(jobs, is_detailed),
+    });
+    json!({"nodes": {NODE: node}})
+}
+
+fn by_name(jobs: &[JobInfo], is_detailed: bool) -> Map<String, Json> {
+    jobs.iter().map(|job| (name_of(job.id), render(job, is_detailed))).collect()
+}
+
+fn render(job: &JobInfo, is_detailed: bool) -> Json {
+    let mut task = json!({
+        "node": NODE,
+        "id": job.id.0,
+        "type": "transport",
+        "action": job.kind,
+        "start_time_in_millis": job.started.0,
+        "running_time_in_nanos": job.age.as_nanos() as u64,
+        "cancellable": true,
+        "cancelled": job.is_cancelled,
+        "headers": {},
+    });
+    if is_detailed {
+        let mut status: Map<String, Json> = serde_json::from_str(&job.progress).unwrap_or_default();
+        status.insert("requests_per_second".into(), json!(job.rate.unwrap_or(-1.0)));
+        task["status"] = status.into();
+        task["description"] = job.description.as_str().into();
+    }
+    task
+}

@@ -1,0 +1,4 @@
+//! The endpoints of jobs on whole clusters in the simulator, under seeded faults.
+
+mod by_query;
+mod rig;

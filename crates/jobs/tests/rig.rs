@@ -1,0 +1,196 @@
+//! Gives each simulated gateway a runner of jobs, sends it requests as the server would, and harms the nodes.
+
+use epochal_api::observe::{Census, Traffic};
+use epochal_api::reply::Reply;
+use epochal_api::request::{Deadline, Request};
+use epochal_api::route::route;
+use epochal_api::warnings::Warnings;
+use epochal_dsl::params::Params;
+use epochal_gateway::Gateway;
+use epochal_jobs::Jobs;
+use epochal_model::{Application, WallTime};
+use epochal_sim::{Cluster, Condition, Shape, Simulation};
+use hyper::{HeaderMap, Method, Uri};
+use serde_json::{Value as Json, json};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::pending;
+use std::time::Duration;
+use tokio::sync::oneshot::{Receiver, error::TryRecvError};
+use tokio::time::{Instant, sleep, timeout};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+/// In simulated time.
+const LIMIT: Duration = Duration::from_secs(900);
+
+pub struct Rig<'a> {
+    pub cluster: &'a Cluster,
+    /// Each with a channel that closes when its process dies.
+    runners: RefCell<BTreeMap<usize, (Jobs, Receiver<()>)>>,
+    dice: RefCell<fastrand::Rng>,
+    keys_made: Cell<u64>,
+}
+
+/// Plays a story for each of a few seeds, or of as many as `SEEDS` says.
+pub fn for_seeds(usual: u64, shape: impl Fn() -> Shape, story: impl AsyncFn(&Rig)) {
+    for seed in 0..std::env::var("SEEDS").map_or(usual, |count| count.parse().unwrap()) {
+        Simulation::run(seed, shape(), async |simulation| {
+            let offset: u64 = std::env::var("SEED_OFFSET").map_or(0, |offset| offset.parse().unwrap());
+            let dice = fastrand::Rng::with_seed(seed + offset).into();
+            let rig = Rig { cluster: &simulation.cluster, runners: Default::default(), dice, keys_made: Cell::new(0) };
+            tokio::select! {
+                biased;
+                never = rig.start_runners() => match never {},
+                told = timeout(LIMIT, story(&rig)) => told.expect("the story ends"),
+            }
+        });
+    }
+}
+
+impl Rig<'_> {
+    pub fn below(&self, end: usize) -> usize {
+        self.dice.borrow_mut().usize(..end)
+    }
+
+    pub fn any_gateway(&self) -> usize {
+        let gateways = self.cluster.shape.gateways();
+        gateways[self.below(gateways.len())]
+    }
+
+    async fn start_runners(&self) -> Infallible {
+        loop {
+            self.runners.borrow_mut().retain(|_, (_, life)| life.try_recv() == Err(TryRecvError::Empty));
+            for node in self.cluster.shape.gateways().into_iter().filter(|it| !self.runners.borrow().contains_key(it)) {
+                let mut jobs = None;
+                let life = self.cluster.run_on(node, |gateway| {
+                    jobs = Some(Jobs::start(&gateway));
+                    pending()
+                });
+                self.runners.borrow_mut().extend(jobs.zip(life).map(|runner| (node, runner)));
+            }
+            sleep(SECOND / 10).await;
+        }
+    }
+
+    /// One attempt, given a method and a URL. `None` if the gateway is down, or dies before it answers.
+    pub async fn send(&self, node: usize, line: &str, key: Option<&str>, body: &str) -> Option<(u16, Json)> {
+        let jobs = self
+            .runners
+            .borrow_mut()
+            .get_mut(&node)
+            .and_then(|(jobs, life)| (life.try_recv() == Err(TryRecvError::Empty)).then(|| jobs.clone()))?;
+        let (method, uri) = line.split_once(' ').unwrap();
+        let line = (method.parse().unwrap(), uri.parse().unwrap());
+        let headers = HeaderMap::from_iter(key.map(|key| ("idempotency-key".parse().unwrap(), key.parse().unwrap())));
+        let body = body.to_owned();
+        let answer = self.cluster.run_on(node, |gateway| answer(gateway, jobs, line, headers, body))?;
+        let (status, body) = answer.await.ok()?.into_parts();
+        Some((status, serde_json::from_slice(&body).unwrap()))
+    }
+
+    /// Sends a request with a new key to one gateway after another, as a client is told to, until it has a final answer.
+    pub async fn insist(&self, line: &str, body: &str) -> (u16, Json) {
+        let key = self.keys_made.replace(self.keys_made.get() + 1).to_string();
+        loop {
+            match self.send(self.any_gateway(), line, Some(&key), body).await {
+                Some(answer @ (..429, _)) => return answer,
+                Some((500, answer)) => panic!("{line}: {answer}"),
+                _ => sleep(SECOND / 10).await,
+            }
+        }
+    }
+
+    pub async fn must(&self, line: &str, body: impl ToString) -> Json {
+        let body = Some(body.to_string()).filter(|body| body != "null").unwrap_or_default();
+        let (status, answer) = self.insist(line, &body).await;
+        assert!(status < 300, "{line}: {answer}");
+        answer
+    }
+
+    pub async fn get(&self, url: &str) -> Json {
+        self.must(&format!("GET {url}"), "").await
+    }
+
+    /// Makes an index whose documents have the ids from 0 on, and the state `old`.
+    pub async fn load(&self, index: &str, count: usize) {
+        let properties = json!({"state": {"type": "keyword"}, "n": {"type": "long"}});
+        let definition = json!({"settings": {"number_of_shards": 4}, "mappings": {"properties": properties}});
+        self.must(&format!("PUT /{index}"), definition).await;
+        let line = |id| format!("{}\n{}\n", json!({"index": {"_id": id}}), json!({"state": "old", "n": id}));
+        let done = self.must(&format!("POST /{index}/_bulk"), String::from_iter((0..count).map(line))).await;
+        assert_eq!(done["errors"], false);
+    }
+
+    /// Each document's version and source, with the epoch that they were read at.
+    pub async fn contents(&self, index: &str) -> (u64, BTreeMap<String, (u64, Json)>) {
+        let answer = self.get(&format!("/{index}/_search?size=10000&version=true")).await;
+        let entry = |hit: &Json| (text(&hit["_id"]), (hit["_version"].as_u64().unwrap(), hit["_source"].clone()));
+        (answer["epoch"].as_u64().unwrap(), answer["hits"]["hits"].as_array().unwrap().iter().map(entry).collect())
+    }
+
+    pub async fn wait_for(&self, task: &Json) -> Json {
+        loop {
+            let mut task = self.get(&format!("/_tasks/{}", text(&task["task"]))).await;
+            if task["completed"] == true {
+                assert_eq!(task["error"], Json::Null);
+                return task["response"].take();
+            }
+            sleep(SECOND / 2).await;
+        }
+    }
+
+    /// Kills, freezes and cuts off one node after another, until some work is done. The other two zones serve meanwhile.
+    pub async fn under_faults<T>(&self, work: impl Future<Output = T>) -> T {
+        let is_done = Cell::new(false);
+        let faults = async {
+            while !is_done.get() {
+                sleep(SECOND * self.below(1000) as u32 / 1000).await;
+                let node = self.below(self.cluster.shape.nodes().len());
+                let conditions = match self.below(3) {
+                    0 => vec![Condition::Down],
+                    1 => vec![Condition::Frozen],
+                    _ => Condition::apart_from(&self.cluster.shape.except(&[node])).into(),
+                };
+                self.cluster.hold(&[node], &conditions, SECOND * (1 + self.below(9) as u32)).await;
+                self.cluster.await_serving().await;
+            }
+        };
+        let work = async { (work.await, is_done.set(true)).0 };
+        futures::future::join(work, faults).await.0
+    }
+
+    pub async fn until(&self, what: &str, condition: impl AsyncFn() -> bool) {
+        let deadline = Instant::now() + 120 * SECOND;
+        while !condition().await {
+            assert!(Instant::now() < deadline, "it is still not so that {what}");
+            sleep(SECOND / 10).await;
+        }
+    }
+}
+
+pub fn text(json: &Json) -> String {
+    json.as_str().unwrap_or_else(|| panic!("{json} is no text")).into()
+}
+
+async fn answer(gateway: Gateway, jobs: Jobs, (method, uri): (Method, Uri), headers: HeaderMap, body: String) -> Reply {
+    let deadline = Deadline::at(WallTime(gateway.host().wall_clock().as_millis() as i64));
+    let mut params = Params::parse(uri.query().unwrap_or_default()).unwrap();
+    params.duration("timeout").unwrap().inspect(|&timeout| deadline.set(timeout));
+    let (account, warnings) = (gateway.pool().open(), Warnings::default());
+    let request = Request {
+        gateway: &gateway,
+        headers: &headers,
+        line: (&method, &uri),
+        owner: 0,
+        application: Application::UNKNOWN,
+        params,
+        body: body.into(),
+        account: &account,
+        deadline: &deadline,
+        warnings: &warnings,
+    };
+    let (traffic, census) = (Traffic::default(), Census::default());
+    let outcome = route(&method, uri.path(), request, "", &traffic, &census, &jobs).await;
+    outcome.unwrap_or_else(|failure| failure.for_request(!headers.is_empty()).into())
+}
