@@ -179,6 +179,7 @@ impl Sealer {
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
 
+            let batches = proposals.len();
             let time_of_day = Since((version == ClusterVersion::V7).then_some(time_of_day));
             let seal = Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day, expiry: Since(expiry) };
 
@@ -195,6 +196,8 @@ impl Sealer {
                 tell(answers, committed);
                 drop(permit);
                 let sealed = progress.borrow().sealed;
+                let (took, pause) = ((sealer.host.now() - now).as_micros(), pause.as_micros());
+                tracing::trace!(target: "epochs", epoch = sealed.0, batches, pause, took, "sealed");
                 sealer.measure_transit(now, sealed, progress.clone()).await;
                 sealer.finish_heavy(&heavy, now, sealed, progress).await;
             };
@@ -232,6 +235,7 @@ impl Sealer {
         mut progress: watch::Receiver<Reached>,
     ) {
         let _ = progress.wait_for(|at| at.announced >= sealed).await;
+        tracing::trace!(target: "epochs", epoch = sealed.0, took = (self.host.now() - proposed_at).as_micros(), "visible");
         self.backlog.lock().finish(batches, proposed_at, self.host.now());
         if !batches.is_empty() {
             self.arrived.notify_one();

@@ -91,6 +91,7 @@ impl BatchTask {
     }
 
     async fn see_through(mut self, turn: Option<OwnedSemaphorePermit>) {
+        let began = Instant::now();
         let mut sealed = self.seal(turn).await;
         while let Err(Unsealed::PutOff(wait)) = sealed {
             let Some(patient) = self.wait_out(wait).await else { return };
@@ -99,8 +100,10 @@ impl BatchTask {
         }
         match sealed {
             Ok((sliced, decision)) => {
+                let (epoch, to_seal) = (decision.epoch.0, began.elapsed().as_micros());
                 // Dropping a request unanswered tells its client that the outcome is unknown.
                 let _ = timeout_at(self.deadline, self.answer(sliced, decision)).await;
+                tracing::trace!(target: "epochs", epoch, to_seal, took = began.elapsed().as_micros(), "answered");
             }
             Err(Unsealed::Failed(error)) => {
                 self.requests.into_iter().for_each(|request| drop(request.reply.send(Err(error.clone()))))

@@ -241,6 +241,7 @@ impl Keeper<'_> {
         let Context { host, catch_up_throttle, .. } = self.context;
         for record in records {
             let store = &self.replica.store;
+            let (fetched, bytes) = (host.now(), record.len());
             if record.len() <= INLINE_BYTES {
                 store.room_for_little().await
             } else {
@@ -249,6 +250,8 @@ impl Keeper<'_> {
             let sealed = self.sealed();
             let began = host.now();
             self.apply_guarded(record, sealed).await?;
+            let (room, took) = ((began - fetched).as_micros(), (host.now() - began).as_micros());
+            tracing::trace!(target: "epochs", set = %self.set, epoch = self.next_epoch().0, bytes, room, took, "applied");
             self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
             assert_eq!(self.replica.store.applied().0.next(), self.next_epoch(), "a record is exactly one epoch");
 
@@ -325,7 +328,10 @@ impl Keeper<'_> {
             assert_eq!(first, logged.next(), "the log has no gaps");
             let log = self.replica.log.clone();
             let last = Epoch(first.0 + records.len() as u64 - 1);
+            let began = self.context.host.now();
             self.replica.jobs.run(move || log.append(first.0, &records)).await?;
+            let took = (self.context.host.now() - began).as_micros();
+            tracing::trace!(target: "epochs", set = %self.set, epoch = last.0, took, "logged");
             self.replica.progress.send_modify(|progress| progress.logged = last);
         }
         Ok(())

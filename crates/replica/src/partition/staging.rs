@@ -264,7 +264,9 @@ impl StagingLog {
                 }
             }
             let (stages, waiters): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
+            let began = host.now();
             self.append(jobs, stages.into_iter().flatten().collect()).await?;
+            tracing::trace!(target: "epochs", slices = waiters.len(), took = (host.now() - began).as_micros(), "staged");
             for waiter in waiters {
                 let _ = waiter.send(());
             }
