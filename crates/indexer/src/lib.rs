@@ -2,6 +2,7 @@
 //!
 //! It runs on the partitions, as they apply an epoch, and gives the same bytes on each replica.
 
+mod placing;
 mod positions;
 mod regrouping;
 mod short_texts;
@@ -10,33 +11,37 @@ pub use regrouping::Indexers;
 
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
-use epochal_model::{ColumnId, FieldId, GroupId, Grouping, Index, Mark, Schema, Seq, Slot, Split, Term};
+use epochal_model::{ColumnId, FieldId, Grouping, Headed, Index, Mark, Seq, Slot, Term};
 use epochal_source::{Analysis, Covered};
-use epochal_store::ChangeWriter;
+use epochal_store::{ChangeWriter, Key};
+use placing::{GroupSet, Placer};
 use short_texts::{Row, ShortTexts};
-use std::sync::Arc;
+
+/// About how many terms the two versions of a listing have together. Writers start with room for that.
+const USUAL_MENTIONS: usize = 96;
+/// More versions than this get room as they come.
+const MAX_FORESEEN: usize = 2048;
 
 /// Turns one index's new and replaced versions in one epoch into changes for each group's store.
 ///
 /// A version gets a row, with all of its covered columns, in each group that has one of its terms. The work for a
 /// version depends on its terms alone, however many groups there are.
 pub struct Indexer {
-    /// The index without its name and schema, which placing a term does not need.
-    placement: Index,
-    /// By home shard, which spares most terms any search among them.
-    splits: Vec<Vec<Arc<Split>>>,
+    version: ClusterVersion,
+    placer: Placer,
     groups: Vec<GroupChanges>,
+    /// Where each term of the version in hand goes.
+    postings: Vec<Placed>,
     /// The groups in which the version that was last added has a row.
-    holders: Vec<usize>,
-    /// Numbers the calls of `add`, `remove` and `replace`.
-    call: u64,
+    holders: GroupSet,
+    /// The groups that lose a posting of the version that is being removed, as far as they have been found.
+    losses: Vec<u16>,
+    scratch: GroupSet,
     /// By [`FieldId`].
     totals: Vec<FieldTotals>,
     short_texts: ShortTexts,
     shards: Vec<Shard>,
     distinct_keywords: usize,
-    /// Not before cluster version 8.
-    writes_positions: bool,
     /// How many numbers the rows have in their columns of positions.
     position_numbers: usize,
 }
@@ -51,19 +56,24 @@ pub enum Width {
 }
 
 struct Shard {
-    /// Working it out takes a division, which would be a tenth of what a posting costs.
-    group: GroupId,
+    /// Its group's place in the grouping. Working it out takes a division, which would be a tenth of what a posting costs.
+    group: u16,
     postings_written: i64,
 }
 
 #[derive(Default)]
 struct GroupChanges {
     writer: ChangeWriter,
-    /// The last calls that started a row here, and that killed one.
-    last_row: u64,
-    last_kill: u64,
     /// See [`Row::told`].
     told: Vec<FieldId>,
+}
+
+#[derive(Clone, Copy)]
+struct Placed {
+    field: FieldId,
+    group: u16,
+    /// Whether it takes the place of one of the old version. It is then a removal as well, but changes no count.
+    is_inherited: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,39 +85,28 @@ struct FieldTotals {
 impl Indexer {
     /// Starts an epoch of the newest cluster version.
     pub fn new(index: &Index) -> Indexer {
-        Indexer::for_groups(index, index.groups, ClusterVersion::NEWEST)
+        Indexer::for_groups(index, index.groups, ClusterVersion::NEWEST, 0)
     }
 
-    fn for_groups(index: &Index, Grouping { count, .. }: Grouping, version: ClusterVersion) -> Indexer {
-        // Groups are known here by their places in the grouping.
-        let groups = Grouping::founding(count);
-        let placement = Index {
-            name: String::new(),
-            schema: Schema::default(),
-            splits: Vec::new(),
-            common_words: Arc::default(),
-            groups,
-            ..*index
-        };
-        let mut splits = vec![Vec::new(); if index.splits.is_empty() { 0 } else { index.shards as usize }];
-        index
-            .splits
-            .iter()
-            .for_each(|split| splits[index.shard_of(split.term.as_bytes()) as usize].push(split.clone()));
+    fn for_groups(index: &Index, Grouping { count, .. }: Grouping, version: ClusterVersion, writes: usize) -> Indexer {
+        let writes = writes.min(MAX_FORESEEN);
+        let mentions = writes * USUAL_MENTIONS / usize::from(count);
+        let group =
+            |_| GroupChanges { writer: ChangeWriter::with_capacity(writes.min(mentions), mentions), told: Vec::new() };
+        let shard = |shard| Shard { group: index.place_of_shard(shard, count), postings_written: 0 };
         Indexer {
-            splits,
-            groups: (0..count).map(|_| GroupChanges::default()).collect(),
-            holders: Vec::new(),
-            call: 0,
+            version,
+            placer: Placer::new(index),
+            groups: (0..count).map(group).collect(),
+            postings: Vec::new(),
+            holders: GroupSet::new(count),
+            losses: Vec::new(),
+            scratch: GroupSet::new(count),
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
             short_texts: ShortTexts::new(index, version >= ClusterVersion::V8),
             distinct_keywords: 0,
-            writes_positions: version >= ClusterVersion::V8,
             position_numbers: 0,
-            shards: (0..index.shards)
-                .map(|shard| Shard { group: placement.group_of_shard(shard), postings_written: 0 })
-                .collect(),
-            placement,
+            shards: (0..index.shards).map(shard).collect(),
         }
     }
 
@@ -118,10 +117,10 @@ impl Indexer {
 
     /// Removes a version, given the analysis with which it was added.
     pub fn remove(&mut self, seq: Seq, id: &str, analysis: &Analysis) {
-        self.call += 1;
+        self.postings.clear();
         let (home, id) = self.home(id);
-        self.remove_term(seq, home, id.as_bytes());
-        self.remove_term(seq, home, Term::every_document().as_bytes());
+        self.remove_term(home, id.as_bytes());
+        self.remove_term(home, Term::every_document().as_bytes());
         self.remove_fields(seq, analysis);
     }
 
@@ -132,7 +131,7 @@ impl Indexer {
 
     /// Tells the rows of the version that was last added their [`ColumnId::SEQ_NO`].
     pub fn keep_seq_no(&mut self, seq_no: Seq) {
-        self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::SEQ_NO, seq_no as i64));
+        self.holders.iter().for_each(|group| self.groups[group].writer.number(ColumnId::SEQ_NO, seq_no as i64));
     }
 
     /// How many different keywords the rows have so far, counted for each group and column.
@@ -143,7 +142,7 @@ impl Indexer {
     /// The changes for each of the groups in turn. They are empty for a group that has none.
     pub fn finish(mut self) -> Vec<Bytes> {
         for (number, shard) in (0..).zip(&self.shards).filter(|(_, shard)| shard.postings_written > 0) {
-            let writer = &mut self.groups[usize::from(shard.group.0)].writer;
+            let writer = &mut self.groups[usize::from(shard.group)].writer;
             writer.count(Term::postings_written(number).as_bytes(), shard.postings_written);
         }
         for (field, totals) in (0..).map(FieldId).zip(&self.totals) {
@@ -152,57 +151,58 @@ impl Indexer {
                 self.groups.iter_mut().for_each(|group| group.writer.count(term.as_bytes(), delta));
             }
         }
-        self.groups.into_iter().map(|group| group.writer.finish()).collect()
+        let finish =
+            if self.version >= ClusterVersion::V8 { ChangeWriter::finish_as_feed } else { ChangeWriter::finish };
+        self.groups.into_iter().map(|group| finish(group.writer)).collect()
     }
 
     /// The id's term, and its shard.
     fn home(&self, id: &str) -> (u32, Term) {
         let id = Term::id(id);
-        (self.placement.shard_of(id.as_bytes()), id)
+        (self.placer.place(id.as_bytes()).0, id)
     }
 
-    /// The home shard of a word or keyword, and its split if it has one.
-    #[inline(always)]
-    fn place(&self, term: &[u8]) -> (u32, Option<&Arc<Split>>) {
-        let home = self.placement.shard_of(term);
-        (home, self.splits.get(home as usize).and_then(|at| at.iter().find(|split| split.term.as_bytes() == term)))
-    }
-
+    /// Each step is a loop over all terms or all groups. One loop that did everything for a term would be mostly wrongly
+    /// guessed branches.
     fn add_row(&mut self, seq: Seq, id: &str, analysis: &Analysis, old: Option<(Seq, &Analysis)>, width: Width) {
-        self.call += 1;
+        let (home, id_term) = self.home(id);
+        let Shard { group: home_group, postings_written } = &mut self.shards[home as usize];
+        *postings_written += 2 * (1 + i64::from(old.is_some()));
+        let home_group = *home_group;
+        let marks = self.place_terms(seq, analysis, old);
+
         self.holders.clear();
-        let row = (seq, Slot::of(id), (width == Width::Usual).then_some(analysis));
-        let (home, id) = self.home(id);
-        for term in [id, Term::every_document()] {
-            self.post(row, home, term.as_bytes(), 1, old.map(|(seq, _)| seq));
+        self.holders
+            .extend([home_group].into_iter().chain(self.postings.iter().map(|it| it.group)).map(|it| (it, true)));
+        let slot = Slot::of(id);
+        for group in self.holders.iter() {
+            let GroupChanges { writer, told } = &mut self.groups[group];
+            told.clear();
+            writer.row(seq);
+            writer.number(ColumnId::SLOT, slot.0.into());
         }
-        let kept = |field| old.filter(|(_, old)| old.kept(field)).map(|(seq, _)| seq);
-        let mut marks = 0;
-        for (field, term, frequency) in analysis.fields_terms() {
-            let mut inherited_from = kept(field);
-            let [shard, old_shard] = match self.place(term) {
-                (home, None) => [home; 2],
-                (_, Some(split)) => {
-                    marks |= split.mark_at(seq).map_or(0, Mark::bit);
-                    [seq, inherited_from.unwrap_or(seq)].map(|seq| split.shard_at(seq))
-                }
-            };
-            if let Some(old) = inherited_from.take_if(|_| old_shard != shard) {
-                self.remove_posting(old, term);
-            }
-            self.post(row, shard, term, frequency, inherited_from);
-            let group = self.shards[shard as usize].group;
-            let GroupChanges { writer, told, .. } = &mut self.groups[usize::from(group.0)];
-            self.short_texts.tell(Row { writer, told }, field, analysis);
+        if width == Width::Usual {
+            self.distinct_keywords += cover(&mut self.groups, &self.holders, analysis);
         }
-        self.short_texts.clear();
-        self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::MARKS, marks));
-        if self.writes_positions && positions::are_worthwhile(analysis) {
+
+        for term in [id_term, Term::every_document()] {
+            self.groups[usize::from(home_group)].writer.posting(term.as_bytes().into(), 1, old.is_some());
+        }
+        let groups = &mut self.groups[..];
+        for ((term, frequency), placed) in analysis.headed_terms().zip(&self.postings) {
+            groups[usize::from(placed.group)].writer.posting(term, frequency, placed.is_inherited);
+        }
+        self.tell_of_texts(analysis);
+        self.holders.iter().for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
+        if self.version >= ClusterVersion::V8 && positions::are_worthwhile(analysis) {
             self.add_positions(seq, analysis);
         }
-        self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
+
+        let is_kept = |field| old.is_some_and(|(_, old)| old.kept(field));
+        self.adjust_totals(analysis.lengths().filter(|&(field, _)| !is_kept(field)), 1);
         self.count_objects(analysis, 1);
         if let Some((seq, analysis)) = old {
+            self.losses.push(home_group);
             self.remove_fields(seq, analysis);
         }
     }
@@ -210,45 +210,75 @@ impl Indexer {
     #[inline(never)]
     fn add_positions(&mut self, seq: Seq, analysis: &Analysis) {
         let group_of = |term: &[u8]| {
-            let (home, split) = self.place(term);
-            self.shards[split.map_or(home, |split| split.shard_at(seq)) as usize].group.0
+            let (home, split) = self.placer.place(term);
+            self.shards[split.map_or(home, |split| split.shard_at(seq)) as usize].group
         };
         let Some(numbers) = positions::numbers(analysis, group_of) else { return };
         self.position_numbers += numbers.len();
-        self.holders.iter().for_each(|&group| self.groups[group].writer.number(ColumnId::HAS_POSITIONS, 0));
+        self.holders.iter().for_each(|group| self.groups[group].writer.number(ColumnId::HAS_POSITIONS, 0));
         for (group, column, number) in numbers {
             self.groups[usize::from(group)].writer.number(column, number);
         }
     }
 
-    /// A term that the new version inherits from the old one is a removal as well, but changes no count.
-    #[inline(always)]
-    fn post(
-        &mut self,
-        (seq, slot, covered): (Seq, Slot, Option<&Analysis>),
-        shard: u32,
-        term: &[u8],
-        frequency: u32,
-        inherited_from: Option<Seq>,
-    ) {
-        let shard = &mut self.shards[shard as usize];
-        shard.postings_written += 1 + i64::from(inherited_from.is_some());
-        let number = usize::from(shard.group.0);
-        let group = &mut self.groups[number];
-        if std::mem::replace(&mut group.last_row, self.call) != self.call {
-            self.holders.push(number);
-            group.told.clear();
-            group.writer.row(seq);
-            group.writer.number(ColumnId::SLOT, slot.0.into());
-            self.distinct_keywords += covered.map_or(0, |analysis| cover(&mut group.writer, analysis));
-        }
-        group.post(term, frequency, inherited_from, self.call);
+    /// Fills in `postings`, and gives the version's marks.
+    fn place_terms(&mut self, seq: Seq, analysis: &Analysis, old: Option<(Seq, &Analysis)>) -> i64 {
+        let (placer, shards) = (&self.placer, &mut self.shards[..]);
+        let mut marks = 0;
+        let mut moved = Vec::new();
+        self.postings.clear();
+        self.postings.extend(analysis.fields_terms().map(|(field, term, _)| {
+            let mut is_inherited = old.is_some_and(|(_, old)| old.kept(field));
+            let (mut shard, split) = placer.place(term);
+            if let Some(split) = split {
+                marks |= split.mark_at(seq).map_or(0, Mark::bit);
+                shard = split.shard_at(seq);
+                let old_shard = old.filter(|_| is_inherited).map(|(old, _)| split.shard_at(old));
+                if let Some(old_shard) = old_shard.filter(|&old_shard| old_shard != shard) {
+                    moved.push((old_shard, term));
+                    is_inherited = false;
+                }
+            }
+            let shard = &mut shards[shard as usize];
+            shard.postings_written += 1 + i64::from(is_inherited);
+            Placed { field, group: shard.group, is_inherited }
+        }));
+        moved.into_iter().for_each(|(shard, term)| self.remove_term(shard, term));
+        marks
     }
 
+    /// Gives each group what its postings are to know of the version's short texts.
+    fn tell_of_texts(&mut self, analysis: &Analysis) {
+        for of_field in self.postings.chunk_by(|a, b| a.field == b.field) {
+            let field = of_field[0].field;
+            let Some(text) = self.short_texts.known_by(field) else { continue };
+            self.scratch.clear();
+            self.scratch.extend(of_field.iter().map(|it| (it.group, true)));
+            for group in self.scratch.iter() {
+                let GroupChanges { writer, told } = &mut self.groups[group];
+                self.short_texts.tell(text, Row { writer, told }, field, analysis);
+            }
+        }
+        self.short_texts.clear();
+    }
+
+    /// Removes the postings of a version that no other has inherited, and kills it in every group that had any.
     fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
-        analysis.terms().for_each(|(term, _)| self.remove_posting(seq, term));
+        let (placer, shards, groups) = (&self.placer, &mut self.shards[..], &mut self.groups[..]);
+        self.losses.extend(analysis.headed_terms().map(|(term, _)| {
+            let (home, split) = placer.place(term.bytes);
+            take_back(&mut shards[split.map_or(home, |split| split.shard_at(seq)) as usize], groups, term)
+        }));
+        self.scratch.clear();
+        self.scratch.extend(self.losses.drain(..).map(|group| (group, true)));
+        self.scratch.extend(self.postings.drain(..).map(|it| (it.group, it.is_inherited)));
+        self.scratch.iter().for_each(|group| self.groups[group].writer.kill(seq));
         self.adjust_totals(analysis.lengths(), -1);
         self.count_objects(analysis, -1);
+    }
+
+    fn remove_term(&mut self, shard: u32, term: &[u8]) {
+        self.losses.push(take_back(&mut self.shards[shard as usize], &mut self.groups, term.into()));
     }
 
     /// A term's own count is of documents, but BM25 in nested objects goes by how many of those have it.
@@ -256,22 +286,9 @@ impl Indexer {
     fn count_objects(&mut self, analysis: &Analysis, sign: i64) {
         for (term, objects) in analysis.nested_terms() {
             let counter = Term::objects_with(term);
-            let group = self.placement.group_of(&counter);
-            self.groups[usize::from(group.0)].writer.count(counter.as_bytes(), sign * i64::from(objects));
+            let group = self.shards[self.placer.place(counter.as_bytes()).0 as usize].group;
+            self.groups[usize::from(group)].writer.count(counter.as_bytes(), sign * i64::from(objects));
         }
-    }
-
-    #[inline(always)]
-    fn remove_posting(&mut self, seq: Seq, term: &[u8]) {
-        let (home, split) = self.place(term);
-        self.remove_term(seq, split.map_or(home, |split| split.shard_at(seq)), term);
-    }
-
-    #[inline(always)]
-    fn remove_term(&mut self, seq: Seq, shard: u32, term: &[u8]) {
-        let shard = &mut self.shards[shard as usize];
-        shard.postings_written += 1;
-        self.groups[usize::from(shard.group.0)].kill(seq, self.call).count(term, -1);
     }
 
     fn adjust_totals(&mut self, lengths: impl Iterator<Item = (FieldId, u32)>, sign: i64) {
@@ -283,36 +300,39 @@ impl Indexer {
     }
 }
 
-impl GroupChanges {
-    #[inline(always)]
-    fn post(&mut self, term: &[u8], frequency: u32, inherited_from: Option<Seq>, call: u64) {
-        match inherited_from {
-            Some(old) => self.kill(old, call).inherited_term(term, frequency),
-            None => self.writer.term(term, frequency),
-        }
-    }
-
-    /// Kills the call's old version, unless that has been done.
-    #[inline]
-    fn kill(&mut self, seq: Seq, call: u64) -> &mut ChangeWriter {
-        if std::mem::replace(&mut self.last_kill, call) != call {
-            self.writer.kill(seq);
-        }
-        &mut self.writer
-    }
+/// Counts a posting's removal, and gives its group.
+#[inline(always)]
+fn take_back(shard: &mut Shard, groups: &mut [GroupChanges], term: Headed<'_>) -> u16 {
+    shard.postings_written += 1;
+    groups[usize::from(shard.group)].writer.removal(term);
+    shard.group
 }
 
-/// Gives the row a version's covered values. Tells how many of its keywords were new to the writer.
-fn cover(writer: &mut ChangeWriter, analysis: &Analysis) -> usize {
+/// Gives some groups' rows a version's covered values. Tells how many of its keywords were new to their writers.
+fn cover(groups: &mut [GroupChanges], holders: &GroupSet, analysis: &Analysis) -> usize {
     let mut new_keywords = 0;
     for (column, value) in analysis.covered() {
         match value {
-            Covered::Number(number) => writer.number(column, number),
-            Covered::Keyword(keyword) => new_keywords += usize::from(writer.keyword(column, keyword)),
+            Covered::Number(number) => holders.iter().for_each(|group| groups[group].writer.number(column, number)),
+            Covered::Keyword(keyword) => {
+                let key = Key::new(keyword);
+                new_keywords +=
+                    holders.iter().filter(|&group| groups[group].writer.hashed_keyword(column, key)).count();
+            }
         }
     }
     if !analysis.nested_record().is_empty() {
-        writer.blob(analysis.nested_record());
+        holders.iter().for_each(|group| groups[group].writer.blob(analysis.nested_record()));
     }
     new_keywords
+}
+
+/// A version's covered values as a [wide row](ChangeWriter::finish_as_wide_row), and how many keywords those have.
+fn wide_row(seq: Seq, analysis: &Analysis) -> (Bytes, usize) {
+    let (mut alone, mut holders) = ([GroupChanges::default()], GroupSet::new(1));
+    holders.extend([(0, true)].into_iter());
+    alone[0].writer.row(seq);
+    let keywords = cover(&mut alone, &holders, analysis);
+    let [GroupChanges { writer, .. }] = alone;
+    (writer.finish_as_wide_row(), keywords)
 }

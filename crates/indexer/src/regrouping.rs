@@ -1,11 +1,10 @@
 //! Writes an index's versions to the groups that it is searched in, and to those that are to succeed them.
 
-use crate::{Indexer, Width, cover};
+use crate::{Indexer, Width, wide_row};
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_model::{GroupId, Grouping, Index, Regrouping, Seq};
 use epochal_source::Analysis;
-use epochal_store::ChangeWriter;
 
 /// An [`Indexer`] for each grouping that an index is written to. Mostly there is one.
 pub struct Indexers {
@@ -20,10 +19,15 @@ pub struct Indexers {
 impl Indexers {
     /// Starts an epoch.
     pub fn new(index: &Index, version: ClusterVersion) -> Indexers {
-        let next = index.regrouping.map(|regrouping| (regrouping, Indexer::for_groups(index, regrouping.to, version)));
+        Indexers::with_capacity(index, version, 0)
+    }
+
+    /// The same, with room for about so many writes.
+    pub fn with_capacity(index: &Index, version: ClusterVersion, writes: usize) -> Indexers {
+        let next = index.regrouping.map(|it| (it, Indexer::for_groups(index, it.to, version, writes)));
         Indexers {
             groups: index.groups,
-            searched: Indexer::for_groups(index, index.groups, version),
+            searched: Indexer::for_groups(index, index.groups, version, writes),
             next,
             wide_rows: Vec::new(),
             keywords_of_wide_rows: 0,
@@ -55,13 +59,11 @@ impl Indexers {
             next.add_row(seq, id, analysis, old.filter(|old| old.0 >= regrouping.from), width);
         }
         if width == Width::Wide {
-            let mut writer = ChangeWriter::default();
-            writer.row(seq);
-            self.keywords_of_wide_rows += cover(&mut writer, analysis);
-            let row = writer.finish_as_wide_row();
+            let (row, keywords) = wide_row(seq, analysis);
+            self.keywords_of_wide_rows += keywords;
             let next = self.next.as_ref().map(|(regrouping, next)| (regrouping.to, next));
             for (groups, indexer) in [(self.groups, &self.searched)].into_iter().chain(next) {
-                let holders = groups.ids().enumerate().filter(|(place, _)| indexer.holders.contains(place));
+                let holders = groups.ids().enumerate().filter(|&(place, _)| indexer.holders.contains(place));
                 self.wide_rows.extend(holders.map(|(_, group)| (group, row.clone())));
             }
         }

@@ -40,12 +40,9 @@ impl ShortTexts {
         }
     }
 
-    /// Tells a row's postings in a field of their text, unless they know it, it is too long, or the version has too many.
-    #[inline(always)]
-    pub fn tell(&mut self, row: Row<'_>, field: FieldId, analysis: &Analysis) {
-        if let Some(text) = self.sources[usize::from(field.0)].filter(|_| row.told.last() != Some(&field)) {
-            self.tell_of(text, row, field, analysis);
-        }
+    /// The text whose words a field's postings know, if there is one.
+    pub fn known_by(&self, field: FieldId) -> Option<FieldId> {
+        self.sources[usize::from(field.0)]
     }
 
     /// Ends a version.
@@ -54,7 +51,8 @@ impl ShortTexts {
         self.companions.iter_mut().for_each(Companions::clear);
     }
 
-    fn tell_of(&mut self, text: FieldId, row: Row<'_>, field: FieldId, analysis: &Analysis) {
+    /// Tells a row's postings in a field of their text, unless they know it, it is too long, or the version has too many.
+    pub fn tell(&mut self, text: FieldId, row: Row<'_>, field: FieldId, analysis: &Analysis) {
         let signature = match self.signatures.iter().find(|(id, _)| *id == text) {
             Some(&(_, signature)) => signature,
             None if self.signatures.len() < MAX_TEXTS => self.read(text, analysis),

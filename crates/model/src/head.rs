@@ -7,6 +7,22 @@
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Head(u128);
 
+/// A string with its head, for those who have both at hand.
+#[derive(Clone, Copy)]
+pub struct Headed<'a> {
+    /// That of the bytes.
+    pub head: Head,
+    /// All of the string.
+    pub bytes: &'a [u8],
+}
+
+impl<'a> From<&'a [u8]> for Headed<'a> {
+    #[inline]
+    fn from(bytes: &'a [u8]) -> Headed<'a> {
+        Headed { head: Head::of(bytes), bytes }
+    }
+}
+
 impl Head {
     /// The longest string that is whole in its head.
     pub const BYTES: usize = 11;
@@ -33,6 +49,26 @@ impl Head {
     pub fn of_leading(bytes: u128, len: usize) -> Head {
         debug_assert!(len <= Head::BYTES && bytes << (8 * len) == 0);
         Head(bytes | (len as u128) << 32)
+    }
+
+    /// The head of so many of these bytes, which must be whole in it.
+    #[inline(always)]
+    pub fn of_first(bytes: &[u8; 16], len: usize) -> Head {
+        const LEADING: [u128; 16] = {
+            let (mut masks, mut bytes) = ([0; 16], 0);
+            while bytes < 16 {
+                masks[bytes] = !(u128::MAX >> (8 * bytes));
+                bytes += 1;
+            }
+            masks
+        };
+        Head::of_leading(u128::from_be_bytes(*bytes) & LEADING[len % 16], len)
+    }
+
+    /// The same string with another first byte.
+    #[inline(always)]
+    pub fn beginning_with(self, byte: u8) -> Head {
+        Head(self.0 << 8 >> 8 | u128::from(byte) << 120)
     }
 
     /// The head of a byte and then this string, if that is whole.

@@ -59,7 +59,7 @@ pub use functions::{
 pub use geo::{Area, DistanceSort, GeoPoint};
 pub use grouping::{Grouping, Regrouping};
 pub use growth::{Extent, MappingChange, SettingsChange};
-pub use head::Head;
+pub use head::{Head, Headed};
 pub use layout::{
     GroupId, GroupingLayout, Layout, Member, NodeId, PartitionId, PartitioningLayout, ReplicaSet, Roles, Slot,
 };

@@ -80,13 +80,31 @@ impl Index {
     /// The home shard of a term, given as [`Term::as_bytes`]. Its postings are there unless it is split.
     #[inline]
     pub fn shard_of(&self, term: &[u8]) -> u32 {
-        (((xxh3_64(term) >> 32) * u64::from(self.shards)) >> 32) as u32
+        Index::shard_among(self.shards, Index::hash_of(term))
+    }
+
+    /// What a term's home shard goes by.
+    #[inline(always)]
+    pub fn hash_of(term: &[u8]) -> u64 {
+        xxh3_64(term)
+    }
+
+    /// The home, among so many shards, of the terms that have a [hash](Self::hash_of).
+    #[inline(always)]
+    pub fn shard_among(shards: u32, hash: u64) -> u32 {
+        (((hash >> 32) * u64::from(shards)) >> 32) as u32
     }
 
     /// The group that stores a shard. Indexes start at different groups, so that small ones do not pile up on one.
     #[inline]
     pub fn group_of_shard(&self, shard: u32) -> GroupId {
-        GroupId(self.groups.first + (shard.wrapping_add(self.id.0) % u32::from(self.groups.count)) as u16)
+        GroupId(self.groups.first + self.place_of_shard(shard, self.groups.count))
+    }
+
+    /// Which of so many groups that would be.
+    #[inline]
+    pub fn place_of_shard(&self, shard: u32, groups: u16) -> u16 {
+        (shard.wrapping_add(self.id.0) % u32::from(groups)) as u16
     }
 
     /// Where a term's postings are, unless all are on its home shard.

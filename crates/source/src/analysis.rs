@@ -1,7 +1,7 @@
 //! What one version of a document contributes to the index.
 
 use crate::Analyzer;
-use crate::document::{self, Buffers, Known};
+use crate::document::{self, Buffers, Known, Visitor};
 use crate::json::Cursor;
 use crate::nested::NestedFindings;
 use crate::terms::Terms;
@@ -10,7 +10,9 @@ use crate::word_order::{Occurrence, WordOrder};
 use crate::words::words_in;
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
-use epochal_model::{ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, Schema, length};
+use epochal_model::{
+    ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, Head, Headed, Schema, Term, length,
+};
 use std::ops::Range;
 
 /// Lucene's limit on a term.
@@ -117,20 +119,16 @@ impl Analysis {
         let findings = &mut self.findings;
         findings.clear();
         findings.lengths.resize(schema.fields.len(), None);
-        let mut charged = 0;
+        let mut finder = Finder { schema, findings, meter, charged: 0 };
         let outcome = Cursor::at_object(source).and_then(|start| {
-            document::walk(
+            document::walk_with(
                 schema,
                 accepted,
                 start.by_rules_of(version),
                 known,
                 &mut self.buffers,
                 meter,
-                |id, field, text| {
-                    findings.add(schema, id, field, text, meter)?;
-                    let before = std::mem::replace(&mut charged, findings.cost());
-                    meter.charge(VALUE_COST + VALUE_BYTE_COST * text.len() + charged - before)
-                },
+                &mut finder,
             )
         });
         let outcome = outcome.and_then(|()| {
@@ -178,6 +176,12 @@ impl Analysis {
         self.fields_terms().map(|(_, term, frequency)| (term, frequency))
     }
 
+    /// The same, with their heads.
+    #[inline]
+    pub fn headed_terms(&self) -> impl Iterator<Item = (Headed<'_>, u32)> {
+        self.findings.terms.headed()
+    }
+
     /// How many there are.
     pub fn term_count(&self) -> usize {
         self.findings.terms.len()
@@ -216,6 +220,54 @@ impl Analysis {
         let lengths = (0..).map(FieldId).zip(&self.findings.lengths);
         let own = lengths.filter_map(|(id, length)| Some((id, length.filter(|&length| length > 0)?)));
         own.chain(self.nested.iter().flat_map(|nested| nested.lengths.iter().copied()))
+    }
+}
+
+/// Adds what a walk comes upon to the findings, and charges for it.
+struct Finder<'a> {
+    schema: &'a Schema,
+    findings: &'a mut Findings,
+    meter: &'a CostMeter,
+    /// What has been paid of the findings' cost.
+    charged: usize,
+}
+
+impl Finder<'_> {
+    #[inline(always)]
+    fn charge(&mut self, value_bytes: usize) -> Result<(), Error> {
+        let before = std::mem::replace(&mut self.charged, self.findings.cost());
+        self.meter.charge(VALUE_COST + VALUE_BYTE_COST * value_bytes + self.charged - before)
+    }
+}
+
+impl Visitor for Finder<'_> {
+    #[inline(always)]
+    fn value(&mut self, id: FieldId, field: &Field, text: &str) -> Result<(), Error> {
+        self.findings.add(self.schema, id, field, text, self.meter)?;
+        self.charge(text.len())
+    }
+
+    /// Most of a listing's terms are short keywords in an array. Here all that is the same for them is decided once.
+    #[inline(never)]
+    fn take_elements(&mut self, id: FieldId, field: &Field, array: &mut Cursor) -> Result<(), Error> {
+        let (prefix, prefix_len) = Term::prefix(id);
+        let keeps_short = field.ignore_above.is_none_or(|limit| limit as usize >= Head::BYTES);
+        let is_plain = field.indexed && field.analyzer.is_none() && field.options.is_empty();
+        if field.kind != FieldKind::Keyword || !is_plain || !keeps_short || prefix_len > 1 {
+            return Ok(());
+        }
+        while let Some((literal, len)) = array.short_element(Head::BYTES - 1) {
+            // The prefix takes the place of the opening quote.
+            let head = Head::of_first(literal, 1 + len).beginning_with(prefix[0]);
+            let Findings { terms, lengths, .. } = self.findings;
+            let is_new = std::mem::replace(terms.frequency_of_short(id, head), 1) == 0;
+            *lengths[usize::from(id.0)].get_or_insert(0) += u32::from(is_new);
+            if field.doc_values {
+                self.findings.add_cell(id, &literal[1..=len]);
+            }
+            self.charge(len)?;
+        }
+        Ok(())
     }
 }
 
@@ -344,11 +396,16 @@ impl Findings {
             self.add_whole(id, keyword);
         }
         if field.doc_values {
-            let start = self.keywords.len();
-            self.keywords.extend_from_slice(keyword.as_bytes());
-            self.cells.push((id, Cell::Keyword(start..self.keywords.len())));
+            self.add_cell(id, keyword.as_bytes());
         }
         Ok(())
+    }
+
+    #[inline]
+    fn add_cell(&mut self, id: FieldId, keyword: &[u8]) {
+        let start = self.keywords.len();
+        self.keywords.extend_from_slice(keyword);
+        self.cells.push((id, Cell::Keyword(start..self.keywords.len())));
     }
 
     /// Adds the cells that stand for a whole field, and puts all in order.

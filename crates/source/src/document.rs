@@ -54,6 +54,12 @@ pub struct Known<'a> {
 pub trait Visitor {
     fn value(&mut self, id: FieldId, field: &Field, text: &str) -> Result<(), Error>;
 
+    /// May take some of an array's next elements itself, but never the last, if it has a faster way than one by one.
+    #[inline]
+    fn take_elements(&mut self, _id: FieldId, _field: &Field, _array: &mut Cursor) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// A mapped object begins at this byte of the source.
     fn enter(&mut self, _path: &str, _start: usize) -> Result<(), Error> {
         Ok(())
@@ -381,9 +387,9 @@ impl<V: Visitor> Walk<'_, V> {
         }
         match cursor.shape() {
             _ if field.kind == FieldKind::GeoPoint => self.points(cursor, (id, field)),
-            Shape::Array => cursor.array(|cursor| match cursor.shape() {
-                Shape::Scalar => self.value(cursor, (id, field)),
-                _ => self.values(cursor, (id, field)),
+            Shape::Array => cursor.array(|cursor| {
+                self.visitor.take_elements(id, field, cursor).map_err(|error| unfit(field, &error.reason))?;
+                self.values(cursor, (id, field))
             }),
             Shape::Object if self.rules.is_none() => cursor.check(),
             Shape::Object => Err(unfit(field, "its value is an object")),

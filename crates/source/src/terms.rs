@@ -1,6 +1,6 @@
 //! The distinct terms of one source.
 
-use epochal_model::{FieldId, Head, Term};
+use epochal_model::{FieldId, Head, Headed, Term};
 use foldhash::fast::RandomState;
 use std::{collections::BTreeSet, hash::BuildHasher, ops::Range};
 
@@ -29,7 +29,7 @@ pub struct Terms {
 }
 
 struct Found {
-    /// [`Head::to_bytes`], unless it is in `long`.
+    /// [`Head::to_bytes`].
     head: [u8; 16],
     /// Its bytes in `long`, if it has any there.
     long: Range<u32>,
@@ -42,7 +42,7 @@ impl Found {
     #[inline]
     fn term<'a>(&'a self, long: &'a [u8]) -> &'a [u8] {
         match self.long.is_empty() {
-            true => &self.head[..self.head[Head::BYTES].into()],
+            true => &self.head[..usize::from(self.head[Head::BYTES]) % 16],
             false => &long[self.long.start as usize..self.long.end as usize],
         }
     }
@@ -72,10 +72,26 @@ impl Terms {
         self.found.iter().map(|found| (found.field, found.term(&self.long), found.frequency))
     }
 
+    /// The same, with their heads.
+    #[inline]
+    pub fn headed(&self) -> impl Iterator<Item = (Headed<'_>, u32)> {
+        self.found.iter().map(|found| {
+            let (head, _) = Head::split(u128::from_be_bytes(found.head));
+            (Headed { head, bytes: found.term(&self.long) }, found.frequency)
+        })
+    }
+
     /// The frequency of a term, which is added with 0 if it is new.
     #[inline(always)]
     pub fn frequency(&mut self, field: FieldId, value: &str) -> &mut u32 {
         let place = self.place(field, value);
+        &mut self.found[place].frequency
+    }
+
+    /// The same for a term that is whole in its head, with a prefix of one byte.
+    #[inline(always)]
+    pub fn frequency_of_short(&mut self, field: FieldId, head: Head) -> &mut u32 {
+        let place = self.place_of_short(field, head);
         &mut self.found[place].frequency
     }
 
@@ -89,19 +105,32 @@ impl Terms {
 
     #[inline(always)]
     fn place(&mut self, field: FieldId, value: &str) -> usize {
+        let (prefix, prefix_len) = Term::prefix(field);
+        match Head::of(value.as_bytes()).after(prefix[0]).filter(|_| prefix_len == 1) {
+            Some(head) => self.place_of_short(field, head),
+            None => {
+                self.make_room(field);
+                self.place_of_long(field, &prefix[..prefix_len], value)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn place_of_short(&mut self, field: FieldId, head: Head) -> usize {
+        self.make_room(field);
+        match self.search(self.hasher.hash_one(head), |found| found.head == head.to_bytes()) {
+            Ok(repeat) => repeat,
+            Err(slot) => self.add(Found { head: head.to_bytes(), long: 0..0, slot, field, frequency: 0 }),
+        }
+    }
+
+    #[inline(always)]
+    fn make_room(&mut self, field: FieldId) {
         if self.found.len() >= MANY_TERMS && !self.is_interleaved {
             self.turn_to(field);
         }
         if (self.found.len() - self.retired) * SLOTS_PER_TERM >= self.slots.len() {
             self.grow();
-        }
-        let (prefix, prefix_len) = Term::prefix(field);
-        match Head::of(value.as_bytes()).after(prefix[0]).filter(|_| prefix_len == 1) {
-            Some(head) => match self.search(self.hasher.hash_one(head), |found| found.head == head.to_bytes()) {
-                Ok(repeat) => repeat,
-                Err(slot) => self.add(Found { head: head.to_bytes(), long: 0..0, slot, field, frequency: 0 }),
-            },
-            None => self.place_of_long(field, &prefix[..prefix_len], value),
         }
     }
 
@@ -116,7 +145,7 @@ impl Terms {
                 self.long.truncate(start);
                 repeat
             }
-            Err(slot) => self.add(Found { head: [0; _], long, slot, field, frequency: 0 }),
+            Err(slot) => self.add(Found { head: Head::of(term).to_bytes(), long, slot, field, frequency: 0 }),
         }
     }
 

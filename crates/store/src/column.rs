@@ -1,4 +1,4 @@
-//! Columns that are still growing, in a change writer or a memtable.
+//! Columns that are still growing, in a memtable.
 
 use crate::checked::Checked;
 use crate::codec::prefetch_among_many;
@@ -164,11 +164,6 @@ impl Column {
         }
         self.rows_with_values += u32::from(self.owners.last() != Some(&Place::new(row)));
         self.owners.push(Place::new(row));
-    }
-
-    /// The row of each value, if the column is sparse.
-    pub fn owners(&self) -> Option<impl ExactSizeIterator<Item = RowId>> {
-        (!self.owners.is_empty()).then(|| self.owners.iter().map(Place::get))
     }
 
     /// Adds one value to each row from `first` on, none of which has any yet.

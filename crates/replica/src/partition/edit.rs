@@ -105,7 +105,7 @@ impl Editor {
         items: &[(&ItemRef, Payer)],
         budget: &mut Budget,
     ) -> Edited {
-        let documents = ChangeWriter::default();
+        let documents = ChangeWriter::with_capacity(items.len(), items.len());
         let mut edit = Edit {
             index,
             head,
@@ -116,7 +116,7 @@ impl Editor {
             budget,
             group_rows: GroupRows::new(index),
             documents,
-            postings: Indexers::new(index, head.cluster_version.0),
+            postings: Indexers::with_capacity(index, head.cluster_version.0, items.len()),
             surcharge: 0,
         };
         let mut outcomes = Vec::with_capacity(items.len());

@@ -11,7 +11,7 @@ use epochal_model::{Error, ErrorKind};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use std::{borrow::Cow, hash::BuildHasher, ops::Range};
-use string::{plain_elements, plain_prefix, unescape, unescape_lossy};
+use string::{plain_elements, plain_prefix, short_literal, unescape, unescape_lossy};
 
 /// How deep objects and arrays may nest. All recursion over a source goes through a [`Cursor`], so this bounds it.
 const MAX_DEPTH: usize = 100;
@@ -152,6 +152,17 @@ impl<'a> Cursor<'a> {
     /// In a valid array, moves from its start or from just after an element to the next element, if there is one.
     pub fn next_element(&mut self) -> bool {
         (self.eat(b'[') || self.eat(b',')) && self.peek() != Some(b']')
+    }
+
+    /// In an array, passes an element and the comma after it, if that is a string of one to so many plain bytes, which are at
+    /// most 13. Gives the text from its opening quote on, and its length without the quotes.
+    #[inline(always)]
+    pub fn short_element(&mut self, max_len: usize) -> Option<(&'a [u8; 16], usize)> {
+        let literal = self.rest().first_chunk()?;
+        let len = short_literal(literal).filter(|len| (1..=max_len).contains(len))?;
+        self.at += len + 3;
+        self.skip_space();
+        Some((literal, len))
     }
 
     /// Reads a scalar.

@@ -80,6 +80,15 @@ pub(super) fn plain_prefix(bytes: &[u8]) -> usize {
     blocks.len() * BLOCK + tail.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20)).count()
 }
 
+/// If a block begins with a literal of plain bytes and a comma, the number of those bytes.
+#[inline(always)]
+pub(super) fn short_literal(block: &[u8; BLOCK]) -> Option<usize> {
+    let (quotes, escapes) = quotes_and_escapes((*block).into());
+    let commas = u8x16::from(*block).simd_eq(u8x16::splat(b',')).to_bitmask();
+    let len = ((quotes | escapes) >> 1 | 1 << BLOCK).trailing_zeros();
+    (quotes & quotes >> (len + 1) & commas >> (len + 2) & 1 == 1).then_some(len as usize)
+}
+
 /// From outside a string, counts some bytes that have no bracket, backslash or control character, and end outside a string.
 /// It takes no branch for each string, whose length no processor could guess.
 #[inline]

@@ -8,6 +8,7 @@ mod grammar;
 
 use grammar::unicode_words;
 use std::ops::Range;
+use wide::u8x16;
 
 /// A longer word is cut into several. Lucene counts UTF-16 code units.
 const MAX_WORD_UNITS: usize = 255;
@@ -87,6 +88,11 @@ fn ascii_words(text: &str, mut each: impl FnMut(&str, bool)) {
     let mut at = 0;
     while at < bytes.len() {
         let start = at;
+        if let Some((len, has_capitals)) = bytes[at..].first_chunk().and_then(word_before_a_space) {
+            each(&text[start..start + len], has_capitals);
+            at += len + 1;
+            continue;
+        }
         let mut seen = 0;
         while let Some(&byte) = bytes.get(at) {
             let class = CLASSES[usize::from(byte)];
@@ -101,6 +107,17 @@ fn ascii_words(text: &str, mut each: impl FnMut(&str, bool)) {
         }
         at += 1;
     }
+}
+
+/// If a block begins with letters or digits and then a space, as most do: how many those are, and whether any is a capital.
+#[inline(always)]
+fn word_before_a_space(block: &[u8; 16]) -> Option<(usize, bool)> {
+    let bytes = u8x16::from(*block);
+    let within =
+        |first: u8, last: u8| bytes.max(u8x16::splat(first)).min(u8x16::splat(last)).simd_eq(bytes).to_bitmask();
+    let capitals = within(b'A', b'Z');
+    let len = (within(b'a', b'z') | capitals | within(b'0', b'9')).trailing_ones();
+    (len > 0 && block.get(len as usize) == Some(&b' ')).then_some((len as usize, capitals.trailing_zeros() < len))
 }
 
 /// Whether punctuation holds its neighbours together, as in `o'clock` and `1,000.5`.
@@ -153,7 +170,7 @@ mod tests {
 
         #[test]
         fn the_ascii_path_agrees_with_the_general_one(
-            text in "[aB1_.':,;\" \r\n-]{0,24}|[\\x00-\\x7f]{0,40}|[a_]{250,260}[.aB_ ]{0,4}|_{250,520}a",
+            text in "[aB1_.':,;\" \r\n-]{0,24}|([aZ09@\\[`{/]{0,17}[ .]){0,6}|[\\x00-\\x7f]{0,40}|[a_]{250,260}[.aB_ ]{0,4}|_{250,520}a",
         ) {
             let mut expected = Vec::new();
             unicode_words(&text, |word| expected.push(word.to_ascii_lowercase()));

@@ -1,20 +1,17 @@
 //! The terms of some changes, while they are being written.
 //!
-//! An epoch is small, so most of its terms come only once, and the format wants them in order anyway. So nothing is
-//! looked up: each mention is appended, and one sort of plain integers brings those of a term together.
+//! Nothing is looked up: each mention is only appended. Those of a term are brought together at the end, by
+//! [striping](super::striped) or, in the layout of cluster version 7, by one sort of plain integers.
 
 use crate::RowId;
 use crate::codec::{Shape, put_short_term, put_term, put_varint};
-use epochal_model::Head;
+use epochal_model::{Head, Headed};
 use std::ops::Range;
-
-/// Room that is never used costs nothing, and growing in small steps would copy cold memory.
-const FIRST_CAPACITY: usize = 4096;
 
 #[derive(Default)]
 pub struct Mentions {
     /// Each mention's head, numbered with the mention itself if that can be packed, and else with its place in `unusual`.
-    order: Vec<u128>,
+    pub(super) order: Vec<u128>,
     /// Each with its place in `long`.
     unusual: Vec<(Mention, Range<usize>)>,
     /// Their terms, which need not be whole in their heads.
@@ -30,7 +27,7 @@ pub struct Mention {
 }
 
 /// The lowest two bits of a number that is no packed mention.
-const UNUSUAL: u32 = 3;
+pub(super) const UNUSUAL: u32 = 3;
 
 impl Mention {
     #[inline]
@@ -46,20 +43,21 @@ impl Mention {
 }
 
 impl Mentions {
+    pub fn with_capacity(mentions: usize) -> Mentions {
+        Mentions { order: Vec::with_capacity(mentions), ..Mentions::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.order.len()
     }
 
     #[inline(always)]
-    pub fn push(&mut self, term: &[u8], mention: Mention) {
-        let head = Head::of(term);
-        let number = mention.pack().filter(|_| head.is_whole()).unwrap_or_else(|| self.push_unusual(term, mention));
-        if self.order.len() == self.order.capacity() {
-            self.order.reserve(FIRST_CAPACITY);
-        }
+    pub fn push(&mut self, Headed { head, bytes }: Headed<'_>, mention: Mention) {
+        let number = mention.pack().filter(|_| head.is_whole()).unwrap_or_else(|| self.push_unusual(bytes, mention));
         self.order.push(head.numbered(number));
     }
 
+    #[cold]
     fn push_unusual(&mut self, term: &[u8], mention: Mention) -> u32 {
         let start = self.long.len();
         self.long.extend_from_slice(term);
@@ -67,7 +65,7 @@ impl Mentions {
         (self.unusual.len() as u32 - 1) << 2 | UNUSUAL
     }
 
-    pub fn put(mut self, out: &mut Vec<u8>) {
+    pub fn put_sorted(mut self, out: &mut Vec<u8>) {
         let mut order = by_head(&std::mem::take(&mut self.order));
         let count_at = out.len();
         out.extend_from_slice(&[0; 4]);
@@ -97,7 +95,7 @@ impl Mentions {
     }
 
     #[inline]
-    fn mention(&self, numbered: u128) -> Mention {
+    pub(super) fn mention(&self, numbered: u128) -> Mention {
         match Head::split(numbered).1 {
             number if number & UNUSUAL == UNUSUAL => self.unusual[number as usize >> 2].0,
             number => Mention::unpack(number),
@@ -105,7 +103,7 @@ impl Mentions {
     }
 
     /// The term of an unusual mention.
-    fn long(&self, numbered: u128) -> &[u8] {
+    pub(super) fn long(&self, numbered: u128) -> &[u8] {
         &self.long[self.unusual[Head::split(numbered).1 as usize >> 2].1.clone()]
     }
 

@@ -1,10 +1,11 @@
 //! One index's changes in one epoch, as they are sent and logged.
 //!
-//! Terms are most of the bytes, so each is written once, in order, with the net change to its count. An edit that
-//! keeps a term pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
+//! Terms are most of the bytes, so each is written once, with the net change to its count. An edit that keeps a term
+//! pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
 //!
 //! ```text
-//! changes  = version:u8 seqs(rows) seqs(kills) count:u32 term* count column* blobs texts?  or nothing at all
+//! changes  = version:u8 seqs(rows) seqs(kills) terms count column* blobs texts?  or nothing at all
+//! terms    = count:u32 term*                                    in order; but in [`FEED`], see `striped`
 //! seqs     = count (distance from the previous)*
 //! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
 //! posting  = (distance from the previous << 1 | has frequency) frequency?
@@ -14,42 +15,51 @@
 //!            seqs(the row of each value)?                      if it is sparse, which is the first flag alone
 //!            signed-minimum (distance from the minimum)*?      unless it is constant
 //! blobs    = count length* bytes
-//! texts    = count length* bytes                                see `companions`; only in [`WITH_TEXTS`]
+//! texts    = count length* bytes                                see `companions`; from [`WITH_TEXTS`] on
 //! ```
 //!
 //! A *wide row* has so many values that a node could not hold a copy for each of its groups. Its changes give it only what
 //! differs between the groups. The rest follows them, and is the same bytes for all: changes with that one row and no terms,
 //! which have [`WIDE_ROW`] in place of the version.
 
+mod columns;
 mod mentions;
+mod striped;
 mod terms;
 mod texts;
+mod varints;
 
+pub use striped::STRIPES;
 pub use terms::{Posting, TermChanges};
 pub use texts::TextChanges;
 
 use crate::RowId;
-use crate::codec::{Reader, damaged, put_signed, put_varint};
-use crate::column::{Column, ColumnKey};
+use crate::codec::{Reader, damaged, put_varint};
+use crate::column::ColumnKey;
 use crate::companions::Text;
 use crate::interner::Key;
 use crate::memtable::WideRow;
 use bytes::Bytes;
-use epochal_model::{ColumnId, FieldId, LogTime, Seq, Signature};
+use columns::ColumnWriter;
+use epochal_model::{ColumnId, FieldId, Headed, LogTime, Seq, Signature};
 use mentions::{Mention, Mentions};
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 const VERSION: u8 = 2;
 /// Not written before cluster version 7.
 const WIDE_ROW: u8 = 3;
 /// Not written before cluster version 8.
 const WITH_TEXTS: u8 = 4;
+/// Nor is this. It has texts too, and its terms are [`striped`].
+const FEED: u8 = 5;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
 /// Only a column with one value for each row can be constant, so the flag alone is free to mean this.
 const SPARSE: u64 = CONSTANT;
 /// Room that is never used costs nothing, and growing in small steps would copy cold memory.
 const FIRST_BLOB_BYTES: usize = 96 << 10;
+/// So many columns of so many first rows are given room for every row.
+const USUAL_COLUMNS: usize = 32;
 
 /// Builds one index's changes for one epoch.
 #[derive(Default)]
@@ -57,7 +67,7 @@ pub struct ChangeWriter {
     seqs: Vec<Seq>,
     kills: Vec<Seq>,
     terms: Mentions,
-    columns: Vec<Column>,
+    columns: Vec<ColumnWriter>,
     /// The place after that of the column used last. Rows mostly use them in the same order.
     next_column: usize,
     blob_lengths: Vec<usize>,
@@ -66,6 +76,12 @@ pub struct ChangeWriter {
 }
 
 impl ChangeWriter {
+    /// One with room for about so many rows, and so many mentions of terms. To grow would copy them several times.
+    pub fn with_capacity(rows: usize, terms: usize) -> ChangeWriter {
+        let (seqs, kills) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
+        ChangeWriter { seqs, kills, terms: Mentions::with_capacity(terms), ..ChangeWriter::default() }
+    }
+
     /// Starts a row, to which the next eight methods add. Seqs ascend.
     pub fn row(&mut self, seq: Seq) {
         assert!(self.seqs.last().is_none_or(|&last| last < seq), "seqs ascend");
@@ -76,17 +92,18 @@ impl ChangeWriter {
     /// Gives the row a term that it does not have yet, at least once, and adds 1 to the term's count.
     #[inline(always)]
     pub fn term(&mut self, term: &[u8], frequency: u32) {
-        self.terms.push(term, Mention { row: self.current(), frequency: frequency.max(1), delta: 1 });
+        self.posting(term.into(), frequency, false);
     }
 
-    /// As [`term`](Self::term), but the row takes it over from one that is killed, so the count stays.
+    /// As [`term`](Self::term), but if the row inherits it from one that is killed, the count stays.
     #[inline(always)]
-    pub fn inherited_term(&mut self, term: &[u8], frequency: u32) {
-        self.terms.push(term, Mention { row: self.current(), frequency: frequency.max(1), delta: 0 });
+    pub fn posting(&mut self, term: Headed<'_>, frequency: u32, is_inherited: bool) {
+        let delta = i64::from(!is_inherited);
+        self.terms.push(term, Mention { row: self.current(), frequency: frequency.max(1), delta });
     }
 
     /// Gives the row a number. Several in one column ascend.
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, column: ColumnId, value: i64) {
         let row = self.current();
         self.column(ColumnKey::Numbers(column)).push(row, value);
@@ -94,12 +111,14 @@ impl ChangeWriter {
 
     /// Gives the row a keyword. Several in one column ascend. Tells whether it is new to the column in these changes.
     pub fn keyword(&mut self, column: ColumnId, value: &[u8]) -> bool {
+        self.hashed_keyword(column, Key::new(value))
+    }
+
+    /// The same, for a keyword that many writers get.
+    #[inline]
+    pub fn hashed_keyword(&mut self, column: ColumnId, value: Key<'_>) -> bool {
         let row = self.current();
-        let column = self.column(ColumnKey::Keywords(column));
-        let known = column.keywords.len();
-        let ordinal = column.keywords.intern(Key::new(value));
-        column.push(row, ordinal.into());
-        column.keywords.len() > known
+        self.column(ColumnKey::Keywords(column)).push_keyword(row, value)
     }
 
     /// Gives a signature to the row's terms in a field.
@@ -140,7 +159,13 @@ impl ChangeWriter {
     /// Changes a term's count.
     #[inline(always)]
     pub fn count(&mut self, term: &[u8], delta: i64) {
-        self.terms.push(term, Mention { row: 0, frequency: 0, delta });
+        self.terms.push(term.into(), Mention { row: 0, frequency: 0, delta });
+    }
+
+    /// Takes 1 from a term's count.
+    #[inline(always)]
+    pub fn removal(&mut self, term: Headed<'_>) {
+        self.terms.push(term, Mention { row: 0, frequency: 0, delta: -1 });
     }
 
     /// Whether nothing has been recorded.
@@ -154,6 +179,11 @@ impl ChangeWriter {
         self.finish_as(version)
     }
 
+    /// The same in the layout that is cheapest for a group, whether or not they have texts. Not before cluster version 8.
+    pub fn finish_as_feed(self) -> Bytes {
+        self.finish_as(FEED)
+    }
+
     /// Makes one row's columns and blob into a *wide row*, which is listed after the changes that have that row and its
     /// other columns. Stores with the same [`Commons`](crate::Commons) hold one copy of it between them.
     pub fn finish_as_wide_row(self) -> Bytes {
@@ -165,32 +195,42 @@ impl ChangeWriter {
         if self.is_empty() {
             return Bytes::new();
         }
-        let estimate = 64 + 6 * self.terms.len() + 32 * self.seqs.len();
+        let estimate = 128 + 8 * self.terms.len() + 40 * self.seqs.len();
         let mut out = Vec::with_capacity(estimate + self.blobs.len() + self.texts.bytes());
         out.push(version);
         self.kills.sort_unstable();
         put_seqs(&mut out, &self.seqs);
         put_seqs(&mut out, &self.kills);
-        self.terms.put(&mut out);
-        put_varint(&mut out, self.columns.len() as u64);
-        for column in &self.columns {
-            put_column(&mut out, column, self.seqs.len() as u32);
+        match version {
+            FEED => self.terms.put_striped(&mut out, self.seqs.len()),
+            _ => self.terms.put_sorted(&mut out),
         }
+        put_varint(&mut out, self.columns.len() as u64);
+        self.columns.iter().for_each(|column| column.put(&mut out, self.seqs.len()));
         put_varint(&mut out, self.blob_lengths.len() as u64);
         self.blob_lengths.iter().for_each(|&length| put_varint(&mut out, length as u64));
         out.extend_from_slice(&self.blobs);
-        if version == WITH_TEXTS {
+        if version >= WITH_TEXTS {
             self.texts.put(&mut out);
         }
         out.into()
     }
 
-    #[inline]
-    fn column(&mut self, key: ColumnKey) -> &mut Column {
+    #[inline(always)]
+    fn column(&mut self, key: ColumnKey) -> &mut ColumnWriter {
         let guess = Some(self.next_column).filter(|&next| self.columns.get(next).is_some_and(|it| it.key == key));
-        let place = guess.unwrap_or_else(|| Column::place(&mut self.columns, key));
+        let place = guess.unwrap_or_else(|| self.place_of(key));
         self.next_column = place + 1;
         &mut self.columns[place]
+    }
+
+    /// The column is added if it is new. One that the first rows lack is likely to be rare.
+    fn place_of(&mut self, key: ColumnKey) -> usize {
+        self.columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
+            let is_usual = self.seqs.len() <= USUAL_COLUMNS && self.columns.len() < USUAL_COLUMNS;
+            self.columns.push(ColumnWriter::new(key, if is_usual { self.seqs.capacity() } else { 0 }));
+            self.columns.len() - 1
+        })
     }
 
     #[inline]
@@ -202,44 +242,7 @@ impl ChangeWriter {
 fn put_seqs(out: &mut Vec<u8>, seqs: &[Seq]) {
     put_varint(out, seqs.len() as u64);
     let mut last = 0;
-    for &seq in seqs {
-        put_varint(out, seq - std::mem::replace(&mut last, seq));
-    }
-}
-
-fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
-    let bounds = column.bounds(rows);
-    let regular = !bounds.missing && !column.is_multi_valued();
-    let constant = regular && bounds.min == bounds.max;
-    let (kind, id) = match column.key {
-        ColumnKey::Numbers(id) => (0, id.0),
-        ColumnKey::Keywords(id) => (1, id.0),
-        ColumnKey::Expiry => (2, 0),
-        ColumnKey::Signatures(id) => (3, id.0),
-    };
-    let flags = match column.owners() {
-        Some(_) => SPARSE,
-        None => (u64::from(constant) * CONSTANT) | (u64::from(regular) * ONE_FOR_EACH_ROW),
-    };
-    put_varint(out, u64::from(id) << 4 | flags | kind);
-    if let ColumnKey::Keywords(_) = column.key {
-        put_varint(out, column.keywords.len() as u64);
-        for keyword in (0..column.keywords.len() as u32).map(|ordinal| column.keywords.text(ordinal)) {
-            put_varint(out, keyword.len() as u64);
-            out.extend_from_slice(keyword);
-        }
-    }
-    if let Some(owners) = column.owners() {
-        put_varint(out, owners.len() as u64);
-        let mut last = 0;
-        owners.for_each(|row| put_varint(out, (row - std::mem::replace(&mut last, row)).into()));
-    } else if !regular {
-        (0..rows).for_each(|row| put_varint(out, column.of(row).len() as u64));
-    }
-    put_signed(out, bounds.min);
-    if !constant {
-        column.values.iter().for_each(|value| put_varint(out, value.abs_diff(bounds.min)));
-    }
+    varints::put_all(out, seqs.iter().map(|&seq| seq - std::mem::replace(&mut last, seq)));
 }
 
 /// Tells of each term in some changes how many rows they give it, and whether the newest row that had it is gone after them.
@@ -249,10 +252,15 @@ pub fn trace_terms(bytes: &Bytes, mut tell: impl FnMut(&[u8], usize, bool)) -> i
         return Ok(());
     }
     let Changes { seqs, kills, terms, .. } = Changes::decode(bytes)?;
+    let mut by_term = BTreeMap::<&[u8], (usize, i64, Option<RowId>)>::new();
     for term in 0..terms.len() {
         let postings = terms.postings(term..term + 1);
-        let is_killed = |last: &Posting| kills.binary_search(&seqs[last.row as usize]).is_ok();
-        tell(terms.key(term).bytes, postings.len(), postings.last().map_or(terms.nets[term] < 0, is_killed));
+        let (rows, net, last) = by_term.entry(terms.key(term).bytes).or_default();
+        (*rows, *net) = (*rows + postings.len(), net.wrapping_add(terms.nets[term]));
+        *last = postings.last().map(|it| it.row).or(*last);
+    }
+    for (term, (rows, net, last)) in by_term {
+        tell(term, rows, last.map_or(net < 0, |last| kills.binary_search(&seqs[last as usize]).is_ok()));
     }
     Ok(())
 }
@@ -285,7 +293,7 @@ pub struct ColumnChange<'a> {
 
 impl<'a> Changes<'a> {
     pub fn decode(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
-        Changes::decode_as(&[VERSION, WITH_TEXTS], bytes)
+        Changes::decode_as(&[VERSION, WITH_TEXTS, FEED], bytes)
     }
 
     pub fn decode_wide_row(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
@@ -315,7 +323,7 @@ impl<'a> Changes<'a> {
                 _ => Err(damaged(format!("changes are malformed near byte {}", bytes.len() - reader.0.len()))),
             },
             Some(other) => {
-                let cause = format!("changes have format version {other}; this build reads up to version {WITH_TEXTS}");
+                let cause = format!("changes have format version {other}; this build reads up to version {FEED}");
                 Err(io::Error::new(io::ErrorKind::Unsupported, cause))
             }
         }
@@ -325,7 +333,8 @@ impl<'a> Changes<'a> {
         self.seqs = read_seqs(reader).filter(|seqs| seqs.is_sorted_by(|a, b| a < b) && !seqs.contains(&Seq::MAX))?;
         self.kills = read_seqs(reader)?;
         let rows = u32::try_from(self.seqs.len()).ok()?;
-        self.terms = TermChanges::read(reader, rows)?;
+        let read_terms = if whole[0] == FEED { TermChanges::read_striped } else { TermChanges::read_sorted };
+        self.terms = read_terms(reader, rows)?;
         for _ in 0..reader.count()? {
             let column = read_column(reader, rows)?;
             self.columns.iter().all(|other| other.key != column.key).then(|| self.columns.push(column))?;
@@ -334,7 +343,7 @@ impl<'a> Changes<'a> {
         for length in (0..blobs).map(|_| reader.count()).collect::<Option<Vec<_>>>()? {
             self.blobs.push(whole.slice_ref(reader.bytes(length)?));
         }
-        if whole[0] == WITH_TEXTS {
+        if whole[0] >= WITH_TEXTS {
             self.texts = TextChanges::read(reader, self.seqs.len())?;
         }
         Some(())

@@ -1,22 +1,25 @@
 //! The terms of some changes, once they have been read.
 
+use super::striped::STRIPES;
 use crate::RowId;
 use crate::codec::{Reader, Shape};
 use crate::interner::Key;
 use epochal_model::Head;
 use std::ops::Range;
 
-/// They have been checked, and ascend unless they have been [regrouped](Self::regrouped).
+/// They have been checked, and ascend unless they are in the order of their stripes.
 #[derive(Default)]
 pub struct TermChanges {
     /// [`Head::to_bytes`] of each term. The last four bytes of a long one's are its place in `long`.
-    heads: Vec<[u8; 16]>,
-    long: Vec<Range<usize>>,
-    long_bytes: Vec<u8>,
+    pub(super) heads: Vec<[u8; 16]>,
+    pub(super) long: Vec<Range<usize>>,
+    pub(super) long_bytes: Vec<u8>,
     /// The change to each term's count.
     pub nets: Vec<i64>,
     /// In the order of their terms.
-    postings: Vec<Posting>,
+    pub(super) postings: Vec<Posting>,
+    /// Where the terms of each of the [`STRIPES`] end, if they are in that order. A term may then come several times.
+    pub(super) stripe_ends: Option<Vec<usize>>,
 }
 
 #[derive(Clone, Copy)]
@@ -28,7 +31,7 @@ pub struct Posting {
 }
 
 impl TermChanges {
-    pub fn read(reader: &mut Reader<'_>, rows: u32) -> Option<TermChanges> {
+    pub fn read_sorted(reader: &mut Reader<'_>, rows: u32) -> Option<TermChanges> {
         let count = u32::from_le_bytes(reader.bytes(4)?.try_into().ok()?);
         let room = Some(count as usize).filter(|&count| count <= reader.0.len())?;
         let mut heads = Vec::with_capacity(room);
@@ -59,7 +62,7 @@ impl TermChanges {
             nets.push(shape.net());
         }
         *reader = rest;
-        Some(TermChanges { heads, long, long_bytes, nets, postings })
+        Some(TermChanges { heads, long, long_bytes, nets, postings, stripe_ends: None })
     }
 
     pub fn len(&self) -> usize {
@@ -75,19 +78,30 @@ impl TermChanges {
         }
     }
 
-    /// A copy in which the terms of each of so many classes are together, and the run that each class has.
-    pub fn regrouped(&self, classes: usize, class_of: impl Fn(Key<'_>) -> usize) -> (TermChanges, Vec<Range<usize>>) {
-        let class: Vec<u8> = (0..self.len()).map(|term| class_of(self.key(term)) as u8).collect();
+    /// The terms of some neighbours among the [`STRIPES`], if they are in that order.
+    pub fn of_stripes(&self, stripes: Range<usize>) -> Option<Range<usize>> {
+        let ends = self.stripe_ends.as_ref()?;
+        Some(ends[..stripes.start].last().map_or(0, |&end| end)..ends[stripes.end - 1])
+    }
+
+    /// A copy in the order of the stripes, unless they are in that order already.
+    pub fn regrouped(&self) -> Option<TermChanges> {
+        self.stripe_ends.is_none().then(|| self.regroup())
+    }
+
+    fn regroup(&self) -> TermChanges {
+        let class = Vec::from_iter((0..self.len()).map(|term| (self.key(term).hash as usize % STRIPES) as u8));
         let mut copy = TermChanges {
             heads: vec![[0; 16]; self.len()],
             long: self.long.clone(),
             long_bytes: self.long_bytes.clone(),
             nets: vec![0; self.len()],
             postings: self.postings.clone(),
+            stripe_ends: None,
         };
 
         // Two counting sorts. Each run starts empty, and grows to its size.
-        let mut runs = empty_runs(classes, class.iter().copied());
+        let mut runs = empty_runs(STRIPES, class.iter().copied());
         let mut new_places = Vec::with_capacity(self.len());
         for (term, &class) in class.iter().enumerate() {
             let run = &mut runs[usize::from(class)];
@@ -98,13 +112,13 @@ impl TermChanges {
         }
 
         let class_of = |posting: &Posting| class[posting.term as usize];
-        let mut runs_of_postings = empty_runs(classes, self.postings.iter().map(class_of));
+        let mut runs_of_postings = empty_runs(STRIPES, self.postings.iter().map(class_of));
         for posting in &self.postings {
             let run = &mut runs_of_postings[usize::from(class_of(posting))];
             copy.postings[run.end] = Posting { term: new_places[posting.term as usize], ..*posting };
             run.end += 1;
         }
-        (copy, runs)
+        TermChanges { stripe_ends: Some(runs.iter().map(|run| run.end).collect()), ..copy }
     }
 
     /// The postings of a run of terms.
@@ -198,7 +212,7 @@ fn mentions_come_back_by_term_and_garbage_is_refused_or_in_order() {
     use std::collections::BTreeMap;
     type ByTerm = BTreeMap<Vec<u8>, (i64, Vec<(RowId, u32)>)>;
     let read = |bytes: &[u8], rows| {
-        let changes = TermChanges::read(&mut Reader(bytes), rows)?;
+        let changes = TermChanges::read_sorted(&mut Reader(bytes), rows)?;
         let of_term = |term| {
             let postings = Vec::from_iter(changes.postings(term..term + 1).iter().map(|it| (it.row, it.frequency)));
             assert!(postings.is_sorted_by(|a, b| a.0 < b.0) && postings.iter().all(|it| it.0 < rows));
@@ -219,13 +233,13 @@ fn mentions_come_back_by_term_and_garbage_is_refused_or_in_order() {
             row += 1 + (rng.u32(..1 << 13) >> rng.u8(..14));
             let frequency = rng.choice([0, 1, 1, 300]).unwrap();
             let delta = rng.choice([-1, 0, 1, 1 << 40]).unwrap();
-            mentions.push(&term, Mention { row: row * frequency.min(1), frequency, delta });
+            mentions.push(term[..].into(), Mention { row: row * frequency.min(1), frequency, delta });
             let (net, postings) = expected.entry(term).or_default();
             *net += delta;
             postings.extend((frequency > 0).then_some((row, frequency)));
         }
         let mut bytes = Vec::new();
-        mentions.put(&mut bytes);
+        mentions.put_sorted(&mut bytes);
         assert_eq!(read(&bytes, row + 1), Some(expected));
         let place = rng.usize(..bytes.len());
         bytes[place] ^= 1 << rng.u8(..8);

@@ -5,7 +5,7 @@
 
 use super::terms::{Selection, TERMS_PER_LOCK, Terms};
 use super::{read, renew, write};
-use crate::changes::TermChanges;
+use crate::changes::{STRIPES, TermChanges};
 use crate::codec::enlarged;
 use crate::interner::{Key, sorted_by_text};
 use crate::threads::Threads;
@@ -13,11 +13,11 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-const STRIPE_BITS: u32 = 5;
-const MAX_STRIPES: usize = 1 << STRIPE_BITS;
+const MAX_STRIPES: usize = STRIPES;
+const STRIPE_BITS: u32 = MAX_STRIPES.ilog2();
 /// A stripe takes some kilobytes however empty it is, and a node may hold thousands of small memtables.
 pub const MIN_TERMS_PER_STRIPE: usize = 512;
-/// Sorting terms by their stripes copies them. So many take some 30 MB.
+/// Sorting terms by their stripes, as those of cluster version 7 need, copies them. So many take some 30 MB.
 const MAX_TERMS_COPIED: usize = 512 << 10;
 
 pub struct Stripes {
@@ -104,13 +104,15 @@ impl Stripes {
         if let [only] = &*self.stripes {
             return selections.iter().for_each(|it| self.insert_into(&only.0, it.terms, 0..it.terms.len(), it));
         }
-        let count = self.stripes.len();
+        let width = MAX_STRIPES / self.stripes.len();
         let most_terms = selections.iter().map(|it| it.terms.len()).fold(1, usize::max);
         for selections in selections.chunks(MAX_TERMS_COPIED.div_ceil(most_terms)) {
-            let regrouped = threads.map(selections, |it| it.terms.regrouped(count, |key| stripe_of(key, count)));
+            let regrouped = threads.map(selections, |it| it.terms.regrouped());
             threads.map(self.each().enumerate(), |(place, stripe)| {
-                for ((by_stripe, runs), selection) in regrouped.iter().zip(selections) {
-                    self.insert_into(stripe, by_stripe, runs[place].clone(), selection);
+                for (regrouped, selection) in regrouped.iter().zip(selections) {
+                    let by_stripe = regrouped.as_ref().unwrap_or(selection.terms);
+                    let terms = by_stripe.of_stripes(place * width..(place + 1) * width).expect("they are in order");
+                    self.insert_into(stripe, by_stripe, terms, selection);
                 }
             });
         }
@@ -149,7 +151,7 @@ fn make_room(stripe: &RwLock<Terms>, terms: usize) {
 /// By the hash that has no secret, so that a simulation repeats. Terms that all have one stripe only share its lock.
 #[inline]
 fn stripe_of(key: Key<'_>, stripes: usize) -> usize {
-    key.hash as usize & (stripes - 1)
+    key.hash as usize % MAX_STRIPES * stripes / MAX_STRIPES
 }
 
 impl AllStripes<'_> {
