@@ -19,7 +19,7 @@
 //! in one of them: the rarest word if all are required, or every word if any will do. Each list of the driver set *drives* one
 //! *pass*, which its group runs from start to end:
 //!
-//! 1. It scans the list through a *window* of 4,096 postings (`group/window.rs`). A list *covers* the commoner words of a short
+//! 1. It scans the list a *window* of up to 65,536 postings at a time (`group/scan.rs`). A list *covers* the commoner words of a short
 //!    text, the most filtered keywords, and some columns, and decides those by itself (`group/prefilter.rs`).
 //! 2. Once the page is full, its last hit is the *threshold*. Superblocks are taken best first, and postings whose upper
 //!    bounds are below the threshold are skipped (`group/pruning.rs`, `group/score_bounds.rs`).

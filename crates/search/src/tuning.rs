@@ -61,7 +61,7 @@ pub mod rounds {
     /// matches, which gives the next a threshold to start from.
     pub const FIRST_MATCHES: u64 = 256;
     /// So many postings of another list are fetched in the time that one candidate is probed for.
-    pub const FETCHED_PER_CANDIDATE: f64 = 0.75;
+    pub const FETCHED_PER_CANDIDATE: f64 = 2.0;
     /// A nominee takes as long as so many candidates that are only counted.
     pub const CANDIDATES_PER_NOMINEE: f64 = 8.0;
 }
@@ -74,13 +74,14 @@ pub mod scan {
     pub const CODES_PER_ROW: u64 = 32;
     /// Likewise, how many are counted by their codes.
     pub const COUNTED_PER_ROW: u64 = 12;
-    /// If a test leaves no more than so many postings of a covering list's superblock, they become candidates at once. A
-    /// test of a superblock waits for memory however few it is for, and candidates wait together.
-    pub const FEW_POSTINGS: usize = 16;
-    /// So many of those are gathered, so that their cache misses overlap.
-    pub const GATHERED: usize = 192;
-    /// One that has been found competitive counts as so many, since it will raise the threshold.
-    pub const WEIGHT_OF_COMPETITIVE: usize = 6;
+    /// A window holds up to this part of the postings that make a range: a chunk of features, by the usual limits.
+    pub const WINDOWS_PER_RANGE: usize = 16;
+    /// The counting scan makes its window wider by this share than it expects to need.
+    pub const SPARE_SHARE: f64 = 0.2;
+    /// About so many postings become candidates between two pauses.
+    pub const MAX_CANDIDATES: usize = 4 << 10;
+    /// Each share of the postings that are ranked is so many times the last, whose threshold it is held against.
+    pub const GROWTH: usize = 4;
     /// The share of postings that the counting scan expects to be alive.
     pub const LIVE_SHARE: f64 = 0.8;
 }

@@ -84,8 +84,8 @@ pub use interner::Key;
 pub use maintain::ByHand;
 pub use mask::{Mask, Masks, Verdict};
 pub use read::{
-    Companion, Followed, Frequency, GlobalOrdinals, Interval, Keywords, Liveness, Numbers, OrdinalMap, Part, Postings,
-    Row, Snapshot, Superblock, TermCursor,
+    Companion, Frequency, GlobalOrdinals, Interval, Keywords, Liveness, Numbers, OrdinalMap, Part, Postings, Row,
+    Sieve, Snapshot, TermCursor,
 };
 pub use read::{OutOfTime, count_values, read_within, rows_read};
 pub use segment::{Footprint, Soundness, check_file};
@@ -96,5 +96,5 @@ pub type RowId = u32;
 
 /// The postings in each block of a list but the last.
 pub const BLOCK: usize = 128;
-/// The blocks in each [`Superblock`] of a list but the last.
+/// The blocks in each *superblock* of a list but the last. A long list has bounds for each, and is laid out by them.
 pub const SUPERBLOCK: usize = 32;

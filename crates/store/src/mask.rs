@@ -1,122 +1,161 @@
-//! Choosing among the postings of a block, or of a superblock.
+//! Choosing among the postings of a block, or of a list.
 
+use crate::BLOCK;
+use crate::codec::gallop;
 use crate::rank::ones;
-use crate::{BLOCK, SUPERBLOCK};
-use std::num::NonZero;
-use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Range, Sub, SubAssign};
+use std::ops::{BitAnd, BitOr, Range, Sub};
 
 /// A bit for each posting of a block.
 pub type Mask = u128;
 
-/// A bit for each posting of a [`Superblock`](crate::Superblock). Subtraction is that of sets.
-///
-/// What touches all of it is never inlined. The compiler would take it apart into 64 numbers, and spill them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(align(64))]
-pub struct Masks(pub [Mask; SUPERBLOCK]);
+/// A block's number in its list, and some of its postings.
+pub(crate) type Entry = (u32, Mask);
 
-/// What a test could tell of some postings. Those that are `certain` to pass are `possible` too.
-#[derive(Clone, Copy, Debug)]
-#[allow(missing_docs)]
+/// Some postings of one list, as a mask for each block that has any. So work on them costs by the blocks that are left, and
+/// not by the stretch of the list that they lie in. Subtraction is that of sets.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Masks(Vec<Entry>);
+
+/// What a test could tell of some postings.
+#[derive(Clone, Debug, Default)]
 pub struct Verdict {
-    pub certain: Masks,
+    /// No others pass.
     pub possible: Masks,
+    /// Those of them that may fail after all. Mostly there are none.
+    pub open: Masks,
 }
 
 impl Masks {
     /// No posting.
-    pub const NONE: Masks = Masks([0; SUPERBLOCK]);
+    pub const NONE: Masks = Masks(Vec::new());
 
-    /// Whether no bit is set.
-    #[inline(never)]
+    /// None yet, with room for some postings in each block of these.
+    #[inline]
+    pub(crate) fn like(others: &Masks) -> Masks {
+        Masks(Vec::with_capacity(others.0.len()))
+    }
+
+    #[inline]
+    pub(crate) fn reserve(&mut self, blocks: usize) {
+        self.0.reserve(blocks);
+    }
+
+    /// The postings at some places of a list.
+    pub fn at(places: Range<usize>) -> Masks {
+        let mut masks = Masks::NONE;
+        masks.add_places(places);
+        masks
+    }
+
+    /// Adds the postings at some places, which must be in later blocks than its own.
+    pub fn add_places(&mut self, places: Range<usize>) {
+        if places.is_empty() {
+            return;
+        }
+        let (start, blocks) = (self.0.len(), places.start / BLOCK..places.end.div_ceil(BLOCK));
+        self.0.extend(blocks.clone().map(|block| (block as u32, Mask::MAX)));
+        self.0[start].1 &= !first(places.start % BLOCK);
+        self.0[start + blocks.len() - 1].1 &= first(places.end - (blocks.end - 1) * BLOCK);
+    }
+
+    /// Adds some postings of a later block than its own. Whether there are any cannot be predicted, so it does not branch.
+    #[inline(always)]
+    pub fn push(&mut self, block: usize, mask: Mask) {
+        let len = self.0.len();
+        self.0.push((block as u32, mask));
+        self.0.truncate(len + usize::from(mask != 0));
+    }
+
+    /// Whether it has no posting.
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.iter().fold(0, |any, mask| any | mask) == 0
+        self.0.is_empty()
     }
 
-    /// Whether it has every bit of some others.
-    #[inline(never)]
-    pub fn includes(&self, others: &Masks) -> bool {
-        self.0.iter().zip(&others.0).fold(0, |lacking, (ours, theirs)| lacking | theirs & !ours) == 0
-    }
-
-    /// How many bits are set.
-    #[inline(never)]
+    /// How many postings it has.
     pub fn len(&self) -> usize {
-        self.0.iter().map(|mask| mask.count_ones() as usize).sum()
+        self.0.iter().map(|(_, mask)| mask.count_ones() as usize).sum()
     }
 
-    /// The blocks that have a bit set, each with its place and its mask.
+    /// The blocks that have any, each with its mask.
     #[inline]
-    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = (usize, Mask)> {
-        // Which blocks are empty cannot be predicted, so the loop over them has no branch.
-        Places(self.occupied()).map(|place| (place, self.0[place % SUPERBLOCK]))
+    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = (usize, Mask)> + ExactSizeIterator + Clone {
+        self.0.iter().map(|&(block, mask)| (block as usize, mask))
     }
 
-    /// A bit for each block that has a bit set.
-    #[inline(never)]
-    pub(crate) fn occupied(&self) -> u32 {
-        self.0.iter().rfold(0, |bits, &mask| bits << 1 | u32::from(mask != 0))
-    }
-
-    /// The places from the first block with a bit set to the last.
     #[inline]
-    pub(crate) fn span(&self) -> Range<usize> {
-        let occupied = self.occupied();
-        (occupied.trailing_zeros() % u32::BITS) as usize..(u32::BITS - occupied.leading_zeros()) as usize
+    pub(crate) fn entries(&self) -> &[Entry] {
+        &self.0
     }
 
-    /// Clears the bits that some masks lack, which are those of the blocks from a place on.
-    #[inline(never)]
-    pub(crate) fn keep(&mut self, first: usize, masks: &[Mask]) {
-        self.0[first..].iter_mut().zip(masks).for_each(|(ours, theirs)| *ours &= theirs);
-    }
-
-    /// Clears the blocks whose bits are not set.
+    /// From the first of those blocks to the last.
     #[inline]
-    pub(crate) fn keep_blocks(&mut self, kept: u32) {
-        match kept {
-            0 => *self = Masks::NONE,
-            _ => Places(!kept).for_each(|place| self.0[place] = 0),
+    pub fn span(&self) -> Range<usize> {
+        self.0.first().zip(self.0.last()).map_or(0..0, |(first, last)| first.0 as usize..last.0 as usize + 1)
+    }
+
+    /// Keeps, of each block's postings, those that `kept` gives.
+    #[inline]
+    pub fn narrow(&mut self, mut kept: impl FnMut(usize, Mask) -> Mask) {
+        let mut len = 0;
+        for place in 0..self.0.len() {
+            let (block, mask) = self.0[place];
+            let mask = mask & kept(block as usize, mask);
+            self.0[len] = (block, mask);
+            len += usize::from(mask != 0);
         }
+        self.0.truncate(len);
     }
 
-    /// Its last whole blocks, as few as have at least so many postings.
-    pub fn newest(mut self, postings: usize) -> Masks {
+    /// Keeps the postings at some places.
+    pub fn keep_places(&mut self, places: Range<usize>) {
+        let below = |end: usize, block: usize| first(end.saturating_sub(block * BLOCK).min(BLOCK));
+        self.narrow(|block, _| below(places.end, block) & !below(places.start, block));
+    }
+
+    /// Takes out its last whole blocks, as few as have at least so many postings.
+    pub fn take_newest(&mut self, postings: usize) -> Masks {
         let mut taken = 0;
-        for mask in self.0.iter_mut().rev() {
-            *mask = if taken < postings { *mask } else { 0 };
+        let has_room = |(_, mask): &&Entry| {
+            let had_room = taken < postings;
             taken += mask.count_ones() as usize;
-        }
-        self
-    }
-
-    /// Appends, for each of the `wanted` postings in order, what `make` gives for whether its bit is set here.
-    #[inline]
-    pub fn append<T>(&self, wanted: &Masks, out: &mut Vec<T>, make: impl Fn(bool) -> T) {
-        for (block, wanted) in wanted.blocks() {
-            let halves = [self.0[block] as u64, (self.0[block] >> 64) as u64];
-            extend(out, wanted, |place| make(halves[place / 64 % 2] >> (place % 64) & 1 == 1));
+            had_room
+        };
+        match self.0.len() - self.0.iter().rev().take_while(has_room).count() {
+            0 => std::mem::take(self),
+            kept => Masks(self.0.split_off(kept)),
         }
     }
 
-    /// Visits its postings in order, by their places in the superblock.
+    /// Gives its mask for each of some blocks, which must ascend.
     #[inline]
-    pub fn each_place(&self, mut each: impl FnMut(usize)) {
-        for (block, mask) in self.blocks() {
-            for (word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
-                ones(word).for_each(|bit| each(block * BLOCK + start + bit as usize));
-            }
+    pub fn finder(&self) -> impl FnMut(usize) -> Mask {
+        let mut rest = &self.0[..];
+        move |block| {
+            let passed = gallop(0, rest.len(), |place| (rest[place].0 as usize) < block);
+            let found = rest.get(passed).filter(|entry| entry.0 as usize == block).map(|entry| entry.1);
+            rest = &rest[passed + usize::from(found.is_some())..];
+            found.unwrap_or(0)
         }
+    }
+
+    /// Appends the places of its postings in their list.
+    pub fn append_places(&self, places: &mut Vec<u32>) {
+        places.reserve(self.len());
+        self.blocks().for_each(|(block, mask)| extend(places, mask, |place| (block * BLOCK + place) as u32));
     }
 
     /// Visits its postings, all of which are `wanted`, by their places among those.
     #[inline]
     pub fn each_among(&self, wanted: &Masks, mut each: impl FnMut(usize)) {
-        let mut before = 0;
-        for (&own, &wanted) in self.0.iter().zip(&wanted.0) {
+        if self.is_empty() {
+            return;
+        }
+        let (mut before, mut mask_of) = (0, self.finder());
+        for (block, wanted) in wanted.blocks() {
             let len = wanted.count_ones() as usize;
-            let mut rest = own;
-            if own == wanted {
+            let mut rest = mask_of(block);
+            if rest == wanted {
                 (before..before + len).for_each(&mut each);
                 rest = 0;
             }
@@ -130,111 +169,62 @@ impl Masks {
 
     /// Those of its postings that pass, given whether each does, in order.
     pub fn filter(&self, mut passes: impl Iterator<Item = bool>) -> Masks {
-        let mut passing = Masks::NONE;
+        let mut passing = Masks::like(self);
         for (block, mask) in self.blocks() {
-            for (mut word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
-                let mut kept = 0;
-                while word != 0 {
-                    let lowest = word & word.wrapping_neg();
-                    kept |= lowest * u64::from(passes.next() == Some(true));
-                    word ^= lowest;
-                }
-                passing.0[block] |= Mask::from(kept) << start;
-            }
+            let [low, high] = [mask as u64, (mask >> 64) as u64]
+                .map(|word| ones(word).fold(0, |kept, bit| kept | u64::from(passes.next() == Some(true)) << bit));
+            passing.push(block, Mask::from(high) << 64 | Mask::from(low));
         }
         passing
     }
-
-    #[inline]
-    fn combine(&self, other: &Masks, operation: impl Fn(Mask, Mask) -> Mask) -> Masks {
-        Masks(std::array::from_fn(|block| operation(self.0[block], other.0[block])))
-    }
 }
 
-/// The places of some blocks in their superblock.
-#[derive(Clone, Copy)]
-pub(crate) struct Places(pub u32);
-
-impl Places {
-    #[inline]
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    /// Each stretch of neighbours.
-    #[inline]
-    pub fn runs(self) -> impl Iterator<Item = Range<usize>> {
-        let firsts = Places(self.0 & !(self.0 << 1));
-        let lasts = Places(self.0 & !(self.0 >> 1));
-        firsts.zip(lasts).map(|(first, last)| first..last + 1)
-    }
-}
-
-impl Iterator for Places {
-    type Item = usize;
-
-    #[inline]
-    fn next(&mut self) -> Option<usize> {
-        let place = NonZero::new(self.0)?.trailing_zeros();
-        self.0 &= self.0 - 1;
-        Some(place as usize)
-    }
-}
-
-impl DoubleEndedIterator for Places {
-    #[inline]
-    fn next_back(&mut self) -> Option<usize> {
-        let place = self.0.checked_ilog2()?;
-        self.0 ^= 1 << place;
-        Some(place as usize)
-    }
-}
-
-impl BitAnd for Masks {
+impl BitAnd<&Masks> for Masks {
     type Output = Masks;
 
-    #[inline(never)]
-    fn bitand(self, other: Masks) -> Masks {
-        self.combine(&other, |ours, theirs| ours & theirs)
+    fn bitand(mut self, other: &Masks) -> Masks {
+        let mut mask_of = other.finder();
+        self.narrow(|block, _| mask_of(block));
+        self
+    }
+}
+
+impl BitAnd for &Masks {
+    type Output = Masks;
+
+    fn bitand(self, other: &Masks) -> Masks {
+        if self.0.len() < other.0.len() { self.clone() & other } else { other.clone() & self }
+    }
+}
+
+impl Sub<&Masks> for Masks {
+    type Output = Masks;
+
+    fn sub(mut self, other: &Masks) -> Masks {
+        if !other.is_empty() {
+            let mut mask_of = other.finder();
+            self.narrow(|block, _| !mask_of(block));
+        }
+        self
     }
 }
 
 impl BitOr for Masks {
     type Output = Masks;
 
-    #[inline(never)]
     fn bitor(self, other: Masks) -> Masks {
-        self.combine(&other, |ours, theirs| ours | theirs)
-    }
-}
-
-impl Sub for Masks {
-    type Output = Masks;
-
-    #[inline(never)]
-    fn sub(self, other: Masks) -> Masks {
-        self.combine(&other, |ours, theirs| ours & !theirs)
-    }
-}
-
-impl BitAndAssign<&Masks> for Masks {
-    #[inline(never)]
-    fn bitand_assign(&mut self, other: &Masks) {
-        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours &= theirs);
-    }
-}
-
-impl BitOrAssign<&Masks> for Masks {
-    #[inline(never)]
-    fn bitor_assign(&mut self, other: &Masks) {
-        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
-    }
-}
-
-impl SubAssign<&Masks> for Masks {
-    #[inline(never)]
-    fn sub_assign(&mut self, other: &Masks) {
-        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours &= !theirs);
+        if self.is_empty() || other.is_empty() {
+            return if self.is_empty() { other } else { self };
+        }
+        let (mut ours, mut theirs) = (&self.0[..], &other.0[..]);
+        let mut both = Vec::with_capacity(ours.len() + theirs.len());
+        while let ([a, ..], [b, ..]) = (ours, theirs) {
+            let (takes_ours, takes_theirs) = (a.0 <= b.0, b.0 <= a.0);
+            both.push((a.0.min(b.0), if takes_ours { a.1 } else { 0 } | if takes_theirs { b.1 } else { 0 }));
+            (ours, theirs) = (&ours[usize::from(takes_ours)..], &theirs[usize::from(takes_theirs)..]);
+        }
+        both.extend_from_slice(if ours.is_empty() { theirs } else { ours });
+        Masks(both)
     }
 }
 
@@ -242,13 +232,29 @@ impl Verdict {
     /// Just these pass.
     #[inline]
     pub fn exactly(passing: Masks) -> Verdict {
-        Verdict { certain: passing, possible: passing }
+        Verdict { possible: passing, open: Masks::NONE }
     }
 
     /// Any of these may pass, and no others.
     #[inline]
     pub fn at_most(possible: Masks) -> Verdict {
-        Verdict { certain: Masks::NONE, possible }
+        Verdict { open: possible.clone(), possible }
+    }
+
+    /// The first are sure to pass, and the second may.
+    pub fn of(certain: Masks, perhaps: Masks) -> Verdict {
+        let open = perhaps - &certain;
+        Verdict { possible: certain | open.clone(), open }
+    }
+
+    /// Those that are sure to pass.
+    pub fn certain(&self) -> Masks {
+        self.possible.clone() - &self.open
+    }
+
+    /// Whether any is.
+    pub fn has_certain(&self) -> bool {
+        self.possible != self.open
     }
 }
 
@@ -285,4 +291,25 @@ pub(crate) fn passing<T: Copy>(items: &[T; BLOCK], passes: impl Fn(T) -> bool) -
 pub fn places(mask: Mask) -> impl Iterator<Item = usize> {
     let rest = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
     rest.take_while(|&mask| mask != 0).map(|mask| mask.trailing_zeros() as usize)
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn masks_behave_as_sets_of_places(
+        sets in proptest::array::uniform2(proptest::collection::btree_set(0..1500u32, 0..40)),
+        start in 0..1500usize,
+        end in 0..1500usize,
+    ) {
+        let masks = |set: &std::collections::BTreeSet<u32>| Masks::at(0..1500).filter((0..).map(|it| set.contains(&it)));
+        let ([a, b], [ours, theirs]) = (&sets, sets.each_ref().map(masks));
+        assert_eq!([&ours & &theirs, ours.clone() - &theirs], [masks(&(a & b)), masks(&(a - b))]);
+        assert_eq!(ours.clone() | theirs, masks(&(a | b)));
+        let mut kept = ours.clone();
+        kept.keep_places(start..end);
+        assert_eq!(kept, &ours & &Masks::at(start..end));
+        let mut places = Vec::new();
+        kept.append_places(&mut places);
+        assert!(places.iter().eq(a.iter().filter(|&&place| (start..end).contains(&(place as usize)))));
+    }
 }

@@ -1,10 +1,12 @@
 //! Versions that may match, and what is known about them, stored by column.
 
 use super::columns;
+use super::window::DriverList;
 use crate::condition::ListId;
+use crate::order::NormalizedKey;
 use crate::step::List;
 use epochal_model::{ColumnId, Seq, SortMode};
-use epochal_store::{Frequency, Masks, Part, Postings, RowId, Superblock};
+use epochal_store::{Frequency, Masks, Part, Postings, RowId};
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
@@ -22,12 +24,16 @@ pub struct Candidates<'a> {
     rows: OnceLock<Vec<RowId>>,
     /// Whether all are known to be.
     pub are_alive: bool,
+    /// Whether all are known to meet the condition.
+    pub are_matches: bool,
     /// For each of the `lists`, unless nothing more is to be decided.
     pub frequencies: Vec<Values<Frequency>>,
     /// Whether each is known to pass the clauses that name no list.
     pub is_filtered: Values<bool>,
     /// Upper bounds, which are exact once all frequencies are. They are zero until they have been worked out.
     pub scores: Values<f64>,
+    /// It is empty until they are wanted.
+    pub keys: Vec<NormalizedKey>,
 }
 
 /// Whether a list must be probed for what the search wants to know of a frequency.
@@ -44,34 +50,23 @@ pub enum Values<T> {
 }
 
 impl<'a> Candidates<'a> {
-    pub fn new(part: Part<'a>, postings: Postings<'a>, is_covering: bool, lists: &'a [List]) -> Candidates<'a> {
+    pub fn new(list: &DriverList<'a>, lists: &'a [List], postings: &Masks, are_alive: bool) -> Candidates<'a> {
+        let mut places = Vec::new();
+        postings.append_places(&mut places);
         Candidates {
-            part,
-            postings,
-            is_covering,
+            part: list.sieve.part,
+            postings: list.sieve.postings,
+            is_covering: list.is_covering,
             lists,
-            places: Vec::new(),
-            seqs: Vec::new().into(),
+            places,
+            seqs: OnceLock::new(),
             rows: OnceLock::new(),
-            are_alive: true,
+            are_alive,
+            are_matches: false,
             frequencies: Vec::new(),
             is_filtered: Values::Same(true),
             scores: Values::Same(0.0),
-        }
-    }
-
-    /// Leaves none.
-    pub fn take(&mut self) -> Candidates<'a> {
-        std::mem::replace(self, Candidates::new(self.part, self.postings, self.is_covering, self.lists))
-    }
-
-    /// Adds some postings of its list. If they have been found to be alive, their blocks are at hand, and give their seqs.
-    pub fn append(&mut self, superblock: &mut Superblock<'a>, postings: &Masks, are_alive: bool) {
-        superblock.append_places(postings, &mut self.places);
-        self.are_alive &= are_alive;
-        match self.seqs.get_mut() {
-            Some(seqs) if are_alive || !self.is_covering => superblock.append_seqs(postings, seqs),
-            _ => self.seqs = OnceLock::new(),
+            keys: Vec::new(),
         }
     }
 
@@ -121,7 +116,15 @@ impl<'a> Candidates<'a> {
         self.are_open_in(|_| true)
     }
 
-    /// The same for some of the lists.
+    /// Whether any has.
+    pub fn is_any_open(&self) -> bool {
+        self.lists.iter().zip(&self.frequencies).any(|(list, frequencies)| match frequencies {
+            Values::Same(frequency) => is_open(*frequency, list),
+            Values::Each(frequencies) => frequencies.iter().any(|&frequency| is_open(frequency, list)),
+        })
+    }
+
+    /// Likewise for each, in some of the lists.
     pub fn are_open_in(&self, is_meant: impl Fn(&List) -> bool) -> Values<bool> {
         let lists = self.lists.iter().zip(&self.frequencies).filter(|(list, _)| is_meant(list));
         lists.fold(Values::Same(false), |any, (list, frequencies)| match any {
@@ -151,12 +154,16 @@ impl<'a> Candidates<'a> {
         match keep {
             Values::Same(true) => {}
             Values::Same(false) => *self = self.pick(&[]),
-            Values::Each(keep) => {
-                let places = places_where(keep, true);
-                if places.len() < self.len() {
-                    *self = self.pick(&places);
-                }
+            Values::Each(keep) if keep.contains(&false) => {
+                retain(&mut self.places, keep);
+                retain(&mut self.keys, keep);
+                self.seqs.get_mut().into_iter().for_each(|seqs| retain(seqs, keep));
+                self.rows.get_mut().into_iter().for_each(|rows| retain(rows, keep));
+                self.frequencies.iter_mut().for_each(|frequencies| frequencies.retain(keep));
+                self.is_filtered.retain(keep);
+                self.scores.retain(keep);
             }
+            Values::Each(_) => {}
         }
     }
 
@@ -174,16 +181,6 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    /// Puts them in the order of their seqs.
-    pub fn sort(&mut self) {
-        if !self.places.is_sorted() {
-            let mut places: Vec<u32> = (0..self.len() as u32).collect();
-            // The stable sort merges runs that are in order already.
-            places.sort_by_key(|&place| self.places[place as usize]);
-            *self = self.pick(&places);
-        }
-    }
-
     /// The candidates at some places, in that order.
     pub fn pick(&self, places: &[u32]) -> Candidates<'a> {
         Candidates {
@@ -193,6 +190,7 @@ impl<'a> Candidates<'a> {
             frequencies: self.frequencies.iter().map(|frequencies| frequencies.pick(places)).collect(),
             is_filtered: self.is_filtered.pick(places),
             scores: self.scores.pick(places),
+            keys: if self.keys.is_empty() { Vec::new() } else { pick(&self.keys, places) },
             ..*self
         }
     }
@@ -203,6 +201,16 @@ fn pick<T: Copy>(values: &[T], places: &[u32]) -> Vec<T> {
 }
 
 /// It has no branch on the flags, which would be mispredicted half of the time.
+fn retain<T: Copy>(values: &mut Vec<T>, keep: &[bool]) {
+    let mut len = 0;
+    for (place, &is_kept) in keep.iter().enumerate().take(values.len()) {
+        values[len] = values[place];
+        len += usize::from(is_kept);
+    }
+    values.truncate(len);
+}
+
+/// Nor has this.
 pub fn places_where(flags: &[bool], wanted: bool) -> Vec<u32> {
     let mut places = vec![0; flags.len() + 1];
     let mut len = 0;
@@ -257,6 +265,12 @@ impl<T: Copy> Values<T> {
             (Values::Each(ours), Values::Each(theirs)) => {
                 Values::Each(ours.iter().zip(theirs).map(|(&ours, &theirs)| f(ours, theirs)).collect())
             }
+        }
+    }
+
+    fn retain(&mut self, keep: &[bool]) {
+        if let Values::Each(values) = self {
+            retain(values, keep);
         }
     }
 

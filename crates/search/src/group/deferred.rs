@@ -1,32 +1,29 @@
-//! Probes for the counting scan's postings a superblock at a time, without making candidates of them.
+//! Probes for the counting scan's postings a window at a time, without making candidates of them.
 //!
 //! Most postings that a list leaves open turn out not to match. To make a candidate of each, with its frequencies, costs
-//! more than its probe. So the superblock is put aside, with only the masks of what the list tells. The probes' answers
+//! more than its probe. So the window is put aside, with only the masks of what the list tells. The probes' answers
 //! are written into those masks, and it is then counted and ranked as if the list had covered the search.
 
 use super::Peers;
-use super::pass::{Execution, Purpose};
+use super::pass::Execution;
 use super::prefilter::Prefiltered;
 use super::scan::Source;
 use super::verify::{Answers, Question};
-use super::window::{Presence, Window};
+use super::window::{DriverList, Presence};
 use epochal_model::Seq;
-use epochal_store::{Masks, Verdict};
+use epochal_store::Masks;
 
-/// A superblock that waits for probes.
+/// The open postings of a window, which wait for probes.
 pub struct Deferred<'a> {
-    /// Its place among the driver's postings, and its number there.
+    /// Its place among the driver's postings.
     pub source: usize,
-    number: usize,
-    /// Those that wait, and the ones that are certain to pass the clauses that name no list.
-    postings: Masks,
-    filtered: Masks,
+    prefiltered: Prefiltered,
     presence: Presence<'a>,
     /// For each of the tests of `presence`.
     asked: Vec<Asked>,
 }
 
-/// The postings of a superblock that one list is probed for.
+/// The postings of a window that one list is probed for.
 struct Asked {
     postings: Masks,
     seqs: Vec<Seq>,
@@ -41,20 +38,23 @@ pub struct Routes {
 }
 
 impl Asked {
-    fn new(presence: &mut Presence, test: usize, window: &mut Window, open: Masks) -> Asked {
-        let Verdict { certain, possible } = presence.of(test, window, open);
-        let postings = match presence.tests[test].is_scored {
-            true if presence.is_probed(test) => Masks::NONE,
-            true if presence.tests[test].is_word() && !certain.is_empty() => {
-                let mut frequencies = Vec::new();
-                window.superblock.append_times(window.word(&presence.tests[test]), &possible, &mut frequencies);
-                possible.filter(frequencies.iter().map(|it| it.min < it.max))
-            }
-            true => possible,
-            false => possible - certain,
+    fn new(presence: &mut Presence, test: usize, list: &DriverList, open: &Masks) -> Asked {
+        let own = &presence.tests[test];
+        let is_told = || own.is_word() && list.word(own).is_none_or(|word| list.sieve.untold(word, open).is_empty());
+        let postings = match own.is_scored {
+            false if !presence.is_known_present(test) => presence.of(test, list, open.clone()).open,
+            true if !presence.is_probed(test) && !is_told() => match presence.of(test, list, open.clone()) {
+                verdict if own.is_word() && verdict.has_certain() => {
+                    let mut frequencies = Vec::new();
+                    list.sieve.append_times(list.word(own), 0, &verdict.possible, &mut frequencies);
+                    verdict.possible.filter(frequencies.iter().map(|it| it.min < it.max))
+                }
+                verdict => verdict.possible,
+            },
+            _ => Masks::NONE,
         };
         let mut seqs = Vec::new();
-        window.superblock.append_seqs(&postings, &mut seqs);
+        list.sieve.append_seqs(&postings, &mut seqs);
         Asked { postings, seqs }
     }
 }
@@ -73,55 +73,49 @@ impl Routes {
 }
 
 impl<'a, P: Peers> Execution<'a, P> {
-    /// It takes masks for every list, and superblocks whose seqs do not overlap.
+    /// It takes masks for every list, and windows whose seqs do not overlap.
     pub fn can_defer(&self) -> bool {
         self.presence.tests.len() + 1 == self.pass.lists.len() && self.pass.lists[self.driver].terms.len() == 1
     }
 
-    /// Puts the open postings of the source's superblock aside, if other groups can tell more of them. Returns the rest.
-    pub fn defer(&mut self, source: &mut Source<'a>, prefiltered: Prefiltered) -> Prefiltered {
-        let Prefiltered { matching: Verdict { certain, possible }, filtered } = self.probe_here(source, prefiltered);
-        let open = possible - certain;
+    /// Takes the open postings of a window out and puts them aside, if other groups can tell more of them.
+    pub fn defer(&mut self, source: &Source<'a>, prefiltered: &mut Prefiltered) {
+        self.probe_here(source, prefiltered);
+        let open = &prefiltered.matching.open;
         let tests = if open.is_empty() { 0..0 } else { 0..self.presence.tests.len() };
-        let asked = Vec::from_iter(tests.map(|test| Asked::new(&mut self.presence, test, &mut source.window, open)));
+        let asked = Vec::from_iter(tests.map(|test| Asked::new(&mut self.presence, test, &source.list, open)));
         let probes: usize = asked.iter().map(|asked| asked.seqs.len()).sum();
         if probes == 0 {
-            return Prefiltered { matching: Verdict { certain, possible }, filtered };
+            return;
         }
         self.add_work(self.driver, probes as u64 / 2);
         self.sample_len += open.len();
         self.uncounted += open.len();
-
-        // If the certain ones wait too, the codes are read only once. But they would be missed as a first threshold.
-        let postings = if self.pass.count_limit == u64::MAX && !self.is_scored() { possible } else { open };
-        let number = source.window.superblock.number();
-        let presence = self.presence.clone();
-        self.deferred.push(Deferred { source: source.window.source, number, postings, filtered, presence, asked });
-        Prefiltered { matching: Verdict::exactly(possible - postings), filtered }
+        let (prefiltered, presence) = (prefiltered.take_open(), self.presence.clone());
+        self.deferred.push(Deferred { source: source.list.source, prefiltered, presence, asked });
     }
 
     /// Decides what the other lists of this group can.
-    fn probe_here(&mut self, source: &mut Source<'a>, mut prefiltered: Prefiltered) -> Prefiltered {
+    fn probe_here(&mut self, source: &Source<'a>, prefiltered: &mut Prefiltered) {
         for (number, test) in self.presence.tests.iter().enumerate() {
-            let Verdict { certain, possible } = prefiltered.matching;
+            let open = &prefiltered.matching.open;
             let local = self.local_lists.iter().find(|(place, _)| *place == test.place);
-            let Some((_, reader)) = local.filter(|_| certain != possible) else { continue };
-            let Asked { postings, seqs } =
-                Asked::new(&mut self.presence, number, &mut source.window, possible - certain);
-            self.presence.learn(number, postings, &reader.probe(&seqs));
-            self.add_work(test.place, seqs.len() as u64);
-            prefiltered =
-                source.prefilter.again(&mut source.window, &mut self.presence, possible, prefiltered.filtered);
+            let Some((_, reader)) = local.filter(|_| !open.is_empty()) else { continue };
+            let Asked { postings, seqs } = Asked::new(&mut self.presence, number, &source.list, open);
+            if !seqs.is_empty() {
+                self.presence.learn(number, postings, &reader.probe(&seqs));
+                self.add_work(test.place, seqs.len() as u64);
+                source.prefilter.again(&source.list, &mut self.presence, prefiltered);
+            }
         }
-        prefiltered
     }
 
-    /// Adds the questions that some superblocks wait for. The newest must come first.
+    /// Adds the questions that some windows wait for. The newest must come first.
     pub fn ask_about(&self, deferred: &[Deferred], questions: &mut Vec<Question>) -> Vec<Routes> {
         let first = questions.len();
         let tests = self.presence.tests.iter().enumerate().filter(|_| !deferred.is_empty());
         let routes = tests.map(|(number, test)| {
-            let seqs = Vec::from_iter(deferred.iter().rev().map(|superblock| &superblock.asked[number].seqs[..]));
+            let seqs = Vec::from_iter(deferred.iter().rev().map(|window| &window.asked[number].seqs[..]));
             let (shares, pieces) = self.pass.lists[test.place].place.deal_out(seqs.concat());
             let add = |(group, seqs)| {
                 // The words of a conjunction ask about the same seqs.
@@ -138,23 +132,22 @@ impl<'a, P: Peers> Execution<'a, P> {
         routes.collect()
     }
 
-    /// Counts and ranks the matches in those superblocks, given the answers.
+    /// Counts and ranks the matches in those windows, given the answers.
     pub async fn resume(&mut self, deferred: Vec<Deferred<'a>>, routes: &[Routes], answers: &mut [Answers]) {
         let mut frequencies: Vec<Vec<u32>> = routes.iter().map(|routes| routes.gather(answers)).collect();
-        for Deferred { source: place, number, postings, filtered, presence, asked } in deferred {
+        let mut opened: Option<Source> = None;
+        for Deferred { source: place, mut prefiltered, presence, asked } in deferred {
             self.presence = presence;
-            for (test, (asked, frequencies)) in asked.iter().zip(&mut frequencies).enumerate() {
+            for (test, (asked, frequencies)) in asked.into_iter().zip(&mut frequencies).enumerate() {
                 let older = frequencies.len().saturating_sub(asked.seqs.len());
                 self.presence.learn(test, asked.postings, &frequencies[older..]);
                 frequencies.truncate(older);
             }
-            let mut source = self.open(place);
-            source.window.superblock.seek(number);
-            let prefiltered = source.prefilter.again(&mut source.window, &mut self.presence, postings, filtered);
-            self.count_and_rank(&mut source.window, &prefiltered);
-            self.put_back(source, Purpose::Rank);
+            opened.take_if(|source| source.list.source != place);
+            let source = opened.get_or_insert_with(|| self.open(place));
+            source.prefilter.again(&source.list, &mut self.presence, &mut prefiltered);
+            self.count_and_rank(source, prefiltered).await;
             self.pause_if_due().await;
         }
-        self.refine_gathered(Purpose::Rank);
     }
 }

@@ -1,69 +1,127 @@
 //! Fetches a list that the driver does not cover, if that is less than to send it the candidates that are still to come.
 //!
-//! The first round of probes tells the list's length, and how many candidates the pass is likely to need. A list that has
-//! been fetched is tested like one that is covered, except that its frequencies are still probed for. Unlike a
+//! The first round of probes tells the list's length, and how many candidates the pass is likely to need. What has been
+//! fetched is tested like a list that is covered, except that its frequencies are still probed for. Unlike a
 //! [copy](super::filter_cache), it serves only this pass.
+//!
+//! A count may need only a stretch of the list, or more than fits in memory. It then has the list fetched for the seqs that it
+//! comes to next, and the page is still found by probes.
 
 use super::Peers;
 use super::filter_cache::postings_in;
-use super::pass::{Execution, postings_of};
+use super::pass::{Execution, at_least_expected, postings_of};
 use super::scan::Cursor;
 use super::verify::Site;
+use super::window::Fetched;
 use crate::step::{List, Reply, Request, Step, unexpected};
-use crate::tuning::rounds::FETCHED_PER_CANDIDATE;
+use crate::tuning::rounds::{CANDIDATES_PER_NOMINEE, FETCHED_PER_CANDIDATE};
 use epochal_model::{Error, GroupId, Seq, Term};
+use epochal_store::BLOCK;
 use futures::future::try_join_all;
 use std::ops::Range;
 
 /// A pass holds so many fetched postings in the memory of one of a round's candidates.
-const POSTINGS_PER_HELD_CANDIDATE: u64 = 4;
+const POSTINGS_PER_HELD_CANDIDATE: f64 = 4.0;
+
+/// A list of which only stretches are being fetched.
+#[derive(Clone, Copy)]
+pub struct Stretches {
+    test: usize,
+    /// The share of the driver's postings that would be probed for instead.
+    pub open_share: f64,
+}
 
 impl<P: Peers> Execution<'_, P> {
-    /// Is told how many times as many candidates the count and the page still need as they have had. Tells whether it
-    /// fetched any list.
-    pub async fn fetch_short_lists(&mut self, cursor: Cursor, needed: f64) -> Result<bool, Error> {
-        let (site, tests) = (self.site(), self.presence.tests);
-        let held: usize = tests.iter().filter_map(|test| Some(test.fetched.get()?.len())).sum();
-        let room = POSTINGS_PER_HELD_CANDIDATE * u64::from(self.pass.limits.round_candidates);
-        let mut room = room.saturating_sub(held as u64);
-        let (left, left_over_done) = (cursor.postings_left(self.reader) as f64, cursor.left_over_done(self.reader));
-        let mut wanted = Vec::new();
-        for test in tests.iter().filter(|test| test.is_fetchable()) {
+    /// Is told how many nominees the page still needs. Tells whether it fetched any list whole.
+    pub async fn fetch_short_lists(&mut self, cursor: Cursor, nominees: usize) -> Result<bool, Error> {
+        let (site, tests, limits) = (self.site(), self.presence.tests, self.pass.limits);
+        let before = self.stretches.take();
+        before.inspect(|before| self.presence.set_fetched(before.test, None));
+        let held: usize = (0..tests.len()).filter_map(|test| Some(self.presence.fetched(test)?.postings.len())).sum();
+        let mut room = POSTINGS_PER_HELD_CANDIDATE * f64::from(limits.round_candidates) - held as f64;
+
+        let [all, left] = [Cursor::new(self.reader), cursor].map(|cursor| self.postings_left(cursor) as f64);
+        let (total, done) = (&self.counters.total, (all - left).max(1.0));
+        let to_count = left.min(done * total.missing() as f64 / at_least_expected(total.count()).max(0.5));
+        let of_driver = self.reader.seqs();
+        let seqs = self.pass.seqs.start.max(of_driver.start)..self.pass.seqs.end.min(of_driver.end);
+        let share_of_seqs =
+            seqs.end.saturating_sub(seqs.start) as f64 / (of_driver.end - of_driver.start).max(1) as f64;
+
+        let (mut wanted, mut stretch_blocks) = (Vec::new(), None);
+        for (number, test) in tests.iter().enumerate().filter(|&(number, _)| self.presence.fetched(number).is_none()) {
             let list = &self.pass.lists[test.place];
-            let Some(postings) = postings_of(list, &self.results.statistics) else { continue };
+            let postings = postings_of(list, &self.results.statistics);
+            let Some(postings) = postings.filter(|_| test.mark.is_none() && list.terms.len() == 1) else { continue };
+            let postings = postings as f64 * share_of_seqs;
+            let known = before.filter(|before| before.test == number).map(|before| before.open_share);
+            let open_share = known.unwrap_or((self.probed[test.place] as f64 / done).min(1.0));
             // While any posting may have an optional word, its bound is too high for it to be skipped.
             let is_required = || self.pass.condition.clauses().iter().any(|clause| clause.as_list() == Some(list.id));
-            let growth = if list.is_scored && !is_required() { left_over_done } else { left_over_done.min(needed) };
-            let candidates = left.min(growth * self.probed[test.place] as f64);
-            let is_worth_a_round = candidates > self.pass.limits.short_list.into();
-            if is_worth_a_round
-                && list.terms.len() == 1
-                && postings <= room.min((FETCHED_PER_CANDIDATE * candidates) as u64)
-            {
+            let for_page = match list.is_scored && !is_required() {
+                true => open_share * (left - to_count),
+                false => (CANDIDATES_PER_NOMINEE * nominees as f64).min(open_share * (left - to_count)),
+            };
+            let candidates = open_share * to_count + for_page;
+            if candidates <= limits.short_list.into() {
+                continue;
+            }
+            let by_stretches = postings * to_count / all + FETCHED_PER_CANDIDATE * for_page;
+            if postings <= room.min(FETCHED_PER_CANDIDATE * candidates).min(2.0 * by_stretches) {
                 room -= postings;
-                wanted.push((test, list, postings));
+                wanted.push((number, seqs.clone(), postings));
+            } else if by_stretches < FETCHED_PER_CANDIDATE * candidates && self.stretches.is_none() && self.can_defer()
+            {
+                let stretch = to_count.min(room / postings * all);
+                let Some((seqs, blocks)) = self.stretch(cursor, (stretch / BLOCK as f64).ceil() as usize) else {
+                    continue;
+                };
+                room -= postings * stretch / all;
+                wanted.push((number, seqs, postings * stretch / all));
+                (self.stretches, stretch_blocks) = (Some(Stretches { test: number, open_share }), Some(blocks));
             }
         }
         if wanted.is_empty() {
             return Ok(false);
         }
-        let of_driver = self.reader.seqs();
-        let seqs = self.pass.seqs.start.max(of_driver.start)..self.pass.seqs.end.min(of_driver.end);
-        let fetches = wanted.iter().map(|&(_, list, postings)| site.fetch(list, &seqs, postings));
-        for (&(test, list, _), shares) in wanted.iter().zip(try_join_all(Vec::from_iter(fetches)).await?) {
-            let mut all = Vec::new();
-            for (group, postings) in shares.into_iter().flatten() {
+        let list_of = |test: usize| &site.pass.lists[tests[test].place];
+        let fetches = wanted.iter().map(|(test, seqs, postings)| site.fetch(list_of(*test), seqs, *postings as u64));
+        for ((test, seqs, _), shares) in wanted.iter().zip(try_join_all(Vec::from_iter(fetches)).await?) {
+            let mut postings = Vec::with_capacity(shares.iter().flatten().map(|(_, share)| share.len()).sum());
+            for (group, share) in shares.into_iter().flatten() {
                 self.results.cost.steps += u32::from(group != self.group);
-                self.results.cost.work.push((list.id, group, (postings.len() as f64 / FETCHED_PER_CANDIDATE) as u64));
-                all.extend(postings);
+                self.results.cost.work.push((
+                    list_of(*test).id,
+                    group,
+                    (share.len() as f64 / FETCHED_PER_CANDIDATE) as u64,
+                ));
+                postings.extend(share);
             }
             // The stable sort merges the pieces of a split list.
-            all.sort();
-            test.fetched.get_or_init(|| all);
+            postings.sort();
+            self.presence.set_fetched(*test, Some(Fetched { seqs: seqs.clone(), postings }));
         }
         self.results.cost.rounds += 1;
-        self.sources.close();
-        Ok(true)
+        self.scans.note_fetch(stretch_blocks);
+        Ok(self.stretches.is_none())
+    }
+
+    /// The seqs of up to so many blocks that a cursor comes to next, and how many those are. They end with the segments.
+    fn stretch(&self, cursor: Cursor, most: usize) -> Option<(Range<Seq>, usize)> {
+        let (mut seqs, mut taken) = (None::<Range<Seq>>, 0);
+        for cursor in cursor.onwards(self.reader) {
+            let ((part, postings, _), blocks) = (&self.reader.postings[cursor.postings], self.blocks_left(cursor));
+            if part.is_memtable() || taken == most {
+                break;
+            } else if blocks.is_empty() {
+                continue;
+            }
+            let first = blocks.end - blocks.len().min(most - taken);
+            let start = first.checked_sub(1).map_or(part.seqs().start, |before| postings.last(before) + 1);
+            seqs = Some(start..seqs.map_or_else(|| postings.last(blocks.end - 1) + 1, |seqs| seqs.end));
+            taken += blocks.end - first;
+        }
+        seqs.map(|seqs| (seqs, taken))
     }
 }
 

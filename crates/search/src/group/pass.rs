@@ -5,7 +5,7 @@
 //! 1. While the count is short of its limit, the *counting scan* goes on through the driver's postings, until
 //!    it has enough candidates that their matches should reach the limit. These are ranked too.
 //! 2. The *ranking scan* covers all the other postings, and *nominates* those with the highest upper bounds.
-//! 3. Both kinds of candidates are probed for together. Most of the first kind stay in [their superblocks](super::deferred).
+//! 3. Both kinds of candidates are probed for together. Most of the first kind stay in [their windows](super::deferred).
 //!
 //! The top k are final once their threshold is at least the bound of every candidate that was not nominated. Otherwise the
 //! next round nominates more, and the one after it all that are competitive. Candidates that need no probe go straight to
@@ -15,12 +15,13 @@
 //! are known, which may take the first round of probes. A candidate is *open* while a probe has still to decide something of it.
 
 use super::candidates::{Candidates, Values, is_open, places_where};
-use super::collect::{Collector, Counters, KthBest, Memory, TopK, is_foregone};
+use super::collect::{Counters, KthBest, Memory, TopK, is_foregone};
 use super::deferred::Deferred;
 use super::evaluate;
+use super::fetched::Stretches;
 use super::probe::ListReader;
 use super::pruning::Pruner;
-use super::scan::{Cursor, Sources};
+use super::scan::{Cursor, Scans};
 use super::window::{Presence, Tests};
 use super::{Peers, dictionary, ranges};
 use crate::condition::{Condition, Truth};
@@ -28,9 +29,10 @@ use crate::order::Threshold;
 use crate::score::Score;
 use crate::step::{List, ListStatistics, Pass, PassResults, Reply};
 use crate::tuning::rounds::{
-    CANDIDATES_PER_NOMINEE, CAUTION, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH,
-    NOMINEES_PER_HIT, SHORT_LISTS_PER_ROUND, STANDARD_ERRORS,
+    CAUTION, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH, NOMINEES_PER_HIT, SHORT_LISTS_PER_ROUND,
+    STANDARD_ERRORS,
 };
+use crate::tuning::scan::GROWTH;
 use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
 use epochal_store::{Frequency, Snapshot};
 
@@ -84,7 +86,7 @@ pub fn postings_of(list: &List, statistics: &[ListStatistics]) -> Option<u64> {
 }
 
 /// How many matches another sample of the same size can be trusted to have. The count that is still missing varies too.
-fn at_least_expected(matches: u64) -> f64 {
+pub fn at_least_expected(matches: u64) -> f64 {
     let matches = matches as f64;
     0.9 * (matches - STANDARD_ERRORS * matches.sqrt()).max(matches / 2.0)
 }
@@ -114,14 +116,14 @@ pub struct Execution<'a, P> {
     by: &'a SortKey,
     /// `None` if the order has no use for scores.
     pub score: Option<Score>,
-    pub sources: Sources<'a>,
+    pub scans: Scans<'a>,
     pub presence: Presence<'a>,
     pub pruner: Pruner<'a>,
     pub counters: Counters<'a>,
     pub top_k: TopK<'a>,
     /// From the counting scan, and waiting for probes.
     pub sample: Vec<(Purpose, Candidates<'a>)>,
-    /// Likewise, the superblocks that it has put aside.
+    /// Likewise, the windows that it has put aside.
     pub deferred: Vec<Deferred<'a>>,
     /// How many candidates and postings those are, and how many of them are to be counted.
     pub sample_len: usize,
@@ -135,6 +137,7 @@ pub struct Execution<'a, P> {
     pub work_since_pause: u64,
     /// By list, how many candidates rounds have probed it for.
     pub probed: Vec<u64>,
+    pub stretches: Option<Stretches>,
     pub results: PassResults,
 }
 
@@ -165,7 +168,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             local_lists: local_lists.map(|(place, list)| (place, ListReader::new(snapshot, list))).collect(),
             by,
             score: is_scored.then(|| pass.score.clone()),
-            sources: Sources::new(tests),
+            scans: Scans::new(tests),
             presence: Presence::new(&tests.lists),
             pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), pass),
             counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint, memory),
@@ -179,6 +182,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             work: vec![0; pass.lists.len()],
             work_since_pause: 0,
             probed: vec![0; pass.lists.len()],
+            stretches: None,
             results: PassResults::default(),
         }
     }
@@ -203,6 +207,12 @@ impl<'a, P: Peers> Execution<'a, P> {
             };
             let is_sample_full = self.scan_to_count(&mut cursor, wanted, match_rate).await;
             is_ranked |= cursor.is_at_end();
+            if let Some(Stretches { open_share, .. }) = self.stretches {
+                // What was fetched tells how many would have matched.
+                let done = self.postings_left(Cursor::new(self.reader)) - self.postings_left(cursor);
+                (sampled, counted) = (1 + (open_share * done as f64) as usize, self.counters.total.count());
+                match_rate = (at_least_expected(counted) / sampled as f64).min(1.0);
+            }
             // A full sample means that the counting scan has far to go, and may well leave nothing to be ranked.
             let must_wait = is_sample_full || samples == 0 && self.should_sample_first(cursor);
             let ranks = !is_ranked && was_weighed && !must_wait;
@@ -230,10 +240,8 @@ impl<'a, P: Peers> Execution<'a, P> {
                 return Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its score names"));
             }
             let matching = (counted + 1) as f64 / (sampled + 1) as f64;
-            let to_count = self.counters.total.missing() as f64 / matching;
             let to_rank = if is_ranked { 0 } else { self.nominees_wanted(ranking_scans, Some(matching)) };
-            let needed = (to_count + CANDIDATES_PER_NOMINEE * to_rank as f64) / sampled.max(1) as f64;
-            if self.fetch_short_lists(cursor, needed).await? {
+            if self.fetch_short_lists(cursor, to_rank).await? {
                 (sampled, counted, samples, match_rate) = (0, 0, 0, FIRST_MATCH_RATE);
             }
         }
@@ -260,7 +268,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// take all the rest of the list, or else they tell how many nominees it takes to fill the page.
     fn should_sample_first(&self, cursor: Cursor) -> bool {
         let worth_a_round = SHORT_LISTS_PER_ROUND * self.pass.limits.short_list as usize;
-        self.uncounted as u64 > self.counters.total.missing() / 2 && cursor.postings_left(self.reader) > worth_a_round
+        self.uncounted as u64 > self.counters.total.missing() / 2 && self.postings_left(cursor) > worth_a_round
     }
 
     /// How many candidates a ranking scan nominates, after so many others, if this share of the sample has matched.
@@ -325,11 +333,13 @@ impl<'a, P: Peers> Execution<'a, P> {
             return;
         }
         self.add_work(self.driver, candidates.len() as u64);
+        if purpose != Purpose::Count && candidates.are_matches && self.is_weighed() && !candidates.is_any_open() {
+            return self.rank_matches(candidates);
+        }
         // The cheapest go first. Values lie beside the postings, whereas to tell whether one is alive takes its seq.
         if purpose != Purpose::Count && candidates.is_covering {
             self.keep_competitive(&mut candidates, purpose);
         }
-        candidates.sort();
         if candidates.is_covering {
             self.filter(&mut candidates);
         }
@@ -380,11 +390,48 @@ impl<'a, P: Peers> Execution<'a, P> {
         } else {
             self.score(&mut open);
             // An upper bound of a score says nothing of its place if the lowest come first.
-            let keys = match self.by {
+            open.keys = match self.by {
                 SortKey { by: SortBy::Score, descending: false, .. } => vec![i128::MAX; open.len()],
                 by => evaluate::keys(by, &open),
             };
-            self.nominees.offer(&open, &keys, self.top_k.threshold());
+            self.nominees.offer(open, self.top_k.threshold());
+        }
+    }
+
+    /// Collects candidates that match if they are alive, and are only to be ranked. Their keys mostly lie beside their postings,
+    /// whereas to tell who is alive takes a seq. So the best are tried first, and seldom leave any of the others competitive.
+    fn rank_matches(&mut self, mut matches: Candidates<'a>) {
+        let reads_rows = self.score.as_ref().is_some_and(|score| score.column_reads() > 0);
+        if !matches.is_covering || reads_rows || !matches!(self.by.by, SortBy::Score | SortBy::Field(..)) {
+            if matches.is_covering {
+                self.keep_competitive(&mut matches, Purpose::Rank);
+            }
+            return self.collect(matches, Purpose::Rank);
+        }
+        self.score(&mut matches);
+        matches.frequencies.clear();
+        matches.keys = evaluate::keys(self.by, &matches);
+        let mut share = self.first_share() / 2;
+        loop {
+            let least = self.top_k.threshold().least_key(matches.part.seqs().end);
+            matches.retain(&Values::Each(matches.keys.iter().map(|&key| key >= least).collect()));
+            if matches.len() <= share.saturating_mul(3) / 2 {
+                return self.collect_ranked(matches);
+            }
+            // Of equals, the newest is best.
+            let mut standings = Vec::from_iter(matches.keys.iter().copied().zip(0u32..));
+            let last = *standings.select_nth_unstable(matches.len() - share).1;
+            let are_best = matches.keys.iter().copied().zip(0..).map(|standing| standing >= last).collect();
+            self.collect_ranked(matches.extract(&Values::Each(are_best)));
+            self.top_k.exact_threshold();
+            share *= GROWTH;
+        }
+    }
+
+    fn collect_ranked(&mut self, mut matches: Candidates<'a>) {
+        matches.drop_deleted();
+        if !matches.is_empty() {
+            self.top_k.collect(matches);
         }
     }
 
@@ -403,6 +450,9 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     /// Whether each candidate meets the clauses that name some list.
     pub fn truths(&self, candidates: &Candidates<'a>) -> Values<Truth> {
+        if candidates.are_matches {
+            return Values::Same(Truth::Yes);
+        }
         evaluate::all(self.pass.condition.clauses().iter().filter(|clause| clause.names_lists()), candidates)
     }
 
@@ -420,7 +470,9 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         self.score(&mut matches);
         matches.frequencies.clear();
-        self.top_k.collect(&matches);
+        // A nominee's key was only a bound.
+        matches.keys.clear();
+        self.top_k.collect(matches);
     }
 
     /// So many candidates are enough for a first threshold.

@@ -1,11 +1,13 @@
-//! Evaluates a condition over a superblock of the driver, by what lies beside its postings.
+//! Evaluates a condition over a window of the driver, by what lies beside its postings.
 //!
 //! It decides most postings without their rows, and never decides one wrongly. What is only possible stays so under a `Not`.
 
-use super::window::{ListTest, Presence, Window};
+use super::window::{DriverList, ListTest, Presence, any_of};
 use crate::condition::{Condition, Predicate};
 use epochal_model::ColumnId;
 use epochal_store::{Interval, Masks, Numbers, Part, Verdict};
+use smallvec::SmallVec;
+use std::mem::take;
 use std::ops::RangeInclusive;
 
 /// A filter on more values than this is cheaper by the candidates' own.
@@ -13,21 +15,30 @@ const MAX_TESTED_VALUES: usize = 8;
 /// Of the table that counts how many clauses hold.
 const MAX_COUNTING_CELLS: usize = 256;
 
-/// A pass's condition, made ready for one part. Its clauses are in three stages, of which the cheapest is first.
+/// A pass's condition, made ready for one part.
 pub struct Prefilter<'a> {
+    clauses: SmallVec<[(Stage, Test<'a>); 4]>,
+}
+
+/// Clauses are tested in this order, which has the cheapest first.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
     /// Those that name some list. Each takes a bit or less for a posting.
-    lists: Vec<Test<'a>>,
+    Lists,
     /// Those that name none.
-    filters: Vec<Test<'a>>,
-    /// Those that name a list which [takes a seq or a row](ListTest::is_dear) for each posting.
-    dear_lists: Vec<Test<'a>>,
+    Filters,
+    /// Those that name a list which [takes a seq or a row](Presence::is_dear) for each posting.
+    DearLists,
 }
 
 /// What a [`Prefilter`] found.
+#[derive(Default)]
 pub struct Prefiltered {
     pub matching: Verdict,
-    /// The postings that are certain to pass the clauses that name no list.
-    pub filtered: Masks,
+    /// The postings that may yet fail a clause which names no list. Some may have failed others since.
+    pub unfiltered: Masks,
+    /// The places of the other clauses that have left any posting open.
+    undecided: SmallVec<[usize; 4]>,
 }
 
 enum Test<'a> {
@@ -40,85 +51,96 @@ enum Test<'a> {
 }
 
 impl<'a> Prefilter<'a> {
-    pub fn new(condition: &Condition, lists: &[ListTest], part: Part<'a>) -> Prefilter<'a> {
-        let mut prefilter = Prefilter { lists: Vec::new(), filters: Vec::new(), dear_lists: Vec::new() };
-        for clause in condition.clauses() {
-            let test = Test::new(clause, lists, part);
+    pub fn new(condition: &Condition, presence: &Presence, part: Part<'a>) -> Prefilter<'a> {
+        let staged = |clause: &Condition| {
+            let test = Test::new(clause, presence.tests, part);
             match clause.names_lists() {
-                true if test.is_dear(lists, part) => prefilter.dear_lists.push(test),
-                true => prefilter.lists.push(test),
-                false => prefilter.filters.push(test),
+                true if test.any(&|it| matches!(it, &Test::In(list) if presence.is_dear(list, part))) => {
+                    (Stage::DearLists, test)
+                }
+                true => (Stage::Lists, test),
+                false => (Stage::Filters, test),
             }
-        }
-        prefilter
+        };
+        Prefilter { clauses: condition.clauses().iter().map(staged).collect() }
     }
 
-    /// Whether the superblock may have each of the required words at all.
-    pub fn may_pass(&self, window: &mut Window<'a>, lists: &[ListTest]) -> bool {
-        self.lists.iter().all(|test| !matches!(test, Test::In(list) if !window.may_be_in(&lists[*list])))
+    /// How many tests it has, unless some read a row for each posting of a list.
+    pub fn quick_tests(&self, list: &DriverList<'a>) -> Option<usize> {
+        let tests = std::cell::Cell::new(0);
+        let reads_rows = |test: &Test<'a>| {
+            tests.set(tests.get() + 1);
+            matches!(test, &Test::Within(numbers, _) if !list.sieve.has_codes_of(numbers))
+        };
+        (!self.clauses.iter().any(|(_, test)| test.any(&reads_rows))).then(|| tests.get())
     }
 
     /// The first stage.
-    pub fn begin(&self, window: &mut Window<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
-        let mut verdict = Verdict::exactly(wanted);
-        // A memtable's signatures spare reading the texts of most rows.
-        for test in self.dear_lists.iter().filter(|_| window.part.is_memtable()) {
-            if let &Test::In(list) = test
-                && presence.tests[list].is_word()
-            {
-                let word = window.word(&presence.tests[list]);
-                verdict = Verdict::exactly(window.superblock.signed_for(word, 1, verdict.possible));
-            }
+    pub fn begin(&self, list: &DriverList<'a>, presence: &mut Presence, mut wanted: Masks) -> Prefiltered {
+        if list.sieve.part.is_memtable() {
+            // Its signatures spare reading the texts of most rows.
+            let words = self.clauses.iter().filter_map(|(_, test)| match *test {
+                Test::In(test) if presence.tests[test].is_word() => list.word(&presence.tests[test]),
+                _ => None,
+            });
+            wanted = list.sieve.signed_for(words, 1, wanted);
         }
-        narrow(&self.lists, window, presence, &mut verdict);
-        verdict
+        let mut all = Prefiltered { matching: Verdict::exactly(wanted), ..Prefiltered::default() };
+        self.narrow(self.places_in(Stage::Lists), list, presence, &mut all);
+        all
     }
 
-    /// The other two.
-    pub fn finish(&self, window: &mut Window<'a>, presence: &mut Presence, mut matching: Verdict) -> Prefiltered {
-        let mut filtered = matching.possible;
-        if !self.filters.is_empty() {
-            let mut by_filters = Verdict::exactly(matching.possible);
-            narrow(&self.filters, window, presence, &mut by_filters);
-            filtered = by_filters.certain;
-            matching = Verdict { certain: matching.certain & filtered, possible: by_filters.possible };
-        }
-        narrow(&self.dear_lists, window, presence, &mut matching);
-        Prefiltered { matching, filtered }
-    }
-
-    /// Those of some postings that are certain to pass the clauses that name no list, if none of these is tested.
-    pub fn unfiltered<'m>(&self, postings: &'m Masks) -> &'m Masks {
-        if self.filters.is_empty() { postings } else { &Masks::NONE }
+    /// The other two, for those of the postings that are still possible.
+    pub fn finish(&self, list: &DriverList<'a>, presence: &mut Presence, all: &mut Prefiltered) {
+        self.narrow(self.places_in(Stage::Filters).chain(self.places_in(Stage::DearLists)), list, presence, all);
     }
 
     /// For postings that have passed it before, now that probes have told more of them.
-    pub fn again(
+    pub fn again(&self, list: &DriverList<'a>, presence: &mut Presence, all: &mut Prefiltered) {
+        all.matching.open = all.unfiltered.clone();
+        self.narrow(take(&mut all.undecided).into_iter(), list, presence, all);
+    }
+
+    fn places_in(&self, stage: Stage) -> impl Iterator<Item = usize> {
+        (0..self.clauses.len()).filter(move |&place| self.clauses[place].0 == stage)
+    }
+
+    /// Applies some clauses, each to the postings that the earlier ones have left.
+    fn narrow(
         &self,
-        window: &mut Window<'a>,
+        places: impl Iterator<Item = usize>,
+        list: &DriverList<'a>,
         presence: &mut Presence,
-        postings: Masks,
-        filtered: Masks,
-    ) -> Prefiltered {
-        let mut matching = self.begin(window, presence, postings);
-        narrow(&self.dear_lists, window, presence, &mut matching);
-        matching.certain = matching.certain & filtered;
-        Prefiltered { matching, filtered }
+        all: &mut Prefiltered,
+    ) {
+        let Prefiltered { matching, unfiltered, undecided } = all;
+        for place in places {
+            if matching.possible.is_empty() {
+                break;
+            }
+            let (stage, test) = &self.clauses[place];
+            let Verdict { possible, open } = test.apply(list, presence, take(&mut matching.possible));
+            match stage {
+                _ if open.is_empty() => {}
+                Stage::Filters => *unfiltered = take(unfiltered) | open.clone(),
+                Stage::Lists | Stage::DearLists => undecided.push(place),
+            }
+            *matching = Verdict { possible, open: take(&mut matching.open) | open };
+        }
+        matching.open = take(&mut matching.open) & &matching.possible;
     }
 }
 
-/// Applies tests that must all pass, each to the postings that the earlier ones have left.
-fn narrow<'a>(tests: &[Test<'a>], window: &mut Window<'a>, presence: &mut Presence, all: &mut Verdict) {
-    for test in tests {
-        if all.possible.is_empty() {
-            break;
+impl Prefiltered {
+    /// Takes out the open postings, with all that is needed to test them again.
+    pub fn take_open(&mut self) -> Prefiltered {
+        let open = take(&mut self.matching.open);
+        self.matching.possible = take(&mut self.matching.possible) - &open;
+        Prefiltered {
+            matching: Verdict::at_most(open),
+            unfiltered: take(&mut self.unfiltered),
+            undecided: take(&mut self.undecided),
         }
-        let Verdict { certain, possible } = match test {
-            &Test::In(list) => presence.including(list, window, &all.possible),
-            _ => &test.apply(window, presence, all.possible),
-        };
-        all.certain &= certain;
-        all.possible &= possible;
     }
 }
 
@@ -141,7 +163,11 @@ impl<'a> Test<'a> {
             return Test::AtLeast(1, Vec::new());
         };
         let within = |values: RangeInclusive<i64>| Test::Within(numbers, Interval { values, or_missing: false });
-        let any = |values: &mut dyn Iterator<Item = i64>| Test::AtLeast(1, values.map(|it| within(it..=it)).collect());
+        let any =
+            |values: &mut dyn Iterator<Item = i64>| match SmallVec::<[i64; MAX_TESTED_VALUES]>::from_iter(values)[..] {
+                [only] => within(only..=only),
+                ref values => Test::AtLeast(1, values.iter().map(|&it| within(it..=it)).collect()),
+            };
         match (predicate, keywords) {
             (Predicate::Exists, _) => within(i64::MIN..=i64::MAX),
             // Codes tell only of latitudes, so they rule points out, and never in.
@@ -155,45 +181,41 @@ impl<'a> Test<'a> {
         }
     }
 
-    fn is_dear(&self, lists: &[ListTest], part: Part) -> bool {
+    /// Whether something is so of any of the tests that it is made of.
+    fn any(&self, is_so: &impl Fn(&Test<'a>) -> bool) -> bool {
         match self {
-            Test::Unknown | Test::Within(..) => false,
-            Test::In(list) => lists[*list].is_dear(part),
-            Test::Not(inner) => inner.is_dear(lists, part),
-            Test::AtLeast(_, tests) => tests.iter().any(|test| test.is_dear(lists, part)),
+            Test::Unknown | Test::Within(..) | Test::In(_) => is_so(self),
+            Test::Not(inner) => inner.any(is_so),
+            Test::AtLeast(_, tests) => tests.iter().any(|test| test.any(is_so)),
         }
     }
 
-    fn apply(&self, window: &mut Window<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
+    fn apply(&self, list: &DriverList<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
         match self {
-            Test::In(test) => presence.of(*test, window, wanted),
-            Test::Within(numbers, interval) if window.postings.covers(*numbers) => {
-                Verdict::exactly(window.superblock.exactly_within(*numbers, interval, wanted))
+            Test::In(test) => presence.of(*test, list, wanted),
+            Test::Within(numbers, interval) if list.sieve.postings.covers(*numbers) => {
+                Verdict::exactly(list.sieve.exactly_within(*numbers, interval, wanted))
             }
-            Test::Within(numbers, interval) => window.superblock.within(*numbers, interval, wanted),
+            Test::Within(numbers, interval) => list.sieve.within(*numbers, interval, wanted),
             Test::Not(inner) => {
-                let Verdict { certain, possible } = inner.apply(window, presence, wanted);
-                Verdict { certain: wanted - possible, possible: wanted - certain }
+                let Verdict { possible, open } = inner.apply(list, presence, wanted.clone());
+                Verdict { possible: wanted - &(possible - &open), open }
             }
-            Test::AtLeast(1, tests) if tests.len() == 1 => tests[0].apply(window, presence, wanted),
-            Test::AtLeast(1, tests) => tests.iter().fold(Verdict::exactly(Masks::NONE), |any, test| {
-                let Verdict { certain, possible } = test.apply(window, presence, wanted);
-                Verdict { certain: any.certain | certain, possible: any.possible | possible }
-            }),
+            Test::AtLeast(1, tests) => any_of(tests, wanted, |test, rest| test.apply(list, presence, rest)),
             Test::AtLeast(needed, tests) if needed.saturating_mul(tests.len().max(1)) <= MAX_COUNTING_CELLS => {
-                // At each place, the postings that have passed at least so many of the tests so far.
-                let mut passed = vec![Verdict::exactly(Masks::NONE); needed + 1];
-                passed[0] = Verdict::exactly(wanted);
+                // At each place, the postings that are certain to have passed so many of the tests so far, and those that may have.
+                let mut passed = vec![[Masks::NONE, Masks::NONE]; needed + 1];
+                passed[0] = [wanted.clone(), wanted.clone()];
                 for test in tests {
-                    let this = test.apply(window, presence, wanted);
-                    for count in (1..=*needed).rev() {
-                        passed[count] = Verdict {
-                            certain: passed[count].certain | passed[count - 1].certain & this.certain,
-                            possible: passed[count].possible | passed[count - 1].possible & this.possible,
-                        };
+                    let verdict = test.apply(list, presence, wanted.clone());
+                    for (kind, passing) in [verdict.certain(), verdict.possible].iter().enumerate() {
+                        for count in (1..=*needed).rev() {
+                            passed[count][kind] = take(&mut passed[count][kind]) | (&passed[count - 1][kind] & passing);
+                        }
                     }
                 }
-                passed[*needed]
+                let [certain, possible] = passed.swap_remove(*needed);
+                Verdict { open: possible.clone() - &certain, possible }
             }
             Test::Unknown | Test::AtLeast(..) => Verdict::at_most(wanted),
         }

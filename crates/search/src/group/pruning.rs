@@ -4,22 +4,20 @@
 //! come next, and then each posting's code. Those of scores are in [`score_bounds`](super::score_bounds).
 
 use super::score_bounds::ScoreBounds;
-use super::window::{ListTest, Presence, Window};
+use super::window::{DriverList, ListTest, Presence};
 use crate::condition::{Condition, Predicate};
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::Score;
 use crate::step::Pass;
 use epochal_model::{Seq, SortBy, SortKey, number};
 use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK};
-use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 
 /// Some consecutive blocks of one superblock, and the best key that a posting in them can have.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Run {
     pub best_key: NormalizedKey,
-    /// Among the driver's postings. Of equal runs the newest is best, since ties go to the newest version.
-    pub source: Reverse<u32>,
+    /// Of equal runs the newest is best, since ties go to the newest version.
     pub end: u32,
     pub start: u32,
 }
@@ -53,7 +51,6 @@ impl<'a> Pruner<'a> {
     /// Cuts some blocks of one of the driver's lists into their superblocks.
     pub fn append_runs(
         &mut self,
-        source: usize,
         (part, postings): (Part<'a>, Postings<'a>),
         blocks: Range<usize>,
         runs: &mut Vec<Run>,
@@ -64,7 +61,7 @@ impl<'a> Pruner<'a> {
         runs.reserve(superblocks.len());
         let mut add = |number: usize, best_key: NormalizedKey| {
             let Range { start, end } = blocks_of(number);
-            runs.push(Run { best_key, source: Reverse(source as u32), end: end as u32, start: start as u32 });
+            runs.push(Run { best_key, end: end as u32, start: start as u32 });
         };
         if let Some(numbers) = self.sorted_numbers(part) {
             let best_allowed = self.best_allowed(numbers);
@@ -78,16 +75,28 @@ impl<'a> Pruner<'a> {
         }
     }
 
+    /// Starts loading what ranking a list begins with.
+    pub fn prefetch(&self, part: Part<'a>, postings: Postings<'a>) {
+        if !part.is_memtable() {
+            postings.prefetch_for_scan(self.sorted_numbers(part));
+        }
+    }
+
+    /// Whether [`competitive`](Self::competitive) may read a row for each posting of a list that has codes.
+    pub fn reads_rows(&self, list: &DriverList<'a>) -> bool {
+        self.sorted_numbers(list.sieve.part).is_some_and(|it| !it.is_multi_valued() && !list.sieve.has_codes_of(it))
+    }
+
     /// Drops whole blocks by their bounds.
-    pub fn skim(&mut self, window: &mut Window<'a>, least: NormalizedKey, wanted: Masks) -> Masks {
-        let superblock = &mut window.superblock;
-        match (self.sorted_numbers(window.part), &mut self.scores) {
-            (Some(numbers), _) => superblock.skim(numbers, &self.interval(least), wanted),
-            (None, Some(scores)) => scores.skim(window, least, wanted),
+    pub fn skim(&mut self, list: &DriverList<'a>, least: NormalizedKey, mut wanted: Masks) -> Masks {
+        match (self.sorted_numbers(list.sieve.part), &mut self.scores) {
+            (Some(numbers), _) => list.sieve.skim(numbers, &self.interval(least), wanted),
+            (None, Some(scores)) => scores.skim(list, least, wanted),
             (None, None) if self.by.by == SortBy::Seq => {
                 let seqs = self.interval(least).values;
                 let seq = |number: i64| number.max(0) as Seq;
-                wanted & superblock.select(superblock.blocks(), &(seq(*seqs.start())..seq(*seqs.end()) + 1))
+                wanted.keep_places(list.sieve.postings.places_in(&(seq(*seqs.start())..seq(*seqs.end()) + 1)));
+                wanted
             }
             (None, None) => wanted,
         }
@@ -96,17 +105,19 @@ impl<'a> Pruner<'a> {
     /// The postings whose keys may be this high.
     pub fn competitive(
         &mut self,
-        window: &mut Window<'a>,
+        list: &DriverList<'a>,
         presence: &mut Presence,
         least: NormalizedKey,
         wanted: Masks,
     ) -> Masks {
-        match (self.sorted_numbers(window.part), &mut self.scores) {
-            _ if wanted.is_empty() => wanted,
-            (Some(numbers), _) => window.superblock.within(numbers, &self.interval(least), wanted).possible,
-            (None, Some(scores)) if least > Threshold::NONE.key => scores.competitive(window, presence, least, wanted),
-            (None, _) => match self.near_enough(window.part, least) {
-                Some((points, band)) => window.superblock.within(points, &band, wanted).possible,
+        if wanted.is_empty() {
+            return wanted;
+        }
+        match (self.sorted_numbers(list.sieve.part), &mut self.scores) {
+            (Some(numbers), _) => list.sieve.within(numbers, &self.interval(least), wanted).possible,
+            (None, Some(scores)) if least > Threshold::NONE.key => scores.competitive(list, presence, least, wanted),
+            (None, _) => match self.near_enough(list.sieve.part, least) {
+                Some((points, band)) => list.sieve.within(points, &band, wanted).possible,
                 None => wanted,
             },
         }

@@ -1,7 +1,7 @@
 //! The two scans of a [pass](super::pass), which turn the driver's postings into candidates.
 //!
-//! Both test a superblock by masks for as long as many of its postings are left. The few that remain are *gathered* with
-//! those of other superblocks, and are then refined together.
+//! Both take a list a window at a time, and narrow that by masks. What a window costs beside its postings is a few cache
+//! misses in a row, so it is as wide as is likely to be needed, and most lists take one.
 
 use super::Peers;
 use super::candidates::{Candidates, Values};
@@ -9,22 +9,23 @@ use super::pass::{Execution, Purpose};
 use super::prefilter::{Prefilter, Prefiltered};
 use super::probe::ListReader;
 use super::pruning::Run;
-use super::window::{Companions, Tests, Window};
+use super::window::{Companions, DriverList, Tests, is_covering};
 use crate::order::NormalizedKey;
 use crate::tuning::scan::{
-    CODES_PER_ROW, COUNTED_PER_ROW, FEW_POSTINGS, GATHERED, LIVE_SHARE, WEIGHT_OF_COMPETITIVE, WORK_BETWEEN_PAUSES,
+    CODES_PER_ROW, COUNTED_PER_ROW, GROWTH, LIVE_SHARE, MAX_CANDIDATES, SPARE_SHARE, WINDOWS_PER_RANGE,
+    WORK_BETWEEN_PAUSES,
 };
-use epochal_model::{Error, Seq, Term};
-use epochal_store::{BLOCK, Followed, Frequency, Masks, SUPERBLOCK, Verdict};
-use std::collections::BinaryHeap;
+use epochal_model::{Error, Term};
+use epochal_store::{BLOCK, Frequency, Liveness, Masks, SUPERBLOCK, Sieve, Verdict};
+use std::cmp::Reverse;
+use std::mem::take;
 use std::ops::Range;
 
-/// A prefix may have thousands of lists, and each that is open keeps what it has decoded.
-const MAX_OPEN_SOURCES: usize = 24;
-/// With more lists than this, a round holds fewer candidates, since each has a frequency for every list.
+/// With more lists than this, a round holds fewer candidates, since each has a frequency for every list. With more tests,
+/// a window holds fewer postings.
 const FEW_LISTS: usize = 4;
-/// A superblock that waits for probes takes about as much memory as so many candidates.
-const CANDIDATES_PER_DEFERRED: usize = 128;
+/// A window that waits for probes takes about as much memory as so many candidates, beside its postings.
+const CANDIDATES_PER_DEFERRED: usize = 16;
 
 /// How far the counting scan has come. All that it has passed has been counted and ranked, or is in the sample.
 ///
@@ -32,7 +33,7 @@ const CANDIDATES_PER_DEFERRED: usize = 128;
 #[derive(Clone, Copy)]
 pub struct Cursor {
     /// Among the [`ListReader`]'s postings, and how many of those are left, with these.
-    postings: usize,
+    pub postings: usize,
     left: usize,
     /// The blocks of those from this one on are done. `None` if none is.
     block: Option<usize>,
@@ -48,66 +49,66 @@ impl Cursor {
         self.left == 0
     }
 
-    /// About how many postings it has yet to pass.
-    pub fn postings_left(&self, reader: &ListReader) -> usize {
-        let len = |cursor: Cursor| cursor.block.map_or(reader.postings[cursor.postings].1.len(), |block| block * BLOCK);
-        self.onwards(reader).map(len).sum()
-    }
-
-    /// How many times as many those are as the ones that it has passed.
-    pub fn left_over_done(&self, reader: &ListReader) -> f64 {
-        let left = self.postings_left(reader);
-        left as f64 / (Cursor::new(reader).postings_left(reader) - left).max(1) as f64
-    }
-
     fn next(self, reader: &ListReader) -> Cursor {
         Cursor { postings: (self.postings + 1) % reader.postings.len(), left: self.left - 1, block: None }
     }
 
     /// Itself, and one at the start of each later list.
-    fn onwards(self, reader: &ListReader) -> impl Iterator<Item = Cursor> {
+    pub fn onwards(self, reader: &ListReader) -> impl Iterator<Item = Cursor> {
         (0..self.left).scan(self, |cursor, _| Some(std::mem::replace(cursor, cursor.next(reader))))
     }
 }
 
-/// One term's postings in one part, ready to be scanned.
+/// One of the driver's lists, ready to be scanned.
 pub struct Source<'a> {
-    pub window: Window<'a>,
+    pub list: DriverList<'a>,
     pub prefilter: Prefilter<'a>,
+    liveness: Liveness<'a>,
+    /// Those of its postings that are within the pass's seqs.
+    places: Range<usize>,
 }
 
-/// The driver's lists that the scans have open.
-pub struct Sources<'a> {
+/// What the scans keep from one list to the next.
+pub struct Scans<'a> {
     tests: &'a Tests<'a>,
     /// Those of the term that was opened last.
     companions: Option<(&'a Term, Companions)>,
-    /// The one that was used last comes last.
-    #[expect(clippy::vec_box, reason = "they are large, and are taken out for each superblock")]
-    open: Vec<Box<Source<'a>>>,
-    /// How many candidates they have gathered, by their weights, and how many of those are to be counted.
-    gathered: usize,
-    uncounted: usize,
-    /// Of one list, all postings before a block have been found to be older than a seq.
-    older: (usize, usize, Seq),
+    /// How many postings the counting scan has tested, and how many of them were certain to match, or open.
+    tested: f64,
+    certain: f64,
+    open: f64,
+    /// How many more blocks it may take, if lists have been fetched for only so many.
+    fetched_blocks: Option<usize>,
 }
 
-impl<'a> Sources<'a> {
-    pub fn new(tests: &'a Tests<'a>) -> Sources<'a> {
-        Sources { tests, companions: None, open: Vec::new(), gathered: 0, uncounted: 0, older: (0, 0, 0) }
+impl<'a> Scans<'a> {
+    pub fn new(tests: &'a Tests<'a>) -> Scans<'a> {
+        Scans { tests, companions: None, tested: 0.0, certain: 0.0, open: 0.0, fetched_blocks: None }
     }
 
-    /// Has each opened anew, since what its tests cost has changed. Nothing may be left gathered.
-    pub fn close(&mut self) {
-        self.open.clear();
+    /// Is told that lists have been fetched, for so many blocks from the cursor on, or else for all.
+    pub fn note_fetch(&mut self, blocks: Option<usize>) {
+        (self.tested, self.certain, self.open, self.fetched_blocks) = (0.0, 0.0, 0.0, blocks);
+    }
+
+    /// How many blocks are likely to have so many matches, or else so many open postings.
+    fn blocks_for(&self, matches: f64, match_rate: f64, open: usize) -> usize {
+        // Before any has been tested, half are taken to match.
+        let matching = (LIVE_SHARE * self.certain + match_rate * self.open + 8.0) / (self.tested + 16.0);
+        let postings =
+            (matches / matching).min(open as f64 * (self.tested + 1.0) / (self.open + 1.0).min(self.tested + 1.0));
+        ((postings * (1.0 + SPARE_SHARE) / BLOCK as f64) as usize)
+            .saturating_add(1)
+            .min(self.fetched_blocks.unwrap_or(usize::MAX))
     }
 }
 
-/// Some postings of a superblock on their way to becoming candidates.
+/// Some postings of a window on their way to becoming candidates.
 #[derive(Clone, Copy)]
 struct Chosen<'m> {
-    postings: &'m Masks,
-    /// Those that are certain to pass the clauses that name no list.
-    filtered: &'m Masks,
+    /// See [`Prefiltered::unfiltered`].
+    unfiltered: &'m Masks,
+    are_matches: bool,
     are_alive: bool,
     purpose: Purpose,
 }
@@ -120,240 +121,258 @@ impl<'a, P: Peers> Execution<'a, P> {
             let to_count = this.counters.total.missing() as f64 - match_rate * this.uncounted as f64;
             to_count.max(at_least as f64 - match_rate * this.sample_len as f64)
         };
-        while !cursor.is_at_end() && missing(self) > 0.0 && !self.is_round_due() {
+        let goes_on = |this: &Self| missing(this) > 0.0 && this.room_in_round() > 0;
+        while !cursor.is_at_end() && goes_on(self) {
             let mut blocks = self.blocks_left(*cursor);
-            while !blocks.is_empty() && missing(self) > 0.0 && !self.is_round_due() {
-                let mut source = self.open(cursor.postings);
-                if let Some(next) = ((blocks.end - 1) / SUPERBLOCK).checked_sub(1) {
-                    source.window.superblock.prefetch(next);
-                }
+            let mut source = (!blocks.is_empty()).then(|| self.open(cursor.postings));
+            while let Some(source) = source.as_mut().filter(|_| !blocks.is_empty() && goes_on(self)) {
                 let wanted = if self.waits_only_for_weights() { self.first_share() as f64 } else { missing(self) };
-                blocks.end = self.count_superblock(&mut source, blocks.clone(), wanted, match_rate);
-                cursor.block = Some(blocks.end);
-                self.put_back(source, Purpose::Rank);
-                if self.sources.uncounted as f64 >= missing(self).max(FEW_POSTINGS as f64) {
-                    self.refine_gathered(Purpose::Rank);
-                }
+                let taken = self.count_window(source, blocks.clone(), wanted, match_rate).await;
+                self.scans.fetched_blocks.iter_mut().for_each(|left| *left -= blocks.end - taken);
+                (blocks.end, cursor.block) = (taken, Some(taken));
                 self.pause_if_due().await;
             }
             if blocks.is_empty() {
                 *cursor = cursor.next(self.reader);
             }
         }
-        self.refine_gathered(Purpose::Rank);
+        self.scans.fetched_blocks = None;
         !cursor.is_at_end() && missing(self) > 0.0
     }
 
-    /// Without weights every match becomes a candidate, so they are fetched as soon as there is a page to rank. And
-    /// the first probes are few, since they may show that a list is better fetched.
-    fn is_round_due(&self) -> bool {
+    /// How many more candidates the sample can take. Without weights every match becomes one, so they are fetched as soon as
+    /// there is a page to rank. And the first probes are few, since they may show that a list is better fetched.
+    fn room_in_round(&self) -> usize {
         let most = match self.probed.iter().all(|&probed| probed == 0) {
-            _ if self.waits_only_for_weights() => self.pass.goal.depth.max(1),
+            _ if self.scans.fetched_blocks == Some(0) => 0,
+            _ if self.waits_only_for_weights() && self.sample_len >= self.pass.goal.depth.max(1) => 0,
             true => self.pass.limits.probe_candidates.max(1) as usize,
             false => usize::MAX,
         };
-        self.sample_len + self.deferred.len() * CANDIDATES_PER_DEFERRED >= self.round_candidates().min(most)
+        self.round_candidates()
+            .min(most)
+            .saturating_sub(self.sample_len + self.deferred.len() * CANDIDATES_PER_DEFERRED)
     }
 
     fn waits_only_for_weights(&self) -> bool {
         !self.is_sample_open && self.deferred.is_empty() && !self.is_weighed()
     }
 
-    /// Counts from the newest of some blocks until `missing` matches are expected, or to the end of its superblock.
-    /// Returns the last block that it took.
-    fn count_superblock(
+    /// Counts from the newest of some blocks until `missing` matches are expected, or for one window. Returns the last block
+    /// that it took.
+    async fn count_window(
         &mut self,
         source: &mut Source<'a>,
         blocks: Range<usize>,
         mut missing: f64,
         match_rate: f64,
     ) -> usize {
-        let first = (blocks.end - 1) / SUPERBLOCK * SUPERBLOCK;
-        let mut taken = first.max(blocks.start);
-        let Some(wanted) = self.select(source, blocks) else { return taken };
-        let begun = self.begin(source, wanted);
-        if self.gather_if_few(source, &begun.possible, Purpose::Count) {
-            return taken;
-        }
-        let mut prefiltered = source.prefilter.finish(&mut source.window, &mut self.presence, begun);
-        let Prefiltered { matching: Verdict { certain, possible }, filtered } = &mut prefiltered;
-        if source.window.is_covering && possible.len() <= FEW_POSTINGS {
-            let few = Chosen { postings: possible, filtered, are_alive: false, purpose: Purpose::Count };
-            self.gather(&mut source.window, few, 1);
-            return taken;
-        }
-        for (place, mask) in possible.blocks().rev() {
-            let certain = f64::from(certain.0[place].count_ones());
-            missing -= LIVE_SHARE * certain + match_rate * (f64::from(mask.count_ones()) - certain);
-            if missing <= 0.0 {
-                taken = first + place;
-                break;
-            }
-        }
-        certain.0[..taken - first].fill(0);
-        possible.0[..taken - first].fill(0);
+        let mut room = self.room_in_round();
+        let widest = self.widest_window(source);
+        let mut taken = match self.scans.blocks_for(missing, match_rate, room) {
+            len if len.min(widest) >= blocks.len() => blocks.start,
+            len if len < widest => blocks.end - len,
+            // A long scan keeps in step with the superblocks and the chunks of features.
+            _ => (blocks.end - widest).next_multiple_of(widest),
+        };
+        let wanted = self.select(source, std::iter::once(taken..blocks.end));
+        self.scans.tested += wanted.len() as f64;
+        let mut prefiltered = self.begin(source, wanted);
+        source.prefilter.finish(&source.list, &mut self.presence, &mut prefiltered);
 
-        if certain != possible && self.can_defer() {
-            prefiltered = self.defer(source, prefiltered);
+        let Verdict { possible, open } = &mut prefiltered.matching;
+        let (possible_len, open_len) = (possible.len(), open.len());
+        self.scans.certain += (possible_len - open_len) as f64;
+        self.scans.open += open_len as f64;
+        let expected = |possible: usize, open: usize| LIVE_SHARE * (possible - open) as f64 + match_rate * open as f64;
+        if expected(possible_len, open_len) > missing || open_len > room {
+            let mut opens = open.blocks().rev().peekable();
+            let is_last = |&(block, mask): &(usize, u128)| {
+                let open = opens.next_if(|it| it.0 == block).map_or(0, |(_, mask)| mask.count_ones() as usize);
+                (missing, room) = (missing - expected(mask.count_ones() as usize, open), room.saturating_sub(open));
+                missing <= 0.0 || room == 0
+            };
+            taken = possible.blocks().rev().find(is_last).map_or(taken, |(block, _)| block);
+            drop(opens);
+            [possible, open].into_iter().for_each(|postings| postings.keep_places(taken * BLOCK..usize::MAX));
         }
-        self.count_and_rank(&mut source.window, &prefiltered);
+        if !prefiltered.matching.open.is_empty() && self.can_defer() {
+            self.defer(source, &mut prefiltered);
+        }
+        self.count_and_rank(source, prefiltered).await;
         taken
     }
 
-    /// Takes those of a superblock's postings that are certain to match, and makes candidates of the others.
-    pub fn count_and_rank(&mut self, window: &mut Window<'a>, prefiltered: &Prefiltered) {
-        let Prefiltered { matching: Verdict { certain, possible }, filtered } = prefiltered;
-        if !certain.is_empty() {
-            let are_alive = self.counters.total.missing() > 0;
-            let matches = if are_alive { &self.count(window, certain) } else { certain };
-            if self.pass.goal.depth > 0 {
-                let least = self.least_key(window.source, window.superblock.blocks().end, Purpose::Rank);
-                let skimmed = self.pruner.skim(window, least, *matches);
-                let postings = &self.pruner.competitive(window, &mut self.presence, least, skimmed);
-                self.rank(window, Chosen { postings, filtered, are_alive, purpose: Purpose::Rank });
-            }
+    /// Takes those of a window's postings that are certain to match, and makes candidates of the others.
+    pub async fn count_and_rank(&mut self, source: &mut Source<'a>, prefiltered: Prefiltered) {
+        let Prefiltered { matching: Verdict { possible, mut open }, ref unfiltered, .. } = prefiltered;
+        let mut matches = possible - &open;
+        let are_alive = self.counters.total.missing() > 0;
+        if are_alive && !matches.is_empty() {
+            matches = self.count(source, &matches).await;
         }
-        if certain != possible {
-            let postings = &(*possible - *certain);
-            self.gather(window, Chosen { postings, filtered, are_alive: false, purpose: Purpose::Count }, 1);
+        let list = &source.list;
+        if self.pass.goal.depth > 0 && !matches.is_empty() {
+            let least = self.least_key(list.source, matches.span().end, Purpose::Rank);
+            matches = self.pruner.skim(list, least, matches);
+            matches = self.pruner.competitive(list, &mut self.presence, least, matches);
+            let chosen = Chosen { unfiltered: &Masks::NONE, are_matches: true, are_alive, purpose: Purpose::Rank };
+            self.rank(list, matches, least, chosen).await;
+        }
+        while !open.is_empty() {
+            let chosen = Chosen { unfiltered, are_matches: false, are_alive: false, purpose: Purpose::Count };
+            let candidates = self.candidates(list, &open.take_newest(MAX_CANDIDATES), chosen);
+            self.refine(candidates, Purpose::Count);
+            self.pause_if_due().await;
         }
     }
 
     /// Counts postings that are sure to match if they are alive, and returns those that are.
-    fn count(&mut self, window: &mut Window<'a>, postings: &Masks) -> Masks {
-        let Window { part, superblock, liveness, .. } = window;
+    async fn count(&mut self, Source { list, liveness, .. }: &mut Source<'a>, postings: &Masks) -> Masks {
+        let sieve = &list.sieve;
         // Only a search that may count the whole list can afford to bring all of its live postings up to date.
-        let alive = match self.counters.total.missing() >= window.postings.len() as u64 {
-            true => liveness.alive(superblock, *postings),
-            false => superblock.alive(*postings),
+        let alive = match self.counters.total.missing() >= sieve.postings.len() as u64 {
+            true => liveness.alive(sieve, postings),
+            false => sieve.alive(postings),
         };
-        if self.counters.can_count_in_place(*part, superblock) {
+        if self.counters.can_count_in_place(sieve) {
             self.add_work(self.driver, postings.len() as u64 / COUNTED_PER_ROW);
-            self.counters.count_in_place(*part, superblock, &alive);
-        } else {
-            let mut matches = Candidates::new(*part, window.postings, window.is_covering, &self.pass.lists);
-            matches.append(superblock, &alive, true);
-            self.add_work(self.driver, postings.len() as u64 / 4);
+            self.counters.count_in_place(sieve, &alive);
+            return alive;
+        }
+        let mut rest = alive.clone();
+        while !rest.is_empty() {
+            let mut matches = Candidates::new(list, &self.pass.lists, &rest.take_newest(MAX_CANDIDATES), true);
+            self.add_work(self.driver, matches.len() as u64 / 4);
             self.counters.collect(&mut matches);
+            self.pause_if_due().await;
         }
         alive
     }
 
-    /// Gathers competitive postings. While they are many, a few at a time go to the collectors, and raise the threshold
-    /// for the rest.
-    fn rank(&mut self, window: &mut Window<'a>, chosen: Chosen) {
+    /// Takes postings whose keys may reach `least`. While they are many, a few at a time go to the collectors, and raise the
+    /// threshold for the rest.
+    async fn rank(&mut self, list: &DriverList<'a>, mut postings: Masks, mut least: NormalizedKey, chosen: Chosen<'_>) {
         let purpose = chosen.purpose;
-        let mut share = self.first_share().max(if purpose == Purpose::Nominate { self.nominees.wanted() } else { 0 });
-        let mut postings = *chosen.postings;
-        while postings.len() / 2 > share {
-            let newest = postings.newest(share);
-            self.gather(window, Chosen { postings: &newest, ..chosen }, 0);
-            self.refine(window.unranked.take(), purpose);
-            let least = self.least_key(window.source, window.superblock.blocks().end, purpose);
-            postings = self.pruner.competitive(window, &mut self.presence, least, postings - newest);
-            share = share.saturating_mul(3);
+        let mut share = (2 * self.first_share().min(MAX_CANDIDATES)).max(if purpose == Purpose::Nominate {
+            self.nominees.wanted()
+        } else {
+            0
+        });
+        while !postings.is_empty() {
+            share = share.min(MAX_CANDIDATES);
+            let some = if postings.len() / 2 > share { postings.take_newest(share) } else { take(&mut postings) };
+            let candidates = self.candidates(list, &some, chosen);
+            self.refine(candidates, purpose);
+            if postings.is_empty() {
+                break;
+            }
+            let before = std::mem::replace(&mut least, self.least_key(list.source, postings.span().end, purpose));
+            if least > before {
+                postings = self.pruner.competitive(list, &mut self.presence, least, postings);
+            }
+            share *= GROWTH;
+            self.pause_if_due().await;
         }
-        self.gather(window, Chosen { postings: &postings, ..chosen }, WEIGHT_OF_COMPETITIVE);
     }
 
-    /// Finds the competitive postings among all that the counting scan has not come to. It takes the superblocks of all
-    /// parts by their bounds, the best first, and ends at the first that is below the threshold.
-    pub async fn scan_to_rank(&mut self, mut cursor: Cursor) -> Result<(), Error> {
-        let mut runs = Vec::new();
-        while !cursor.is_at_end() {
-            let (part, postings, _) = self.reader.postings[cursor.postings];
-            let blocks = self.blocks_left(cursor);
+    /// Finds the competitive postings among all that the counting scan has not come to. It takes the lists by their bounds, the
+    /// best first, and the superblocks of each likewise, in ever greater shares.
+    pub async fn scan_to_rank(&mut self, cursor: Cursor) -> Result<(), Error> {
+        let reader = self.reader;
+        for cursor in cursor.onwards(reader).take(SUPERBLOCK) {
+            self.pruner.prefetch(reader.postings[cursor.postings].0, reader.postings[cursor.postings].1);
+        }
+        let (mut runs, mut lists) = (Vec::new(), Vec::with_capacity(cursor.left));
+        for cursor in cursor.onwards(reader) {
+            let ((part, postings, _), blocks, first) =
+                (reader.postings[cursor.postings], self.blocks_left(cursor), runs.len());
             self.add_work(self.driver, 1 + blocks.len() as u64 / 8);
             if !blocks.is_empty() {
-                self.pruner.append_runs(cursor.postings, (part, postings), blocks, &mut runs);
+                self.pruner.append_runs((part, postings), blocks, &mut runs);
             }
-            cursor = cursor.next(self.reader);
+            let best_key = runs[first..].iter().map(|run| run.best_key).max();
+            lists.extend(best_key.map(|key| (Reverse(key), cursor.postings, first..runs.len())));
             self.pause_if_due().await;
         }
-        let floor = self.threshold(Purpose::Nominate).key;
-        runs.retain(|run| run.best_key >= floor);
-        let mut runs = BinaryHeap::from(runs);
-        while let Some(run) = runs.pop().filter(|run| run.best_key >= self.threshold(Purpose::Nominate).key) {
-            let (place, blocks) = (run.source.0 as usize, run.start as usize..run.end as usize);
-            let least = self.least_key(place, blocks.end, Purpose::Nominate);
-            if run.best_key < least {
-                continue;
-            }
-            runs.peek().into_iter().for_each(|next| self.prefetch(next));
-            let mut source = self.open(place);
-            self.rank_run(&mut source, blocks, least);
-            self.put_back(source, Purpose::Nominate);
-            if self.nominees.held >= self.round_candidates() {
-                self.refine_gathered(Purpose::Nominate);
-                self.verify().await?;
-            }
-            self.pause_if_due().await;
+        lists.sort_unstable_by_key(|&(key, place, _)| (key, place));
+        // The counting scan has mostly left a threshold to begin with.
+        let mut share = if self.threshold(Purpose::Nominate).key > NormalizedKey::MIN { GROWTH * GROWTH } else { 1 };
+        for (_, place, own) in lists {
+            self.rank_list(place, &mut runs[own], &mut share).await?;
         }
-        self.refine_gathered(Purpose::Nominate);
         Ok(())
     }
 
-    fn prefetch(&mut self, run: &Run) {
-        if let Some(source) = self.sources.open.iter_mut().rfind(|it| it.window.source == run.source.0 as usize) {
-            source.window.superblock.prefetch(run.start as usize / SUPERBLOCK);
+    async fn rank_list(&mut self, place: usize, mut runs: &mut [Run], share: &mut usize) -> Result<(), Error> {
+        let mut opened = None;
+        loop {
+            let least = self.threshold(Purpose::Nominate).least_key(self.reader.postings[place].0.seqs().end - 1);
+            let mut len = 0;
+            for at in 0..runs.len() {
+                runs[len] = runs[at];
+                len += usize::from(runs[at].best_key >= least);
+            }
+            if len == 0 {
+                return Ok(());
+            }
+            let (rest, mut best) = (len.saturating_sub(*share), &mut runs[..len]);
+            if rest > 0 {
+                best.select_nth_unstable(rest);
+            }
+            (runs, best) = best.split_at_mut(rest);
+            best.sort_unstable_by_key(|run| run.start);
+            *share = share.saturating_add((GROWTH - 1) * best.len());
+            let source = opened.get_or_insert_with(|| self.open(place));
+            for window in best.rchunks(self.widest_window(source).div_ceil(SUPERBLOCK)) {
+                self.rank_window(source, window).await;
+                if self.nominees.held >= self.round_candidates() {
+                    self.verify().await?;
+                }
+                self.pause_if_due().await;
+            }
         }
     }
 
-    fn rank_run(&mut self, source: &mut Source<'a>, blocks: Range<usize>, least: NormalizedKey) {
-        let purpose = Purpose::Nominate;
-        let Some(wanted) = self.select(source, blocks) else { return };
-        let window = &mut source.window;
-        let mut wanted = self.pruner.skim(window, least, wanted);
+    async fn rank_window(&mut self, source: &Source<'a>, runs: &[Run]) {
+        let (Source { list, prefilter, .. }, purpose) = (source, Purpose::Nominate);
+        let least = self.least_key(list.source, runs[runs.len() - 1].end as usize, purpose);
+        let runs = runs.iter().filter(|run| run.best_key >= least);
+        let mut wanted = self.select(source, runs.map(|run| run.start as usize..run.end as usize));
+        wanted = self.pruner.skim(list, least, wanted);
         // Such a list's tests would read every row, whereas the threshold has extremes or a cached column to go by.
-        let is_plain = match window.part.is_memtable() {
+        let is_plain = match list.sieve.part.is_memtable() {
             true => !self.is_scored(),
-            false => !window.is_covering && !window.superblock.has_codes() && !window.superblock.has_signatures(),
+            false => !list.is_covering && !list.sieve.has_codes() && !list.sieve.has_signatures(),
         };
         if is_plain {
-            wanted = self.pruner.competitive(window, &mut self.presence, least, wanted);
+            wanted = self.pruner.competitive(list, &mut self.presence, least, wanted);
         }
         if wanted.is_empty() {
             return;
         }
-        wanted = self.begin(source, wanted).possible;
+        let mut prefiltered = self.begin(source, wanted);
         if !is_plain {
-            // The classes of a score drop most postings without reading any value.
-            if !self.is_scored() && self.gather_if_few(source, &wanted, purpose) {
-                return;
-            }
-            wanted = self.pruner.competitive(&mut source.window, &mut self.presence, least, wanted);
+            let possible = &mut prefiltered.matching.possible;
+            *possible = self.pruner.competitive(list, &mut self.presence, least, take(possible));
         }
-        if wanted.is_empty()
-            || source.prefilter.unfiltered(&wanted).is_empty() && self.gather_if_few(source, &wanted, purpose)
-        {
-            return;
-        }
-        let Prefiltered { matching, filtered } =
-            &source.prefilter.finish(&mut source.window, &mut self.presence, Verdict::at_most(wanted));
-        self.rank(&mut source.window, Chosen { postings: &matching.possible, filtered, are_alive: false, purpose });
+        prefilter.finish(list, &mut self.presence, &mut prefiltered);
+        let Prefiltered { matching: Verdict { possible, open }, ref unfiltered, .. } = prefiltered;
+        let chosen = Chosen { unfiltered, are_matches: open.is_empty(), are_alive: false, purpose };
+        self.rank(list, possible, least, chosen).await;
     }
 
     /// The lowest key that is competitive in a list's blocks before `end`.
-    fn least_key(&mut self, source: usize, end: usize, purpose: Purpose) -> NormalizedKey {
+    fn least_key(&self, source: usize, end: usize, purpose: Purpose) -> NormalizedKey {
         let threshold = self.threshold(purpose);
         let (part, postings, _) = &self.reader.postings[source];
         // Finding a block's last seq costs a read, and matters only in the part that has the threshold's own.
-        if !part.seqs().contains(&threshold.seq) || threshold.seq == 0 {
-            return threshold.least_key(part.seqs().start);
-        }
-        let (known_source, known_end, known_seq) = self.sources.older;
-        if known_source == source && end <= known_end && known_seq <= threshold.seq {
-            return threshold.least_key(0);
-        }
-        let newest = postings.last(end - 1);
-        if newest < threshold.seq {
-            self.sources.older = (source, end, newest + 1);
-        }
-        threshold.least_key(newest)
+        let is_here = part.seqs().contains(&threshold.seq) && threshold.seq > 0;
+        threshold.least_key(if is_here { postings.last(end - 1) } else { part.seqs().start })
     }
 
     /// Those of the cursor's list that are within the pass's seqs.
-    fn blocks_left(&self, cursor: Cursor) -> Range<usize> {
+    pub fn blocks_left(&self, cursor: Cursor) -> Range<usize> {
         let (part, postings, _) = &self.reader.postings[cursor.postings];
         let seqs = &self.pass.seqs;
         let end = match cursor.block {
@@ -364,113 +383,84 @@ impl<'a, P: Peers> Execution<'a, P> {
         postings.seek(seqs.start).min(end)..end
     }
 
-    /// Takes out one of the driver's lists, which must be [put back](Self::put_back).
-    pub fn open(&mut self, place: usize) -> Box<Source<'a>> {
-        let Sources { tests, companions, open, .. } = &mut self.sources;
-        if let Some(known) = open.iter().rposition(|source| source.window.source == place) {
-            return open.remove(known);
-        }
-        let list @ (part, _, term) = self.reader.postings[place];
-        companions.take_if(|(of, _)| *of != term);
-        let (_, companions) = companions.get_or_insert_with(|| (term, tests.companions(self.snapshot, term)));
-        Box::new(Source {
-            window: Window::new(self.snapshot, self.pass, place, list, companions),
-            prefilter: Prefilter::new(&self.pass.condition, &tests.lists, part),
-        })
+    /// About how many postings a cursor has yet to pass.
+    pub fn postings_left(&self, cursor: Cursor) -> usize {
+        let len = |cursor: Cursor| {
+            (self.blocks_left(cursor).len() * BLOCK).min(self.reader.postings[cursor.postings].1.len())
+        };
+        cursor.onwards(self.reader).map(len).sum()
     }
 
-    /// Also refines what has been gathered, if that is enough. `purpose` is that of those which are only to be ranked.
-    pub fn put_back(&mut self, source: Box<Source<'a>>, purpose: Purpose) {
-        self.sources.open.push(source);
-        let are_too_many = self.sources.open.len() > MAX_OPEN_SOURCES;
-        if are_too_many || self.sources.gathered >= GATHERED {
-            self.refine_gathered(purpose);
-        }
-        if are_too_many {
-            self.sources.open.drain(..MAX_OPEN_SOURCES / 2);
+    pub fn open(&mut self, place: usize) -> Source<'a> {
+        let Scans { tests, companions, .. } = &mut self.scans;
+        let (part, postings, term) = self.reader.postings[place];
+        companions.take_if(|(of, _)| !std::ptr::eq(*of, term));
+        let (_, words) = companions.get_or_insert_with(|| (term, tests.companions(self.snapshot, term)));
+        let sieve = Sieve::new(part, postings, Term::field_of(term.as_bytes()));
+        Source {
+            list: DriverList { source: place, sieve, is_covering: is_covering(&part, &postings), words: words.clone() },
+            prefilter: Prefilter::new(&self.pass.condition, &self.presence, part),
+            liveness: Liveness::new(self.snapshot),
+            places: postings.places_in(&self.pass.seqs),
         }
     }
 
-    pub fn refine_gathered(&mut self, purpose: Purpose) {
-        for place in 0..self.sources.open.len() {
-            for purpose in [purpose, Purpose::Count] {
-                let gathered = self.sources.open[place].window.gathered(purpose);
-                if !gathered.is_empty() {
-                    let candidates = gathered.take();
-                    self.refine(candidates, purpose);
-                }
-            }
-        }
-        self.sources.gathered = 0;
-        self.sources.uncounted = 0;
+    /// The most blocks in a window, which is a power of two. The pass cannot pause while it tests one.
+    fn widest_window(&self, Source { list, prefilter, .. }: &Source<'a>) -> usize {
+        let widest = (self.pass.limits.range_postings as usize / WINDOWS_PER_RANGE / BLOCK).max(1);
+        let is_quick =
+            list.sieve.postings.blocks() > SUPERBLOCK && list.sieve.has_codes() && !self.pruner.reads_rows(list);
+        let tests = is_quick.then(|| prefilter.quick_tests(list)).flatten();
+        let width = tests.map_or(0, |tests| widest * FEW_LISTS / tests.max(self.presence.tests.len()).max(FEW_LISTS));
+        1 << width.max(widest.min(SUPERBLOCK)).ilog2()
     }
 
-    /// Turns to the superblock that has the last of some blocks, and gives their postings in it, unless none can match.
-    fn select(&mut self, Source { window, prefilter }: &mut Source<'a>, blocks: Range<usize>) -> Option<Masks> {
-        window.superblock.seek((blocks.end - 1) / SUPERBLOCK);
+    /// Begins a window of some ascending ranges of blocks.
+    fn select(
+        &mut self,
+        Source { list, places, .. }: &Source<'a>,
+        ranges: impl Iterator<Item = Range<usize>>,
+    ) -> Masks {
         self.presence.forget();
-        self.add_work(self.driver, 4);
-        if !prefilter.may_pass(window, self.presence.tests) {
-            return None;
+        let mut selected = Masks::NONE;
+        ranges.for_each(|blocks| {
+            selected.add_places(places.start.max(blocks.start * BLOCK)..places.end.min(blocks.end * BLOCK))
+        });
+        self.add_work(self.driver, 4 + selected.blocks().len() as u64 / 8);
+        match self.pass.condition.possible_seqs() {
+            Some(seqs) => list.sieve.among(seqs, &selected),
+            None => selected,
         }
-        let selected = window.superblock.select(blocks, &self.pass.seqs);
-        Some(self.pass.condition.possible_seqs().map_or(selected, |seqs| window.superblock.among(seqs, selected)))
     }
 
-    fn begin(&mut self, Source { window, prefilter }: &mut Source<'a>, wanted: Masks) -> Verdict {
+    fn begin(&mut self, Source { list, prefilter, .. }: &Source<'a>, wanted: Masks) -> Prefiltered {
         let scanned = wanted.len() as u64;
         self.results.cost.postings_scanned += scanned;
-        self.add_work(self.driver, if window.superblock.has_codes() { scanned / CODES_PER_ROW } else { scanned });
-        prefilter.begin(window, &mut self.presence, wanted)
+        self.add_work(self.driver, if list.sieve.has_codes() { scanned / CODES_PER_ROW } else { scanned });
+        prefilter.begin(list, &mut self.presence, wanted)
     }
 
-    /// Gathers postings that the filters have not seen, if they are too few to be worth tests of their own. Tells whether they are.
-    fn gather_if_few(
-        &mut self,
-        Source { window, prefilter }: &mut Source<'a>,
-        postings: &Masks,
-        purpose: Purpose,
-    ) -> bool {
-        let are_few = postings.len() <= if window.is_covering { FEW_POSTINGS } else { 0 };
-        if are_few {
-            self.gather(
-                window,
-                Chosen { postings, filtered: prefilter.unfiltered(postings), are_alive: false, purpose },
-                1,
-            );
+    /// Makes candidates of some postings, with all that their list tells of them.
+    fn candidates(&mut self, list: &DriverList<'a>, postings: &Masks, chosen: Chosen) -> Candidates<'a> {
+        let mut out = Candidates::new(list, &self.pass.lists, postings, chosen.are_alive);
+        out.are_matches = chosen.are_matches;
+        if chosen.are_matches && !self.is_scored() {
+            return out;
         }
-        are_few
-    }
-
-    /// Makes candidates of some postings, with all that the superblock tells of them.
-    fn gather(&mut self, window: &mut Window<'a>, chosen: Chosen, weight: usize) {
-        let Chosen { postings, filtered, are_alive, purpose } = chosen;
-        if postings.is_empty() {
-            return;
-        }
-        let Window { superblock, uncounted, unranked, .. } = window;
-        let out = if purpose == Purpose::Count { uncounted } else { unranked };
         let len = out.len();
-        out.append(superblock, postings, are_alive);
-        self.sources.gathered += weight * (out.len() - len);
-        self.sources.uncounted += if purpose == Purpose::Count { out.len() - len } else { 0 };
-
-        let is_any_filtered = !filtered.is_empty();
-        let are_same = !is_any_filtered || filtered.includes(postings);
-        if are_same && (len == 0 || out.is_filtered == Values::Same(is_any_filtered)) {
-            out.is_filtered = Values::Same(is_any_filtered);
-        } else {
-            filtered.append(postings, out.is_filtered.each_mut(len), |is_filtered| is_filtered);
+        match chosen.unfiltered & postings {
+            unfiltered if unfiltered == *postings => out.is_filtered = Values::Same(false),
+            unfiltered => unfiltered.each_among(postings, |place| out.is_filtered.each_mut(len)[place] = false),
         }
-
-        let mut frequencies = std::mem::take(&mut out.frequencies);
-        frequencies.resize(self.pass.lists.len(), Values::Same(Frequency::UNKNOWN));
+        out.frequencies.resize(self.pass.lists.len(), Values::Same(Frequency::UNKNOWN));
         match self.pass.lists[self.driver].is_scored {
-            true => superblock.append_times(Followed::OWN, postings, frequencies[self.driver].each_mut(len)),
-            false => frequencies[self.driver] = Values::Same(Frequency::exactly(1)),
+            true => list.sieve.append_times(None, 1, postings, out.frequencies[self.driver].each_mut(0)),
+            false => out.frequencies[self.driver] = Values::Same(Frequency::exactly(1)),
         }
-        self.presence.append_frequencies(window, postings, len, &mut frequencies);
-        window.gathered(purpose).frequencies = frequencies;
+        for (number, test) in self.presence.tests.iter().enumerate() {
+            out.frequencies[test.place] = self.presence.frequencies(number, list, postings, chosen.are_matches);
+        }
+        out
     }
 
     fn round_candidates(&self) -> usize {

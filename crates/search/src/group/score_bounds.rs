@@ -1,4 +1,4 @@
-//! Upper bounds of a score, for the postings of a superblock.
+//! Upper bounds of a score, for the postings of a window.
 //!
 //! For each word, masks tell which postings may have it at least once, twice, and so on. They split the postings into
 //! *classes*, a word at a time, and a class is dropped as soon as it cannot reach the threshold. Within a class only the
@@ -8,14 +8,13 @@
 //! A bound is computed just as the score is, so where a list covers the words it is the score, to the last bit.
 
 use super::factors::{FactorBounds, bounds_in};
-use super::window::{ListTest, Presence, Window};
+use super::window::{DriverList, ListTest, Presence};
 use crate::condition::ListId;
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::{Bm25, Score};
 use crate::step::Pass;
-use crate::tuning::scan::FEW_POSTINGS;
 use epochal_model::{ColumnId, FieldId, Seq, SortKey};
-use epochal_store::{Bounds, Followed, Interval, Masks, Numbers, Part, Postings, Verdict};
+use epochal_store::{Bounds, Interval, Mask, Masks, Numbers, Part, Postings, Verdict};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -24,7 +23,7 @@ use std::ops::Range;
 const MAX_TIMES: u32 = 8;
 /// A signature tells them apart only up to this.
 const MAX_SIGNED_TIMES: u32 = 3;
-/// After each so many splits of a superblock, a class needs one more posting to be split. Many words make too many classes.
+/// After each so many splits of a window, a class needs one more posting to be split. Many words make too many classes.
 const SPLITS_PER_POSTING: usize = 24;
 
 pub struct ScoreBounds<'a> {
@@ -43,7 +42,7 @@ pub struct ScoreBounds<'a> {
     words: SmallVec<[Word; 4]>,
     /// Their places, the heaviest first.
     by_weight: SmallVec<[usize; 4]>,
-    /// Those of the words in the superblock at hand.
+    /// Those of the words in the window at hand.
     levels: Vec<Masks>,
     /// Its classes that may be competitive, together if they allow the same length.
     by_length: Vec<(u8, Masks)>,
@@ -56,7 +55,9 @@ struct Word {
     weight: f32,
     /// Its place among the tests of [`Presence`], unless it drives.
     test: Option<usize>,
-    /// Every match has it so many times.
+    /// Whether every match has it.
+    is_required: bool,
+    /// No posting of the window that has it less often is competitive.
     fewest: u32,
     /// Among the levels, the postings that may have it once more than that, twice more, and so on.
     levels: Range<usize>,
@@ -64,7 +65,7 @@ struct Word {
     times: u32,
 }
 
-/// What the classes of one superblock are held against.
+/// What the classes of one window are held against.
 struct Bar {
     least: NormalizedKey,
     /// The codes of the part's shortest and longest texts.
@@ -91,7 +92,7 @@ impl<'a> ScoreBounds<'a> {
             let test = tests.iter().position(|test| test.id == id && test.is_word());
             if is_text && (test.is_some() || id == pass.driver) && *text.get_or_insert(field) == field {
                 let is_required = test.is_none() || pass.condition.clauses().iter().any(|it| it.as_list() == Some(id));
-                words.push(Word { id, weight, test, fewest: is_required.into(), levels: 0..0, times: u32::MAX });
+                words.push(Word { id, weight, test, is_required, fewest: 0, levels: 0..0, times: u32::MAX });
             }
         });
         words.sort_by_key(|word| word.id);
@@ -140,101 +141,114 @@ impl<'a> ScoreBounds<'a> {
     }
 
     /// Drops whole blocks, as Block-Max WAND does (Ding and Suel, 2011): by their highest frequencies and shortest lengths.
-    pub fn skim(&mut self, window: &Window<'a>, least: NormalizedKey, mut wanted: Masks) -> Masks {
-        let Window { part, ref superblock, .. } = *window;
-        self.enter(part, window.postings.len());
+    pub fn skim(&mut self, list: &DriverList<'a>, least: NormalizedKey, mut wanted: Masks) -> Masks {
+        let sieve = &list.sieve;
+        self.enter(sieve.part, sieve.postings.len());
         if self.key(self.highest) < least {
             return Masks::NONE;
         }
-        if let Some((numbers, interval)) = self.interval(part, self.highest, least) {
-            wanted = superblock.skim(numbers, &interval, wanted);
+        if let Some((numbers, interval)) = self.interval(sieve.part, self.highest, least) {
+            wanted = sieve.skim(numbers, &interval, wanted);
         }
         // A covering list tells just who repeats its word, and in fewer bytes.
-        let is_worthwhile = least > Threshold::NONE.key && !window.is_covering;
-        let Some(lengths) = self.lengths_of_a_lone_driver(part).filter(|_| is_worthwhile) else {
+        let is_worthwhile = least > Threshold::NONE.key && !list.is_covering;
+        let Some(lengths) = is_worthwhile.then(|| self.lengths_of_a_lone_driver(sieve.part)).flatten() else {
             return wanted;
         };
         let bar = Bar::new(least, lengths.bounds());
-        let frequencies = superblock.max_frequencies();
+        let mut frequencies = sieve.max_frequencies(&wanted).into_iter();
         // Most blocks have one of a few low frequencies.
         let mut longest = [None; MAX_TIMES as usize];
-        superblock.each_bounds(lengths, |place, lengths| {
-            let frequency = frequencies[place];
+        let mut kept = Masks::NONE;
+        sieve.postings.each_bounds(lengths, &wanted, |block, mask: Mask, lengths| {
+            let frequency = frequencies.next().expect("each block has one");
             self.words[0].times = frequency;
             let find = || self.reaches(&bar, bar.shortest).then(|| self.longest(&bar));
             let longest = longest.get_mut(frequency as usize).map_or_else(find, |it| *it.get_or_insert_with(find));
-            if longest.is_none_or(|longest| longest < length_code(lengths.min)) {
-                wanted.0[place] = 0;
+            if longest.is_some_and(|longest| longest >= length_code(lengths.min)) {
+                kept.push(block, mask);
             }
         });
-        wanted
+        kept
     }
 
     /// The postings whose keys may be this high.
     pub fn competitive(
         &mut self,
-        window: &mut Window<'a>,
+        list: &DriverList<'a>,
         presence: &mut Presence,
         least: NormalizedKey,
         mut wanted: Masks,
     ) -> Masks {
-        self.enter(window.part, window.postings.len());
+        self.enter(list.sieve.part, list.sieve.postings.len());
         if self.key(self.highest) < least {
             return Masks::NONE;
         }
-        let Some(lengths) = self.lengths(window.part) else {
-            return self.with_enough_factor(window, self.highest, least, wanted);
+        let Some(lengths) = self.lengths(list.sieve.part) else {
+            return self.with_enough_factor(list, self.highest, least, wanted);
         };
         let mut bar = Bar::new(least, lengths.bounds());
         self.words.iter_mut().for_each(|word| word.times = u32::MAX);
         self.levels.clear();
         for rank in 0..self.words.len() {
-            let word = self.by_weight[rank];
-            self.read_levels(word, window, presence, &wanted);
-            if !self.reaches(&bar, bar.shortest) {
+            // The lighter words need be read only for those who have enough of this one.
+            wanted = self.read_levels(self.by_weight[rank], list, presence, &bar, wanted);
+            if wanted.is_empty() || !self.reaches(&bar, bar.shortest) {
                 return Masks::NONE;
             }
-            // The lighter words need be read only for those who have enough of this one.
-            if let Some(level) = self.first_level_needed(word, &bar) {
-                wanted = self.levels[level];
-            }
         }
-        self.by_length.clear();
-        self.split(window, &mut bar, 0, &wanted);
-
-        let mut competitive = Masks::NONE;
-        for &(longest, ref members) in &self.by_length {
+        self.split(list, &mut bar, 0, wanted);
+        self.by_length.drain(..).fold(Masks::NONE, |competitive, (longest, members)| {
             // A document without the text may score by its other fields.
             let interval = Interval { values: i64::MIN..=longest.into(), or_missing: true };
-            let can_wait = window.is_covering && members.len() <= FEW_POSTINGS / 2;
-            competitive = competitive
-                | if can_wait { *members } else { window.superblock.within(lengths, &interval, *members).possible };
-        }
-        competitive
+            competitive | list.sieve.within(lengths, &interval, members).possible
+        })
     }
 
-    /// Finds a word's levels among some postings, and its highest frequency.
-    fn read_levels(&mut self, word: usize, window: &mut Window<'a>, presence: &mut Presence, wanted: &Masks) {
-        let word = &mut self.words[word];
-        let followed = word.test.map_or(Followed::OWN, |test| window.word(&presence.tests[test]));
+    /// Gives the postings that may have a word often enough. Finds its levels among those, and its highest frequency.
+    fn read_levels(
+        &mut self,
+        place: usize,
+        list: &DriverList<'a>,
+        presence: &mut Presence,
+        bar: &Bar,
+        mut wanted: Masks,
+    ) -> Masks {
+        let Word { test, is_required, .. } = self.words[place];
+        let word = test.and_then(|test| list.word(&presence.tests[test]));
+        let mut level = |times: u32, among: Masks| match test.filter(|_| times == 1) {
+            Some(test) => presence.of(test, list, among),
+            None => list.sieve.has(word, times, among),
+        };
+        let is_vague =
+            |times: u32, level: &Verdict| times == MAX_TIMES || times >= MAX_SIGNED_TIMES && !level.has_certain();
+
+        let mut times = u32::from(is_required);
+        let is_enough = |&times: &u32| {
+            self.words[place].times = times;
+            self.reaches(bar, bar.shortest)
+        };
+        let fewest = (times..MAX_TIMES).find(is_enough).unwrap_or(MAX_TIMES);
+        if times == 0 && fewest > 1 {
+            // Other groups may have told who has it at all.
+            wanted = level(1, wanted).possible;
+        }
+        if fewest > times {
+            let verdict = level(fewest, wanted);
+            times = if is_vague(fewest, &verdict) { u32::MAX } else { fewest };
+            wanted = verdict.possible;
+        }
         let first = self.levels.len();
-        word.times = word.fewest;
-        while word.times < u32::MAX && window.superblock.may_have(followed, word.times + 1) {
-            let among = *self.levels[first..].last().unwrap_or(wanted);
-            let Verdict { certain, possible } = match word.test.filter(|_| word.times == 0) {
-                Some(test) => presence.of(test, window, among),
-                None => window.superblock.has(followed, word.times + 1, among),
-            };
-            if possible.is_empty() {
+        while times < u32::MAX && !wanted.is_empty() {
+            let verdict = level(times + 1, self.levels[first..].last().unwrap_or(&wanted).clone());
+            if verdict.possible.is_empty() {
                 break;
             }
-            self.levels.push(possible);
-            word.times += 1;
-            if word.times == MAX_TIMES || word.times >= MAX_SIGNED_TIMES && certain.is_empty() {
-                word.times = u32::MAX;
-            }
+            times = if is_vague(times + 1, &verdict) { u32::MAX } else { times + 1 };
+            self.levels.push(verdict.possible);
         }
-        word.levels = first..self.levels.len();
+        self.words[place] = Word { fewest, levels: first..self.levels.len(), times, ..self.words[place] };
+        wanted
     }
 
     /// The level of a word that all competitive postings of the class are in, unless its fewest will do.
@@ -250,38 +264,40 @@ impl<'a> ScoreBounds<'a> {
     }
 
     /// Splits a class that may be competitive by the words from this rank on.
-    fn split(&mut self, window: &mut Window<'a>, bar: &mut Bar, rank: usize, members: &Masks) {
+    fn split(&mut self, list: &DriverList<'a>, bar: &mut Bar, rank: usize, mut members: Masks) {
         let len = members.len();
         if len == 0 {
             return;
         }
         let next = (rank..self.words.len()).find(|&rank| !self.words[self.by_weight[rank]].levels.is_empty());
         let Some(rank) = next.filter(|_| len > bar.splits / SPLITS_PER_POSTING) else {
-            return self.add_class(window, bar, members);
+            return self.add_class(list, bar, members);
         };
         bar.splits += 1;
         let word = self.by_weight[rank];
         let Word { fewest, levels: Range { start, end }, times: highest, .. } = self.words[word];
         let needed = self.first_level_needed(word, bar);
-        let mut rest = needed.map_or(*members, |level| *members & self.levels[level]);
+        if let Some(level) = needed {
+            members = &members & &self.levels[level];
+        }
         for level in needed.map_or(start, |level| level + 1)..end {
             self.words[word].times = fewest + (level - start) as u32;
-            self.split(window, bar, rank + 1, &(rest - self.levels[level]));
-            rest &= &self.levels[level];
+            let with_more = &members & &self.levels[level];
+            self.split(list, bar, rank + 1, members - &with_more);
+            members = with_more;
         }
         self.words[word].times = highest;
-        self.split(window, bar, rank + 1, &rest);
+        self.split(list, bar, rank + 1, members);
     }
 
-    fn add_class(&mut self, window: &mut Window<'a>, bar: &Bar, members: &Masks) {
+    fn add_class(&mut self, list: &DriverList<'a>, bar: &Bar, mut members: Masks) {
         let longest = self.longest(bar);
-        let members = match self.factors {
-            Some(_) => &self.with_enough_factor(window, self.bound(bar.shortest), bar.least, *members),
-            None => members,
-        };
+        if self.factors.is_some() {
+            members = self.with_enough_factor(list, self.bound(bar.shortest), bar.least, members);
+        }
         match self.by_length.iter_mut().find(|(length, _)| *length == longest) {
-            Some((_, postings)) => *postings |= members,
-            None => self.by_length.push((longest, *members)),
+            Some((_, postings)) => *postings = std::mem::take(postings) | members,
+            None => self.by_length.push((longest, members)),
         }
     }
 
@@ -309,15 +325,9 @@ impl<'a> ScoreBounds<'a> {
     }
 
     /// Those of some postings whose factors may be high enough, if they score so much without.
-    fn with_enough_factor(
-        &mut self,
-        window: &mut Window<'a>,
-        score: f64,
-        least: NormalizedKey,
-        wanted: Masks,
-    ) -> Masks {
-        match self.interval(window.part, score, least) {
-            Some((numbers, interval)) => window.superblock.within(numbers, &interval, wanted).possible,
+    fn with_enough_factor(&mut self, list: &DriverList<'a>, score: f64, least: NormalizedKey, wanted: Masks) -> Masks {
+        match self.interval(list.sieve.part, score, least) {
+            Some((numbers, interval)) => list.sieve.within(numbers, &interval, wanted).possible,
             None => wanted,
         }
     }

@@ -81,13 +81,13 @@ impl<'a, P: Peers> Execution<'a, P> {
         Site { snapshot: self.snapshot, group: self.group, pass: self.pass, peers: self.peers }
     }
 
-    /// Decides all the candidates and superblocks that wait for probes.
+    /// Decides all the candidates and windows that wait for probes.
     pub async fn verify(&mut self) -> Result<(), Error> {
         // The nominees go first, since they raise the threshold most.
         let nominees = self.nominees.take(self.top_k.threshold()).into_iter().map(|batch| (Purpose::Nominate, batch));
         let (purposes, mut batches): (Vec<_>, Vec<_>) = nominees.chain(std::mem::take(&mut self.sample)).unzip();
         let mut deferred = std::mem::take(&mut self.deferred);
-        deferred.sort_by_key(|superblock| superblock.source);
+        deferred.sort_by_key(|window| window.source);
         self.sample_len = 0;
         self.uncounted = 0;
         self.is_sample_open = false;
@@ -182,7 +182,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         for (place, list) in self.pass.lists.iter().enumerate() {
             // Its length tells whether it had better be fetched.
             let is_asked = |question: &Question| !question.seqs.is_empty() && question.lists.contains(&place);
-            let is_tested = || self.presence.tests.iter().any(|test| test.place == place && test.is_fetchable());
+            let is_tested = || self.presence.tests.iter().any(|test| test.place == place && test.mark.is_none());
             if !(list.measure || list.terms.len() == 1 && is_tested() && questions.iter().any(is_asked)) {
                 continue;
             }

@@ -1,37 +1,28 @@
-//! A *window* on one of the driver's lists, and what its postings tell of the other lists.
+//! One of the driver's lists, and what its postings tell of the other lists.
 //!
-//! Each test gives two masks: the postings that are *certain* to pass, and those that *possibly* do. They are the same
-//! where the list covers what is asked. Probes settle the difference.
+//! Each test gives the postings that *possibly* pass, and those of them that are still *open*. None is open where the list
+//! covers what is asked. Probes settle the others.
 
-use super::candidates::{Candidates, Values};
+use super::candidates::Values;
 use super::filter_cache::CachedList;
-use super::pass::Purpose;
-use crate::condition::ListId;
+use crate::condition::{Condition, ListId};
 use crate::step::{List, Pass};
 use epochal_model::{ColumnId, Mark, Seq, Term, WordWeight};
-use epochal_store::{Companion, Followed, Frequency, Liveness, Masks, Part, Postings, Snapshot, Superblock, Verdict};
-use smallvec::SmallVec;
+use epochal_store::{Companion, Frequency, Masks, Part, Postings, Sieve, Snapshot, Verdict};
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::Arc;
 
-/// Each takes a few masks for every superblock, and a frequency for every candidate.
-const MAX_TESTED_LISTS: usize = 64;
+/// Each takes a few masks for every window, and a frequency for every candidate.
+const MAX_TESTED_LISTS: usize = u64::BITS as usize;
 
-/// One term's postings in one part, seen a superblock at a time.
-pub struct Window<'a> {
+/// One term's postings in one part, which a scan takes a *window* at a time: any of its blocks, up to a few hundred.
+pub struct DriverList<'a> {
     /// Among the driver's postings.
     pub source: usize,
-    pub part: Part<'a>,
-    pub postings: Postings<'a>,
-    pub superblock: Superblock<'a>,
-    pub liveness: Liveness<'a>,
+    pub sieve: Sieve<'a>,
     /// Whether values lie beside the postings, so that its candidates seldom need their rows.
     pub is_covering: bool,
-    /// For each of the [`Tests`]' words.
-    words: SmallVec<[Followed; 4]>,
-    /// Candidates that are being gathered, so that their cache misses overlap: those to be counted, and those only to be ranked.
-    pub uncounted: Candidates<'a>,
-    pub unranked: Candidates<'a>,
+    pub words: Companions,
 }
 
 /// How the driver's postings tell of a pass's other lists.
@@ -47,16 +38,16 @@ pub struct ListTest {
     pub place: usize,
     pub id: ListId,
     pub is_scored: bool,
-    mark: Option<Mark>,
+    /// Whether to be in the list is a clause of the condition.
+    is_required: bool,
+    pub mark: Option<Mark>,
     cached: Option<CachedList>,
-    /// All of its postings that the pass may ask about, once they have been [fetched](super::fetched).
-    pub fetched: OnceLock<Vec<Seq>>,
     /// Its terms among the words of all tests: every one, or none.
     words: Range<usize>,
 }
 
 /// The words of the [`Tests`], as one term of the driver knows them. Its own is `None`.
-pub type Companions = Vec<Option<Companion>>;
+pub type Companions = Arc<[Option<Companion>]>;
 
 impl<'a> Tests<'a> {
     pub fn new(pass: &'a Pass, cached: impl Fn(&List) -> Option<CachedList>) -> Tests<'a> {
@@ -74,9 +65,9 @@ impl<'a> Tests<'a> {
                 place,
                 id: list.id,
                 is_scored: list.is_scored,
+                is_required: pass.condition.clauses().contains(&Condition::In(list.id)),
                 mark: list.mark,
                 cached,
-                fetched: OnceLock::new(),
                 words: first..words.len(),
             }
         };
@@ -99,38 +90,35 @@ impl ListTest {
         self.words.len() == 1
     }
 
-    /// Whether to fetch its list could spare any probes.
-    pub fn is_fetchable(&self) -> bool {
-        self.mark.is_none() && self.fetched.get().is_none()
-    }
-
-    /// Whether it takes the seq or the row of each posting that is tested.
-    pub fn is_dear(&self, part: Part) -> bool {
-        self.cached.is_some() || self.fetched.get().is_some() || part.is_memtable() && !self.words.is_empty()
-    }
-
-    fn presence(&self, window: &mut Window, wanted: Masks) -> Verdict {
-        let Window { superblock, words, .. } = window;
-        if let Some(mark) = self.mark.filter(|_| superblock.has_codes() || superblock.part().is_memtable()) {
-            return Verdict::exactly(superblock.marked(mark, wanted));
+    fn presence(&self, list: &DriverList, wanted: Masks) -> Verdict {
+        let sieve = &list.sieve;
+        if let Some(mark) = self.mark.filter(|_| sieve.has_codes() || sieve.part.is_memtable()) {
+            return Verdict::exactly(sieve.marked(mark, wanted));
         }
-        let verdict = match words[self.words.clone()] {
-            [] => self.cached.as_ref().map_or(Verdict::at_most(wanted), |cached| cached.test(superblock, wanted)),
-            [word] => superblock.has(word, 1, wanted),
-            ref words => words.iter().fold(Verdict::exactly(Masks::NONE), |any, &word| {
-                let Verdict { certain, possible } = superblock.has(word, 1, wanted - any.certain);
-                Verdict { certain: any.certain | certain, possible: any.possible | possible }
-            }),
+        let verdict = match (&list.words[self.words.clone()], &self.cached) {
+            ([], Some(cached)) => cached.test(sieve, wanted),
+            ([], None) => Verdict::at_most(wanted),
+            ([word], _) => sieve.has(word.as_ref(), 1, wanted),
+            (words, _) => any_of(words, wanted, |word, rest| sieve.has(word.as_ref(), 1, rest)),
         };
-        // These may take a row or a seq for each posting, so they are only for what is still open.
-        let open = || verdict.possible - verdict.certain;
-        match (self.mark, self.fetched.get()) {
-            (None, None) => verdict,
-            _ if verdict.certain == verdict.possible => verdict,
-            (Some(mark), _) => Verdict::exactly(verdict.certain | superblock.marked(mark, open())),
-            (_, Some(seqs)) => Verdict::exactly(verdict.certain | superblock.among(seqs, open())),
+        match self.mark.filter(|_| !verdict.open.is_empty()) {
+            // This may take a row for each posting, so it is only for what is still open.
+            Some(mark) => Verdict::exactly(verdict.certain() | sieve.marked(mark, verdict.open)),
+            None => verdict,
         }
     }
+}
+
+/// The postings that pass any of some tests. Each is only for those that are not yet sure to.
+pub fn any_of<T>(tests: &[T], mut rest: Masks, mut apply: impl FnMut(&T, Masks) -> Verdict) -> Verdict {
+    let (mut certain, mut open) = (Masks::NONE, Masks::NONE);
+    for test in tests {
+        let verdict = apply(test, rest.clone());
+        let passing = verdict.possible - &verdict.open;
+        rest = rest - &passing;
+        (certain, open) = (certain | passing, open | verdict.open);
+    }
+    Verdict::of(certain, open)
 }
 
 /// Whether values lie beside a list's postings. Every covering list has the slots.
@@ -138,165 +126,140 @@ pub fn is_covering<'a>(part: &Part<'a>, postings: &Postings<'a>) -> bool {
     part.numbers(ColumnId::SLOT).is_some_and(|slots| postings.covers(slots))
 }
 
-impl<'a> Window<'a> {
-    pub fn new(
-        snapshot: &'a Snapshot,
-        pass: &'a Pass,
-        source: usize,
-        (part, postings, term): (Part<'a>, Postings<'a>, &Term),
-        companions: &Companions,
-    ) -> Window<'a> {
-        let mut superblock = Superblock::new(part, postings, Term::field_of(term.as_bytes()));
-        let follow = |word: &Option<Companion>| word.as_ref().map_or(Followed::OWN, |word| superblock.follow(word));
-        let words = companions.iter().map(follow).collect();
-        let is_covering = is_covering(&part, &postings);
-        let none = || Candidates::new(part, postings, is_covering, &pass.lists);
-        let liveness = Liveness::new(snapshot);
-        Window { source, part, postings, superblock, liveness, is_covering, words, uncounted: none(), unranked: none() }
-    }
-
-    pub fn gathered(&mut self, purpose: Purpose) -> &mut Candidates<'a> {
-        if purpose == Purpose::Count { &mut self.uncounted } else { &mut self.unranked }
-    }
-
+impl DriverList<'_> {
     /// That of a test which [is of one](ListTest::is_word).
-    pub fn word(&self, test: &ListTest) -> Followed {
-        self.words[test.words.start]
-    }
-
-    /// Whether any posting of the superblock may be in a list. It takes no mask.
-    pub fn may_be_in(&mut self, test: &ListTest) -> bool {
-        let words = &self.words[test.words.clone()];
-        test.mark.is_some() || words.is_empty() || words.iter().any(|&word| self.superblock.may_have(word, 1))
+    pub fn word(&self, test: &ListTest) -> Option<&Companion> {
+        self.words[test.words.start].as_ref()
     }
 }
 
-/// What is known of which lists one superblock's postings are in, so that no posting is tested twice.
+/// All of another list's postings in a range of seqs, which have been [fetched](super::fetched).
+pub struct Fetched {
+    pub seqs: Range<Seq>,
+    pub postings: Vec<Seq>,
+}
+
+/// Tells which of the driver's postings are in the other lists, by the tests and by what other groups have said.
 #[derive(Clone)]
 pub struct Presence<'t> {
     pub tests: &'t [ListTest],
-    verdicts: Vec<Known>,
-    /// Whether any probe has had a part in those.
-    has_learnt: bool,
-    /// The scored lists that have been probed: each one's test, the postings that were asked about, and their frequencies.
-    probed: Vec<(usize, Masks, Vec<u32>)>,
+    /// Each with its test.
+    fetched: Vec<(usize, Arc<Fetched>)>,
+    /// A bit for each test that has left some posting of the window open.
+    doubted: u64,
+    learnt: Vec<Learnt>,
 }
 
-/// The outcome of a test, for the postings that it has had.
+/// What a probe has found of a window.
 #[derive(Clone)]
-struct Known {
+struct Learnt {
     test: usize,
-    tested: Masks,
-    verdict: Verdict,
+    asked: Masks,
+    present: Masks,
+    /// For each that was asked about, if the list is scored.
+    frequencies: Vec<u32>,
 }
 
 impl<'t> Presence<'t> {
     pub fn new(tests: &'t [ListTest]) -> Presence<'t> {
-        Presence { tests, verdicts: Vec::with_capacity(tests.len()), has_learnt: false, probed: Vec::new() }
+        Presence { tests, fetched: Vec::new(), doubted: 0, learnt: Vec::new() }
     }
 
-    /// Before another superblock.
+    /// Before another window.
     pub fn forget(&mut self) {
-        self.verdicts.clear();
-        self.has_learnt = false;
-        self.probed.clear();
+        self.doubted = 0;
+        self.learnt.clear();
     }
 
-    /// Takes in the frequencies that a probe has found in a test's list. The postings must have been tested.
+    pub fn fetched(&self, test: usize) -> Option<&Fetched> {
+        self.fetched.iter().find(|(of, _)| *of == test).map(|(_, fetched)| &**fetched)
+    }
+
+    /// Replaces what has been fetched of a test's list.
+    pub fn set_fetched(&mut self, test: usize, fetched: Option<Fetched>) {
+        self.fetched.retain(|(of, _)| *of != test);
+        self.fetched.extend(fetched.map(|fetched| (test, Arc::new(fetched))));
+    }
+
+    /// Whether a test takes the seq or the row of each posting.
+    pub fn is_dear(&self, test: usize, part: Part) -> bool {
+        let ListTest { cached, words, .. } = &self.tests[test];
+        cached.is_some() || self.fetched(test).is_some() || part.is_memtable() && !words.is_empty()
+    }
+
+    /// Whether all of the window's postings that have passed the prefilter are sure to be in a test's list.
+    pub fn is_known_present(&self, test: usize) -> bool {
+        self.tests[test].is_required && self.doubted >> test & 1 == 0
+    }
+
+    /// Takes in the frequencies that a probe has found in a test's list.
     pub fn learn(&mut self, test: usize, asked: Masks, frequencies: &[u32]) {
-        let known = self.verdicts.iter_mut().find(|known| known.test == test && !asked.is_empty());
-        let Some(Known { verdict: known, .. }) = known else { return };
-        self.has_learnt = true;
-        let present = asked.filter(frequencies.iter().map(|&frequency| frequency > 0));
-        *known =
-            Verdict { certain: known.certain | present, possible: (known.possible - asked) | known.certain | present };
-        if self.tests[test].is_scored {
-            self.probed.push((test, asked, frequencies.to_vec()));
+        if !asked.is_empty() {
+            let present = asked.filter(frequencies.iter().map(|&frequency| frequency > 0));
+            let frequencies = if self.tests[test].is_scored { frequencies.to_vec() } else { Vec::new() };
+            self.learnt.push(Learnt { test, asked, present, frequencies });
         }
     }
 
-    /// Whether a scored list has been probed for some postings.
+    /// Whether a list has been probed for some postings of the window.
     pub fn is_probed(&self, test: usize) -> bool {
-        self.probed.iter().any(|(probed, ..)| *probed == test)
+        self.learnt.iter().any(|learnt| learnt.test == test)
     }
 
-    pub fn of(&mut self, test: usize, window: &mut Window, wanted: Masks) -> Verdict {
-        let mut verdict = *self.including(test, window, &wanted);
-        verdict.certain &= &wanted;
-        verdict.possible &= &wanted;
-        verdict
-    }
-
-    /// The same with no copy, and so with whatever other postings have been tested.
-    pub fn including(&mut self, test: usize, window: &mut Window, wanted: &Masks) -> &Verdict {
-        let place = self.verdicts.iter().position(|known| known.test == test);
-        let Some(place) = place else {
-            self.verdicts.push(Known { test, tested: *wanted, verdict: self.tests[test].presence(window, *wanted) });
-            return &self.verdicts[self.verdicts.len() - 1].verdict;
-        };
-        let Known { tested, verdict, .. } = &mut self.verdicts[place];
-        let mut untested = *wanted;
-        untested -= tested;
-        if !untested.is_empty() {
-            let Verdict { certain, possible } = &self.tests[test].presence(window, untested);
-            *tested |= &untested;
-            verdict.certain |= certain;
-            verdict.possible |= possible;
+    /// Those of some postings that are in a test's list.
+    pub fn of(&mut self, test: usize, list: &DriverList, mut wanted: Masks) -> Verdict {
+        let mut present = Masks::NONE;
+        for learnt in self.learnt.iter().filter(|learnt| learnt.test == test) {
+            present = present | (&learnt.present & &wanted);
+            wanted = wanted - &learnt.asked;
         }
-        verdict
+        if wanted.is_empty() {
+            return Verdict::exactly(present);
+        }
+        let Verdict { mut possible, mut open } = self.tests[test].presence(list, wanted);
+        if let Some(Fetched { seqs, postings }) = self.fetched(test).filter(|_| !open.is_empty()) {
+            let mut told = open.clone();
+            told.keep_places(list.sieve.postings.places_in(seqs));
+            possible = (possible - &told) | list.sieve.among(postings, &told);
+            open = open - &told;
+        }
+        self.doubted |= u64::from(!open.is_empty()) << test;
+        Verdict { possible: possible | present, open }
     }
 
-    /// Whether all of some postings have been found to be in a test's list.
-    fn are_certain(&self, test: usize, postings: &Masks) -> bool {
-        self.verdicts.iter().any(|known| known.test == test && known.verdict.certain.includes(postings))
-    }
-
-    /// Adds the bounds of some postings' frequencies to those of `len` earlier candidates.
-    pub fn append_frequencies(
+    /// The bounds of the frequencies that some postings have in a test's list. They must have passed the prefilter.
+    pub fn frequencies(
         &mut self,
-        window: &mut Window,
+        test: usize,
+        list: &DriverList,
         wanted: &Masks,
-        len: usize,
-        frequencies: &mut [Values<Frequency>],
-    ) {
-        const PRESENT: Frequency = Frequency { min: 1, max: u32::MAX };
-        for (number, test) in self.tests.iter().enumerate() {
-            let frequencies = &mut frequencies[test.place];
-            let has_times = test.is_scored && test.is_word();
-            let is_probed = self.is_probed(number);
-            if has_times {
-                let fewest = self.are_certain(number, wanted).into();
-                window.superblock.append_times_above(window.word(test), fewest, wanted, frequencies.each_mut(len));
-                let is_exact = frequencies.each_mut(len)[len..].iter().all(|it| it.min == it.max);
-                if is_exact || test.is_fetchable() && !is_probed {
-                    continue;
-                }
+        are_matches: bool,
+    ) -> Values<Frequency> {
+        let own = &self.tests[test];
+        let is_present = own.is_required && are_matches || self.is_known_present(test);
+        let knows_no_more = own.mark.is_none() && self.fetched(test).is_none() && !self.is_probed(test);
+        let mut each = Vec::new();
+        if own.is_scored && own.is_word() {
+            list.sieve.append_times(list.word(own), is_present.into(), wanted, &mut each);
+            if knows_no_more || each.iter().all(|it| it.min == it.max) {
+                return Values::Each(each);
             }
-            // Most lists that are not scored have either been required, or are not told of at all.
-            let is_untold = test.words.is_empty() && test.cached.is_none() && test.is_fetchable();
-            let same = match is_probed || has_times {
-                false if self.are_certain(number, wanted) => Some(PRESENT),
-                false if is_untold && !self.has_learnt => Some(Frequency::UNKNOWN),
-                _ => None,
-            };
-            if let Some(same) = same.map(Values::Same).filter(|same| len == 0 || frequencies == same) {
-                *frequencies = same;
-                continue;
-            }
-            let Verdict { certain, possible } = self.of(number, window, *wanted);
-            if !has_times {
-                frequencies.each_mut(len).resize(len + wanted.len(), Frequency::UNKNOWN);
-            }
-            let appended = &mut frequencies.each_mut(len)[len..];
-            certain.each_among(wanted, |place| appended[place].min = appended[place].min.max(1));
-            (*wanted - possible).each_among(wanted, |place| appended[place] = Frequency::exactly(0));
-            if let Some((_, asked, found)) = self.probed.iter().find(|(probed, ..)| *probed == number) {
-                let mut exact = Vec::new();
-                (possible & *asked).each_among(asked, |place| exact.push(Frequency::exactly(found[place])));
-                let mut exact = exact.into_iter();
-                (possible & *asked)
-                    .each_among(wanted, |place| appended[place] = exact.next().expect("each was asked about"));
-            }
+        } else if is_present && !(own.is_scored && self.is_probed(test)) {
+            return Values::Same(Frequency { min: 1, max: u32::MAX });
+        } else if knows_no_more && own.words.is_empty() && own.cached.is_none() {
+            return Values::Same(Frequency::UNKNOWN);
+        } else {
+            each.resize(wanted.len(), Frequency::UNKNOWN);
         }
+        let verdict = self.of(test, list, wanted.clone());
+        verdict.certain().each_among(wanted, |place| each[place].min = each[place].min.max(1));
+        (wanted.clone() - &verdict.possible).each_among(wanted, |place| each[place] = Frequency::exactly(0));
+        for Learnt { asked, frequencies, .. } in self.learnt.iter().filter(|it| it.test == test && own.is_scored) {
+            let (both, mut exact) = (&verdict.possible & asked, Vec::new());
+            both.each_among(asked, |place| exact.push(Frequency::exactly(frequencies[place])));
+            let mut exact = exact.into_iter();
+            both.each_among(wanted, |place| each[place] = exact.next().expect("each was asked about"));
+        }
+        Values::Each(each)
     }
 }

@@ -1,7 +1,7 @@
 //! Reads a column for postings that have no codes: from a memtable's [column cache](crate::memtable::column_cache) as far as
 //! that goes, and otherwise from the rows.
 
-use super::{Numbers, Superblock};
+use super::{Numbers, Sieve};
 use crate::codec::prefetch;
 use crate::mask::{self, Masks};
 use crate::memtable::column_cache::{Address, CachedBlock};
@@ -10,24 +10,18 @@ use crate::{BLOCK, Mask, SUPERBLOCK};
 
 const VALUES_IN_A_LINE: usize = 8;
 
-impl<'a> Superblock<'a> {
+impl<'a> Sieve<'a> {
     /// The postings whose value passes a test, in a column where no row has several.
     #[inline]
-    pub(super) fn test_rows(
-        &mut self,
-        numbers: Numbers<'a>,
-        wanted: Masks,
-        passes: impl Fn(Option<i64>) -> bool,
-    ) -> Masks {
+    pub(super) fn test_rows(&self, numbers: Numbers<'a>, wanted: Masks, passes: impl Fn(Option<i64>) -> bool) -> Masks {
         let mut passing = Masks::NONE;
-        let rest = self.each_cached(numbers, wanted, |place, CachedBlock { present, values }| {
-            let wanted = wanted.0[place];
+        let rest = self.each_cached(numbers, wanted, &mut |block, wanted, CachedBlock { present, values }| {
             let by_value = if wanted.count_ones() > FEW_POSTINGS {
                 mask::passing(values, |value| passes(Some(value)))
             } else {
                 mask::places(wanted).fold(0, |passing, at| passing | Mask::from(passes(Some(values[at]))) << at)
             };
-            passing.0[place] = wanted & (by_value & present | if passes(None) { !present } else { 0 });
+            passing.push(block, wanted & (by_value & present | if passes(None) { !present } else { 0 }));
         });
         if rest.is_empty() {
             return passing;
@@ -35,48 +29,52 @@ impl<'a> Superblock<'a> {
         passing | rest.filter(self.read_rows(numbers, &rest).into_iter().map(passes))
     }
 
-    /// Shows, each with its place, those blocks with a wanted posting that have been cached or now are. Returns the
-    /// wanted postings of the others.
-    #[inline]
-    pub(super) fn each_cached(
-        &mut self,
+    /// Shows, each with its wanted postings, those blocks that have been cached or now are. Returns the wanted postings of
+    /// the others.
+    fn each_cached(
+        &self,
         numbers: Numbers<'a>,
-        mut wanted: Masks,
-        mut each: impl FnMut(usize, &CachedBlock),
+        wanted: Masks,
+        each: &mut dyn FnMut(usize, Mask, &CachedBlock),
     ) -> Masks {
-        let Some((term, (memtable, column))) = self.postings.term_in_memtable().zip(numbers.in_memtable()) else {
-            return wanted;
-        };
         // The last block of the list may yet grow.
-        let full = (self.postings.len() / BLOCK - self.number * SUPERBLOCK).min(SUPERBLOCK);
-        let wanted_blocks = |wanted: Masks| (0..full).filter(move |&place| wanted.0[place] != 0);
-        let address = Address { term, column: column as u32, superblock: self.number as u32 };
-        let Some(superblock) = wanted_blocks(wanted).next().and_then(|_| memtable.column_cache.superblock(address))
-        else {
+        let full = self.postings.len() / BLOCK;
+        let in_memtable = self.postings.term_in_memtable().zip(numbers.in_memtable());
+        let Some((term, (memtable, column))) = in_memtable.filter(|_| wanted.span().start < full) else {
             return wanted;
         };
-
-        let mut due = Masks::NONE;
-        for place in wanted_blocks(wanted) {
-            let mask = wanted.0[place];
-            match superblock.get(place) {
-                Some(block) => load(block.unchecked(), mask),
-                None if memtable.column_cache.is_due(&superblock, place, mask.count_ones()) => due.0[place] = Mask::MAX,
-                None => {}
+        let mut rest = Masks::NONE;
+        for entries in wanted.entries().chunk_by(|a, b| a.0 as usize / SUPERBLOCK == b.0 as usize / SUPERBLOCK) {
+            let blocks = || entries.iter().map(|&(block, mask)| (block as usize, mask));
+            let address = Address { term, column: column as u32, superblock: entries[0].0 / SUPERBLOCK as u32 };
+            let Some(superblock) = memtable.column_cache.superblock(address) else {
+                blocks().for_each(|(block, mask)| rest.push(block, mask));
+                continue;
+            };
+            let mut due = Masks::NONE;
+            for (block, mask) in blocks().filter(|&(block, _)| block < full) {
+                match superblock.get(block % SUPERBLOCK) {
+                    Some(cached) => load(cached.unchecked(), mask),
+                    None if memtable.column_cache.is_due(&superblock, block % SUPERBLOCK, mask.count_ones()) => {
+                        due.push(block, Mask::MAX);
+                    }
+                    None => {}
+                }
+            }
+            if !due.is_empty() {
+                let values = self.read_rows(numbers, &due);
+                for ((block, _), values) in due.blocks().zip(values.as_chunks().0) {
+                    superblock.set(block % SUPERBLOCK, values);
+                }
+            }
+            for (block, mask) in blocks() {
+                match superblock.get(block % SUPERBLOCK) {
+                    Some(cached) => each(block, mask, cached.get()),
+                    None => rest.push(block, mask),
+                }
             }
         }
-        if !due.is_empty() {
-            let values = self.read_rows(numbers, &due);
-            due.blocks().zip(values.as_chunks().0).for_each(|((place, _), values)| superblock.set(place, values));
-        }
-
-        for place in wanted_blocks(wanted) {
-            if let Some(block) = superblock.get(place) {
-                each(place, block.get());
-                wanted.0[place] = 0;
-            }
-        }
-        wanted
+        rest
     }
 }
 

@@ -58,6 +58,13 @@ impl<'a> Numbers<'a> {
         }
     }
 
+    /// The same, but it ends just before the next number that there could be, as a code does.
+    pub(super) fn snap(&self, range: &RangeInclusive<i64>) -> RangeInclusive<i64> {
+        let tight = self.tighten(range);
+        let step = self.in_segment().filter(|it| it.layout.list().is_none()).map_or(1, |it| it.layout.divisor.max(1));
+        if tight.is_empty() { tight } else { *tight.start()..=tight.end().saturating_add_unsigned(step - 1) }
+    }
+
     /// Whether a row may have several numbers. If not, [`lowest`](Self::lowest) tells everything.
     pub fn is_multi_valued(&self) -> bool {
         match self.0 {
@@ -119,7 +126,7 @@ impl<'a> Numbers<'a> {
         }
     }
 
-    /// Turns its [codes](crate::Superblock::append_codes) back into values, as far as that can be done: for each, the range
+    /// Turns its [codes](crate::Sieve::append_codes) back into values, as far as that can be done: for each, the range
     /// that the value is in, unless the row has none.
     pub fn decoder(&self) -> Option<impl Fn(u32) -> Option<RangeInclusive<i64>> + use<'a>> {
         let encoding = self.encoding()?;

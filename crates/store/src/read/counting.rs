@@ -1,89 +1,102 @@
-//! Counts a superblock's postings by their places, without making a seq or finding a row for each.
+//! Counts a list's postings by their places, without making a seq or finding a row for each.
 
 use super::part::Kind;
-use super::{Numbers, Snapshot, Superblock};
-use crate::mask::{Masks, Verdict};
+use super::{Numbers, Sieve, Snapshot};
+use crate::mask::{Entry, Masks, Verdict};
 use crate::rank::ones;
-use crate::segment::{LeftBehind, LiveView, RUN};
+use crate::segment::{Decoded, LeftBehind, LiveView, RUN};
 use crate::tuning::counting::MAX_TAKEN_BACK;
 use crate::{BLOCK, Mask, SUPERBLOCK};
-use epochal_model::Seq;
 
-/// With fewer of a superblock's postings wanted than this, it is not worth finding out about the others for later searches.
-const MIN_WANTED_TO_REMEMBER: usize = SUPERBLOCK * BLOCK / 8;
-/// With fewer than this, it is not even worth bringing up to date what earlier searches have found.
-const MIN_WANTED_TO_RECALL: usize = SUPERBLOCK * BLOCK / 64;
+/// With fewer than one in so many of a superblock's postings wanted, it is not worth finding out about the others for later searches.
+const MAX_POSTINGS_TO_REMEMBER: usize = 8;
+/// With fewer than one in so many, it is not even worth bringing up to date what earlier searches have found.
+const MAX_POSTINGS_TO_RECALL: usize = 64;
+/// So many blocks have been decoded, and their words of the live bitmap are on their way, while one is looked up.
+const BLOCKS_AHEAD: usize = 4;
 
-/// Tells which of one list's postings in one part are alive, for a search that will ask about all of its superblocks.
+/// Tells which of one list's postings in one part are alive, for a search that will ask about all of it.
 /// What it finds is [kept](crate::segment::LiveView) for later ones.
 pub struct Liveness<'a> {
     snapshot: &'a Snapshot,
-    /// Set once a superblock has been worth it.
-    known: Option<Option<LiveView<'a>>>,
+    /// Set once some postings have been worth it.
+    known: Option<Option<Box<LiveView<'a>>>>,
 }
 
 impl<'a> Liveness<'a> {
-    /// It must be given only superblocks of this snapshot, and of one list.
+    /// It must be given only one list, of this snapshot.
     pub fn new(snapshot: &'a Snapshot) -> Liveness<'a> {
         Liveness { snapshot, known: None }
     }
 
-    /// As [`Superblock::alive`].
-    pub fn alive(&mut self, superblock: &mut Superblock<'a>, wanted: Masks) -> Masks {
-        // The last superblock may be short.
-        let weight = wanted.len() * SUPERBLOCK / superblock.blocks().len();
-        if self.known.is_none() && weight >= MIN_WANTED_TO_RECALL {
-            self.known = Some(self.recall(superblock));
+    /// As [`Sieve::alive`].
+    pub fn alive(&mut self, sieve: &Sieve<'a>, wanted: &Masks) -> Masks {
+        if self.known.is_none() && wanted.len() * MAX_POSTINGS_TO_RECALL >= wanted.span().len() * BLOCK {
+            self.known = Some(self.recall(sieve).map(Box::new));
         }
-        let Some(Some(known)) = &mut self.known else { return superblock.alive(wanted) };
-        Liveness::ask(known, superblock, wanted, weight).unwrap_or_else(|LeftBehind| {
+        let Some(Some(known)) = &mut self.known else { return sieve.alive(wanted) };
+        Liveness::ask(known, sieve, wanted).unwrap_or_else(|LeftBehind| {
             self.known = Some(None);
-            superblock.alive(wanted)
+            sieve.alive(wanted)
         })
     }
 
-    fn ask(
-        known: &mut LiveView,
-        superblock: &mut Superblock<'a>,
-        wanted: Masks,
-        weight: usize,
-    ) -> Result<Masks, LeftBehind> {
-        Ok(match known.get(superblock.number)? {
-            Some(Verdict { certain, possible }) if certain == possible => certain & wanted,
-            Some(Verdict { certain, possible }) => (certain & wanted) | superblock.alive((possible - certain) & wanted),
-            None if weight < MIN_WANTED_TO_REMEMBER => superblock.alive(wanted),
-            None => {
-                let all = superblock.select(superblock.blocks(), &(0..Seq::MAX));
-                let alive = superblock.alive(all);
-                known.put(superblock.number, alive)?;
-                alive & wanted
+    fn ask(known: &mut LiveView, sieve: &Sieve<'a>, wanted: &Masks) -> Result<Masks, LeftBehind> {
+        let (mut alive, mut unknown, mut new) = (Masks::like(wanted), Masks::NONE, Masks::NONE);
+        for entries in by_superblock(wanted) {
+            let number = entries[0].0 as usize / SUPERBLOCK;
+            let blocks = entries.iter().map(|&(block, mask)| (block as usize, mask));
+            if let Some([living, killed_later]) = known.get(number)? {
+                blocks.clone().for_each(|(block, mask)| alive.push(block, mask & living[block % SUPERBLOCK]));
+                blocks.for_each(|(block, mask)| unknown.push(block, mask & killed_later[block % SUPERBLOCK]));
+                continue;
             }
-        })
+            let all = number * SUPERBLOCK * BLOCK..sieve.postings.len().min((number + 1) * SUPERBLOCK * BLOCK);
+            let len: usize = blocks.clone().map(|(_, mask)| mask.count_ones() as usize).sum();
+            match len * MAX_POSTINGS_TO_REMEMBER >= all.len() {
+                true => new.add_places(all),
+                false => blocks.for_each(|(block, mask)| unknown.push(block, mask)),
+            }
+        }
+        let found = sieve.alive(&new);
+        let mut mask_of = found.finder();
+        for number in by_superblock(&new).map(|entries| entries[0].0 as usize / SUPERBLOCK) {
+            known.put(number, std::array::from_fn(|block| mask_of(number * SUPERBLOCK + block)))?;
+        }
+        drop(mask_of);
+        Ok(alive | (found & wanted) | sieve.alive(&unknown))
     }
 
-    fn recall(&self, superblock: &Superblock<'a>) -> Option<LiveView<'a>> {
+    fn recall(&self, sieve: &Sieve<'a>) -> Option<LiveView<'a>> {
         let Snapshot { epoch, ref allowance, .. } = *self.snapshot;
-        let Kind::Segment(segment, _) = superblock.part.kind else { return None };
+        let Kind::Segment(segment, _) = sieve.part.kind else { return None };
         // An epoch that the live docs serve sees all the deletes that the segment was opened with, which are in no log.
         let is_served = segment.live_docs.as_ref().is_some_and(|live_docs| live_docs.serves(epoch));
-        let list =
-            superblock.postings.whole_list().filter(|list| is_served && !list.rows.is_vast() && list.len > BLOCK)?;
+        let list = sieve.postings.whole_list().filter(|list| is_served && !list.rows.is_vast() && list.len > BLOCK)?;
         segment.live_postings.of(list, epoch, allowance)
     }
 }
 
-impl<'a> Superblock<'a> {
+fn by_superblock(postings: &Masks) -> impl Iterator<Item = &[Entry]> {
+    postings.entries().chunk_by(|a, b| a.0 as usize / SUPERBLOCK == b.0 as usize / SUPERBLOCK)
+}
+
+impl<'a> Sieve<'a> {
     /// The postings whose rows are alive.
-    pub fn alive(&mut self, wanted: Masks) -> Masks {
-        let (alive, doubtful) = self.look_up_in_bitmap(&wanted).unwrap_or((Masks::NONE, wanted));
-        if doubtful.is_empty() {
-            return alive;
+    pub fn alive(&self, wanted: &Masks) -> Masks {
+        if wanted.is_empty() {
+            return Masks::NONE;
+        }
+        let Verdict { possible, open } =
+            self.look_up_in_bitmap(wanted).unwrap_or_else(|| Verdict::at_most(wanted.clone()));
+        if open.is_empty() {
+            return possible;
         }
         let mut seqs = Vec::new();
         let mut rows = Vec::new();
-        self.append_seqs(&doubtful, &mut seqs);
+        self.append_seqs(&open, &mut seqs);
         self.part.rows(&seqs, &mut rows);
-        alive | doubtful.filter(rows.iter().map(Option::is_some))
+        possible - &open.filter(rows.iter().map(Option::is_none))
     }
 
     /// Whether the list has a column's codes beside its postings.
@@ -92,37 +105,47 @@ impl<'a> Superblock<'a> {
     }
 
     /// Adds one to the count of each posting's [code](Self::append_codes) in a column. The list must have those.
-    pub fn count_codes(&mut self, numbers: Numbers<'a>, wanted: &Masks, counts: &mut [u32]) {
-        let (payload, slice) = self.codes(numbers).expect("the list has these codes");
-        self.each_block(&payload, slice, wanted, |place, codes| match slice.bytes_per_block {
-            BLOCK => count(codes, wanted.0[place], counts, |[code]| code.into()),
-            _ => count(codes, wanted.0[place], counts, |code| u16::from_le_bytes(code).into()),
+    pub fn count_codes(&self, numbers: Numbers<'a>, wanted: &Masks, counts: &mut [u32]) {
+        let codes = self.codes(numbers).expect("the list has these codes");
+        if codes.are_sparse(wanted) {
+            let mut few = Vec::new();
+            codes.append(wanted, &mut few);
+            return few.into_iter().for_each(|code| counts[code as usize] += 1);
+        }
+        codes.each_block(wanted, |_, mask, codes| match codes.len() {
+            BLOCK => count(codes, mask, counts, |[code]| code.into()),
+            _ => count(codes, mask, counts, |code| u16::from_le_bytes(code).into()),
         });
     }
 
-    /// The postings that are sure to be alive, and those whose rows must tell. `None` if no bitmap serves the snapshot.
-    fn look_up_in_bitmap(&mut self, wanted: &Masks) -> Option<(Masks, Masks)> {
-        let part = self.part;
+    /// What it leaves open, the rows must tell. `None` if no bitmap serves the snapshot.
+    fn look_up_in_bitmap(&self, wanted: &Masks) -> Option<Verdict> {
         self.postings.base()?;
-        part.with_live_bitmap(|bitmap| {
-            self.prefetch_undecoded(wanted);
-            let mut alive = Masks::NONE;
-            let mut doubtful = Masks::NONE;
-            let mut ahead = wanted.blocks();
-            let mut prefetch_next = |this: &mut Self| {
-                let Some((place, mask)) = ahead.next() else { return };
-                runs(this.decode(place), mask).for_each(|(offsets, wanted, _)| bitmap.prefetch_run(offsets, wanted));
-            };
-            prefetch_next(self);
-            for (place, mask) in wanted.blocks() {
-                prefetch_next(self);
-                for (offsets, wanted, start) in runs(self.decode(place), mask) {
+        self.part.with_live_bitmap(|bitmap| {
+            let (entries, mut verdict) = (wanted.entries(), Verdict::exactly(Masks::like(wanted)));
+            let mut look_up = |(block, mask): Entry, offsets: &Decoded| {
+                let (mut alive, mut doubtful) = (0, 0);
+                for (offsets, wanted, start) in runs(offsets, mask) {
                     let fates = bitmap.look_up(offsets, wanted);
-                    alive.0[place] |= Mask::from(fates.alive) << start;
-                    doubtful.0[place] |= Mask::from(fates.doubtful) << start;
+                    alive |= Mask::from(fates.alive) << start;
+                    doubtful |= Mask::from(fates.doubtful) << start;
                 }
+                verdict.possible.push(block as usize, alive | doubtful);
+                if doubtful != 0 {
+                    verdict.open.push(block as usize, doubtful);
+                }
+            };
+            let (mut waiting, mut decoded) = ([[0; BLOCK]; BLOCKS_AHEAD], 0usize);
+            self.postings.decode_each(wanted.blocks().map(|(block, _)| block), |offsets, _| {
+                runs(offsets, entries[decoded].1).for_each(|(offsets, wanted, _)| bitmap.prefetch_run(offsets, wanted));
+                let slot = &mut waiting[decoded % BLOCKS_AHEAD];
+                decoded.checked_sub(BLOCKS_AHEAD).inspect(|&oldest| look_up(entries[oldest], slot));
+                (*slot, decoded) = (*offsets, decoded + 1);
+            });
+            for left in decoded.saturating_sub(BLOCKS_AHEAD)..decoded {
+                look_up(entries[left], &waiting[left % BLOCKS_AHEAD]);
             }
-            (alive, doubtful)
+            verdict
         })
     }
 }

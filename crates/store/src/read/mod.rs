@@ -11,7 +11,7 @@ mod lookup;
 mod part;
 mod postings;
 mod scan;
-mod superblock;
+mod sieve;
 mod term_cache;
 mod term_cursor;
 #[cfg(test)]
@@ -25,12 +25,12 @@ pub use counting::Liveness;
 pub use global_ordinals::{GlobalOrdinals, OrdinalMap, OrdinalMaps};
 pub use part::Part;
 pub use postings::Postings;
-pub use superblock::Superblock;
+pub use sieve::Sieve;
 pub use term_cache::TermCache;
 pub use term_cursor::TermCursor;
 pub use time_limit::{OutOfTime, count_values, read_within};
 pub use values::Interval;
-pub use words::{Companion, Followed, Frequency};
+pub use words::{Companion, Frequency};
 
 use crate::column::ColumnKey;
 use crate::memtable::Extent;

@@ -94,6 +94,9 @@ impl<'a> Part<'a> {
         });
         let doubtful = doubtful.unwrap_or_else(|| (0..seqs.len()).collect());
         out.resize(seqs.len(), false);
+        if doubtful.is_empty() {
+            return;
+        }
         let mut rows = Vec::new();
         self.rows(&doubtful.iter().map(|&place| seqs[place]).collect::<Vec<_>>(), &mut rows);
         doubtful.into_iter().zip(rows).for_each(|(place, row)| out[place] = row.is_some());

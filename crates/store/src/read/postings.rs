@@ -4,8 +4,8 @@ use super::Numbers;
 use crate::codec::{bisect, gallop, prefetch};
 use crate::column::Bounds;
 use crate::memtable::{Extent, Memtable, TermId, is_repeated, offset};
-use crate::segment::{Decoded, Extremes, Features, List, ListValues, Payload};
-use crate::{BLOCK, Key, Mask, SUPERBLOCK, mask};
+use crate::segment::{CHUNK, Decoded, Extremes, Features, List, ListBounds, ListValues, Payload};
+use crate::{BLOCK, Key, Mask, Masks, SUPERBLOCK, mask};
 use epochal_model::Seq;
 use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
@@ -140,17 +140,13 @@ impl<'a> Postings<'a> {
         }
     }
 
-    /// Starts loading what it takes to find the blocks of a superblock.
-    pub(super) fn prefetch_skips(&self, superblock: usize) {
-        if let Of::Segment(list) = self.of {
-            list.prefetch_skips(self.blocks_of(superblock));
-        }
-    }
-
-    /// Starts loading the bounds of a superblock's blocks in a column.
-    pub(super) fn prefetch_bounds(&self, numbers: Numbers<'a>, superblock: usize) {
-        if let Of::Segment(list) = self.of {
-            list.bounds(numbers.key()).inspect(|bounds| bounds.prefetch(self.blocks_of(superblock)));
+    /// Starts loading what a scan begins with: the features of its newest postings, and its widest bounds in a column.
+    pub fn prefetch_for_scan(&self, numbers: Option<Numbers<'a>>) {
+        let Of::Segment(list) = self.of else { return };
+        list.features().inspect(|features| features.prefetch((list.len - 1) / CHUNK));
+        let Some(key) = numbers.map(|numbers| numbers.key()) else { return };
+        if let Some(bounds) = list.summarized_bounds(key).or_else(|| list.bounds(key)) {
+            bounds.prefetch(0..self.blocks().min(SUPERBLOCK));
         }
     }
 
@@ -159,15 +155,51 @@ impl<'a> Postings<'a> {
         superblock * SUPERBLOCK..self.blocks().min((superblock + 1) * SUPERBLOCK)
     }
 
-    /// Starts loading a block.
+    /// The places of the postings that are within a range of seqs.
+    pub fn places_in(&self, seqs: &Range<Seq>) -> Range<usize> {
+        let place_of = |seq: Seq| match self.seek(seq) {
+            _ if seq <= self.base => 0,
+            block if block == self.blocks() => self.len,
+            block => block * BLOCK + self.offsets(block, &mut [0; BLOCK]).partition_point(|&it| self.seq(it) < seq),
+        };
+        let start = place_of(seqs.start);
+        start..place_of(seqs.end).max(start)
+    }
+
+    /// Shows each of some blocks' offsets, and how many those are. Their cache misses overlap.
     #[inline]
-    pub(super) fn prefetch_block(&self, block: usize) {
-        match self.of {
-            Of::Segment(list) => list.prefetch_block(block),
-            Of::Memtable { memtable, term, .. } => {
-                load(&memtable.terms.of(term).list(term.local())[self.places(block)])
-            }
+    pub(super) fn decode_each(
+        &self,
+        blocks: impl Iterator<Item = usize> + Clone,
+        mut each: impl FnMut(&mut Decoded, usize),
+    ) {
+        if let Of::Segment(list) = self.of {
+            return list.decode_each(blocks, |block, decoded, _| each(decoded, self.places(block).len()));
         }
+        let mut decoded = [0; BLOCK];
+        for block in blocks {
+            let len = self.offsets(block, &mut decoded).len();
+            each(&mut decoded, len);
+        }
+    }
+
+    /// Gives the last seqs of blocks that may lie close together.
+    #[inline]
+    pub(super) fn lasts(&self) -> impl FnMut(usize) -> Seq {
+        let mut of_list = match &self.of {
+            Of::Segment(list) if self.len == list.len => Some(list.lasts()),
+            _ => None,
+        };
+        move |block| of_list.as_mut().map_or_else(|| self.last(block), |last| self.seq(last(block)))
+    }
+
+    /// Appends the seqs of some blocks.
+    pub fn decode_all(&self, blocks: Range<usize>, seqs: &mut Vec<Seq>) {
+        seqs.reserve(blocks.len() * BLOCK);
+        self.decode_each(blocks, |offsets, len| match self.base() {
+            Some(base) => seqs.extend(offsets[..len].iter().map(|&offset| base + Seq::from(offset))),
+            None => seqs.extend(offsets[..len].iter().map(|&offset| self.seq(offset))),
+        });
     }
 
     /// Appends a block's seqs.
@@ -182,19 +214,14 @@ impl<'a> Postings<'a> {
 
     /// Appends the seqs at some places of the list. Each run of places in one block has that decoded once.
     pub fn append_seqs(&self, places: &[u32], seqs: &mut Vec<Seq>) {
-        let runs = places.chunk_by(|a, b| *a as usize / BLOCK == *b as usize / BLOCK);
-        let blocks = runs.clone().map(|run| run[0] as usize / BLOCK);
-        if let Of::Segment(list) = self.of {
-            blocks.clone().for_each(|block| list.prefetch_skips(block..block + 1));
-        }
-        let mut ahead = blocks.clone();
-        ahead.by_ref().take(STRIDE).for_each(|block| self.prefetch_block(block));
-        let mut decoded = [0; BLOCK];
-        for (run, block) in runs.zip(blocks) {
-            ahead.next().inspect(|&block| self.prefetch_block(block));
-            let offsets = self.offsets(block, &mut decoded);
+        let mut rest = places;
+        let is_in_block_of = |first: u32, place: u32| first as usize / BLOCK == place as usize / BLOCK;
+        let blocks = places.chunk_by(|&a, &b| is_in_block_of(a, b)).map(|run| run[0] as usize / BLOCK);
+        self.decode_each(blocks, |offsets, _| {
+            let run;
+            (run, rest) = rest.split_at(rest.iter().take_while(|&&place| is_in_block_of(rest[0], place)).count());
             seqs.extend(run.iter().map(|&place| self.seq(offsets[place as usize % BLOCK])));
-        }
+        });
     }
 
     /// Appends the frequencies of a block's `wanted` postings.
@@ -228,7 +255,7 @@ impl<'a> Postings<'a> {
     }
 
     /// For each of some blocks, a frequency that none in it is higher than.
-    pub(super) fn max_frequencies(&self, blocks: Range<usize>, out: &mut [u32]) {
+    pub(super) fn max_frequencies(&self, blocks: impl ExactSizeIterator<Item = usize>, out: &mut [u32]) {
         match self.of {
             Of::Segment(list) => list.max_frequencies(blocks, out),
             Of::Memtable { max_frequency, .. } => out[..blocks.len()].fill(max_frequency),
@@ -240,22 +267,27 @@ impl<'a> Postings<'a> {
         list.extremes(numbers.key())
     }
 
-    /// Visits some blocks with their bounds in a column. For short lists and in memtables, they are those of the part.
+    /// Visits the blocks of some postings with their bounds in a column. For short lists and in memtables, they are those of the part.
     #[inline]
-    pub fn each_bounds(&self, numbers: Numbers<'a>, blocks: Range<usize>, mut each: impl FnMut(usize, Bounds)) {
-        if let Of::Segment(list) = self.of
-            && let Some(bounds) = list.bounds(numbers.key())
-        {
-            return bounds.each(blocks, each);
+    pub fn each_bounds(&self, numbers: Numbers<'a>, postings: &Masks, mut each: impl FnMut(usize, Mask, Bounds)) {
+        if let Some(bounds) = self.block_bounds(numbers) {
+            return bounds.each_of(postings, each);
         }
         let of_part = numbers.bounds();
-        blocks.for_each(|block| each(block, of_part));
+        postings.blocks().for_each(|(block, mask)| each(block, mask, of_part));
+    }
+
+    #[inline]
+    pub(super) fn block_bounds(&self, numbers: Numbers<'a>) -> Option<ListBounds<'a>> {
+        let Of::Segment(list) = self.of else { return None };
+        list.bounds(numbers.key())
     }
 
     /// The bounds of some blocks together.
-    pub fn bounds(&self, numbers: Numbers<'a>, blocks: Range<usize>) -> Bounds {
+    fn bounds(&self, numbers: Numbers<'a>, blocks: Range<usize>) -> Bounds {
+        let Some(of_blocks) = self.block_bounds(numbers) else { return numbers.bounds() };
         let mut all = Bounds::EMPTY;
-        self.each_bounds(numbers, blocks, |_, bounds| all = all.union(bounds));
+        of_blocks.each(blocks, |_, bounds| all = all.union(bounds));
         all
     }
 

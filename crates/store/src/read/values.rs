@@ -1,16 +1,19 @@
-//! Tests and reads the values that a superblock's postings have in a column.
+//! Tests and reads the values that a list's postings have in a column.
 //!
 //! A column is judged by the bounds of the whole part, then by those of each block, and then by the codes in the list's
 //! payload. A list without codes has the extremes of its blocks. What those leave open is read from a covering list's own
 //! records, and otherwise from the rows.
 
-use super::{Numbers, Superblock};
+use super::{Numbers, Sieve};
 use crate::column::Bounds;
-use crate::mask::{self, Masks, Places, Verdict};
-use crate::segment::{CONTENT_BYTES, CodeRanges, Payload, Slice};
-use crate::{BLOCK, Mask, SUPERBLOCK};
+use crate::mask::{self, Masks, Verdict};
+use crate::segment::{CONTENT_BYTES, CodeRanges, Payload, Stride, each_item};
+use crate::{BLOCK, Mask};
 use std::ops::{Range, RangeInclusive};
 use wide::{u8x16, u16x8};
+
+/// How many postings ahead the cache miss of a code is started.
+const AHEAD: usize = 32;
 
 /// The values that a column is tested for.
 #[derive(Clone, Debug)]
@@ -37,66 +40,72 @@ impl Interval {
     }
 }
 
-impl<'a> Superblock<'a> {
-    /// Visits each block's bounds in a column, with its place. Memtables and short lists have only those of the part.
-    #[inline]
-    pub fn each_bounds(&self, numbers: Numbers<'a>, mut each: impl FnMut(usize, Bounds)) {
-        let first = self.blocks().start;
-        self.bounds_read.set(self.bounds_read.get().or(Some(numbers)));
-        self.postings.each_bounds(numbers, self.blocks(), |block, bounds| each(block - first, bounds));
-    }
+/// Where a list has one column's codes.
+#[derive(Clone, Copy)]
+pub(super) struct Codes<'a> {
+    payload: Payload<'a>,
+    stride: Stride,
+}
 
+impl<'a> Sieve<'a> {
     /// Drops the blocks whose bounds show that none of their postings passes. It takes a few bytes for each block.
-    pub fn skim(&self, numbers: Numbers<'a>, interval: &Interval, mut wanted: Masks) -> Masks {
-        let (possible, _) = self.judge_blocks(numbers, interval);
-        wanted.keep_blocks(possible);
-        wanted
+    pub fn skim(&self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Masks {
+        let of_part = numbers.bounds();
+        match self.postings.block_bounds(numbers) {
+            _ if !interval.may_pass(of_part) => Masks::NONE,
+            Some(bounds) if !interval.must_pass(of_part) => {
+                let mut kept = Masks::like(&wanted);
+                bounds.each_of(&wanted, |block, mask, it| kept.push(block, mask & all_if(interval.may_pass(it))));
+                kept
+            }
+            _ => wanted,
+        }
     }
 
     /// Tests a column. Quantized codes leave a few postings open, and a column with several values in a row leaves many.
-    pub fn within(&mut self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Verdict {
-        let mut verdict = Verdict { certain: wanted, possible: wanted };
-        let occupied = wanted.occupied();
-        if occupied == 0 {
-            return verdict;
+    pub fn within(&self, numbers: Numbers<'a>, interval: &Interval, mut wanted: Masks) -> Verdict {
+        let of_part = numbers.bounds();
+        if wanted.is_empty() || !interval.may_pass(of_part) {
+            return Verdict::default();
+        } else if interval.must_pass(of_part) {
+            return Verdict::exactly(wanted);
         }
         let codes = self.codes(numbers).filter(|_| !numbers.is_multi_valued());
         // For a few postings, their own codes are fewer bytes than the bounds.
-        if let Some((payload, slice)) = codes.filter(|&(_, slice)| is_sparse(slice, &wanted)) {
-            self.narrow_by_codes(numbers, interval, (&payload, slice), &wanted, &mut verdict);
-            if verdict.possible != verdict.certain {
-                verdict.possible = self.skim(numbers, interval, verdict.possible);
-            }
-            return verdict;
+        let bounds = self.postings.block_bounds(numbers).filter(|_| !codes.is_some_and(|it| it.are_sparse(&wanted)));
+        let mut certain = Masks::NONE;
+        if let Some(bounds) = bounds {
+            let mut open = Masks::like(&wanted);
+            bounds.each_of(&wanted, |block, mask, bounds| match mask & all_if(interval.may_pass(bounds)) {
+                mask if interval.must_pass(bounds) => certain.push(block, mask),
+                mask => open.push(block, mask),
+            });
+            wanted = open;
         }
-
-        let (possible, certain) = self.judge_blocks(numbers, interval);
-        let mut open = wanted;
-        open.keep_blocks(possible & !certain);
-        verdict.possible.keep_blocks(possible);
-        verdict.certain.keep_blocks(certain);
-        if occupied & possible & !certain == 0 || numbers.is_multi_valued() {
-            return verdict;
-        }
-        match codes {
-            Some((payload, slice)) => self.narrow_by_codes(numbers, interval, (&payload, slice), &open, &mut verdict),
-            None => verdict = Verdict::exactly(verdict.certain | self.within_by_rows(numbers, interval, open)),
-        }
-        verdict
+        let Verdict { possible, open } = match codes {
+            _ if wanted.is_empty() || numbers.is_multi_valued() => Verdict::at_most(wanted),
+            Some(codes) => codes.test(numbers, interval, &wanted),
+            None => Verdict::exactly(self.within_by_rows(numbers, interval, wanted)),
+        };
+        Verdict { possible: certain | possible, open }
     }
 
     /// The postings that pass, in a column where no row has several values. Only what the codes leave open has its values read.
-    pub fn exactly_within(&mut self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Masks {
-        let Verdict { certain, possible } = self.within(numbers, interval, wanted);
-        if possible == certain { certain } else { certain | self.within_by_rows(numbers, interval, possible - certain) }
+    pub fn exactly_within(&self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Masks {
+        let Verdict { possible, open } = self.within(numbers, interval, wanted);
+        if open.is_empty() {
+            return possible;
+        }
+        let passing = self.within_by_rows(numbers, interval, open.clone());
+        possible - &(open - &passing)
     }
 
     /// Appends the postings' values in a column where no row has several. No row is read if the list
     /// [covers](super::Postings::covers) it.
-    pub fn append_values(&mut self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<Option<i64>>) {
+    pub fn append_values(&self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<Option<i64>>) {
         if self.postings.covers(numbers) {
-            let mut places = Vec::with_capacity(wanted.len());
-            self.append_places(wanted, &mut places);
+            let mut places = Vec::new();
+            wanted.append_places(&mut places);
             return self.part.append_values(&self.postings, numbers, &places, out);
         }
         let mut seqs = Vec::new();
@@ -106,124 +115,87 @@ impl<'a> Superblock<'a> {
 
     /// Appends the postings' codes in a column, and tells whether the list has any. The code of a keyword is one more than
     /// its ordinal, and that of no value is 0.
-    pub fn append_codes(&mut self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<u32>) -> bool {
-        let Some((payload, slice)) = self.codes(numbers) else { return false };
-        out.reserve(wanted.len());
-        if is_sparse(slice, wanted) {
-            each_code(&payload, slice, wanted, |_, code| out.push(code));
-            return true;
-        }
-        self.each_block(&payload, slice, wanted, |place, codes| match (slice.bytes_per_block, wanted.0[place]) {
-            (BLOCK, mask) => mask::extend(out, mask, |at| codes[at].into()),
-            (_, Mask::MAX) => out.extend(codes.as_chunks().0.iter().map(|&code| u32::from(u16::from_le_bytes(code)))),
-            (_, mask) => mask::extend(out, mask, |at| u16::from_le_bytes(codes.as_chunks().0[at]).into()),
-        });
-        true
+    pub fn append_codes(&self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<u32>) -> bool {
+        self.codes(numbers).inspect(|codes| codes.append(wanted, out)).is_some()
     }
 
-    /// Where the list has a column's codes, if it has any.
     #[inline]
-    pub(super) fn codes(&self, numbers: Numbers<'a>) -> Option<(Payload<'a>, Slice)> {
+    pub(super) fn codes(&self, numbers: Numbers<'a>) -> Option<Codes<'a>> {
         let payload = self.postings.payload()?;
-        Some((payload, payload.codes(self.number, numbers.key())?))
+        Some(Codes { payload, stride: payload.code_stride(numbers.key())? })
     }
 
-    /// Shows the bytes that a slice has for each block with a wanted posting, with its place.
-    #[inline]
-    pub(super) fn each_block(
-        &mut self,
-        payload: &Payload<'a>,
-        slice: Slice,
-        wanted: &Masks,
-        mut each: impl FnMut(usize, &[u8]),
-    ) {
-        let occupied = Places(wanted.occupied());
-        if occupied.len() > SUPERBLOCK / 2 {
-            self.note_read(slice);
-        }
-        for run in occupied.runs() {
-            let range = slice.of_blocks(run);
-            payload.file.prefetch(range.start, range.len() / CONTENT_BYTES + 1);
-        }
-        for run in occupied.runs() {
-            let bytes = payload.file.read_into(slice.of_blocks(run.clone()), &mut self.buffer);
-            bytes.chunks(slice.bytes_per_block).zip(run).for_each(|(bytes, place)| each(place, bytes));
-        }
-    }
-
-    /// A bit for each block in which some posting may pass, and one for each in which all do.
-    fn judge_blocks(&self, numbers: Numbers<'a>, interval: &Interval) -> (u32, u32) {
-        let of_part = numbers.bounds();
-        if !interval.may_pass(of_part) {
-            return (0, 0);
-        } else if interval.must_pass(of_part) {
-            return (u32::MAX, u32::MAX);
-        }
-        let mut possible = 0;
-        let mut certain = 0;
-        self.each_bounds(numbers, |place, bounds| {
-            possible |= u32::from(interval.may_pass(bounds)) << place;
-            certain |= u32::from(interval.must_pass(bounds)) << place;
-        });
-        (possible, possible & certain)
-    }
-
-    /// Replaces the verdict on each block that has an open posting.
-    fn narrow_by_codes(
-        &mut self,
-        numbers: Numbers<'a>,
-        interval: &Interval,
-        (payload, slice): (&Payload<'a>, Slice),
-        open: &Masks,
-        verdict: &mut Verdict,
-    ) {
-        let encoding = numbers.encoding().expect("a column with codes has an encoding");
-        let CodeRanges { certain, possible } = encoding.codes(numbers.bounds(), &interval.values);
-        let takes_missing = interval.or_missing && numbers.bounds().missing;
-        if is_sparse(slice, open) {
-            return each_code(payload, slice, open, |place, code| {
-                let bit = 1 << (place % BLOCK);
-                for (masks, codes) in [(&mut verdict.certain, &certain), (&mut verdict.possible, &possible)] {
-                    let passes = codes.contains(&code) | takes_missing & (code == 0);
-                    let mask = &mut masks.0[place / BLOCK];
-                    *mask = *mask & !bit | if passes { bit } else { 0 };
-                }
-            });
-        }
-        self.each_block(payload, slice, open, |place, codes| {
-            let missing = if takes_missing { codes_within(codes, &(0..1)) } else { 0 };
-            let passing = open.0[place] & (missing | codes_within(codes, &possible));
-            verdict.possible.0[place] = passing;
-            verdict.certain.0[place] = match passing == 0 || certain == possible {
-                true => passing,
-                false => passing & (missing | codes_within(codes, &certain)),
-            };
-        });
-    }
-
-    fn within_by_rows(&mut self, numbers: Numbers<'a>, interval: &Interval, mut open: Masks) -> Masks {
+    fn within_by_rows(&self, numbers: Numbers<'a>, interval: &Interval, mut open: Masks) -> Masks {
         if let Some(extremes) = self.postings.extremes(numbers)
             && !(interval.or_missing && numbers.bounds().missing)
         {
-            extremes.narrow(self.blocks(), &interval.values, &mut open.0);
+            extremes.narrow(&interval.values, &mut open);
         }
         let passes = |value: Option<i64>| value.map_or(interval.or_missing, |it| interval.values.contains(&it));
         self.test_rows(numbers, open, passes)
     }
 }
 
-/// Whether a line for each posting is fewer lines than their blocks' codes take.
-#[inline]
-fn is_sparse(slice: Slice, wanted: &Masks) -> bool {
-    wanted.len() <= Places(wanted.occupied()).len() * (slice.bytes_per_block / CONTENT_BYTES)
+impl Codes<'_> {
+    /// Whether a line for each posting is fewer lines than their blocks' codes take.
+    pub fn are_sparse(&self, wanted: &Masks) -> bool {
+        wanted.len() <= wanted.blocks().len() * (self.stride.block_bytes() / CONTENT_BYTES)
+    }
+
+    /// Shows all the codes of each block that has a wanted posting.
+    #[inline(always)]
+    pub fn each_block(&self, wanted: &Masks, mut each: impl FnMut(usize, Mask, &[u8])) {
+        let bytes = self.stride.block_bytes();
+        let each = |block, mask, item: &[u8]| each(block, mask, &item[..bytes]);
+        each_item(self.payload.file, wanted.entries(), bytes, |block| self.stride.of_block(block), each);
+    }
+
+    pub fn append(&self, wanted: &Masks, out: &mut Vec<u32>) {
+        let (file, start) = (self.payload.file, out.len());
+        if !self.are_sparse(wanted) {
+            out.reserve(wanted.len());
+            return self.each_block(wanted, |_, mask, codes| match codes.len() {
+                BLOCK => mask::extend(out, mask, |at| codes[at].into()),
+                _ => mask::extend(out, mask, |at| u16::from_le_bytes(codes.as_chunks().0[at]).into()),
+            });
+        }
+        wanted.append_places(out);
+        let (places, position) = (&mut out[start..], |place: u32| self.stride.first_bit(place) / 8);
+        places.iter().take(AHEAD).for_each(|&place| file.prefetch_among_many(position(place)));
+        for at in 0..places.len() {
+            places.get(at + AHEAD).inspect(|&&place| file.prefetch_among_many(position(place)));
+            places[at] = file.number(position(places[at]), self.stride.bits / 8) as u32;
+        }
+    }
+
+    fn test(&self, numbers: Numbers, interval: &Interval, wanted: &Masks) -> Verdict {
+        let encoding = numbers.encoding().expect("a column with codes has an encoding");
+        let CodeRanges { certain, possible } = encoding.codes(numbers.bounds(), &numbers.snap(&interval.values));
+        let takes_missing = interval.or_missing && numbers.bounds().missing;
+        if self.are_sparse(wanted) {
+            let mut codes = Vec::new();
+            self.append(wanted, &mut codes);
+            let passes = |&code: &u32| possible.contains(&code) | takes_missing & (code == 0);
+            let is_open = |code: &u32| possible.contains(code) & !certain.contains(code);
+            let open = if codes.iter().any(is_open) { wanted.filter(codes.iter().map(is_open)) } else { Masks::NONE };
+            return Verdict { possible: wanted.filter(codes.iter().map(passes)), open };
+        }
+        let mut verdict = Verdict::exactly(Masks::like(wanted));
+        self.each_block(wanted, |block, mask, codes| {
+            let missing = if takes_missing { codes_within(codes, &(0..1)) } else { 0 };
+            let passing = mask & codes_within(codes, &possible);
+            verdict.possible.push(block, passing | mask & missing);
+            if certain != possible {
+                verdict.open.push(block, passing & !codes_within(codes, &certain));
+            }
+        });
+        verdict
+    }
 }
 
-/// Visits each posting's code, with its place in the superblock.
-#[inline]
-fn each_code(payload: &Payload<'_>, slice: Slice, wanted: &Masks, mut each: impl FnMut(usize, u32)) {
-    let width = slice.bytes_per_block / BLOCK;
-    wanted.each_place(|place| payload.file.prefetch(slice.start + place * width, 1));
-    wanted.each_place(|place| each(place, payload.file.number(slice.start + place * width, width) as u32));
+#[inline(always)]
+fn all_if(is_so: bool) -> Mask {
+    Mask::from(is_so).wrapping_neg()
 }
 
 /// The postings of a block whose codes, of one byte or two, are in a range.

@@ -1,16 +1,15 @@
-//! Tells which of a superblock's postings have a word, and how often.
+//! Tells which of a list's postings have a word, and how often.
 //!
 //! A list's features say so exactly, for the words that it covers, and so do the texts of a memtable's rows.
 //! For other words and postings, signatures may still
 //! prove an absence. What is left open must be probed for.
 
-use super::{Kind, Snapshot, Superblock};
+use super::{Kind, Sieve, Snapshot};
 use crate::BLOCK;
 use crate::mask::{Mask, Masks, Verdict};
 use crate::segment::Feature;
 use crate::vocabulary::Coverage;
-use epochal_model::{Seq, Signature, SignedWord, Term, WordWeight};
-use std::ops::Range;
+use epochal_model::{Signature, SignedWord, Term, WordWeight};
 
 /// Signatures tell no higher frequencies apart.
 const MAX_SIGNED_TIMES: u32 = 3;
@@ -22,15 +21,6 @@ pub struct Companion {
     pub(crate) coverage: Coverage,
     /// Set if their signatures are of its text. The last part has the bits of a repeat.
     signed: Option<(SignedWord, WordWeight, Signature)>,
-}
-
-/// A word that one [`Superblock`] can be asked about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Followed(usize);
-
-impl Followed {
-    /// The list's own term, of which all is known.
-    pub const OWN: Followed = Followed(usize::MAX);
 }
 
 /// How often a posting has a word, as far as is known.
@@ -62,178 +52,130 @@ impl Snapshot {
     }
 }
 
-impl Superblock<'_> {
-    /// Makes ready to be asked about a companion of the list's term, in any of the list's superblocks.
-    pub fn follow(&mut self, word: &Companion) -> Followed {
-        let part = self.part.seqs();
-        let mut word = word.clone();
-        word.coverage.seqs.retain(|seqs| seqs.start < part.end && part.start < seqs.end);
-        self.followed.push(word);
-        Followed(self.followed.len() - 1)
-    }
-
+/// Where a word is `None`, it is the list's own term, of which all is known.
+impl Sieve<'_> {
     /// The postings that have a word at least so many times, which is once or more.
-    pub fn has(&mut self, word: Followed, times: u32, wanted: Masks) -> Verdict {
-        if word == Followed::OWN {
-            return Verdict::exactly(self.has_own(times, wanted));
-        } else if !self.has_features_of(word) {
-            let possible = self.signed_for(word, times, wanted);
-            return self.read_texts(word, times, possible);
-        }
-        let certain = self.feature_of(word, times).map_or(Masks::NONE, |feature| self.having(feature, &wanted));
-        if self.covers_all(word) {
-            return Verdict::exactly(certain);
-        }
-        let seqs = self.followed[word.0].coverage.seqs.clone();
-        let covered = seqs.iter().fold(Masks::NONE, |covered, seqs| covered | self.select(self.blocks(), seqs));
-        let open = ((wanted - covered) | self.having(Feature::UNKNOWN, &wanted)) - certain;
-        Verdict { certain, possible: certain | self.signed_for(word, times, open) }
+    pub fn has(&self, word: Option<&Companion>, times: u32, wanted: Masks) -> Verdict {
+        let Some(word) = word else { return Verdict::exactly(self.has_own(times, wanted)) };
+        let (part, covered) = (self.part.seqs(), &word.coverage.seqs);
+        let is_any_covered = covered.iter().any(|seqs| seqs.start < part.end && part.start < seqs.end);
+        let Some(features) = self.postings.features().filter(|_| is_any_covered) else {
+            return self.read_texts(word, times, self.signed_for([word], times, wanted));
+        };
+        let feature = word.coverage.word.and_then(|number| Feature::word(number, times));
+        let certain = feature.map_or(Masks::NONE, |feature| features.having(feature, &wanted));
+        let untold = self.untold(word, &wanted) - &certain;
+        Verdict::of(certain, self.signed_for([word], times, untold))
     }
 
-    /// If not, none of its postings has the word so many times. It takes far less time than [`has`](Self::has).
-    pub fn may_have(&mut self, word: Followed, times: u32) -> bool {
-        if word == Followed::OWN {
-            return times <= 1 || times <= self.max_frequency();
+    /// The postings whose features do not tell how often they have a word.
+    pub fn untold(&self, word: &Companion, wanted: &Masks) -> Masks {
+        let Some(features) = self.postings.features() else { return wanted.clone() };
+        let (part, covered) = (self.part.seqs(), &word.coverage.seqs);
+        if covered.iter().any(|seqs| seqs.start <= part.start && part.end <= seqs.end) {
+            return features.unknown(wanted);
         }
-        !(self.has_features_of(word) && self.covers_all(word))
-            || self.feature_of(word, times).is_some_and(|feature| self.may_have_feature(feature))
+        let uncovered = covered.iter().fold(wanted.clone(), |rest, seqs| {
+            let mut covered = rest.clone();
+            covered.keep_places(self.postings.places_in(seqs));
+            rest - &covered
+        });
+        uncovered | features.unknown(wanted)
     }
 
-    /// Appends how often the postings have a word.
-    pub fn append_times(&mut self, word: Followed, wanted: &Masks, out: &mut Vec<Frequency>) {
-        self.append_times_above(word, 0, wanted, out);
-    }
-
-    /// The same for postings that are known to have it at least so many times.
-    pub fn append_times_above(&mut self, word: Followed, fewest: u32, wanted: &Masks, out: &mut Vec<Frequency>) {
-        if word == Followed::OWN {
+    /// Appends how often the postings have a word. They are known to have it at least `fewest` times.
+    pub fn append_times(&self, word: Option<&Companion>, fewest: u32, wanted: &Masks, out: &mut Vec<Frequency>) {
+        if word.is_none() {
             return self.append_own_times(wanted, out);
         }
         let start = out.len();
         out.resize(start + wanted.len(), Frequency::exactly(fewest));
         let out = &mut out[start..];
         let most_bounded = if self.has_signatures() { MAX_SIGNED_TIMES } else { 1 };
-        let mut left = *wanted;
+        let mut left = wanted.clone();
         for times in fewest + 1.. {
-            if !self.may_have(word, times) {
+            let verdict = self.has(word, times, left);
+            let is_last = times >= most_bounded && !verdict.has_certain();
+            verdict.certain().each_among(wanted, |place| out[place].min = times);
+            verdict.possible.each_among(wanted, |place| out[place].max = if is_last { u32::MAX } else { times });
+            if is_last || verdict.possible.is_empty() {
                 break;
             }
-            let Verdict { certain, possible } = self.has(word, times, left);
-            let is_last = times >= most_bounded && certain.is_empty();
-            certain.each_among(wanted, |place| out[place].min = times);
-            possible.each_among(wanted, |place| out[place].max = if is_last { u32::MAX } else { times });
-            if is_last || possible.is_empty() {
-                break;
-            }
-            left = possible;
+            left = verdict.possible;
         }
     }
 
     /// Settles what a memtable's rows can. Their texts have every word, even those that no list will cover.
-    fn read_texts(&mut self, word: Followed, times: u32, possible: Masks) -> Verdict {
-        let mut verdict = Verdict::at_most(possible);
-        let Kind::Memtable(memtable, _) = self.part.kind else { return verdict };
+    fn read_texts(&self, word: &Companion, times: u32, possible: Masks) -> Verdict {
+        let Kind::Memtable(memtable, _) = self.part.kind else { return Verdict::at_most(possible) };
         // A posting has its text only if it has its signature.
-        if self.followed[word.0].signed.is_none() || possible.is_empty() || !self.has_signatures() {
-            return verdict;
+        if word.signed.is_none() || possible.is_empty() || !self.has_signatures() {
+            return Verdict::at_most(possible);
         }
         let (mut seqs, mut rows) = (Vec::new(), Vec::with_capacity(possible.len()));
         self.append_seqs(&possible, &mut seqs);
         self.part.each_row(&seqs, |row| rows.push(row));
-        let word = self.followed[word.0].term.as_bytes();
-        let contents = memtable.read();
-        let mut frequencies = contents.texts.frequencies(&rows, word);
-        possible.each_place(|place| {
-            let frequency = frequencies.next().flatten();
-            let bit_if = |is_set: bool| Mask::from(is_set) << (place % BLOCK);
-            verdict.certain.0[place / BLOCK] |= bit_if(frequency.is_some_and(|it| it >= times));
-            verdict.possible.0[place / BLOCK] ^= bit_if(frequency.is_some_and(|it| it < times));
-        });
-        verdict
+        let frequencies = Vec::from_iter(memtable.read().texts.frequencies(&rows, word.term.as_bytes()));
+        let open = if frequencies.contains(&None) {
+            possible.filter(frequencies.iter().map(Option::is_none))
+        } else {
+            Masks::NONE
+        };
+        Verdict { possible: possible.filter(frequencies.iter().map(|it| it.is_none_or(|it| it >= times))), open }
     }
 
     /// Only the blocks of the postings that repeat the term are read.
-    fn append_own_times(&mut self, wanted: &Masks, out: &mut Vec<Frequency>) {
+    fn append_own_times(&self, wanted: &Masks, out: &mut Vec<Frequency>) {
         let start = out.len();
         out.resize(start + wanted.len(), Frequency::exactly(1));
-        let repeating = self.has_own(2, *wanted);
+        let repeating = self.has_own(2, wanted.clone());
         let mut frequencies = Vec::new();
         self.append_frequencies(&repeating, &mut frequencies);
         let mut frequencies = frequencies.into_iter().map(Frequency::exactly);
         repeating.each_among(wanted, |place| out[start + place] = frequencies.next().expect("each has one"));
     }
 
-    fn has_own(&mut self, times: u32, mut wanted: Masks) -> Masks {
+    fn has_own(&self, times: u32, mut wanted: Masks) -> Masks {
         if times <= 1 {
             return wanted;
-        } else if self.postings.len() > BLOCK && self.max_frequency() < times {
-            return Masks::NONE;
         }
-        if self.postings.len() > BLOCK && self.has_features() {
-            wanted = self.having(Feature::own(times.min(Feature::MAX_OWN_TIMES)), &wanted);
-            if times <= Feature::MAX_OWN_TIMES {
-                return wanted;
+        let mut told = Masks::NONE;
+        if let Some(features) = self.postings.features().filter(|_| self.postings.len() > BLOCK) {
+            told = features.having(Feature::own(times.min(Feature::MAX_OWN_TIMES)), &wanted);
+            wanted = features.blank(&wanted);
+            if times > Feature::MAX_OWN_TIMES {
+                wanted = wanted | std::mem::take(&mut told);
             }
+        }
+        if wanted.is_empty() {
+            return told;
         } else if self.postings.len() > BLOCK {
-            wanted.keep_blocks(self.max_frequencies().iter().rfold(0, |bits, &it| bits << 1 | u32::from(it >= times)));
+            let mut highest = self.max_frequencies(&wanted).into_iter();
+            wanted.narrow(|_, _| if highest.next() >= Some(times) { Mask::MAX } else { 0 });
         }
         let repeating = self.repeating(wanted);
         if times == 2 {
-            return repeating;
+            return told | repeating;
         }
         let mut frequencies = Vec::new();
         self.append_frequencies(&repeating, &mut frequencies);
-        repeating.filter(frequencies.into_iter().map(|frequency| frequency >= times))
+        told | repeating.filter(frequencies.into_iter().map(|frequency| frequency >= times))
     }
 
-    fn max_frequency(&mut self) -> u32 {
-        *self.max_frequency.get_or_insert_with(|| {
-            let mut highest = 0;
-            self.postings.each_superblock_frequency(self.number..self.number + 1, |_, frequency| highest = frequency);
-            highest
-        })
-    }
-
-    fn has_features(&mut self) -> bool {
-        self.features.as_mut().is_some_and(|features| features.knows(self.number))
-    }
-
-    fn has_features_of(&mut self, word: Followed) -> bool {
-        !self.followed[word.0].coverage.seqs.is_empty() && self.has_features()
-    }
-
-    /// Whether the features, which it must have, tell of a word for all of its postings.
-    fn covers_all(&mut self, word: Followed) -> bool {
-        let covered = &self.followed[word.0].coverage.seqs;
-        let is_covered = |seqs: Range<Seq>| covered.iter().any(|it| it.start <= seqs.start && seqs.end <= it.end);
-        // The superblock's own range takes a read, which few parts need.
-        (is_covered(self.part.seqs()) || is_covered(self.seqs())) && !self.may_have_feature(Feature::UNKNOWN)
-    }
-
-    /// `None` if no known posting can have it.
-    fn feature_of(&self, word: Followed, times: u32) -> Option<Feature> {
-        Feature::word(self.followed[word.0].coverage.word?, times)
-    }
-
-    fn may_have_feature(&mut self, feature: Feature) -> bool {
-        self.features.as_mut().is_some_and(|features| features.may_have(self.number, feature))
-    }
-
-    fn having(&mut self, feature: Feature, wanted: &Masks) -> Masks {
-        let may_have = self.may_have_feature(feature);
-        self.features.as_mut().filter(|_| may_have).map_or(Masks::NONE, |it| it.having(self.number, feature, wanted))
-    }
-
-    /// The postings whose signatures have all the bits that so many of a word are sure to have set in them.
-    pub fn signed_for(&mut self, word: Followed, times: u32, wanted: Masks) -> Masks {
-        let Some((word, weight, repeated)) = self.followed.get(word.0).and_then(|word| word.signed) else {
+    /// The postings whose signatures have all the bits that so many of each of some words are sure to have set in them.
+    pub fn signed_for<'w>(&self, words: impl IntoIterator<Item = &'w Companion>, times: u32, wanted: Masks) -> Masks {
+        if wanted.is_empty() {
             return wanted;
-        };
-        let mut seqs = self.part.seqs();
-        if weight.changes_in(&seqs) {
-            seqs = self.seqs();
         }
-        let signs = [word.signature(weight.bits_in(&seqs)), repeated, Signature::REPEATS_OFTEN];
-        signs.into_iter().take(times as usize).fold(wanted, |passing, signature| self.signed_with(signature, passing))
+        let mut bits = 0;
+        for (word, weight, repeated) in words.into_iter().filter_map(|word| word.signed) {
+            let mut seqs = self.part.seqs();
+            if weight.changes_in(&seqs) {
+                seqs = self.seqs(&wanted);
+            }
+            let signs = [word.signature(weight.bits_in(&seqs)), repeated, Signature::REPEATS_OFTEN];
+            signs.into_iter().take(times as usize).for_each(|signature| bits |= signature.0);
+        }
+        self.signed_with(Signature(bits), wanted)
     }
 }

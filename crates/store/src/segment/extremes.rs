@@ -9,12 +9,13 @@
 //! competitive, which is seldom so. This spares fifteen rows in sixteen for as long as no more than eight are.
 
 use super::codes::Encoding;
+use super::items::each_item;
 use super::lines::Lines;
 use super::rows::{Cells, Layout, Rows};
 use crate::codec::{fixed_at, put_fixed};
 use crate::column::Bounds;
-use crate::{BLOCK, Mask, mask};
-use std::ops::{Range, RangeInclusive};
+use crate::{BLOCK, Mask, Masks, mask};
+use std::ops::RangeInclusive;
 
 const PLACES: usize = 8;
 const LANES: usize = 16;
@@ -43,8 +44,8 @@ pub struct Extremes<'a> {
 }
 
 impl Extremes<'_> {
-    /// For some blocks, drops from their masks the postings that are known to have no value in a range.
-    pub fn narrow(&self, blocks: Range<usize>, range: &RangeInclusive<i64>, masks: &mut [Mask]) {
+    /// Drops the postings that are known to have no value in a range.
+    pub fn narrow(&self, range: &RangeInclusive<i64>, postings: &mut Masks) {
         let column = self.layout.bounds;
         let width = self.layout.value_width();
         let stride = PLACES + width;
@@ -53,16 +54,16 @@ impl Extremes<'_> {
                 continue;
             }
             let start = self.start + if is_highest { 0 } else { self.blocks * stride };
-            // A number is read by way of a whole word, and blocks always follow.
-            self.file.read(start + blocks.start * stride..start + blocks.end * stride + size_of::<u64>(), |bytes| {
-                for (mask, at) in masks[..blocks.len()].iter_mut().zip((0..).step_by(stride)) {
-                    let bound = column.min.wrapping_add_unsigned(fixed_at(bytes, at + PLACES, width));
-                    if *mask != 0 && if is_highest { bound < *range.start() } else { *range.end() < bound } {
-                        *mask &=
-                            bytes[at..at + PLACES].iter().fold(0, |ends, &place| ends | 1 << (place % BLOCK as u8));
-                    }
+            let mut kept = Masks::like(postings);
+            let judge = |block: usize, mut mask: Mask, end: &[u8]| {
+                let bound = column.min.wrapping_add_unsigned(fixed_at(end, PLACES, width));
+                if if is_highest { bound < *range.start() } else { *range.end() < bound } {
+                    mask &= end[..PLACES].iter().fold(0, |ends, &place| ends | 1 << (place % BLOCK as u8));
                 }
-            });
+                kept.push(block, mask);
+            };
+            each_item(self.file, postings.entries(), stride, |block| start + block * stride, judge);
+            *postings = kept;
         }
     }
 }

@@ -23,6 +23,16 @@ pub const CONTENT_BYTES: usize = 60;
 /// A read of up to so many lines allocates nothing. That is enough for most blocks and pages.
 const STACK_LINES: usize = 8;
 
+/// The longest range for [`Lines::read_with`]. No block of postings or run of keys is longer.
+pub const MAX_BUFFERED: usize = 1100;
+
+/// Room for the lines of such a range, and for a word beyond them.
+pub struct Buffer([u8; (MAX_BUFFERED / CONTENT_BYTES + 3) * LINE_BYTES]);
+
+impl Buffer {
+    pub const EMPTY: Buffer = Buffer([0; _]);
+}
+
 type Line = [u8; LINE_BYTES];
 
 /// A mapped file.
@@ -72,6 +82,13 @@ impl Lines {
         buffer.resize(buffer.len().max(lines.len() * LINE_BYTES), 0);
         self.copy(lines, buffer);
         &buffer[range.start % CONTENT_BYTES..][..range.len()]
+    }
+
+    /// The same for a short range. Bytes that mean nothing follow it, so that its last number can be loaded as a whole word.
+    #[inline]
+    pub fn read_with<'b>(&self, range: Range<usize>, Buffer(buffer): &'b mut Buffer) -> &'b [u8] {
+        self.copy(range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES), buffer);
+        &buffer[range.start % CONTENT_BYTES..]
     }
 
     /// Copies the contents of some lines, which may be far apart, end to end. `out` has room for the last one whole.

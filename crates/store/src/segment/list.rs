@@ -17,19 +17,21 @@ use super::dictionary::Entry;
 use super::extremes::{self, Extremes};
 use super::features::Features;
 use super::file::Format;
-use super::lines::{Lines, Window};
+use super::items::each_item;
+use super::lines::{Buffer, CONTENT_BYTES, Lines, Window};
 use super::map;
 use super::payload::{Contents, Payload};
 use super::rows::{Cells, Rows};
 use crate::codec::{Shape, fixed_at, gallop};
 use crate::column::{Bounds, ColumnKey};
-use crate::{BLOCK, Mask, RowId, SUPERBLOCK};
+use crate::{BLOCK, Mask, Masks, RowId, SUPERBLOCK};
 use epochal_model::Seq;
 use smallvec::SmallVec;
 use std::ops::Range;
 
 /// How far ahead a search starts loading the blocks that it will read, and the last offsets that will lead to them.
 const BLOCKS_AHEAD: usize = 8;
+const SKIPS_AHEAD: usize = 24;
 const OFFSETS_AHEAD: usize = 8;
 /// How much of its start is loaded when a list is opened. A posting takes about two bytes.
 const PREFETCHED_BYTES: usize = 512;
@@ -121,6 +123,38 @@ impl<'a> List<'a> {
         });
     }
 
+    /// Likewise for each of some blocks, whose cache misses overlap.
+    #[inline]
+    pub fn decode_each(
+        &self,
+        blocks: impl Iterator<Item = usize> + Clone,
+        mut each: impl FnMut(usize, &mut Decoded, &Block),
+    ) {
+        let mut decoded = [0; BLOCK];
+        if self.len <= BLOCK {
+            return blocks.for_each(|_| self.decode_with(0, &mut decoded, |decoded, packed| each(0, decoded, packed)));
+        }
+        let (mut far, mut near) = (blocks.clone(), blocks.clone());
+        far.by_ref().take(SKIPS_AHEAD).for_each(|block| self.prefetch_skips(block));
+        near.by_ref().take(BLOCKS_AHEAD).for_each(|block| self.prefetch_block(block));
+        let (mut lasts, mut starts, mut buffer) = (self.file.window(), self.file.window(), Buffer::EMPTY);
+        for block in blocks {
+            far.next().inspect(|&block| self.prefetch_skips(block));
+            near.next().inspect(|&block| self.prefetch_block(block));
+            let range = self.range_by(block, starts.number(self.start + 4 * (self.blocks() + block), 8));
+            let packed = Block::new(self.file.read_with(range, &mut buffer), self.block_len(block));
+            packed.decode(block.checked_sub(1).map(|before| self.word_near(&mut lasts, before)), &mut decoded);
+            each(block, &mut decoded, &packed);
+        }
+    }
+
+    /// Gives the last offsets of blocks that may lie close together.
+    #[inline]
+    pub fn lasts(&self) -> impl FnMut(usize) -> u32 {
+        let mut window = self.file.window();
+        move |block| if self.len > BLOCK { self.word_near(&mut window, block) } else { self.last(block) }
+    }
+
     pub fn repeating(&self, block: usize) -> Mask {
         self.read_block(block, |block| block.repeating())
     }
@@ -130,7 +164,7 @@ impl<'a> List<'a> {
     }
 
     /// The highest frequency in each of some blocks.
-    pub fn max_frequencies(&self, blocks: Range<usize>, out: &mut [u32]) {
+    pub fn max_frequencies(&self, blocks: impl Iterator<Item = usize>, out: &mut [u32]) {
         let mut window = self.file.window();
         for (block, out) in blocks.zip(out) {
             *out = match (self.len > BLOCK).then(|| window.number(self.start + 8 * self.blocks() + block, 1) as u8) {
@@ -298,21 +332,15 @@ impl<'a> List<'a> {
         report: impl Fn(&mut T, bool, &Block, usize),
     ) {
         let stretches = self.stretches(offset, out.len());
-        let mut ahead = stretches.iter().map(|&(block, _)| block);
-        ahead.by_ref().take(BLOCKS_AHEAD).for_each(|block| self.prefetch_block(block));
-        let mut decoded = [0; BLOCK];
-        let mut first = 0;
-        for &(block, end) in &stretches {
-            ahead.next().inspect(|&block| self.prefetch_block(block));
-            self.decode_with(block, &mut decoded, |decoded, packed| {
-                let finder = Finder::new(decoded, packed.len);
-                for (wanted, out) in (first..end).map(offset).zip(&mut out[first..end]) {
-                    let (at, is_present) = finder.find(wanted);
-                    report(out, is_present, packed, block * BLOCK + at.min(packed.len - 1));
-                }
-            });
+        let (mut first, mut ends) = (0, stretches.iter().map(|&(_, end)| end));
+        self.decode_each(stretches.iter().map(|&(block, _)| block), |block, decoded, packed| {
+            let (finder, end) = (Finder::new(decoded, packed.len), ends.next().expect("each block has a stretch"));
+            for (wanted, out) in (first..end).map(offset).zip(&mut out[first..end]) {
+                let (at, is_present) = finder.find(wanted);
+                report(out, is_present, packed, block * BLOCK + at.min(packed.len - 1));
+            }
             first = end;
-        }
+        });
     }
 
     /// The blocks that could have some of so many ascending offsets, each with the place after the last of those. It
@@ -351,18 +379,19 @@ impl<'a> List<'a> {
         self.file.prefetch(self.start, (self.end - self.start).min(PREFETCHED_BYTES).div_ceil(64) + 1);
     }
 
-    /// Starts loading where some blocks are, and the offsets that they count from.
+    /// Starts loading where a block is, and the offset that it counts from.
     #[inline]
-    pub fn prefetch_skips(&self, blocks: Range<usize>) {
-        for array in [self.start, self.start + 4 * self.blocks()] {
-            self.file.prefetch_range(array + 4 * blocks.start..array + 4 * blocks.end);
-        }
+    pub fn prefetch_skips(&self, block: usize) {
+        self.file.prefetch(self.start + 4 * block.saturating_sub(1), 1);
+        self.file.prefetch(self.start + 4 * (self.blocks() + block), 1);
     }
 
     #[inline]
     pub fn prefetch_block(&self, block: usize) {
-        let start = if self.len > BLOCK { self.file.guess(self.start + 4 * (self.blocks() + block), 4) } else { 0 };
-        self.file.prefetch(self.start + start as usize, 4);
+        const MOST_LINES: usize = 6;
+        let start = |block: usize| self.file.guess(self.start + 4 * (self.blocks() + block), 4) as usize;
+        let (start, end) = if self.len > BLOCK { (start(block), start(block + 1)) } else { (0, self.end - self.start) };
+        self.file.prefetch(self.start + start, MOST_LINES.min(end.wrapping_sub(start) / CONTENT_BYTES + 2));
     }
 
     #[inline]
@@ -379,7 +408,12 @@ impl<'a> List<'a> {
         if self.len <= BLOCK {
             return self.start..self.end;
         }
-        let starts = self.file.number(self.start + 4 * (self.blocks() + block), 8);
+        self.range_by(block, self.file.number(self.start + 4 * (self.blocks() + block), 8))
+    }
+
+    /// Where a block is, given its start and the next.
+    #[inline]
+    fn range_by(&self, block: usize, starts: u64) -> Range<usize> {
         let end = if block + 1 < self.blocks() { self.start + (starts >> 32) as usize } else { self.end };
         self.start + starts as u32 as usize..end
     }
@@ -417,24 +451,41 @@ pub struct ListBounds<'a> {
 impl ListBounds<'_> {
     #[inline]
     pub fn prefetch(&self, blocks: Range<usize>) {
-        let stride = 2 * self.width + usize::from(self.column.missing);
-        self.file.prefetch_range(self.start + blocks.start * stride..self.start + blocks.end * stride);
+        self.file.prefetch_range(self.position(blocks.start)..self.position(blocks.end));
     }
 
+    /// Visits some consecutive ones.
     #[inline]
     pub fn each(&self, blocks: Range<usize>, mut each: impl FnMut(usize, Bounds)) {
-        let ListBounds { file, start, width, column } = *self;
-        let stride = 2 * width + usize::from(column.missing);
+        let mut buffer = Buffer::EMPTY;
         for first in blocks.clone().step_by(SUPERBLOCK) {
             let run = first..blocks.end.min(first + SUPERBLOCK);
-            // A number is read by way of a whole word, and blocks always follow the bounds.
-            file.read(start + run.start * stride..start + run.end * stride + size_of::<u64>(), |bytes| {
-                let value = |at| column.min.wrapping_add_unsigned(fixed_at(bytes, at, width));
-                for (block, at) in run.zip((0..).step_by(stride)) {
-                    let missing = column.missing && bytes[at + 2 * width] != 0;
-                    each(block, Bounds { min: value(at), max: value(at + width), missing });
-                }
-            });
+            let items = self.file.read_with(self.position(run.start)..self.position(run.end), &mut buffer);
+            run.for_each(|block| each(block, self.bounds_in(&items[(block - first) * self.stride()..])));
         }
+    }
+
+    /// Visits those of some postings' blocks.
+    #[inline]
+    pub fn each_of(&self, postings: &Masks, mut each: impl FnMut(usize, Mask, Bounds)) {
+        let each = |block, mask, item: &[u8]| each(block, mask, self.bounds_in(item));
+        each_item(self.file, postings.entries(), self.stride(), |block| self.position(block), each);
+    }
+
+    #[inline(always)]
+    fn bounds_in(&self, item: &[u8]) -> Bounds {
+        let ListBounds { width, column, .. } = *self;
+        let value = |at| column.min.wrapping_add_unsigned(fixed_at(item, at, width));
+        Bounds { min: value(0), max: value(width), missing: column.missing && item[2 * width] != 0 }
+    }
+
+    #[inline(always)]
+    fn position(&self, block: usize) -> usize {
+        self.start + block * self.stride()
+    }
+
+    #[inline(always)]
+    fn stride(&self) -> usize {
+        2 * self.width + usize::from(self.column.missing)
     }
 }

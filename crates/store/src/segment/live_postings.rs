@@ -9,7 +9,6 @@
 
 use super::{List, rows::Rows};
 use crate::checked::Checked;
-use crate::mask::{Masks, Verdict};
 use crate::tuning::counting::{MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::{Epoch, Seq};
@@ -90,7 +89,9 @@ pub struct LiveView<'a> {
 /// The live postings are of an epoch that the log cannot lead back from.
 pub struct LeftBehind;
 
-type Alive = Checked<[Mask; SUPERBLOCK]>;
+/// For each block of a superblock.
+type Masks = [Mask; SUPERBLOCK];
+type Alive = Checked<Masks>;
 
 impl LivePostings {
     /// Takes note of an epoch's kills among a segment's rows, before any snapshot can show them.
@@ -173,18 +174,17 @@ impl Contents {
 }
 
 impl LiveView<'_> {
-    /// Which of a superblock's postings are alive, if some search has found them. Few are only possible.
+    /// If some search has found them, the postings of a superblock that are alive, and the few others that may be.
     #[inline]
-    pub fn get(&mut self, superblock: usize) -> Result<Option<Verdict>, LeftBehind> {
-        self.with_state(superblock, |state, killed_later| {
-            state.get(superblock).map(|certain| Verdict { certain, possible: certain | killed_later })
-        })
+    pub fn get(&mut self, superblock: usize) -> Result<Option<[Masks; 2]>, LeftBehind> {
+        self.with_state(superblock, |state, killed_later| state.get(superblock).map(|alive| [alive, killed_later]))
     }
 
     /// Offers all of a superblock's postings that are alive.
     pub fn put(&mut self, superblock: usize, alive: Masks) -> Result<(), LeftBehind> {
         self.with_state(superblock, |state, killed_later| {
-            state.superblocks[superblock] = Some(Checked::new((alive - killed_later).0));
+            let alive = std::array::from_fn(|block| alive[block] & !killed_later[block]);
+            state.superblocks[superblock] = Some(Checked::new(alive));
         })
     }
 
@@ -198,9 +198,9 @@ impl LiveView<'_> {
             self.followed_to = state.epoch;
         }
         let first = self.killed_later.partition_point(|place| place / (SUPERBLOCK * BLOCK) < superblock);
-        let mut killed_later = Masks::NONE;
+        let mut killed_later = [0; SUPERBLOCK];
         for place in self.killed_later[first..].iter().take_while(|&place| place / (SUPERBLOCK * BLOCK) == superblock) {
-            killed_later.0[place / BLOCK % SUPERBLOCK] |= 1 << (place % BLOCK);
+            killed_later[place / BLOCK % SUPERBLOCK] |= 1 << (place % BLOCK);
         }
         Ok(work(&mut state, killed_later))
     }
@@ -209,7 +209,7 @@ impl LiveView<'_> {
 impl State {
     #[inline]
     fn get(&self, superblock: usize) -> Option<Masks> {
-        self.superblocks[superblock].as_ref().map(|alive| Masks(*alive.get()))
+        self.superblocks[superblock].as_ref().map(|alive| *alive.get())
     }
 
     fn remove(&mut self, places: &[usize]) {
@@ -228,7 +228,7 @@ fn max_logged_deletes(rows: &Rows) -> usize {
 
 #[test]
 fn a_flipped_mark_of_a_live_posting_is_not_served() {
-    let mut state = State { epoch: Epoch(1), superblocks: vec![Some(Checked::new(Masks::NONE.0))] };
+    let mut state = State { epoch: Epoch(1), superblocks: vec![Some(Checked::new([0; SUPERBLOCK]))] };
     state.superblocks[0].as_mut().unwrap().tamper()[3] ^= 2;
     assert!(crate::Damage::catch(|| state.get(0)).is_err());
 }

@@ -18,7 +18,6 @@ use super::lines::Lines;
 use super::rows::Rows;
 use crate::column::ColumnKey;
 use crate::{BLOCK, Mask, SUPERBLOCK};
-use std::ops::Range;
 
 pub const SIGNATURE_PLANES: usize = u64::BITS as usize;
 /// As many as there are marks. A segment has planes only up to the highest that is in use.
@@ -56,34 +55,30 @@ pub struct Payload<'a> {
     pub postings: usize,
 }
 
-/// Where the same item is for each block of one superblock.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Slice {
-    pub start: usize,
-    /// The bytes of each block that come before it in the superblock.
-    before: usize,
-    pub bytes_per_block: usize,
-}
-
-impl Slice {
-    #[inline]
-    pub fn of_blocks(self, blocks: Range<usize>) -> Range<usize> {
-        self.start + blocks.start * self.bytes_per_block..self.start + blocks.end * self.bytes_per_block
-    }
-}
-
 /// Where the same item is for each posting of the list.
 #[derive(Clone, Copy)]
 pub struct Stride {
     start: usize,
     bytes_per_block: usize,
     blocks: usize,
-    /// As in a [`Slice`].
+    /// The bytes of each block that come before it in a superblock.
     before: usize,
     pub bits: usize,
 }
 
 impl Stride {
+    /// Where a block's items start.
+    #[inline]
+    pub fn of_block(&self, block: usize) -> usize {
+        self.first_bit((block * BLOCK) as u32) / 8
+    }
+
+    /// The bytes that they take.
+    #[inline]
+    pub fn block_bytes(&self) -> usize {
+        BLOCK * self.bits / 8
+    }
+
     #[inline]
     pub fn first_bit(&self, place: u32) -> usize {
         let first_block = place as usize / BLOCK / SUPERBLOCK * SUPERBLOCK;
@@ -114,7 +109,7 @@ impl Payload<'_> {
             });
         }
         let halves = 2 * self.blocks_in(superblock);
-        let start = self.signature_plane(superblock, 0).start;
+        let start = self.signature_plane(0).of_block(superblock * SUPERBLOCK);
         self.file.read(start..start + SIGNATURE_PLANES * halves * size_of::<u64>(), |planes| {
             let words = planes.as_chunks().0;
             for half in 0..halves {
@@ -125,19 +120,14 @@ impl Payload<'_> {
 
     /// For a long payload that has signatures.
     #[inline]
-    pub fn signature_plane(&self, superblock: usize, bit: usize) -> Slice {
-        self.slice(superblock, bit * size_of::<Mask>(), size_of::<Mask>())
+    pub fn signature_plane(&self, bit: usize) -> Stride {
+        self.stride(bit * size_of::<Mask>(), 1)
     }
 
     #[inline]
-    pub fn mark_plane(&self, superblock: usize, bit: usize) -> Option<Slice> {
+    pub fn mark_plane(&self, bit: usize) -> Option<Stride> {
         let before = (self.signature_planes() + bit) * size_of::<Mask>();
-        (self.contents.is_long && bit < mark_planes(self.rows))
-            .then(|| self.slice(superblock, before, size_of::<Mask>()))
-    }
-
-    pub fn codes(&self, superblock: usize, key: ColumnKey) -> Option<Slice> {
-        self.code_stride(key).map(|Stride { before, bits, .. }| self.slice(superblock, before, BLOCK * bits / 8))
+        (self.contents.is_long && bit < mark_planes(self.rows)).then(|| self.stride(before, 1))
     }
 
     /// Where a column's codes are, if it has any.
@@ -179,21 +169,6 @@ impl Payload<'_> {
     fn stride(&self, before: usize, bits: usize) -> Stride {
         let blocks = self.postings.div_ceil(BLOCK);
         Stride { start: self.start, bytes_per_block: self.bytes_per_block(), blocks, before, bits }
-    }
-
-    /// The item that comes after so many bytes for each block.
-    #[inline]
-    fn slice(&self, superblock: usize, before: usize, bytes_per_block: usize) -> Slice {
-        let start = self.start + superblock * SUPERBLOCK * self.bytes_per_block();
-        Slice { start: start + self.blocks_in(superblock) * before, before, bytes_per_block }
-    }
-
-    /// Starts loading the same item of another superblock.
-    #[inline]
-    pub fn prefetch_like(&self, slice: Slice, superblock: usize) {
-        let range =
-            self.slice(superblock, slice.before, slice.bytes_per_block).of_blocks(0..self.blocks_in(superblock));
-        self.file.prefetch_range(range);
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use super::OPTIONS;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::sim::World;
-use epochal_store::{ByHand, ChangeWriter, Liveness, Options, SUPERBLOCK, Snapshot, Store, Superblock};
+use epochal_store::{BLOCK, ByHand, ChangeWriter, Liveness, Masks, Options, SUPERBLOCK, Sieve, Snapshot, Store};
 use std::ops::Range;
 
 /// A table whose rows all have one term.
@@ -55,13 +55,11 @@ impl Table {
     fn check(&mut self, snapshot: &Snapshot, mut meanwhile: impl FnMut(&mut Table)) {
         let mut found = Vec::new();
         for (part, postings) in snapshot.postings(b"oak").filter_map(|(part, postings)| Some((part, postings?))) {
-            let mut superblock = Superblock::new(part, postings, None);
+            let sieve = Sieve::new(part, postings, None);
             let mut liveness = Liveness::new(snapshot);
-            for number in 0..postings.blocks().div_ceil(SUPERBLOCK) {
-                superblock.seek(number);
-                let all = superblock.select(superblock.blocks(), &(0..Seq::MAX));
-                let alive = liveness.alive(&mut superblock, all);
-                superblock.append_seqs(&alive, &mut found);
+            for first in (0..postings.len()).step_by(SUPERBLOCK * BLOCK) {
+                let all = Masks::at(first..postings.len().min(first + SUPERBLOCK * BLOCK));
+                sieve.append_seqs(&liveness.alive(&sieve, &all), &mut found);
                 meanwhile(self);
             }
         }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_store::{
-    BLOCK, Bounds, ChangeWriter, Followed, Frequency, Interval, Key, Liveness, Mask, Masks, Numbers, Part, Postings,
-    SUPERBLOCK, Snapshot, Superblock,
+    BLOCK, Bounds, ChangeWriter, Frequency, Interval, Key, Liveness, Mask, Masks, Numbers, Part, Postings, SUPERBLOCK,
+    Sieve, Snapshot,
 };
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -193,7 +193,7 @@ impl History {
             for (part, postings) in lists {
                 assert_eq!(part.postings(Key::new(term)).map(|postings| postings.len()), Some(postings.len()));
                 found.extend(check_postings(postings, &seqs));
-                check_superblocks(snapshot, part, postings, table, &alive);
+                check_sieve(snapshot, part, postings, table, &alive);
             }
             assert!(
                 found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
@@ -324,89 +324,86 @@ fn check_global_ordinals(snapshot: &Snapshot) {
     }
 }
 
-/// Compares what superblocks tell of a list's postings with their rows.
-fn check_superblocks<'a>(
+/// Compares what a sieve tells of a list's postings with their rows.
+fn check_sieve<'a>(
     snapshot: &'a Snapshot,
     part: Part<'a>,
     postings: Postings<'a>,
     table: &Table,
     alive: &BTreeMap<Seq, &Row>,
 ) {
-    let mut superblock = Superblock::new(part, postings, None);
+    let sieve = Sieve::new(part, postings, None);
     let mut liveness = Liveness::new(snapshot);
-    for number in 0..postings.blocks().div_ceil(SUPERBLOCK) {
-        superblock.seek(number);
-        let mut seqs = Vec::new();
-        let mut frequencies = Vec::new();
-        for block in superblock.blocks() {
-            postings.decode(block, &mut seqs);
-            postings.frequencies(block, Mask::MAX, &mut frequencies);
-        }
-        let masks = |has: &dyn Fn(usize) -> bool| {
-            let mut masks = Masks::NONE;
-            (0..seqs.len()).for_each(|place| masks.0[place / BLOCK] |= Mask::from(has(place)) << (place % BLOCK));
-            masks
-        };
-        let [first, middle, last] = [0, seqs.len() / 2, seqs.len() - 1].map(|place| seqs[place]);
-        for range in [0..first, first..middle, middle..last, middle + 1..last + 1, 0..Seq::MAX] {
-            assert_eq!(superblock.select(0..usize::MAX, &range), masks(&|place| range.contains(&seqs[place])));
-        }
-        let highest = superblock.max_frequencies();
-        assert!(frequencies.iter().enumerate().all(|(place, &frequency)| frequency <= highest[place / BLOCK]));
+    let mut seqs = Vec::new();
+    let mut frequencies = Vec::new();
+    postings.decode_all(0..postings.blocks(), &mut seqs);
+    (0..postings.blocks()).for_each(|block| postings.frequencies(block, Mask::MAX, &mut frequencies));
+    let all = Masks::at(0..seqs.len());
+    let masks = |has: &dyn Fn(usize) -> bool| all.filter((0..seqs.len()).map(has));
+    let [first, middle, last] = [0, seqs.len() / 2, seqs.len() - 1].map(|place| seqs[place]);
+    for range in [0..first, first..middle, middle..last, middle + 1..last + 1, 0..Seq::MAX] {
+        assert_eq!(Masks::at(postings.places_in(&range)), masks(&|place| range.contains(&seqs[place])));
+    }
+    let highest = sieve.max_frequencies(&all);
+    assert!(frequencies.iter().enumerate().all(|(place, &frequency)| frequency <= highest[place / BLOCK]));
 
-        for period in [1, 5, 200] {
-            let is_wanted = |place: usize| seqs[place].is_multiple_of(period);
-            let wanted = masks(&is_wanted);
-            let mut chosen = (Vec::new(), Vec::new());
-            superblock.append_seqs(&wanted, &mut chosen.0);
-            superblock.append_frequencies(&wanted, &mut chosen.1);
-            let places = (0..seqs.len()).filter(|&place| is_wanted(place));
-            assert_eq!(chosen, places.map(|place| (seqs[place], frequencies[place])).unzip());
-            assert_eq!(superblock.alive(wanted), wanted & masks(&|place| alive.contains_key(&seqs[place])));
-            assert_eq!(liveness.alive(&mut superblock, wanted), superblock.alive(wanted));
-            assert_eq!(superblock.repeating(wanted), wanted & masks(&|place| frequencies[place] > 1));
-            for times in [1, 2, 3, 5, 300] {
-                let expected = wanted & masks(&|place| frequencies[place] >= times);
-                assert_eq!(superblock.has(Followed::OWN, times, wanted).certain, expected);
-                assert!(expected.is_empty() || superblock.may_have(Followed::OWN, times));
+    for period in [1, 5, 200] {
+        let is_wanted = |place: usize| seqs[place].is_multiple_of(period);
+        let wanted = masks(&is_wanted);
+        let wanted_if = |has: &dyn Fn(usize) -> bool| masks(has) & &wanted;
+        let mut chosen = (Vec::new(), Vec::new());
+        sieve.append_seqs(&wanted, &mut chosen.0);
+        sieve.append_frequencies(&wanted, &mut chosen.1);
+        let places = (0..seqs.len()).filter(|&place| is_wanted(place));
+        assert_eq!(chosen, places.map(|place| (seqs[place], frequencies[place])).unzip());
+        assert_eq!(sieve.alive(&wanted), wanted_if(&|place| alive.contains_key(&seqs[place])));
+        assert_eq!(liveness.alive(&sieve, &wanted), sieve.alive(&wanted));
+        assert_eq!(sieve.repeating(wanted.clone()), wanted_if(&|place| frequencies[place] > 1));
+        let some = Vec::from_iter(table.rows.keys().copied().filter(|seq| seq.is_multiple_of(3)));
+        assert_eq!(sieve.among(&some, &wanted), wanted_if(&|place| seqs[place].is_multiple_of(3)));
+        for times in [1, 2, 3, 5, 300] {
+            assert_eq!(
+                sieve.has(None, times, wanted.clone()).certain(),
+                wanted_if(&|place| frequencies[place] >= times)
+            );
+        }
+        let mut times = Vec::new();
+        sieve.append_times(None, 1, &wanted, &mut times);
+        assert!(times.into_iter().eq(chosen.1.iter().copied().map(Frequency::exactly)));
+        let (mut backwards, mut their_seqs) = (Vec::new(), Vec::new());
+        wanted.append_places(&mut backwards);
+        backwards.reverse();
+        postings.append_seqs(&backwards, &mut their_seqs);
+        assert!(their_seqs.iter().eq(chosen.0.iter().rev()));
+
+        for column in 0..NUMBER_COLUMNS {
+            let Some(numbers) = part.numbers(ColumnId(column)) else { continue };
+            let values = |place: usize| &table.rows[&seqs[place]].numbers[usize::from(column)];
+            let cover = |bounds: Bounds, number: usize, len: usize| {
+                assert!((number * len..seqs.len()).take(len).all(|place| covers(bounds, values(place))));
+            };
+            postings.each_bounds(numbers, &wanted, |block, _, bounds| cover(bounds, block, BLOCK));
+            postings.each_superblock_bounds(numbers, 0..postings.blocks().div_ceil(SUPERBLOCK), |number, bounds| {
+                cover(bounds, number, SUPERBLOCK * BLOCK);
+            });
+            if !numbers.is_multi_valued() {
+                let (mut by_mask, mut by_place) = (Vec::new(), Vec::new());
+                sieve.append_values(numbers, &wanted, &mut by_mask);
+                part.append_values(&postings, numbers, &backwards, &mut by_place);
+                let places = (0..seqs.len()).filter(|&place| is_wanted(place));
+                assert_eq!(by_mask, Vec::from_iter(places.map(|place| values(place).first().copied())));
+                assert!(by_place.iter().eq(by_mask.iter().rev()), "column {column}");
             }
-            let mut times = Vec::new();
-            superblock.append_times(Followed::OWN, &wanted, &mut times);
-            assert!(times.into_iter().eq(chosen.1.iter().copied().map(Frequency::exactly)));
-            let (mut backwards, mut their_seqs) = (Vec::new(), Vec::new());
-            superblock.append_places(&wanted, &mut backwards);
-            backwards.reverse();
-            postings.append_seqs(&backwards, &mut their_seqs);
-            assert!(their_seqs.iter().eq(chosen.0.iter().rev()));
-
-            for column in 0..NUMBER_COLUMNS {
-                let Some(numbers) = part.numbers(ColumnId(column)) else { continue };
-                let values = |place: usize| &table.rows[&seqs[place]].numbers[usize::from(column)];
-                superblock.each_bounds(numbers, |block, bounds| {
-                    assert!((block * BLOCK..seqs.len()).take(BLOCK).all(|place| covers(bounds, values(place))));
-                });
-                postings.each_superblock_bounds(numbers, number..number + 1, |_, bounds| {
-                    assert!((0..seqs.len()).all(|place| covers(bounds, values(place))));
-                });
-                if !numbers.is_multi_valued() {
-                    let (mut by_mask, mut by_place) = (Vec::new(), Vec::new());
-                    superblock.append_values(numbers, &wanted, &mut by_mask);
-                    part.append_values(&postings, numbers, &backwards, &mut by_place);
-                    let places = (0..seqs.len()).filter(|&place| is_wanted(place));
-                    assert_eq!(by_mask, Vec::from_iter(places.map(|place| values(place).first().copied())));
-                    assert!(by_place.iter().eq(by_mask.iter().rev()), "column {column}");
-                }
-                let some = values(seqs.len() / 2).first().copied().unwrap_or(-100);
-                for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
-                    let passes = |place: usize| match &values(place)[..] {
-                        [] => or_missing,
-                        values => values.iter().any(|value| range.contains(value)),
-                    };
-                    let expected = wanted & masks(&passes);
-                    let found = superblock.within(numbers, &Interval { values: range.clone(), or_missing }, wanted);
-                    let errors = [found.certain - expected, expected - found.possible, found.possible - wanted];
-                    assert_eq!(errors, [Masks::NONE; 3], "column {column}, {range:?}");
-                }
+            let some = values(seqs.len() / 2).first().copied().unwrap_or(-100);
+            for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
+                let passes = |place: usize| match &values(place)[..] {
+                    [] => or_missing,
+                    values => values.iter().any(|value| range.contains(value)),
+                };
+                let expected = wanted_if(&passes);
+                let found = sieve.within(numbers, &Interval { values: range.clone(), or_missing }, wanted.clone());
+                let errors = [found.certain() - &expected, expected - &found.possible, found.possible - &wanted];
+                assert_eq!(errors, [Masks::NONE; 3], "column {column}, {range:?}");
             }
         }
     }

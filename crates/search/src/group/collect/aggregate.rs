@@ -9,7 +9,7 @@ use crate::group::columns::{self, rows_at_once};
 use crate::nested::{each_selected, map_records, values_of};
 use crate::step::{Counted, CountedObjects, PassResults};
 use epochal_model::{Arithmetic, FieldKind, SortMode, histogram_bucket, number};
-use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Snapshot, Superblock};
+use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Sieve, Snapshot};
 use foldhash::HashMap;
 use std::ops::RangeInclusive;
 
@@ -74,11 +74,12 @@ impl<'a> Aggregator<'a> {
         }
     }
 
-    pub fn can_count_in_place(&self, part: Part<'a>, superblock: &Superblock<'a>) -> bool {
-        let has_ordinals = |keywords: Keywords<'a>| superblock.has_codes_of(keywords.ordinals());
+    pub fn can_count_in_place(&self, sieve: &Sieve<'a>) -> bool {
+        let part = sieve.part;
+        let has_ordinals = |keywords: Keywords<'a>| sieve.has_codes_of(keywords.ordinals());
         is_foregone(self.counted, part)
             || part.keywords(self.counted.column).is_some_and(has_ordinals)
-            || self.few_ranges(part).is_some_and(|(numbers, ..)| superblock.has_codes_of(numbers))
+            || self.few_ranges(part).is_some_and(|(numbers, ..)| sieve.has_codes_of(numbers))
     }
 
     /// Its column and its ranges, if each of those can be counted by a test of the column.
@@ -88,18 +89,19 @@ impl<'a> Aggregator<'a> {
         (ranges.len() <= MAX_RANGES_BY_CODES && !numbers.is_multi_valued()).then_some((numbers, *kind, &ranges[..]))
     }
 
-    pub fn count_in_place(&mut self, part: Part<'a>, superblock: &mut Superblock<'a>, matches: &Masks) {
+    pub fn count_in_place(&mut self, sieve: &Sieve<'a>, matches: &Masks) {
+        let part = sieve.part;
         if is_foregone(self.counted, part) {
             self.add_foregone(matches.len() as u64);
         } else if let Some(keywords) = part.keywords(self.counted.column).filter(|_| !self.meter.is_refused()) {
-            self.ordinals(part, keywords).add_postings(superblock, matches);
+            self.ordinals(part, keywords).add_postings(sieve, matches);
             self.charge();
         } else if let Some((numbers, kind, ranges)) = self.few_ranges(part) {
             self.in_ranges.resize(ranges.len(), 0);
             for (count, &range) in self.in_ranges.iter_mut().zip(ranges) {
                 let Some(values) = encoded_range(kind, numbers.bounds(), range) else { continue };
                 let interval = Interval { values, or_missing: false };
-                *count += superblock.exactly_within(numbers, &interval, *matches).len() as u64;
+                *count += sieve.exactly_within(numbers, &interval, matches.clone()).len() as u64;
             }
         }
     }
@@ -349,12 +351,12 @@ fn run_lengths<T: Copy + Ord>(values: &mut [T]) -> impl Iterator<Item = (T, u64)
 
 impl<'a> Ordinals<'a> {
     /// The list must have their codes.
-    fn add_postings(&mut self, superblock: &mut Superblock<'a>, postings: &Masks) {
+    fn add_postings(&mut self, sieve: &Sieve<'a>, postings: &Masks) {
         let ordinals = self.keywords.ordinals();
         if self.has_array_for(postings.len()) {
-            superblock.count_codes(ordinals, postings, &mut self.counts);
+            sieve.count_codes(ordinals, postings, &mut self.counts);
         } else {
-            assert!(superblock.append_codes(ordinals, postings, &mut self.codes), "the list has codes");
+            assert!(sieve.append_codes(ordinals, postings, &mut self.codes), "the list has codes");
         }
     }
 

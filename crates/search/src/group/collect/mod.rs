@@ -12,7 +12,7 @@ pub use top_k::{KthBest, TopK};
 use super::candidates::Candidates;
 use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
-use epochal_store::{Masks, Part, Snapshot, Superblock};
+use epochal_store::{Masks, Sieve, Snapshot};
 use total::TotalCount;
 
 /// Takes matches a batch at a time, in any order.
@@ -52,14 +52,14 @@ impl<'a> Counters<'a> {
         }
     }
 
-    /// Whether the matches in a superblock can be counted without being made candidates.
-    pub fn can_count_in_place(&self, part: Part<'a>, superblock: &Superblock<'a>) -> bool {
-        !self.total.needs_seqs() && self.aggregators.iter().all(|it| it.can_count_in_place(part, superblock))
+    /// Whether the matches in a list can be counted without being made candidates.
+    pub fn can_count_in_place(&self, sieve: &Sieve<'a>) -> bool {
+        !self.total.needs_seqs() && self.aggregators.iter().all(|it| it.can_count_in_place(sieve))
     }
 
-    pub fn count_in_place(&mut self, part: Part<'a>, superblock: &mut Superblock<'a>, matches: &Masks) {
+    pub fn count_in_place(&mut self, sieve: &Sieve<'a>, matches: &Masks) {
         self.total.add(matches.len() as u64);
-        self.aggregators.iter_mut().for_each(|aggregator| aggregator.count_in_place(part, superblock, matches));
+        self.aggregators.iter_mut().for_each(|aggregator| aggregator.count_in_place(sieve, matches));
     }
 
     /// Ends the counting before it has begun. Any aggregation must be [foregone](is_foregone) in every part.

@@ -3,7 +3,6 @@
 //! Building a hit is dear, and most matches that enter the top k are pushed out again. So they compete by their normalized
 //! keys, and only those that are left at the end become hits.
 
-use super::Collector;
 use super::meter::{Memory, Meter};
 use crate::group::candidates::{Candidates, Values};
 use crate::group::{columns, evaluate};
@@ -33,7 +32,7 @@ pub struct KthBest<'a> {
     /// What it takes to be among them. It rises only now and then, and one that lags is merely lenient.
     pub threshold: Threshold,
     leaders: Vec<(NormalizedKey, Seq)>,
-    entrants: Vec<(Candidates<'a>, Vec<NormalizedKey>)>,
+    entrants: Vec<Candidates<'a>>,
     /// How many candidates those are.
     pub held: usize,
 }
@@ -66,14 +65,14 @@ impl<'a> KthBest<'a> {
     }
 
     /// Takes candidates with their keys. Those below `floor` are of no interest, whatever their place here.
-    pub fn offer(&mut self, candidates: &Candidates<'a>, keys: &[NormalizedKey], floor: Threshold) {
+    pub fn offer(&mut self, mut candidates: Candidates<'a>, floor: Threshold) {
         if let SortBy::Field(field, _) = self.by.by {
             self.ties_go_by_seq &= candidates.part.keywords(field.column()).is_none();
         } else if let SortBy::Objects(sort) = &self.by.by {
             self.ties_go_by_seq &= sort.kind != FieldKind::Keyword;
         }
-        let seqs = self.tie_breakers(candidates);
-        let standings = keys.iter().copied().zip(seqs.iter().copied());
+        let seqs = self.tie_breakers(&candidates);
+        let standings = candidates.keys.iter().copied().zip(seqs.iter().copied());
         let least = self.threshold.max(floor);
         let ceiling = self.ceiling.map(|key| (key, if self.ties_go_by_seq { self.ceiling_seq } else { 0 }));
         let counts =
@@ -82,21 +81,21 @@ impl<'a> KthBest<'a> {
         if self.leaders.len() > self.k.saturating_add(self.k / 4) {
             self.raise_threshold();
         }
-        if let Some(entrants) = self.admitted(candidates, keys, &seqs, floor) {
-            self.held += entrants.0.len();
-            self.entrants.push(entrants);
-        }
+        candidates.retain(&self.admitted(&candidates.keys, &seqs, floor));
+        self.held += candidates.len();
+        self.entrants.extend(Some(candidates).filter(|entrants| !entrants.is_empty()));
     }
 
     /// Hands over those that are still among the best.
     pub fn take(&mut self, floor: Threshold) -> Vec<Candidates<'a>> {
         self.raise_threshold();
         self.held = 0;
-        let entrants = std::mem::take(&mut self.entrants);
-        let still_admitted = |(candidates, keys): &(Candidates<'a>, Vec<NormalizedKey>)| {
-            Some(self.admitted(candidates, keys, &self.tie_breakers(candidates), floor)?.0)
-        };
-        entrants.iter().filter_map(still_admitted).collect()
+        let mut entrants = std::mem::take(&mut self.entrants);
+        entrants.retain_mut(|candidates| {
+            candidates.retain(&self.admitted(&candidates.keys, &self.tie_breakers(candidates), floor));
+            !candidates.is_empty()
+        });
+        entrants
     }
 
     pub fn raise_threshold(&mut self) {
@@ -123,19 +122,10 @@ impl<'a> KthBest<'a> {
         if self.ties_go_by_seq_no { candidates.seq_nos() } else { Cow::Borrowed(candidates.seqs()) }
     }
 
-    fn admitted(
-        &self,
-        candidates: &Candidates<'a>,
-        keys: &[NormalizedKey],
-        seqs: &[Seq],
-        floor: Threshold,
-    ) -> Option<(Candidates<'a>, Vec<NormalizedKey>)> {
+    fn admitted(&self, keys: &[NormalizedKey], seqs: &[Seq], floor: Threshold) -> Values<bool> {
         let least = self.threshold.max(floor);
         let ceiling = self.ceiling.unwrap_or(NormalizedKey::MAX);
-        let standings = (0..).zip(keys.iter().zip(seqs));
-        let admitted = standings.filter(|&(_, (&key, &seq))| least.admits(key, seq) && key <= ceiling);
-        let (places, keys): (Vec<u32>, _) = admitted.map(|(place, (&key, _))| (place, key)).unzip();
-        (!places.is_empty()).then(|| (candidates.pick(&places), keys))
+        Values::Each(keys.iter().zip(seqs).map(|(&key, &seq)| least.admits(key, seq) && key <= ceiling).collect())
     }
 }
 
@@ -212,22 +202,21 @@ impl<'a> TopK<'a> {
             self.meter.set(self.hits.bytes());
         }
     }
-}
 
-impl<'a> Collector<'a> for TopK<'a> {
     /// Their scores must have been worked out, if the order has any use for them.
-    fn collect(&mut self, matches: &Candidates<'a>) {
-        let competitive = self.competitive_by_column(matches);
-        let matches = competitive.as_ref().unwrap_or(matches);
-        let keys = evaluate::keys(self.by, matches);
-        self.best_key = self.best_key.max(keys.iter().max().copied());
-        self.best.offer(matches, &keys, self.floor);
+    pub fn collect(&mut self, mut matches: Candidates<'a>) {
+        if matches.keys.is_empty() {
+            matches = self.competitive_by_column(&matches).unwrap_or(matches);
+            matches.keys = evaluate::keys(self.by, &matches);
+        }
+        self.best_key = self.best_key.max(matches.keys.iter().max().copied());
+        self.best.offer(matches, self.floor);
         if self.best.held.saturating_sub(self.goal.depth) > MAX_SPARE_ENTRANTS {
             self.build_hits();
         }
     }
 
-    fn finish(mut self, results: &mut PassResults) {
+    pub fn finish(mut self, results: &mut PassResults) {
         self.build_hits();
         let best_score = self.best_key.filter(|_| order::is_led_by_score(&self.goal.sort));
         results.max_score = best_score.map(|key| number::to_f64(key as i64) as f32);

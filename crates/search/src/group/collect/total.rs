@@ -44,6 +44,11 @@ impl<'a> TotalCount<'a> {
         if self.is_known { 0 } else { self.limit.saturating_sub(self.count) }
     }
 
+    /// The matches so far.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
     pub fn needs_seqs(&self) -> bool {
         self.matches.is_some() || self.seen.is_some()
     }

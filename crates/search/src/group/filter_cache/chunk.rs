@@ -3,7 +3,7 @@
 use crate::packing::PackedSeqs;
 use crate::step::Reply;
 use epochal_model::{Epoch, Seq, Term};
-use epochal_store::Snapshot;
+use epochal_store::{BLOCK, Snapshot};
 use std::{cell::Cell, ops::Range};
 
 /// Which versions in a range of seqs have a term.
@@ -93,11 +93,15 @@ fn with_parity(word: u64) -> u64 {
 /// One group's first postings of a term in a range, dead or alive: all of them, or else a little over `max`.
 pub fn postings_in(snapshot: &Snapshot, term: &Term, seqs: &Range<Seq>, max: usize) -> Reply {
     let lists = snapshot.postings(term.as_bytes()).filter_map(|(_, postings)| postings);
-    let blocks = lists.flat_map(|list| (list.seek(seqs.start)..list.blocks()).map(move |block| (list, block)));
+    let step = (max / BLOCK / 16).max(1);
+    let runs = lists.flat_map(|list| {
+        let end = list.blocks().min(list.seek(seqs.end) + 1);
+        (list.seek(seqs.start)..end).step_by(step).map(move |first| (list, first..end.min(first + step)))
+    });
     let mut postings = Vec::new();
     let mut end = seqs.end;
-    for (list, block) in blocks {
-        list.decode(block, &mut postings);
+    for (list, blocks) in runs {
+        list.decode_all(blocks, &mut postings);
         let after = postings.last().map_or(0, |last| last + 1);
         if postings.len() >= max || after >= end {
             end = end.min(after);

@@ -15,7 +15,7 @@ pub use chunk::{Chunk, postings_in};
 use crate::Limits;
 use crate::step::List;
 use epochal_model::{Epoch, IndexId, Seq, Term};
-use epochal_store::{Masks, Superblock, Verdict};
+use epochal_store::{Masks, Sieve, Verdict};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -155,9 +155,9 @@ fn key(index: IndexId, list: &List) -> Option<Key> {
 
 impl CachedList {
     /// Which of some postings of another list are in this one.
-    pub fn test(&self, superblock: &mut Superblock, wanted: Masks) -> Verdict {
+    pub fn test(&self, sieve: &Sieve, wanted: Masks) -> Verdict {
         let mut seqs = Vec::new();
-        superblock.append_seqs(&wanted, &mut seqs);
+        sieve.append_seqs(&wanted, &mut seqs);
         let mut are_present = Vec::with_capacity(seqs.len());
         let mut chunks = &self.chunks[..self.usable];
         while let Some(&next) = seqs.get(are_present.len()) {
@@ -173,6 +173,6 @@ impl CachedList {
         if are_present.len() == seqs.len() {
             return Verdict::exactly(certain);
         }
-        Verdict { certain, possible: wanted.filter(are_present.into_iter().chain(std::iter::repeat(true))) }
+        Verdict::of(certain, wanted.filter(are_present.into_iter().chain(std::iter::repeat(true))))
     }
 }

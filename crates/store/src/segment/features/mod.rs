@@ -17,25 +17,20 @@ mod tests;
 mod unpacked;
 mod writer;
 
-pub use reader::FeatureReader;
 pub use unpacked::Unpacked;
 pub use writer::FeatureWriter;
 
-use super::lines::{CONTENT_BYTES, Lines};
-use crate::codec::bisect;
-use crate::{BLOCK, Mask, SUPERBLOCK};
-use gaps::{OVERREAD, RUN_KEYS, each_group};
-use std::ops::{ControlFlow, Range};
+use super::lines::Lines;
+use crate::{BLOCK, Mask};
+use gaps::{OVERREAD, RUN_KEYS};
+use std::ops::Range;
 
 const PLACE_BITS: u32 = u16::BITS;
 /// The postings in each chunk of a list but the last.
 pub const CHUNK: usize = 1 << PLACE_BITS;
-const CHUNK_SUPERBLOCKS: usize = CHUNK / (SUPERBLOCK * BLOCK);
 const END_BYTES: usize = 6;
 const KEY_BYTES: usize = 6;
 const SKIP_BYTES: usize = KEY_BYTES + size_of::<u32>();
-/// A search among skips waits for so many lines at once.
-const LINES_AT_ONCE: usize = 16;
 
 /// A fact about a posting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,62 +132,6 @@ pub struct Chunk<'a> {
 }
 
 impl Chunk<'_> {
-    /// Where a feature's plane starts, if it has one.
-    fn plane(&self, feature: Feature) -> Option<usize> {
-        let mut window = self.file.window();
-        let mut of_plane = |number: usize| Feature(window.number(self.directory + 4 * number, 4) as u32);
-        let number = bisect(0, self.planes, |number| of_plane(number) < feature);
-        (number < self.planes && of_plane(number) == feature).then(|| self.plane_start(number))
-    }
-
-    /// Appends the places of a feature that has no plane. Returns the next feature that has any keys.
-    fn append_places(&self, feature: Feature, out: &mut Vec<u16>, buffer: &mut Vec<u8>) -> Feature {
-        let bits = place_bits(self.postings);
-        let wanted = u64::from(feature.0) << bits..u64::from(feature.0 + 1) << bits;
-        let mut window = self.file.window();
-        // The lowest key that a run of keys can have, and where it starts.
-        let mut skip = |run: usize| match run.checked_sub(1).map(|skip| self.skip_position(skip)) {
-            None => (0, self.runs_start()),
-            Some(_) if run > self.skips() => (u64::MAX, self.plane_start(0)),
-            Some(at) => (window.number(at, KEY_BYTES), self.runs_start() + window.number(at + KEY_BYTES, 4) as usize),
-        };
-        for run in self.run_of(wanted.start)..self.keys.div_ceil(RUN_KEYS) {
-            let ((mut lowest, start), (next_lowest, end)) = (skip(run), skip(run + 1));
-            let runs_ahead = if next_lowest < wanted.end { 3 } else { 1 };
-            self.file.prefetch(start, runs_ahead * (end - start) / CONTENT_BYTES + 2);
-            let bytes = self.file.read_into(start..end + OVERREAD, buffer);
-            let stopped = each_group(bytes, RUN_KEYS.min(self.keys - run * RUN_KEYS), &mut lowest, |keys| {
-                let within = match *keys {
-                    [.., last] if last < wanted.start => return ControlFlow::Continue(()),
-                    [first, .., last] if wanted.start <= first && last < wanted.end => 0..keys.len(),
-                    _ => keys.partition_point(|&key| key < wanted.start)..keys.partition_point(|&key| key < wanted.end),
-                };
-                out.extend(keys[within.clone()].iter().map(|key| (key - wanted.start) as u16));
-                keys.get(within.end).map_or(ControlFlow::Continue(()), |&beyond| ControlFlow::Break(beyond))
-            });
-            if let ControlFlow::Break(key) = stopped {
-                return Feature((key >> bits) as u32);
-            }
-        }
-        Feature(u32::MAX)
-    }
-
-    /// The run that has this key, or the next above it.
-    fn run_of(&self, key: u64) -> usize {
-        let mut window = self.file.window();
-        let mut is_passed = |skip: usize| window.number(self.skip_position(skip), KEY_BYTES) <= key;
-        let (mut from, mut to) = (0, self.skips());
-        while (to - from) * SKIP_BYTES > LINES_AT_ONCE * CONTENT_BYTES {
-            let step = (to - from).div_ceil(LINES_AT_ONCE);
-            let pivots = (to - from) / step;
-            (1..=pivots).for_each(|pivot| self.file.prefetch(self.skip_position(from + pivot * step - 1), 1));
-            from += step * bisect(0, pivots, |pivot| is_passed(from + (pivot + 1) * step - 1));
-            to = to.min(from + step - 1);
-        }
-        self.file.prefetch(self.skip_position(from), ((to - from) * SKIP_BYTES).div_ceil(CONTENT_BYTES) + 1);
-        bisect(from, to, is_passed)
-    }
-
     fn skips(&self) -> usize {
         self.keys.saturating_sub(1) / RUN_KEYS
     }

@@ -1,158 +1,149 @@
-//! Finds features for a search, which asks about a list's superblocks in any order.
+//! Finds which of some postings have a feature. Of its keys, only the runs that reach into their blocks are decoded.
 
-use super::{CHUNK, CHUNK_SUPERBLOCKS, Chunk, Feature, Features};
-use crate::{BLOCK, Mask, Masks, SUPERBLOCK};
-use smallvec::SmallVec;
-use std::ops::Range;
+use super::gaps::{RUN_KEYS, each_group};
+use super::{CHUNK, Chunk, Feature, Features, KEY_BYTES, SKIP_BYTES, place_bits};
+use crate::codec::bisect;
+use crate::mask::Entry;
+use crate::segment::lines::{Buffer, CONTENT_BYTES};
+use crate::segment::{each_item, mask_in};
+use crate::{BLOCK, Mask, Masks};
+use smallvec::{SmallVec, smallvec};
+use std::ops::{ControlFlow, Range};
 
-const SUPERBLOCK_POSTINGS: usize = SUPERBLOCK * BLOCK;
-/// Once it has decoded so many places, a reader forgets them all.
-const MAX_PLACES: usize = 1 << 18;
+const CHUNK_BLOCKS: usize = CHUNK / BLOCK;
+/// A search among skips waits for so many lines at once.
+const LINES_AT_ONCE: usize = 16;
 
-/// A feature is looked up once in each chunk, and all of its places there are decoded at once.
-pub struct FeatureReader<'a> {
-    features: Features<'a>,
-    /// By number, those that have been opened.
-    chunks: Vec<Option<OpenChunk<'a>>>,
-    places: Vec<u16>,
-    /// The features of those that have been read since the last [`prefetch`](Self::prefetch).
-    planes_read: SmallVec<[Feature; 4]>,
-    buffer: Vec<u8>,
-}
-
-struct OpenChunk<'a> {
-    chunk: Option<Chunk<'a>>,
-    found: Vec<(Feature, Found)>,
-    /// Some features that are known to have no keys.
-    gap: Range<Feature>,
-}
-
-#[derive(Clone, Copy)]
-enum Found {
-    /// With where it starts.
-    Plane(usize),
-    /// A range of the reader's places, and a bit for each superblock that has any of them.
-    Places { start: u32, end: u32, superblocks: u16 },
-}
-
-impl<'a> FeatureReader<'a> {
-    pub fn new(features: Features<'a>) -> FeatureReader<'a> {
-        let (places, buffer) = Default::default();
-        FeatureReader { features, chunks: Vec::new(), places, planes_read: SmallVec::new(), buffer }
-    }
-
-    /// Whether a superblock has features at all. The other methods are only for those that have.
-    #[inline]
-    pub fn knows(&mut self, superblock: usize) -> bool {
-        self.open(superblock).chunk.is_some()
-    }
-
-    /// If not, no posting of the superblock has the feature.
-    #[inline]
-    pub fn may_have(&mut self, superblock: usize, feature: Feature) -> bool {
-        match self.find(superblock, feature) {
-            Found::Plane(_) => true,
-            Found::Places { superblocks, .. } => superblocks >> (superblock % CHUNK_SUPERBLOCKS) & 1 == 1,
-        }
-    }
-
-    /// Those of some postings of a superblock that have a feature.
-    pub fn having(&mut self, superblock: usize, feature: Feature, wanted: &Masks) -> Masks {
+impl<'a> Features<'a> {
+    /// Those of some postings that are known to have a feature.
+    pub fn having(&self, feature: Feature, wanted: &Masks) -> Masks {
         let mut having = Masks::NONE;
-        match self.find(superblock, feature) {
-            Found::Plane(start) => {
-                if !self.planes_read.contains(&feature) {
-                    self.planes_read.push(feature);
-                }
-                let blocks = wanted.span();
-                let range = plane_range(start, superblock, blocks.clone());
-                self.features.file.prefetch_range(range.clone());
-                let masks = self.features.file.read_into(range, &mut self.buffer).as_chunks().0;
-                for ((having, wanted), &mask) in having.0[blocks.clone()].iter_mut().zip(&wanted.0[blocks]).zip(masks) {
-                    *having = wanted & Mask::from_le_bytes(mask);
-                }
-            }
-            Found::Places { start, end, .. } => {
-                let number = |&place: &u16| usize::from(place) / SUPERBLOCK_POSTINGS;
-                let own = superblock % CHUNK_SUPERBLOCKS;
-                let places = &self.places[start as usize..end as usize];
-                let places = places[places.partition_point(|place| number(place) < own)..].iter();
-                let mut halves = [[0u64; 2]; SUPERBLOCK];
-                for place in places.take_while(|place| number(place) == own).map(|&place| usize::from(place)) {
-                    halves[place / BLOCK % SUPERBLOCK][place / 64 % 2] |= 1 << (place % 64);
-                }
-                for ((having, wanted), [low, high]) in having.0.iter_mut().zip(&wanted.0).zip(halves) {
-                    *having = wanted & (Mask::from(high) << 64 | Mask::from(low));
-                }
-            }
-        }
+        self.each_chunk(wanted, |chunk, wanted| _ = chunk.map(|it| it.add_having(feature, wanted, &mut having)));
         having
     }
 
-    /// Starts loading, for another superblock, the planes that have been read since the last call.
-    pub fn prefetch(&mut self, superblock: usize) {
-        let number = superblock / CHUNK_SUPERBLOCKS;
-        match self.chunks.get(number) {
-            None => {}
-            Some(None) => self.features.prefetch(number),
-            Some(Some(open)) => {
-                for (_, found) in open.found.iter().filter(|(feature, _)| self.planes_read.contains(feature)) {
-                    let &Found::Plane(start) = found else { continue };
-                    self.features.file.prefetch_range(plane_range(start, superblock, 0..SUPERBLOCK));
-                }
-            }
-        }
-        self.planes_read.clear();
-    }
-
-    #[inline]
-    fn open(&mut self, superblock: usize) -> &mut OpenChunk<'a> {
-        if self.chunks.is_empty() {
-            self.chunks.resize_with(self.features.postings.div_ceil(CHUNK), || None);
-        }
-        let number = superblock / CHUNK_SUPERBLOCKS;
-        self.chunks[number].get_or_insert_with(|| {
-            let gap = Feature::UNKNOWN..Feature::UNKNOWN;
-            OpenChunk { chunk: self.features.chunk(number), found: Vec::new(), gap }
-        })
-    }
-
-    #[inline]
-    fn find(&mut self, superblock: usize, feature: Feature) -> Found {
-        let open = self.open(superblock);
-        if feature == Feature::UNKNOWN && open.chunk.is_some_and(|chunk| !chunk.has_unknown) {
-            return Found::Places { start: 0, end: 0, superblocks: 0 };
-        }
-        match open.found.iter().find(|(known, _)| *known == feature) {
-            Some(&(_, found)) => found,
-            None => self.look_up(superblock, feature),
-        }
-    }
-
-    fn look_up(&mut self, superblock: usize, feature: Feature) -> Found {
-        if self.places.len() > MAX_PLACES {
-            self.places.clear();
-            self.chunks.iter_mut().flatten().for_each(|open| open.found.clear());
-        }
-        let open = self.chunks[superblock / CHUNK_SUPERBLOCKS].as_mut().expect("it has just been opened");
-        let chunk = open.chunk.expect("the superblock has features");
-        let found = chunk.plane(feature).map(Found::Plane).unwrap_or_else(|| {
-            let start = self.places.len();
-            if !open.gap.contains(&feature) {
-                open.gap = Feature(feature.0 + 1)..chunk.append_places(feature, &mut self.places, &mut self.buffer);
-            }
-            let numbers = self.places[start..].iter().map(|&place| usize::from(place) / SUPERBLOCK_POSTINGS);
-            let superblocks = numbers.fold(0, |superblocks, number| superblocks | 1 << number);
-            Found::Places { start: start as u32, end: self.places.len() as u32, superblocks }
+    /// Those of whose other words nothing is known.
+    pub fn unknown(&self, wanted: &Masks) -> Masks {
+        let mut unknown = Masks::NONE;
+        self.each_chunk(wanted, |chunk, wanted| match chunk {
+            Some(chunk) if chunk.has_unknown => chunk.add_having(Feature::UNKNOWN, wanted, &mut unknown),
+            Some(_) => {}
+            None => wanted.iter().for_each(|&(block, mask)| unknown.push(block as usize, mask)),
         });
-        open.found.push((feature, found));
-        found
+        unknown
+    }
+
+    /// Those whose chunks are empty, and so do not even tell who repeats the list's own term.
+    pub fn blank(&self, wanted: &Masks) -> Masks {
+        let mut blank = Masks::NONE;
+        self.each_chunk(wanted, |chunk, wanted| {
+            wanted.iter().take_while(|_| chunk.is_none()).for_each(|&(block, mask)| blank.push(block as usize, mask));
+        });
+        blank
+    }
+
+    #[inline]
+    fn each_chunk(&self, wanted: &Masks, mut each: impl FnMut(Option<Chunk<'a>>, &[Entry])) {
+        let number = |entry: &Entry| entry.0 as usize / CHUNK_BLOCKS;
+        let mut rest = wanted.entries();
+        while let Some(own) = rest.first().map(number) {
+            let wanted;
+            (wanted, rest) = rest.split_at(rest.partition_point(|entry| number(entry) == own));
+            rest.first().inspect(|next| self.prefetch(number(next)));
+            each(self.chunk(own), wanted);
+        }
     }
 }
 
-/// Where a plane has some of a superblock's blocks.
-#[inline]
-fn plane_range(start: usize, superblock: usize, blocks: Range<usize>) -> Range<usize> {
-    let position = |block| start + (superblock % CHUNK_SUPERBLOCKS * SUPERBLOCK + block) * size_of::<Mask>();
-    position(blocks.start)..position(blocks.end)
+impl Chunk<'_> {
+    fn add_having(&self, feature: Feature, wanted: &[Entry], out: &mut Masks) {
+        let Some(start) = self.plane(feature) else { return self.add_by_keys(feature, wanted, out) };
+        out.reserve(wanted.len());
+        let position = |block: usize| start + block % CHUNK_BLOCKS * size_of::<Mask>();
+        each_item(self.file, wanted, size_of::<Mask>(), position, |block, mask, item| {
+            out.push(block, mask & mask_in(item));
+        });
+    }
+
+    /// Where a feature's plane starts, if it has one.
+    fn plane(&self, feature: Feature) -> Option<usize> {
+        let mut window = self.file.window();
+        let mut of_plane = |number: usize| Feature(window.number(self.directory + 4 * number, 4) as u32);
+        let number = bisect(0, self.planes, |number| of_plane(number) < feature);
+        (number < self.planes && of_plane(number) == feature).then(|| self.plane_start(number))
+    }
+
+    fn add_by_keys(&self, feature: Feature, wanted: &[Entry], out: &mut Masks) {
+        let first_key = u64::from(feature.0) << place_bits(self.postings);
+        let key_of = |entry: &Entry| first_key + (entry.0 as usize % CHUNK_BLOCKS * BLOCK) as u64;
+        let end = (key_of(&wanted[wanted.len() - 1]) + BLOCK as u64).min(first_key + self.postings as u64);
+        let keys = key_of(&wanted[0])..end;
+
+        let mut words: SmallVec<[u64; 64]> = smallvec![0; 2 * (keys.end - keys.start).div_ceil(BLOCK as u64) as usize];
+        let (bits, mut buffer, mut has_any) = (&mut words[..], Buffer::EMPTY, false);
+        for (len, mut lowest, range) in self.runs_for(&keys, wanted.iter().map(key_of)) {
+            let _ = each_group(self.file.read_with(range, &mut buffer), len, &mut lowest, |group| {
+                let last = group[group.len() - 1];
+                if last >= keys.start {
+                    for place in group.iter().filter(|key| keys.contains(key)).map(|key| key - keys.start) {
+                        bits[place as usize / 64] |= 1 << (place % 64);
+                        has_any = true;
+                    }
+                }
+                if last < keys.end { ControlFlow::Continue(()) } else { ControlFlow::Break(last) }
+            });
+        }
+        if has_any {
+            out.reserve(wanted.len());
+            for &(block, mask) in wanted {
+                let [low, high] = bits.as_chunks().0[(block - wanted[0].0) as usize];
+                out.push(block as usize, mask & (Mask::from(high) << 64 | Mask::from(low)));
+            }
+        }
+    }
+
+    /// The runs that may have some keys, of the blocks whose first keys are given. Each is its length, the lowest key that it
+    /// can have, and its bytes, which start loading.
+    fn runs_for(
+        &self,
+        keys: &Range<u64>,
+        blocks: impl Iterator<Item = u64>,
+    ) -> SmallVec<[(usize, u64, Range<usize>); 8]> {
+        let mut window = self.file.window();
+        let mut skip = |run: usize| match run.checked_sub(1).map(|skip| self.skip_position(skip)) {
+            None => (0, self.runs_start()),
+            Some(_) if run > self.skips() => (u64::MAX, self.plane_start(0)),
+            Some(at) => (window.number(at, KEY_BYTES), self.runs_start() + window.number(at + KEY_BYTES, 4) as usize),
+        };
+        let (mut runs, mut blocks) = (SmallVec::new(), blocks.peekable());
+        let first = self.run_of(keys.start);
+        let (mut lowest, mut start) = skip(first);
+        for run in first..self.keys.div_ceil(RUN_KEYS) {
+            while blocks.next_if(|&block| block + BLOCK as u64 <= lowest).is_some() {}
+            let Some(&block) = blocks.peek().filter(|_| lowest < keys.end) else { break };
+            let (next_lowest, end) = skip(run + 1);
+            if block < next_lowest {
+                self.file.prefetch_range(start..end);
+                runs.push((RUN_KEYS.min(self.keys - run * RUN_KEYS), lowest, start..end));
+            }
+            (lowest, start) = (next_lowest, end);
+        }
+        runs
+    }
+
+    /// The run that has this key, or the next above it.
+    fn run_of(&self, key: u64) -> usize {
+        let mut window = self.file.window();
+        let mut is_passed = |skip: usize| window.number(self.skip_position(skip), KEY_BYTES) <= key;
+        let (mut from, mut to) = (0, self.skips());
+        while (to - from) * SKIP_BYTES > LINES_AT_ONCE * CONTENT_BYTES {
+            let step = (to - from).div_ceil(LINES_AT_ONCE);
+            let pivots = (to - from) / step;
+            (1..=pivots).for_each(|pivot| self.file.prefetch(self.skip_position(from + pivot * step - 1), 1));
+            from += step * bisect(0, pivots, |pivot| is_passed(from + (pivot + 1) * step - 1));
+            to = to.min(from + step - 1);
+        }
+        self.file.prefetch(self.skip_position(from), ((to - from) * SKIP_BYTES).div_ceil(CONTENT_BYTES) + 1);
+        bisect(from, to, is_passed)
+    }
 }

@@ -1,11 +1,11 @@
 //! Long lists with features, flushed, merged and read back.
 
-use super::{CHUNK, Feature, FeatureReader, FeatureWriter};
+use super::{CHUNK, Feature, FeatureWriter};
 use crate::column::{Column, ColumnKey};
 use crate::deletes::RowSet;
 use crate::maintain::Breaks;
 use crate::segment::{Format, Input, ListWriter, Segment, Source, SourceColumn, SourceTerms, build};
-use crate::{BLOCK, Key, Mask, Masks, RowId, SUPERBLOCK};
+use crate::{BLOCK, Key, Masks, RowId, SUPERBLOCK};
 use epochal_model::{Head, Seq};
 use epochal_platform::sim::World;
 use fastrand::Rng;
@@ -93,28 +93,28 @@ impl SourceTerms for OneTerm {
 fn check(segment: &Segment, seqs: &[Seq]) {
     let list = segment.list(Key::new(TERM)).unwrap();
     assert_eq!(list.len, seqs.len());
-    let mut reader = list.features().map(FeatureReader::new);
-    let mut superblocks = Vec::from_iter(seqs.chunks(SUPERBLOCK * BLOCK).enumerate());
-    Rng::with_seed(1).shuffle(&mut superblocks);
-    for (number, seqs) in superblocks {
+    // Windows of all widths, some of which reach over several chunks.
+    let mut rng = Rng::with_seed(1);
+    let mut start = 0;
+    while start < seqs.len() {
+        let places = start..seqs.len().min(start + (1 + rng.usize(..64)) * BLOCK * [1, SUPERBLOCK][rng.usize(..2)]);
+        let (seqs, window) = (&seqs[places.clone()], Masks::at(places.clone()));
+        start = places.end;
         let can_be_said = |words: &Vec<(u32, u32)>| words.iter().all(|&(_, times)| times <= Feature::MAX_TIMES);
         let (own, words): (Vec<_>, Vec<_>) =
             seqs.iter().map(|&seq| version(seq)).map(|(own, words)| (own, words.filter(can_be_said))).unzip();
-        let knows = reader.as_mut().is_some_and(|reader| reader.knows(number));
-        let Some(reader) = reader.as_mut().filter(|_| knows) else {
-            assert!(words.iter().all(Option::is_none), "superblock {number} has lost its features");
+        let Some(features) = list.features() else {
+            assert!(words.iter().all(Option::is_none), "the list has lost its features");
             continue;
         };
-        let masks = |has: &dyn Fn(usize) -> bool| {
-            let mut masks = Masks::NONE;
-            let wanted = (seqs.len() / 20..seqs.len()).filter(|place| place % 7 != 3);
-            wanted.for_each(|place| masks.0[place / BLOCK] |= Mask::from(has(place)) << (place % BLOCK));
-            masks
+        let is_wanted = |place: usize| place >= seqs.len() / 20 && place % 7 != 3 && place / 1000 % 5 != 2;
+        let masks = |has: &dyn Fn(usize) -> bool| window.filter((0..seqs.len()).map(|it| is_wanted(it) && has(it)));
+        let wanted = masks(&|_| true);
+        let blank = features.blank(&wanted);
+        let compare = |feature, expected: Masks| {
+            assert_eq!(features.having(feature, &wanted), expected - &blank, "{feature:?} in {places:?}");
         };
-        let mut compare = |feature, expected: Masks| {
-            assert_eq!(reader.having(number, feature, &masks(&|_| true)), expected, "{feature:?} in {number}");
-            assert!(expected.is_empty() || reader.may_have(number, feature));
-        };
+        assert_eq!(features.unknown(&wanted), masks(&|place| words[place].is_none()));
         compare(Feature::UNKNOWN, masks(&|place| words[place].is_none()));
         for times in (2..=Feature::MAX_OWN_TIMES).filter(|_| list.len > BLOCK) {
             compare(Feature::own(times), masks(&|place| own[place] >= times));
