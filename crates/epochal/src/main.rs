@@ -3,7 +3,6 @@
 //! Only [`node`] links to the engine, and `salvage`, which reads stopped nodes' files. The other commands are its
 //! clients: they start processes and speak HTTP, as an operator would.
 
-mod allocator;
 mod backup;
 mod client;
 mod cluster;
@@ -27,7 +26,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use std::{env, ffi::OsString, process::ExitCode};
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: epochal_allocator::Allocator = epochal_allocator::Allocator;
 
 /// Where the first gateway listens unless told otherwise. OpenSearch's clients look there.
 const DEFAULT_PORT: u16 = 9200;

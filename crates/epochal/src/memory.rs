@@ -94,7 +94,7 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
         let bytes = anonymous_bytes().unwrap_or(0);
         report(bytes);
         purge_policy.meet(bytes);
-        peaks.note_large_blocks(crate::allocator::large_block_bytes());
+        peaks.note_large_blocks(epochal_allocator::large_block_bytes());
         if looked_at_machine.elapsed() >= LOOK_AT_MACHINE_EVERY {
             looked_at_machine = Instant::now();
             if std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| is_crowded(&it)) == Some(true) {
@@ -207,7 +207,7 @@ impl PurgePolicy {
         set_purge_delay(self.purge_delay(bytes));
         // This slows down the threads that do the work, so it comes last.
         if bytes > self.tidying_mark() {
-            crate::allocator::ask_threads_to_tidy();
+            epochal_allocator::ask_threads_to_tidy();
         }
         if bytes > self.budget / 2 {
             huge_pages::allow(false);

@@ -26,7 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: epochal_allocator::Allocator = epochal_allocator::Allocator;
 
 const PEAK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../referee/workloads/peak.toml");
 const NODES: usize = 4;

@@ -20,7 +20,7 @@ use std::{path::PathBuf, sync::LazyLock, time::Instant};
 use turn::{Run, Schedule};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: epochal_allocator::Allocator = epochal_allocator::Allocator;
 
 static BEGAN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
@@ -79,7 +79,7 @@ struct Options {
     /// Print so many of the dearest searches, with their plans.
     #[arg(long, default_value_t = 0)]
     slowest: usize,
-    /// Name threads `timed` while they run the passes that count, so that a profile can tell those.
+    /// Name threads for the kind of search while they run the passes that count, so that a profile can tell those.
     #[arg(long)]
     profile: bool,
     /// Print where the bytes of the files go.

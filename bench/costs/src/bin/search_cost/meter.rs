@@ -6,6 +6,7 @@ use epochal_store::{Snapshot, rows_read};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
+use std::ffi::CStr;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -57,15 +58,15 @@ pub struct Meter<'a> {
     /// If set, the search fails once it has said where its first passes go.
     pub only_plans: bool,
     pub notes_plans: bool,
-    /// Whether the thread is named `timed` during the held groups' passes.
-    pub names_thread: bool,
+    /// What the thread is named during the held groups' passes.
+    pub thread_name: Option<&'static CStr>,
     pub tally: Mutex<Tally>,
 }
 
 impl<'a> Meter<'a> {
     pub fn new(held: &'a [GroupId], snapshots: &'a [Snapshot], filters: &'a [FilterCache]) -> Meter<'a> {
         let (account, tally) = (Account::unlimited(), Mutex::default());
-        Meter { held, snapshots, filters, account, only_plans: false, notes_plans: false, names_thread: false, tally }
+        Meter { held, snapshots, filters, account, only_plans: false, notes_plans: false, thread_name: None, tally }
     }
 
     fn place_of(&self, group: GroupId) -> usize {
@@ -161,14 +162,14 @@ impl Groups for Meter<'_> {
             return Err(ErrorKind::Unavailable.because("the search is only being planned"));
         }
         let mut pass = call.send(group, step);
-        let name = |name| (self.names_thread && self.held.contains(&group)).then(|| rustix::thread::set_name(name));
+        let name = self.thread_name.filter(|_| self.held.contains(&group));
         let timed = poll_fn(|context| {
-            name(c"timed");
+            name.map(rustix::thread::set_name);
             let (rows, began) = (rows_read(), cpu_time());
             let polled = pass.as_mut().poll(context);
             work.cpu += cpu_time() - began;
             work.rows_read += rows_read() - rows;
-            name(c"untimed");
+            name.map(|_| rustix::thread::set_name(c"untimed"));
             polled
         });
         let answer = timed.await?;

@@ -123,10 +123,9 @@ impl Results {
 
     fn print_classes(&self, run: &Run, all: &Class) {
         let mut classes = BTreeMap::<&str, Class>::new();
-        let hot_tags = run.market.workload.corpus.hot_tags.len();
         for (&number, cost) in &self.searches {
             let search = run.market.search(number);
-            let topic = search.tags.iter().any(|&tag| tag as usize >= hot_tags).then_some("with a topic tag");
+            let topic = searches::has_topic_tag(run.market, &search).then_some("with a topic tag");
             topic
                 .into_iter()
                 .chain([searches::class(&search)])

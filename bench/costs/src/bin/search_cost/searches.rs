@@ -8,6 +8,7 @@ use epochal_model::{
 use referee::market::{self, Market, Sort, Word};
 use referee::wire;
 use serde_json::json;
+use std::ffi::CStr;
 
 pub fn class(search: &market::Search) -> &'static str {
     match (search.words.len(), search.any_word, search.facet, search.sort) {
@@ -21,6 +22,20 @@ pub fn class(search: &market::Search) -> &'static str {
         (1, ..) => "one word",
         (.., Sort::Score) => "all words, scored",
         _ => "all words, sorted",
+    }
+}
+
+pub fn has_topic_tag(market: &Market, search: &market::Search) -> bool {
+    search.tags.iter().any(|&tag| tag as usize >= market.workload.corpus.hot_tags.len())
+}
+
+/// What most of a search's work depends on.
+pub fn kind(market: &Market, search: &market::Search) -> &'static CStr {
+    match search.sort {
+        _ if has_topic_tag(market, search) => c"tagged",
+        _ if search.facet => c"faceted",
+        Sort::Score => c"scored",
+        _ => c"sorted",
     }
 }
 

@@ -150,7 +150,7 @@ impl Run<'_> {
             let mut meter = Meter::new(feeder.held, &snapshots, &filters);
             meter.notes_plans = options.slowest > 0;
             if number >= schedule.first_timed {
-                meter.names_thread = options.profile;
+                meter.thread_name = options.profile.then(|| searches::kind(market, &market.search(number)));
                 caches.flush();
             }
             let began = cpu_time();

@@ -19,6 +19,7 @@ const CLASSES: usize = class_of(LARGEST).0 + 1;
 const STACK_BYTES: usize = 32 << 10;
 const MIN_BLOCKS: usize = 3;
 
+/// For `#[global_allocator]`.
 pub struct Allocator;
 
 struct Stacks([Stack; CLASSES]);
@@ -182,6 +183,10 @@ unsafe impl GlobalAlloc for Allocator {
         }
     }
 }
+
+#[cfg(test)]
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 #[test]
 fn each_class_has_one_size_that_is_large_enough() {
