@@ -8,7 +8,7 @@ use epochal_model::{
 };
 use epochal_platform::{Host, sim::World};
 use epochal_source::Analysis;
-use epochal_store::{ByHand, Companions, Masks, Options, SUPERBLOCK, Store, Superblock};
+use epochal_store::{BLOCK, ByHand, Companions, Masks, Options, SUPERBLOCK, Sieve, Store};
 use serde_json::{Value as Json, json};
 use std::{io::Write, time::Duration};
 
@@ -102,16 +102,14 @@ impl Shop {
         let mut open = Vec::new();
         for (part, postings) in snapshot.postings(driver.as_bytes()) {
             let Some(postings) = postings else { continue };
-            let mut superblock = Superblock::new(part, postings, Some(field));
-            let followed = superblock.follow(&companion);
-            for number in 0..postings.blocks().div_ceil(SUPERBLOCK) {
-                superblock.seek(number);
-                let all = superblock.select(superblock.blocks(), &(0..Seq::MAX));
+            let sieve = Sieve::new(part, postings, Some(field));
+            for first in (0..postings.len()).step_by(SUPERBLOCK * BLOCK) {
+                let all = Masks::at(first..postings.len().min(first + SUPERBLOCK * BLOCK));
                 for times in [1, 2, 3, 31, 32, 40] {
-                    let verdict = superblock.has(followed, times, all);
-                    let [all, certain, possible] = [all, verdict.certain, verdict.possible].map(|masks: Masks| {
+                    let verdict = sieve.has(Some(&companion), times, all.clone());
+                    let [all, certain, possible] = [all.clone(), verdict.certain(), verdict.possible].map(|masks| {
                         let mut seqs = Vec::new();
-                        superblock.append_seqs(&masks, &mut seqs);
+                        sieve.append_seqs(&masks, &mut seqs);
                         seqs
                     });
                     for seq in all {

@@ -304,6 +304,27 @@ fn a_list_that_is_shorter_than_the_candidates_is_fetched() {
 }
 
 #[test]
+fn a_count_fetches_a_list_that_does_not_fit_a_stretch_at_a_time() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        for ids in [0..20_000, 20_000..30_000, 0..900] {
+            stock(&mut cluster, ids, usual_title).await;
+        }
+        // A pass holds 2,000 fetched postings, and the tag has 10,000.
+        let limits = Limits { round_candidates: 500, chunk_postings: 300, filter_uses: u32::MAX, ..LIMITS };
+        let sale = vec![Query::Term(TAG, "sale".into())];
+        for query in [Bool { filter: sale.clone(), ..all(&["oak"]) }, Bool { must_not: sale, ..all(&["oak"]) }] {
+            check(&cluster, &query).await;
+            for search in searches(&query).into_iter().map(|it| Search { count_up_to: it.count_up_to.max(3000), ..it })
+            {
+                let (_, Traffic { moved, .. }) = cluster.check(limits, cluster.latest(), &search).await;
+                assert!(moved < 4000, "{moved} of 15,000 postings moved for {search:?}");
+            }
+        }
+    });
+}
+
+#[test]
 fn a_range_that_has_all_of_the_matches_counts_beyond_its_share() {
     World::run(1, async |world| {
         let mut cluster = start(&world).await;
