@@ -76,6 +76,7 @@ impl Lookup {
                 fields.push(stored_values(&index, &source, names, meter)?);
             }
         }
+        documents.iter_mut().flatten().for_each(|document| epochal_source::hide_source(&index.schema, document));
         meter.spend(room_for(documents.iter().flatten()))?;
         Ok(Found { index, documents, fields })
     }

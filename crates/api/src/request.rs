@@ -39,6 +39,7 @@ pub(crate) fn meter_of(reader: &Reader) -> Meter<'_> {
         now: Some(reader.now()),
         epoch: reader.epoch(),
         cluster_version: reader.cluster_version(),
+        lookups: None,
     }
 }
 

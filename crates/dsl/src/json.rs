@@ -133,6 +133,11 @@ impl Object {
         Ok(self.members.into_iter().next().expect("there is one"))
     }
 
+    /// Takes all that is left.
+    pub fn take_rest(&mut self) -> Json {
+        std::mem::take(&mut self.members).into()
+    }
+
     /// Refuses whatever is left.
     pub fn finish(self) -> Result<()> {
         match self.members.keys().next() {

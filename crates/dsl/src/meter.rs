@@ -19,12 +19,14 @@ pub struct Meter<'a> {
     pub epoch: Epoch,
     /// The version whose rules the read goes by. Outside a read nothing is sent to another node, so it is the newest.
     pub cluster_version: ClusterVersion,
+    /// Set where a query may ask for a look at the cluster.
+    pub lookups: Option<&'a crate::lookups::Lookups>,
 }
 
 impl<'a> Meter<'a> {
     /// For work outside a read.
     pub fn new(account: &'a Account, deadline: Deadline) -> Meter<'a> {
-        Meter { account, deadline, now: None, epoch: Epoch(0), cluster_version: ClusterVersion::NEWEST }
+        Meter { account, deadline, now: None, epoch: Epoch(0), cluster_version: ClusterVersion::NEWEST, lookups: None }
     }
 
     /// A meter without limits, for tests.

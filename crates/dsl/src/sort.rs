@@ -10,10 +10,11 @@ use crate::render::{Quoted, emit, separated};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
     Field, FieldKind, Hit, NestedId, NestedLevel, ObjectSort, Query, Reduction, Schema, Search, SortBy, SortKey,
-    SortMode, Value, number,
+    SortMode, Value, Variety, number,
 };
 use epochal_source::{parse_keyword, parse_number, render_sort_value};
 use serde_json::Value as Json;
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 const MAX_KEYS: usize = 32;
@@ -35,6 +36,8 @@ const KINDS: &[(&str, FieldKind)] = &[
     ("unsigned_long", FieldKind::UnsignedLong),
     ("float", FieldKind::Float),
     ("double", FieldKind::Double),
+    ("half_float", FieldKind::Float),
+    ("scaled_float", FieldKind::Double),
     ("date", FieldKind::Date),
     ("boolean", FieldKind::Boolean),
 ];
@@ -57,6 +60,8 @@ struct Level {
     kind: FieldKind,
     date_format: Option<String>,
     stand_in: Option<i64>,
+    descending: bool,
+    missing_first: bool,
 }
 
 impl Order {
@@ -188,14 +193,54 @@ impl Order {
         }
     }
 
+    /// Fails unless its hits can be compared with those of the same `sort` in another index.
+    pub fn check_comparable(&self, other: &Order) -> Result<()> {
+        let is_keyword = |level: &Level| level.key.as_ref().map(|_| level.kind == FieldKind::Keyword);
+        match self
+            .levels
+            .iter()
+            .zip(&other.levels)
+            .any(|(a, b)| is_keyword(a).zip(is_keyword(b)).is_some_and(|(a, b)| a != b))
+        {
+            true => {
+                Err(Failure::illegal("a [sort] key is a keyword in one index, and a number in another")
+                    .in_search_phase())
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// `Less` if its hit comes before one of another index.
+    pub fn compare(&self, hit: &Hit, other: &Order, theirs: &Hit) -> Ordering {
+        if self.levels.is_empty() {
+            return other.score(theirs).unwrap_or_default().total_cmp(&self.score(hit).unwrap_or_default());
+        }
+        let mut each = self.values(hit).zip(other.values(theirs)).map(|((level, a), (their_level, b))| {
+            let ascending = match (a, b) {
+                (Some(&Value::Number(a)), Some(&Value::Number(b))) if level.kind != their_level.kind => {
+                    number::decode(level.kind, a).total_cmp(&number::decode(their_level.kind, b))
+                }
+                (Some(a), Some(b)) => a.cmp(b),
+                (a, b) if level.missing_first => return a.is_some().cmp(&b.is_some()),
+                (a, b) => return b.is_some().cmp(&a.is_some()),
+            };
+            if level.descending { ascending.reverse() } else { ascending }
+        });
+        each.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    fn values<'a>(&'a self, hit: &'a Hit) -> impl Iterator<Item = (&'a Level, Option<&'a Value>)> {
+        let mut values = hit.sort.iter();
+        self.levels.iter().map(move |level| (level, level.key.as_ref().and_then(|_| values.next()?.as_ref())))
+    }
+
     /// Writes `,"sort":[…]`, if hits show it.
     pub fn write_values(&self, out: &mut Vec<u8>, hit: &Hit) {
         if self.levels.is_empty() {
             return;
         }
-        let mut values = hit.sort.iter();
         emit!(out, r#","sort":["#);
-        separated(out, &self.levels, |out, level| match level.key.as_ref().and_then(|_| values.next()?.as_ref()) {
+        separated(out, self.values(hit), |out, (level, value)| match value {
             Some(Value::Keyword(keyword)) => emit!(out, Quoted(keyword)),
             Some(&Value::Number(number)) => emit!(out, Quoted(render_sort_value(level.kind, number))),
             None => emit!(out, Quoted(level.stand_in.map(|number| render_sort_value(level.kind, number)))),
@@ -244,6 +289,9 @@ impl Level {
                     return Err(Failure::illegal(format!("sorting on [{name}], of a flat_object, is not supported")));
                 }
                 match (schema.find(name), options.choice("unmapped_type", KINDS)?) {
+                    (Some((_, field)), _) if field.variety() == Some(Variety::Ip) => {
+                        return Err(Failure::illegal(format!("sorting on [{name}], of the type ip, is not supported")));
+                    }
                     (Some((id, field)), _) => {
                         let kind = kind_with_doc_values(field)?;
                         let levels = parse_levels(schema, within, way, meter)?;
@@ -266,7 +314,7 @@ impl Level {
             SortKey { by, descending, missing_first, stand_in: Since(stand_in.filter(|_| ties)) }
         });
         let date_format = schema.find(name).and_then(|(_, field)| field.date_format()).map(String::from);
-        Ok(Level { key, kind, date_format, stand_in })
+        Ok(Level { key, kind, date_format, stand_in, descending, missing_first })
     }
 
     /// `None` if the value does not fit, and `Some(None)` if it stands for a missing one.
@@ -377,8 +425,9 @@ pub fn fit_keys(schema: &Schema, keys: &[SortKey], values: &[Option<Value>]) -> 
 }
 
 /// The type of a field that is to be sorted or aggregated on.
-pub fn kind_with_doc_values(Field { name, kind, doc_values, .. }: &Field) -> Result<FieldKind> {
+pub fn kind_with_doc_values(field @ Field { name, kind, doc_values, .. }: &Field) -> Result<FieldKind> {
     let why = match kind {
+        _ if field.variety().is_some_and(Variety::is_structured) => "it holds features or completions",
         FieldKind::GeoPoint => "it is a geo_point; sort by [_geo_distance]",
         _ if *doc_values => return Ok(*kind),
         FieldKind::Text => "it is text; use a keyword field",

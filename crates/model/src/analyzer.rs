@@ -4,7 +4,7 @@ use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The analyzers and normalizers that an index defines for itself. They never change.
+/// The analyzers and normalizers that an index defines for itself. Those that documents are indexed with never change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Analyzers {
     /// What each name stands for.
@@ -18,6 +18,12 @@ impl Analyzers {
         self.by_name.values().flat_map(|named| named.analyzer.iter().chain(&named.normalizer))
     }
 
+    /// The analyzer or the normalizer of a name.
+    pub fn pipeline(&self, name: &str, is_normalizer: bool) -> Option<&Pipeline> {
+        let named = self.by_name.get(name)?;
+        if is_normalizer { named.normalizer.as_ref() } else { named.analyzer.as_ref() }
+    }
+
     /// The rules that they were all defined under, if there are any of them.
     pub fn rules(&self) -> Option<AnalysisRules> {
         self.pipelines().next().map(|pipeline| pipeline.rules.0)
@@ -28,18 +34,28 @@ impl Analyzers {
         self.pipelines().flat_map(Pipeline::patterns)
     }
 
-    /// The same with empty lists of synonyms, if they have any.
-    pub(crate) fn without_synonyms(&self) -> Option<Analyzers> {
-        self.pipelines().flat_map(|it| &it.filters).find(|filter| matches!(filter, WordFilter::Synonyms(_)))?;
-        let emptied = |filter: &WordFilter| match filter {
-            WordFilter::Synonyms(_) => WordFilter::Synonyms(BTreeMap::new()),
+    /// Whether a node of cluster version 7 could not read them.
+    pub fn need_version_8(&self) -> bool {
+        self.pipelines().flat_map(|it| &it.filters).any(|filter| match filter {
+            WordFilter::Edit(edit) | WordFilter::EditAndKeep(edit) => edit.needs_version_8(),
+            WordFilter::FlatSynonyms(_) | WordFilter::Capture { .. } | WordFilter::Decompound(_) => true,
+            WordFilter::Limit(_) => true,
+            _ => false,
+        })
+    }
+
+    /// The same with empty lists of synonyms, if they have any, in all but the analyzers whose names are to be spared.
+    pub(crate) fn without_synonyms(&self, is_spared: impl Fn(&str) -> bool) -> Option<Analyzers> {
+        self.pipelines().flat_map(|it| &it.filters).find(|filter| filter.is_synonyms())?;
+        let emptied = |name: &str, filter: &WordFilter| match filter {
+            _ if filter.is_synonyms() && !is_spared(name) => WordFilter::Synonyms(BTreeMap::new()),
             other => other.clone(),
         };
         let by_name = self.by_name.iter().map(|(name, Namesakes { analyzer, normalizer })| {
             let analyzer = analyzer.as_ref().map(|Pipeline { char_filters, tokenizer, filters, rules }| Pipeline {
                 char_filters: char_filters.clone(),
                 tokenizer: tokenizer.clone(),
-                filters: filters.iter().map(emptied).collect(),
+                filters: filters.iter().map(|filter| emptied(name, filter)).collect(),
                 rules: *rules,
             });
             (name.clone(), Namesakes { analyzer, normalizer: normalizer.clone() })
@@ -96,8 +112,14 @@ impl Pipeline {
             WordFilter::Edit(WordEdit::Replace(it)) | WordFilter::EditAndKeep(WordEdit::Replace(it)) => {
                 Some(&it.pattern)
             }
+            WordFilter::Edit(WordEdit::ProtectMatches(pattern)) => Some(pattern),
             _ => None,
         });
+        let captured = self.filters.iter().flat_map(|filter| match filter {
+            WordFilter::Capture { patterns, .. } => &patterns[..],
+            _ => &[],
+        });
+        let in_filters = in_filters.chain(captured.map(|(pattern, _)| pattern));
         in_char_filters.chain(in_tokenizer).chain(in_filters).map(|pattern| (self.rules.0, pattern.as_str()))
     }
 }
@@ -204,7 +226,7 @@ pub enum WordFilter {
     Edit(WordEdit),
     /// Gives each word as edited, and then as it was if that differs.
     EditAndKeep(WordEdit),
-    /// Replaces runs of words, the longest first, with any of some others. It is for searches only.
+    /// Replaces runs of words, the longest first, with any of some others.
     Synonyms(BTreeMap<Vec<String>, BTreeSet<Vec<String>>>),
     /// Replaces a word with its n-grams, all at its position.
     Grams {
@@ -229,6 +251,42 @@ pub enum WordFilter {
     },
     /// Cuts a word into parts.
     Delimit(Delimiting),
+    /// Like `Synonyms`, but the words of each replacement take the positions of the text's own, one after another, in
+    /// the order given. This and all that follow are from cluster version 8.
+    FlatSynonyms(BTreeMap<Vec<String>, Vec<Vec<String>>>),
+    /// Replaces a word with what the groups of some regular expressions match in it, if they match anything.
+    Capture {
+        /// Each with its number of groups.
+        patterns: Vec<(String, u8)>,
+        /// Whether the word stays too.
+        keeps_word: bool,
+    },
+    /// Adds the parts of a compound word.
+    Decompound(Decompounding),
+    /// Drops all but the first so many words.
+    Limit(usize),
+}
+
+impl WordFilter {
+    /// Whether it has a list of them.
+    pub fn is_synonyms(&self) -> bool {
+        matches!(self, WordFilter::Synonyms(_) | WordFilter::FlatSynonyms(_))
+    }
+}
+
+/// Which parts of a word are words themselves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decompounding {
+    /// Those to look for.
+    pub words: BTreeSet<String>,
+    /// A word of fewer characters has no parts.
+    pub min_word: usize,
+    /// The fewest characters in a part.
+    pub min_part: usize,
+    /// The most.
+    pub max_part: usize,
+    /// Whether only the longest counts, of those that begin at one place.
+    pub takes_longest: bool,
 }
 
 /// Where to cut a word, and what to make of its parts.
@@ -318,6 +376,40 @@ pub enum WordEdit {
     Stem(Stemmer),
     /// Changes nothing.
     Keep,
+    /// Protects from stemmers the words that a regular expression matches, which is anchored at both ends. This and all
+    /// that follow are from cluster version 8.
+    ProtectMatches(String),
+    /// Drops all but these words.
+    KeepOnly(WordSet),
+    /// Removes the first apostrophe, and all that follows it.
+    CutAtApostrophe,
+    /// Makes the decimal digits of every script those of ASCII.
+    FoldDigits,
+    /// Makes spellings alike as one language needs it.
+    Fold(Spelling),
+}
+
+impl WordEdit {
+    fn needs_version_8(&self) -> bool {
+        use WordEdit::{CutAtApostrophe, Fold, FoldDigits, KeepOnly, ProtectMatches, Stem};
+        matches!(self, ProtectMatches(_) | KeepOnly(_) | CutAtApostrophe | FoldDigits | Fold(_))
+            || matches!(self, Stem(Stemmer::Czech | Stemmer::Arabic | Stemmer::Brazilian | Stemmer::Greek))
+    }
+}
+
+/// See [`WordEdit::Fold`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Spelling {
+    /// Lower-cases, with a dotted and a dotless i.
+    Turkish,
+    /// Lower-cases, and removes accents.
+    Greek,
+    /// Makes the forms of some letters alike, and removes vowel signs.
+    Arabic,
+    /// Puts commas in place of the cedillas below s and t.
+    Romanian,
+    /// Makes the vowels of Danish, Norwegian and Swedish plain, and their doubled spellings single.
+    Scandinavian,
 }
 
 /// Words to look for.
@@ -348,6 +440,14 @@ pub enum Stemmer {
     LightPortuguese,
     /// For Spanish.
     LightSpanish,
+    /// Dolamic and Savoy's. This and all that follow are from cluster version 8.
+    Czech,
+    /// Larkey's light one.
+    Arabic,
+    /// Lucene's for the Portuguese of Brazil.
+    Brazilian,
+    /// Ntais's.
+    Greek,
 }
 
 /// One part of a search's text, with every reading of it. With the standard analyzer, that is one reading of one word.

@@ -1,6 +1,6 @@
 //! Functions of a document's values that change its score.
 
-use crate::{FieldId, GeoPoint, Query};
+use crate::{FieldId, FieldKind, GeoPoint, Query};
 use serde::{Deserialize, Serialize};
 
 /// A query whose scores are changed by some functions.
@@ -70,6 +70,12 @@ pub enum Function {
     Decay(FieldId, Decay),
     /// From 0 to 1, by a hash of a seed and of the lowest value in a field, or else of the `_seq_no`.
     Random(Option<FieldId>, u64),
+    /// Of one of a field's [features](crate::feature). It is 0 for a document without it. From cluster version 8.
+    Feature(FieldId, Feature),
+    /// [`Function::Value`] for a nested object, whose record does not say what kind its numbers are. Likewise.
+    ValueOfObject(FieldId, FieldKind, ValueFactor),
+    /// The same for [`Function::Decay`].
+    DecayOfObject(FieldId, FieldKind, Decay),
 }
 
 impl Function {
@@ -77,10 +83,37 @@ impl Function {
     pub fn field(&self) -> Option<FieldId> {
         match *self {
             Function::Constant(_) => None,
-            Function::Value(field, _) | Function::Decay(field, _) => Some(field),
+            Function::Value(field, _) | Function::Decay(field, _) | Function::Feature(field, _) => Some(field),
+            Function::ValueOfObject(field, ..) | Function::DecayOfObject(field, ..) => Some(field),
             Function::Random(field, _) => field,
         }
     }
+}
+
+/// What `rank_feature` makes of a feature.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Feature {
+    /// The [`base`](crate::feature::base) of its name.
+    pub base: i64,
+    /// How the score rises with it.
+    pub rise: Rise,
+}
+
+/// See [`Feature::rise`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rise {
+    /// As the value does.
+    Linear,
+    /// As the logarithm of the value plus this, which is at least 1.
+    Logarithm(f32),
+    /// Towards 1.
+    Sigmoid {
+        /// The value that scores a half. If it is `None`, the engine takes about the geometric mean of all documents'
+        /// values, and the function's filter must be the feature's term.
+        pivot: Option<f32>,
+        /// How steep it is there. With 1 it is OpenSearch's `saturation`.
+        exponent: f32,
+    },
 }
 
 /// What `field_value_factor` makes of a number.
@@ -139,6 +172,8 @@ pub enum Curve {
     Gauss,
     Exponential,
     Linear,
+    /// It is a half at `scale`, whatever the `decay`. From cluster version 8.
+    Reciprocal,
 }
 
 /// How the distances of a document's several values make one.

@@ -1,7 +1,7 @@
 //! How a mapping grows. Fields and objects are only ever appended, so each earlier mapping is a prefix of the latest.
 
-use crate::{Analyzers, Epoch, Error, ErrorKind, Field, Pattern, Schema, UnknownFields};
-use epochal_compat::Since;
+use crate::{Analyzers, Epoch, Error, ErrorKind, Field, FieldKind, Pattern, Schema, UnknownFields};
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,15 +35,20 @@ pub struct MappingChange {
     pub meta: Option<String>,
     /// Sets some of [`Schema::settings`], or with `None` removes them.
     pub settings: BTreeMap<String, Option<String>>,
-    /// Replaces [`Schema::analyzers`], which is possible only while nothing can have used them.
+    /// Replaces [`Schema::analyzers`]. Those that a field is indexed with must stay as they are.
     pub analyzers: Option<Analyzers>,
+    /// Replaces [`Schema::options`].
+    pub options: Since<8, Option<Box<crate::MappingOptions>>>,
+    /// Fields that are mapped already, and are to have these [`Field::search_options`].
+    pub updated_fields: Since<8, Vec<Field>>,
 }
 
 impl MappingChange {
     /// Whether it sets a rule for unknown fields, the dynamic templates or `_meta`, even to what that is already.
     pub fn replaces_something(&self) -> bool {
         let sets_rule = self.unknown_fields.is_some() || !self.unknown_fields_in.is_empty();
-        sets_rule || self.templates.is_some() || self.meta.is_some()
+        let sets_options = self.options.0.is_some() || !self.updated_fields.0.is_empty();
+        sets_rule || sets_options || self.templates.is_some() || self.meta.is_some()
     }
 }
 
@@ -74,6 +79,10 @@ impl SettingsChange {
 impl Schema {
     /// Counts objects and multi-fields too, as OpenSearch's `total_fields` limit does.
     pub const MAX_FIELDS: usize = 1000;
+    /// The setting that raises that, from cluster version 8.
+    pub const FIELDS_LIMIT: &str = "mapping.total_fields.limit";
+    /// As far as it can be raised. Every epoch carries the mappings of the indexes that it writes to.
+    pub const MAX_RAISED_FIELDS: usize = 10_000;
 
     /// Any document can add a name, and every epoch carries the mappings of the indexes that it writes to.
     const MAX_NAME_BYTES: usize = 255;
@@ -119,12 +128,18 @@ impl Schema {
 
     /// The mapping after a change in an epoch.
     pub fn changed(&self, change: MappingChange, epoch: Epoch) -> Result<Schema, Error> {
+        self.changed_at(ClusterVersion::NEWEST, change, epoch)
+    }
+
+    /// The same, by the rules of some cluster version.
+    pub fn changed_at(&self, version: ClusterVersion, change: MappingChange, epoch: Epoch) -> Result<Schema, Error> {
         let mut schema = self.clone();
         if let Some(analyzers) = change.analyzers.filter(|analyzers| *analyzers != self.analyzers) {
-            if !self.is_blank() {
+            if version < ClusterVersion::V8 && !self.is_blank() {
                 let reason = "[analysis] cannot be changed once an index has fields or dynamic templates";
                 return Err(ErrorKind::IllegalArgument.because(reason));
             }
+            self.check_analyzers(&analyzers)?;
             schema.analyzers = analyzers;
         }
         for (name, value) in change.settings {
@@ -134,8 +149,9 @@ impl Schema {
             };
         }
         Schema::check_settings(schema.settings.len())?;
+        let limit = if version < ClusterVersion::V8 { Schema::MAX_FIELDS } else { schema.max_fields() };
         for object in change.objects.into_iter().filter(|object| !self.objects.contains(object)) {
-            schema.check_room(&object)?;
+            schema.check_room_within(limit, &object)?;
             schema.objects.push(object);
         }
         for path in change.nested.into_iter().filter(|path| !self.nested.contains(path)) {
@@ -155,11 +171,18 @@ impl Schema {
                     )));
                 }
                 None => {
-                    schema.check_room(&field.name)?;
+                    schema.check_room_within(limit, &field.name)?;
                     schema.fields.push(field);
                 }
             }
         }
+        for field in change.updated_fields.0 {
+            match self.find(&field.name).filter(|(_, known)| known.is_indexed_as(&field)) {
+                Some((id, _)) => schema.fields[usize::from(id.0)].set_search_options(field.search_options().cloned()),
+                None => return Err(ErrorKind::IllegalArgument.because(format!("mapper [{}] has changed", field.name))),
+            }
+        }
+        schema.options.0 = change.options.0.unwrap_or(schema.options.0);
         if schema.extent() != self.extent() {
             schema.growth.push((epoch, self.extent()));
         }
@@ -168,6 +191,34 @@ impl Schema {
         schema.templates = change.templates.unwrap_or(schema.templates);
         schema.meta = change.meta.or(schema.meta);
         Ok(schema)
+    }
+
+    /// Refuses analyzers that would make other words of stored documents, whose postings could then never be removed, or
+    /// that lack one which a field is searched with.
+    fn check_analyzers(&self, new: &Analyzers) -> Result<(), Error> {
+        let is_keyword = |field: &Field| field.kind == FieldKind::Keyword;
+        let default = |field: &Field| (field.kind == FieldKind::Text).then_some("default");
+        let mut checked = BTreeSet::new();
+        for field in &self.fields {
+            let refuse = |what: String| {
+                Err(ErrorKind::IllegalArgument
+                    .because(format!("[analysis] cannot be changed so: [{}] {what}", field.name)))
+            };
+            if let Some(name) = field.analyzer.as_deref().or(default(field))
+                && checked.insert((name, is_keyword(field)))
+                && self.analyzers.pipeline(name, is_keyword(field)) != new.pipeline(name, is_keyword(field))
+            {
+                return refuse(format!(
+                    "is indexed with [{name}]; put what is new in a [search_analyzer], or reindex into a new index"
+                ));
+            }
+            let is_gone =
+                |name: &&str| self.analyzers.pipeline(name, false).is_some() && new.pipeline(name, false).is_none();
+            if let Some(name) = field.search_analyzer().filter(is_gone) {
+                return refuse(format!("is searched with [{name}]"));
+            }
+        }
+        Ok(())
     }
 
     /// Whether its rules let any unknown field in.
@@ -194,6 +245,7 @@ impl Schema {
             || change.unknown_fields_in.iter().any(|(path, rule)| self.unknown_fields_in.get(path) != Some(rule))
             || change.templates.as_ref().is_some_and(|templates| *templates != self.templates)
             || change.analyzers.as_ref().is_some_and(|analyzers| *analyzers != self.analyzers)
+            || change.options.0.is_some()
             || change.fields.iter().any(copies)
             || self.is_opened_by(change)
     }
@@ -231,12 +283,22 @@ impl Schema {
 
     /// Checks that it can take one more field or object, of this name.
     pub fn check_room(&self, name: &str) -> Result<(), Error> {
+        self.check_room_within(self.max_fields(), name)
+    }
+
+    /// How many fields and objects it may have.
+    pub fn max_fields(&self) -> usize {
+        let given = self.settings.get(Schema::FIELDS_LIMIT).and_then(|limit| limit.parse().ok());
+        given.unwrap_or(0).clamp(Schema::MAX_FIELDS, Schema::MAX_RAISED_FIELDS)
+    }
+
+    fn check_room_within(&self, limit: usize, name: &str) -> Result<(), Error> {
         let problem = if name.len() > Schema::MAX_NAME_BYTES {
             format!("a field's name has {} bytes, and the limit is [{}]", name.len(), Schema::MAX_NAME_BYTES)
         } else if self.find(name).is_some() || self.objects.iter().any(|object| object == name) {
             format!("[{name}] is defined twice, or as both a field and an object")
-        } else if self.fields.len() + self.objects.len() >= Schema::MAX_FIELDS {
-            format!("the limit of total fields [{}] has been exceeded", Schema::MAX_FIELDS)
+        } else if self.fields.len() + self.objects.len() >= limit {
+            format!("the limit of total fields [{limit}] has been exceeded")
         } else {
             return Ok(());
         };

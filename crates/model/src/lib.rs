@@ -32,10 +32,12 @@ mod query;
 mod recursion;
 mod schema;
 mod signature;
+mod similarity;
 mod split;
 mod status;
 mod template;
 mod term;
+mod variety;
 mod weight;
 mod wildcard;
 mod write;
@@ -43,8 +45,9 @@ mod write;
 pub use account::{Account, Holder, MAX_HELD_FOR_EACH_FREE, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{
-    AnalysisRules, Analyzers, CharFilter, CharacterClass, Characters, Delimiting, Grams, Namesakes, PartClass,
-    Pipeline, Reading, Replacement, Shingles, Stemmer, Stretch, Tokenizer, WordEdit, WordFilter, WordSet,
+    AnalysisRules, Analyzers, CharFilter, CharacterClass, Characters, Decompounding, Delimiting, Grams, Namesakes,
+    PartClass, Pipeline, Reading, Replacement, Shingles, Spelling, Stemmer, Stretch, Tokenizer, WordEdit, WordFilter,
+    WordSet,
 };
 pub use automaton::Automaton;
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
@@ -53,8 +56,8 @@ pub use epoch::{Epoch, EpochHead, Filling, LogTime, Seq, WallTime};
 pub use error::{Error, ErrorKind};
 pub use fill::{Fill, FillChange, FillPhase, FillToken};
 pub use functions::{
-    BoostMode, Curve, Decay, DistanceMode, Function, FunctionScore, Modifier, Origin, ScoreMode, ValueFactor,
-    WeightedFunction,
+    BoostMode, Curve, Decay, DistanceMode, Feature, Function, FunctionScore, Modifier, Origin, Rise, ScoreMode,
+    ValueFactor, WeightedFunction,
 };
 pub use geo::{Area, DistanceSort, GeoPoint};
 pub use grouping::{Grouping, Regrouping};
@@ -80,6 +83,7 @@ pub use schema::{
     ColumnId, Field, FieldId, FieldKind, FieldOption, Index, IndexId, Schema, Sharding, UnknownFields, number,
 };
 pub use signature::{Signature, SignedWord};
+pub use similarity::{Formula, Similarity};
 pub use split::{Mark, Placement, Split};
 pub use status::{
     CatchUp, DiskSpace, MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status,
@@ -87,6 +91,7 @@ pub use status::{
 };
 pub use template::{IndexTemplate, TemplateKind};
 pub use term::Term;
+pub use variety::{MappingOptions, Variety, feature};
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
     Action, Application, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, KeyLife, Provenance,

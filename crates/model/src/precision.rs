@@ -12,12 +12,15 @@ pub enum Precision {
     Double,
     /// That of a `scaled_float` with this factor.
     Scaled(f64),
+    /// That of a `half_float`. From cluster version 8.
+    Half,
 }
 
 impl Precision {
     /// `None` for a field that holds no fractions.
     pub fn of(field: &Field) -> Option<Precision> {
         match field.kind {
+            FieldKind::Float if field.variety() == Some(crate::Variety::HalfFloat) => Some(Precision::Half),
             FieldKind::Float => Some(Precision::Single),
             FieldKind::Double => Some(field.scaling_factor().map_or(Precision::Double, Precision::Scaled)),
             _ => None,
@@ -33,6 +36,13 @@ impl Precision {
                 let product = number * factor;
                 let whole = product.floor() + f64::from(product - product.floor() >= 0.5);
                 (whole as i64) as f64 / factor
+            }
+            Precision::Half => {
+                let single = f64::from(number as f32);
+                // There are ten bits after the first, and none below 2 to the power of -24.
+                let power = f64::from_bits(single.abs().to_bits() >> 52 << 52).clamp(1.0 / 16_384.0, 65_536.0);
+                let rounded = (single / power * 1024.0).round_ties_even() * power / 1024.0;
+                if rounded.abs() > 65_504.0 { rounded * f64::INFINITY } else { rounded }
             }
             Precision::Double | Precision::Scaled(_) => number,
         }

@@ -123,6 +123,8 @@ pub struct Weight {
     pub rarity: f32,
     /// Of the field.
     pub mean_length: f32,
+    /// Likewise.
+    pub similarity: Since<8, crate::Similarity>,
 }
 
 /// Stands for the likest words that documents have, and among equals the first. *Likeness* is 1 less the edits for
@@ -342,7 +344,7 @@ pub struct Bucket {
 }
 
 /// Which parts of a document's source to return.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceFilter {
     /// All of it, byte for byte.
     #[default]

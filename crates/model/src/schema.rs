@@ -1,7 +1,8 @@
 //! Indexes and their mappings.
 
 use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Seq, Split, Term};
-use epochal_compat::ClusterVersion;
+use crate::{MappingOptions, Variety};
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
@@ -54,11 +55,15 @@ impl Index {
     /// The superseded placements of one term.
     const MAX_UNSETTLED: usize = 4;
 
-    /// As an epoch of some version carries it. Synonyms can be nearly all of it, and no document is indexed with them.
+    /// As an epoch of some version carries it. Synonyms can be nearly all of it, and as a rule no document is indexed with them.
     /// Their definition stays, for a salvage.
     pub fn for_epoch(self: &Arc<Index>, version: ClusterVersion) -> Arc<Index> {
         let Index { schema, .. } = &**self;
-        let Some(analyzers) = schema.analyzers.without_synonyms().filter(|_| version >= ClusterVersion::V7) else {
+        let Some(analyzers) = schema
+            .analyzers
+            .without_synonyms(|name| schema.indexes_with(name))
+            .filter(|_| version >= ClusterVersion::V7)
+        else {
             return self.clone();
         };
         let schema = Schema {
@@ -71,6 +76,7 @@ impl Index {
             growth: schema.growth.clone(),
             meta: schema.meta.clone(),
             settings: schema.settings.clone(),
+            options: schema.options.clone(),
             ..*schema
         };
         let (name, splits, common_words) = (self.name.clone(), self.splits.clone(), self.common_words.clone());
@@ -231,12 +237,20 @@ pub struct Schema {
     pub meta: Option<String>,
     /// The index's settings that can change, by their dotted names.
     pub settings: BTreeMap<String, String>,
+    /// The rest of its parameters.
+    pub options: Since<8, Box<MappingOptions>>,
 }
 
 impl Schema {
     /// Finds a field by its dotted name.
     pub fn find(&self, name: &str) -> Option<(FieldId, &Field)> {
         self.iter().find(|(_, field)| field.name == name)
+    }
+
+    /// Whether the values of any field go through the analyzer or the normalizer of this name.
+    pub fn indexes_with(&self, name: &str) -> bool {
+        let default = |field: &Field| (field.kind == FieldKind::Text).then_some("default");
+        self.fields.iter().any(|field| field.analyzer.as_deref().or(default(field)) == Some(name))
     }
 
     /// The field with this id.
@@ -361,6 +375,26 @@ pub enum FieldOption {
     /// A disabled object may also be written as dotted keys, such as `raw.colour`. Likewise given from version 7 on,
     /// since an older node refuses them.
     TakesDottedKeys,
+    /// Its type, if its kind does not say it. This and all that follow are from cluster version 8.
+    Variety(Variety),
+    /// A text's length does not count in its score.
+    NoNorms,
+    /// The name of its [`Similarity`](crate::Similarity).
+    Similarity(String),
+    /// A value that does not fit is left out, and its document is taken.
+    IgnoreMalformed,
+    /// A string is no number, and a fraction no whole number.
+    NoCoercion,
+    /// The lower a feature is, the better. It is kept as its inverse.
+    NegativeImpact,
+    /// So many characters of a completion count, if that is not 50.
+    MaxInputLength(u32),
+    /// The words of a completion run together.
+    NoSeparators,
+    /// A stop word leaves no gap in a completion.
+    NoGaps,
+    /// The name of a completion's context, and the path of the field that it is taken from, if there is one.
+    Context(String, Option<String>),
 }
 
 impl Field {

@@ -17,7 +17,7 @@ impl Schema {
     pub fn weight(&self) -> usize {
         let settings = self.settings.iter().flat_map(|(name, value)| [name, value]);
         let rules = of_strings(self.templates.iter().chain(&self.meta).chain(settings));
-        self.weight_beyond(Extent::default()) + self.analyzers.weight() + rules
+        self.weight_beyond(Extent::default()) + self.analyzers.weight() + rules + self.options.0.weight()
     }
 
     /// What counts against the memory of the nodes that it is restored into. It is no rule of the coordinator.
@@ -40,7 +40,18 @@ impl MappingChange {
     pub fn weight(&self) -> usize {
         let settings = self.settings.iter().filter_map(|(name, value)| Some([name, value.as_ref()?])).flatten();
         let rules = of_strings(self.templates.iter().flatten().chain(&self.meta).chain(settings));
-        of_paths(&self.fields, &self.objects) + self.analyzers.as_ref().map_or(0, Analyzers::weight) + rules
+        of_paths(&self.fields, &self.objects)
+            + self.analyzers.as_ref().map_or(0, Analyzers::weight)
+            + rules
+            + self.options.0.as_deref().map_or(0, crate::MappingOptions::weight)
+            + of_paths(&self.updated_fields.0, &[])
+    }
+}
+
+impl crate::MappingOptions {
+    /// Of all of them.
+    pub fn weight(&self) -> usize {
+        self.source.bytes() + of_strings(self.date_formats.iter().flatten())
     }
 }
 
@@ -68,12 +79,10 @@ fn of_field(field: &Field) -> usize {
         FieldOption::SearchAnalyzer(text)
         | FieldOption::CopyTo(text)
         | FieldOption::DateFormat(text)
-        | FieldOption::NullValue(text) => Some(text),
-        FieldOption::ScalingFactor(_)
-        | FieldOption::Bits(_)
-        | FieldOption::Disabled
-        | FieldOption::EmptyIsNull
-        | FieldOption::TakesDottedKeys => None,
+        | FieldOption::NullValue(text)
+        | FieldOption::Similarity(text)
+        | FieldOption::Context(text, _) => Some(text),
+        _ => None,
     });
     of_strings([&field.name, &field.path].into_iter().chain(&field.analyzer).chain(texts))
 }
@@ -98,12 +107,18 @@ fn of_pipeline(Pipeline { char_filters, tokenizer, filters, .. }: &Pipeline) -> 
 fn of_filter(filter: &WordFilter) -> usize {
     match filter {
         WordFilter::Edit(edit) | WordFilter::EditAndKeep(edit) => match edit {
-            WordEdit::Elide(set) | WordEdit::Stop(set) | WordEdit::Protect(set) => of_strings(&set.words),
+            WordEdit::Elide(set) | WordEdit::Stop(set) | WordEdit::Protect(set) | WordEdit::KeepOnly(set) => {
+                of_strings(&set.words)
+            }
+            WordEdit::ProtectMatches(pattern) => pattern.len(),
             WordEdit::OverrideStems(stems) => of_strings(stems.keys().chain(stems.values())),
             WordEdit::Replace(replacement) => of_replacement(replacement),
             _ => 0,
         },
         WordFilter::Synonyms(rules) => of_strings(rules.keys().chain(rules.values().flatten()).flatten()),
+        WordFilter::FlatSynonyms(rules) => of_strings(rules.keys().chain(rules.values().flatten()).flatten()),
+        WordFilter::Capture { patterns, .. } => of_strings(patterns.iter().map(|(pattern, _)| pattern)),
+        WordFilter::Decompound(how) => of_strings(&how.words),
         WordFilter::Delimit(how) => of_strings(&how.protected_words) + 2 * size_of::<char>() * how.classes.len(),
         _ => 0,
     }

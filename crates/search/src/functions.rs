@@ -6,8 +6,8 @@
 use crate::condition::{Condition, ListId, Truth};
 use crate::score::times;
 use epochal_model::{
-    BoostMode, ColumnId, Curve, Decay, FieldKind, Function, GeoPoint, Modifier, Origin, ScoreMode, ValueFactor, number,
-    recursive,
+    BoostMode, ColumnId, Curve, Decay, Feature, FieldKind, Function, GeoPoint, Modifier, Origin, Rise, ScoreMode,
+    ValueFactor, feature, number, recursive,
 };
 use epochal_store::Bounds;
 use serde::{Deserialize, Serialize};
@@ -141,7 +141,9 @@ impl Functions {
     pub fn bounding_columns(&self) -> impl Iterator<Item = ColumnId> {
         self.clauses.iter().filter_map(|clause| match clause.function {
             Function::Value(field, _) | Function::Decay(field, _) => Some(field.column()),
+            Function::Feature(field, feature) => (feature.base == 0).then_some(field.column()),
             Function::Constant(_) | Function::Random(..) => None,
+            Function::ValueOfObject(..) | Function::DecayOfObject(..) => None,
         })
     }
 
@@ -170,7 +172,12 @@ impl Clause {
         };
         match &self.function {
             Function::Constant(value) => usable(*value),
-            Function::Random(..) => 1.0,
+            Function::Random(..) | Function::DecayOfObject(..) => 1.0,
+            Function::ValueOfObject(..) => usable(f64::INFINITY),
+            Function::Feature(field, feature) => {
+                let highest = of_column(field.column()).max.min(feature.base + i64::from(feature::MAX_CODE));
+                of_feature(feature, &[highest]) * ROUNDING
+            }
             Function::Value(field, factor) => {
                 let bounds = of_column(field.column());
                 let of_values = ends(bounds).map_or(0.0, |(low, high)| match factor.modifier {
@@ -212,6 +219,20 @@ pub fn of_value(factor: &ValueFactor, value: Option<f64>) -> f64 {
     })
 }
 
+/// What `rank_feature` is for a document that has these numbers.
+pub fn of_feature(Feature { base, rise }: &Feature, numbers: &[i64]) -> f64 {
+    let Some(code) = numbers.iter().filter_map(|&number| feature::code_in(number, *base)).max() else { return 0.0 };
+    let value = f64::from(feature::value(code));
+    usable(match *rise {
+        Rise::Linear => value,
+        Rise::Logarithm(plus) => libm::log(f64::from(plus) + value),
+        Rise::Sigmoid { pivot, exponent } => {
+            let ratio = f64::from(pivot.unwrap_or(1.0)) / value;
+            1.0 / (1.0 + if exponent == 1.0 { ratio } else { libm::pow(ratio, exponent.into()) })
+        }
+    })
+}
+
 /// What a decay is for a document whose values are so far from the origin.
 pub fn of_distances(decay: &Decay, distances: impl ExactSizeIterator<Item = f64>) -> f64 {
     let distance = decay.mode.reduce(distances.map(|distance| (distance - decay.offset).max(0.0)));
@@ -220,6 +241,7 @@ pub fn of_distances(decay: &Decay, distances: impl ExactSizeIterator<Item = f64>
         Curve::Gauss => libm::exp(libm::log(decay.decay) * scales * scales),
         Curve::Exponential => libm::exp(libm::log(decay.decay) * scales),
         Curve::Linear => 1.0 - (1.0 - decay.decay) * scales,
+        Curve::Reciprocal => 1.0 / (1.0 + scales),
     })
 }
 

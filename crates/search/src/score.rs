@@ -8,13 +8,11 @@ use crate::condition::{Condition, ListId};
 use crate::functions::{ANY_VALUE, Functions};
 use crate::nested::{READS_FOR_A_RECORD, highest_score};
 use epochal_compat::Since;
-use epochal_model::{ColumnId, FieldId, Nested, Seq, Weight, length, recursive};
+use epochal_model::{ColumnId, FieldId, Nested, Seq, Similarity, Weight, length, recursive};
 use epochal_store::Bounds;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-const K1: f32 = 1.2;
-const B: f32 = 0.75;
 /// Keeps a product finite, even in a sum with many others.
 const MAX_PRODUCT: f64 = 1e30;
 
@@ -81,6 +79,8 @@ pub struct Bm25 {
     pub weight: f32,
     /// Set by [`Score::weigh`].
     pub mean_length: Option<f32>,
+    /// That of its field.
+    pub similarity: Since<8, Similarity>,
 }
 
 /// A field's totals over the live documents that have it.
@@ -165,7 +165,7 @@ impl Score {
         match self {
             Score::Term(term) if term.mean_length.is_none() => {
                 let Some((holders, field)) = statistics(term) else { return };
-                *term = term.weighed(field.weight(holders));
+                *term = term.weighed(field.weight(holders, term.similarity.0));
             }
             Score::Term(_)
             | Score::Constant(_)
@@ -284,32 +284,33 @@ impl Score {
 
 impl FieldStatistics {
     /// That of a word which so many documents have.
-    pub fn weight(&self, holders: u64) -> Weight {
+    pub fn weight(&self, holders: u64, similarity: Similarity) -> Weight {
         let holders = holders as f64;
         let documents = self.documents.max(1) as f64;
         Weight {
             // The platform's own logarithm may round differently from one machine to the next.
-            rarity: libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32,
+            rarity: similarity.rarity(libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32),
             mean_length: (self.length.max(1) as f64 / documents) as f32,
+            similarity: Since(similarity),
         }
     }
 }
 
 impl Bm25 {
-    pub fn weighed(&self, Weight { rarity, mean_length }: Weight) -> Bm25 {
+    pub fn weighed(&self, Weight { rarity, mean_length, .. }: Weight) -> Bm25 {
         Bm25 { weight: self.weight * rarity, mean_length: Some(mean_length), ..*self }
     }
 
     /// The score of something that has no list, in a text whose length has this code.
-    pub fn of_weight(Weight { rarity, mean_length }: Weight, frequency: f32, length_code: u8) -> f32 {
-        rarity - rarity / (1.0 + frequency * norm(length::decode(length_code), mean_length))
+    pub fn of_weight(Weight { rarity, mean_length, similarity }: Weight, frequency: f32, length_code: u8) -> f32 {
+        rarity - rarity / (1.0 + frequency * similarity.0.norm(length::decode(length_code), mean_length))
     }
 
     /// The length normalization: what each occurrence is worth in a field whose length has this one-byte code.
     #[inline]
     pub fn norm(&self, length_code: i64) -> f32 {
         let length = if self.is_text { length::decode(length_code.clamp(0, 255) as u8) } else { 1 };
-        norm(length, self.mean_length.unwrap_or(1.0))
+        self.similarity.0.norm(length, self.mean_length.unwrap_or(1.0))
     }
 
     #[inline]
@@ -331,9 +332,4 @@ impl Bm25 {
             Some(_) => self.score(1, self.norm(1)),
         }
     }
-}
-
-#[inline]
-fn norm(length: u32, mean_length: f32) -> f32 {
-    1.0 / (K1 * (1.0 - B + B * length as f32 / mean_length))
 }

@@ -4,6 +4,7 @@ use crate::Analyzer;
 use crate::document::{self, Buffers, Known, Visitor};
 use crate::json::Cursor;
 use crate::nested::NestedFindings;
+use crate::structured::{self, Part};
 use crate::terms::Terms;
 use crate::value::coerce;
 use crate::word_order::{Occurrence, WordOrder};
@@ -85,6 +86,8 @@ impl Analysis {
         source: &[u8],
         next: Option<(&[u8], &Analysis)>,
     ) -> Result<(), Error> {
+        // The codes of features are summed for whole versions.
+        let next = next.filter(|(_, analysis)| analysis.findings.codes.is_none());
         let known = next.map(|(source, analysis)| Known { source, spans: &analysis.buffers.spans });
         let meter = CostMeter::unlimited();
         self.read_beside(ClusterVersion::NEWEST, schema, Some(extent), source, known.unwrap_or_default(), &meter)?;
@@ -164,10 +167,11 @@ impl Analysis {
         self.nested.as_ref().map_or(&[], |nested| &nested.record)
     }
 
-    /// The terms that nested objects have, each with the number of those.
+    /// The terms that nested objects have, each with the number of those; and the terms of features, each with its code.
     #[inline]
     pub fn nested_terms(&self) -> impl Iterator<Item = (&[u8], u32)> {
-        self.nested.iter().flat_map(|nested| nested.terms.iter()).map(|(_, term, objects)| (term, objects))
+        let counted = self.nested.iter().map(|nested| &nested.terms).chain(self.findings.codes.as_deref());
+        counted.flat_map(Terms::iter).map(|(_, term, objects)| (term, objects))
     }
 
     /// The distinct terms, as [`Term::as_bytes`](epochal_model::Term::as_bytes), each with its frequency, which is 1 for a keyword. They come in the
@@ -284,6 +288,8 @@ struct Findings {
     /// By field, as far as the last that has an analyzer, how many words share the position of the one before.
     /// Lucene counts those in a field's mean length, but not in a document's own.
     overlaps: Vec<u32>,
+    /// The terms of features, if there are any, each with its code for a frequency.
+    codes: Option<Box<Terms>>,
 }
 
 /// A [`Covered`] that borrows nothing.
@@ -300,6 +306,7 @@ impl Findings {
         self.cells.clear();
         self.keywords.clear();
         self.overlaps.clear();
+        self.codes = None;
     }
 
     #[inline]
@@ -318,8 +325,11 @@ impl Findings {
             },
             FieldKind::Text => {}
             FieldKind::Keyword if is_ignored(field, text) => {}
-            FieldKind::Keyword if field.analyzer.is_none() => self.add_keyword(id, field, text)?,
+            FieldKind::Keyword if field.analyzer.is_none() && field.options.is_empty() => {
+                self.add_keyword(id, field, text)?
+            }
             FieldKind::Keyword => self.add_normalized(schema, id, field, text, meter)?,
+            FieldKind::Long if field.variety().is_some() => self.add_structured(schema, id, field, text, meter)?,
             kind => {
                 if let Some(format) = field.date_format() {
                     meter.charge(DATE_FORMAT_BYTE_COST * format.len())?;
@@ -344,8 +354,35 @@ impl Findings {
         keyword: &str,
         meter: &CostMeter,
     ) -> Result<(), Error> {
-        let normalized = Analyzer::of_keywords(schema, field).map(|it| it.normalize(keyword, meter)).transpose()?;
+        let normalized = Analyzer::of_keywords(schema, field).map(|it| it.normalize(keyword, meter));
+        let normalized = normalized.or_else(|| crate::address::keyword(field, keyword)).transpose()?;
         self.add_keyword(id, field, normalized.as_deref().unwrap_or(keyword))
+    }
+
+    #[inline(never)]
+    fn add_structured(
+        &mut self,
+        schema: &Schema,
+        id: FieldId,
+        field: &Field,
+        json: &str,
+        meter: &CostMeter,
+    ) -> Result<(), Error> {
+        let paid = self.cost();
+        structured::read(schema, field, json, meter, &mut |part| {
+            match part {
+                Part::Term(term) => check_length(term).map(|()| *self.terms.frequency(id, term) = 1)?,
+                Part::Number(number) => self.cells.push((id, Cell::Number(number))),
+                Part::Code(name, code) => {
+                    meter.charge(3 * TERM_COST)?;
+                    if std::mem::replace(self.codes.get_or_insert_default().frequency(id, name), code.into()) > 0 {
+                        return Err(ErrorKind::BadDocument.because("a feature has one value at most"));
+                    }
+                }
+            }
+            let unpaid = self.cost() - paid;
+            meter.charge(VALUE_COST + if unpaid as u64 > meter.left() { unpaid } else { 0 })
+        })
     }
 
     #[inline(never)]

@@ -7,7 +7,7 @@ use crate::mapping::{MAX_DEPTH, dynamic_name, is_metadata, type_name};
 use crate::value::{coerce, key_as_string, render_sort_value};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
-    Error, ErrorKind, Extent, Field, FieldId, FieldKind, FieldOption, GeoPoint, Pattern, Schema, UnknownFields,
+    Error, ErrorKind, Extent, Field, FieldId, FieldKind, FieldOption, GeoPoint, Pattern, Schema, UnknownFields, Variety,
 };
 use serde_json::Value as Json;
 use smallvec::SmallVec;
@@ -28,6 +28,8 @@ const REREAD_BYTE_COST: usize = 2;
 const POINT_COST: usize = 1000;
 const POINT_BYTE_COST: usize = 20;
 const MAX_POINT_BYTES: usize = 1024;
+/// A value that may be malformed is read twice, and may make an error.
+const MALFORMED_COST: usize = 200;
 
 /// The buffers of a walk, kept for the next.
 #[derive(Default)]
@@ -221,6 +223,11 @@ pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json 
     let collect = |FieldId(place), field: &Field, text: &str| {
         let value = match field.kind {
             _ if !is_wanted[usize::from(place)] => None,
+            _ if field.variety().is_some_and(Variety::is_generated) => None,
+            _ if field.variety().is_some_and(Variety::is_structured) => text.parse().ok(),
+            _ if field.variety() == Some(Variety::Ip) => {
+                crate::address::keyword(field, text).and_then(Result::ok).map(Json::from)
+            }
             FieldKind::Text | FieldKind::Keyword => Some(text.into()),
             FieldKind::GeoPoint => {
                 from_text(text).map(|it| serde_json::json!({"type": "Point", "coordinates": [it.lon, it.lat]}))
@@ -382,8 +389,8 @@ impl<V: Visitor> Walk<'_, V> {
     }
 
     fn values(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
-        if field.is_disabled() {
-            return cursor.check();
+        if !field.options.is_empty() && self.read_by_options(cursor, (id, field))? {
+            return Ok(());
         }
         match cursor.shape() {
             _ if field.kind == FieldKind::GeoPoint => self.points(cursor, (id, field)),
@@ -406,6 +413,36 @@ impl<V: Visitor> Walk<'_, V> {
         text.map_or(Ok(()), |text| self.visitor.value(id, field, text)).map_err(|error| unfit(field, &error.reason))
     }
 
+    /// Reads a value if its field's options call for more than the usual, and tells whether it has.
+    #[inline(never)]
+    fn read_by_options(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<bool, Error> {
+        if field.is_disabled() {
+            return cursor.check().map(|()| true);
+        } else if field.variety().is_some_and(Variety::is_structured) {
+            let json = cursor.clone().skip()?;
+            cursor.check()?;
+            return self.visitor.value(id, field, json).map(|()| true).map_err(|error| unfit(field, &error.reason));
+        }
+        let (is_lenient, is_strict) = (field.has(&FieldOption::IgnoreMalformed), field.has(&FieldOption::NoCoercion));
+        if !(is_lenient || is_strict) || field.kind == FieldKind::GeoPoint || cursor.shape() != Shape::Scalar {
+            return Ok(false);
+        }
+        let scalar = cursor.clone().scalar()?;
+        let is_quoted = matches!(scalar, Scalar::String(_));
+        let Some(text) = as_text(scalar, &mut self.buffers.unescaped) else { return Ok(false) };
+        self.meter
+            .charge(MALFORMED_COST + REREAD_BYTE_COST * text.len() + 8 * field.date_format().map_or(0, str::len))?;
+        let is_whole = !matches!(field.kind, FieldKind::Float | FieldKind::Double);
+        let is_coerced = is_strict && (is_quoted || is_whole && text.parse::<f64>().is_ok_and(|it| it.fract() != 0.0));
+        let fits = || crate::address::keyword(field, text).map_or_else(|| coerce(field, text).is_ok(), |it| it.is_ok());
+        match (is_coerced, is_lenient) {
+            (true, false) if self.rules.is_some() => Err(unfit(field, "it would have to be coerced")),
+            (false, false) => Ok(false),
+            (false, true) if fits() => Ok(false),
+            _ => cursor.check().map(|()| true),
+        }
+    }
+
     /// Visits each as `lat,lon`, however it was written.
     #[inline(never)]
     fn points(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
@@ -425,7 +462,7 @@ impl<V: Visitor> Walk<'_, V> {
         };
         match point {
             Ok(GeoPoint { lat, lon }) => self.visitor.value(id, field, &format!("{lat},{lon}")),
-            Err(_) if self.rules.is_none() => Ok(()),
+            Err(_) if self.rules.is_none() || field.has(&FieldOption::IgnoreMalformed) => Ok(()),
             Err(error) => Err(error),
         }
     }

@@ -10,7 +10,7 @@ use crate::templates::Templates;
 use crate::{Analysis, check_copies, date, excerpt};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
-use epochal_model::{Error, ErrorKind, Extent, Field, FieldKind, MappingChange, Schema, UnknownFields};
+use epochal_model::{Error, ErrorKind, Extent, Field, FieldKind, MappingChange, MappingOptions, Schema, UnknownFields};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -130,6 +130,9 @@ impl<'a> Discovery<'a> {
             let mut schema = self.known.clone();
             // The first epoch after an upgrade gives them, and this write may be what makes that epoch.
             schema.fields.iter_mut().for_each(Field::give_present_rules);
+            if self.version < ClusterVersion::V8 {
+                schema.settings.remove(Schema::FIELDS_LIMIT);
+            }
             schema
         });
         let before = schema.extent();
@@ -344,7 +347,7 @@ impl Growth<'_> {
         check_path(&self.schema.fields, path)?;
         let detected = match cursor.shape() {
             Shape::Scalar if self.fractional.contains_key(path) => Some(Detected::fraction(self.fractional[path])),
-            Shape::Scalar => detect(cursor.clone().scalar()?),
+            Shape::Scalar => detect(&self.schema.options.0, cursor.clone().scalar()?),
             _ => Some(Detected::object()),
         };
         let Some(detected) = detected else { return Ok(()) };
@@ -439,7 +442,18 @@ impl Detected {
 /// OpenSearch takes these for dates too.
 const SLASHED_DATES: &str = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd";
 
-fn detect(value: Scalar) -> Option<Detected> {
+fn detect(options: &MappingOptions, value: Scalar) -> Option<Detected> {
+    let (number, format) = match &value {
+        Scalar::String(text) => {
+            let text = text.decode();
+            let is_number = text.parse::<f64>().is_ok_and(f64::is_finite);
+            let mut formats = options.date_formats.iter().flatten().filter(|_| !options.ignores_dates && !is_number);
+            let format = formats.find(|format| date::parse_in(format, &text, date::Round::Down).is_some());
+            ((options.detects_numbers && is_number).then(|| text.parse::<i64>().is_ok()), format)
+        }
+        _ => (None, None),
+    };
+    let has_usual_dates = !options.ignores_dates && options.date_formats.is_none();
     let (name, definition) = match value {
         Scalar::Null => return None,
         Scalar::Boolean(_) => ("boolean", json!({"type": "boolean"})),
@@ -447,8 +461,13 @@ fn detect(value: Scalar) -> Option<Detected> {
             return Some(Detected::fraction(FieldKind::Float));
         }
         Scalar::Number(_) => ("long", json!({"type": "long"})),
-        Scalar::String(text) if is_date(&text.decode()) => ("date", json!({"type": "date"})),
-        Scalar::String(text) if date::parse_in(SLASHED_DATES, &text.decode(), date::Round::Down).is_some() => {
+        Scalar::String(_) if number == Some(true) => ("long", json!({"type": "long"})),
+        Scalar::String(_) if number == Some(false) => return Some(Detected::fraction(FieldKind::Float)),
+        Scalar::String(_) if format.is_some() => ("date", json!({"type": "date", "format": format})),
+        Scalar::String(text) if has_usual_dates && is_date(&text.decode()) => ("date", json!({"type": "date"})),
+        Scalar::String(text)
+            if has_usual_dates && date::parse_in(SLASHED_DATES, &text.decode(), date::Round::Down).is_some() =>
+        {
             ("date", json!({"type": "date", "format": format!("{SLASHED_DATES}||epoch_millis")}))
         }
         Scalar::String(_) => {

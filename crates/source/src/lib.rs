@@ -24,6 +24,7 @@
 //! # Ok::<(), epochal_model::Error>(())
 //! ```
 
+mod address;
 mod analysis;
 mod analyzer;
 mod copies;
@@ -36,13 +37,17 @@ mod json;
 mod mapping;
 mod merge;
 mod nested;
+mod obstacles;
 mod projection;
+mod structured;
 mod templates;
 mod terms;
 mod value;
+mod varieties;
 mod word_order;
 mod words;
 
+pub use address::{ADDRESS_ORDER, address_range};
 pub use analysis::{Analysis, Covered};
 pub use analyzer::{
     Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Normalizers, Purpose, Token, automaton_bytes, inspect_analysis,
@@ -55,14 +60,18 @@ pub use dynamic::{Discovery, Leave};
 pub use geo::parse_point;
 pub use json::without_lone_surrogates;
 pub use mapping::{
-    field_name, parse_mapping, parse_mapping_change, parse_mapping_with, prefer_default_search, render_mapping,
+    field_name, parse_mapping, parse_mapping_change, parse_mapping_into, parse_mapping_with, prefer_default_search,
+    render_mapping,
 };
 pub use merge::{merge, merge_metered};
 pub use nested::{Location, NestedObject, NestedText, Objects, Values, locate_nested};
-pub use projection::Projection;
+pub use obstacles::Obstacles;
+pub use projection::{Projection, hide_source};
+pub use structured::{Completion, completion_keys, completions, context_term, contexts_of};
 pub use value::{
     Notation, key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,
 };
+pub use varieties::what_needs_version_8;
 pub use word_order::Occurrence;
 pub use words::words;
 

@@ -2,11 +2,16 @@
 
 use crate::templates::Templates;
 use crate::value::{coerce, parse_keyword};
-use crate::{Analyzer, date, excerpt};
+use crate::varieties::{self, VARIETIES};
+use crate::{Analyzer, Obstacles, date, excerpt};
+use epochal_compat::Since;
 use epochal_model::{
-    Analyzers, Error, ErrorKind, Extent, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields, number,
+    Analyzers, Error, ErrorKind, Extent, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields, Variety,
+    number,
 };
 use serde_json::{Map, Value as Json, json};
+
+use std::collections::BTreeMap;
 
 type Object = Map<String, Json>;
 
@@ -53,13 +58,13 @@ pub fn parse_mapping(mappings: &Json) -> Result<Schema, Error> {
 
 /// The same, for an index that defines analyzers.
 pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schema, Error> {
-    read_into(Schema { analyzers, ..Schema::default() }, mappings)
+    parse_mapping_into(Schema { analyzers, ..Schema::default() }, mappings)
 }
 
 /// Reads a request to add to the mapping of an index that has this one.
 pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingChange, Error> {
-    let Schema { fields, objects, nested, unknown_fields, unknown_fields_in, templates, meta, .. } =
-        read_into(emptied(schema), mappings)?;
+    let Schema { fields, objects, nested, unknown_fields, unknown_fields_in, templates, meta, options, .. } =
+        parse_mapping_into(emptied(schema), mappings)?;
     let unknown_fields = mappings.get("dynamic").map(|_| unknown_fields);
     Ok(MappingChange {
         fields,
@@ -69,6 +74,7 @@ pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingC
         unknown_fields_in,
         templates: mappings.get("dynamic_templates").map(|_| templates),
         meta: mappings.get("_meta").and(meta),
+        options: Since((options != schema.options).then_some(options.0)),
         ..MappingChange::default()
     })
 }
@@ -90,20 +96,28 @@ pub(crate) fn emptied(schema: &Schema) -> Schema {
     emptied
 }
 
-fn read_into(mut schema: Schema, mappings: &Json) -> Result<Schema, Error> {
+/// Reads a mapping into a schema that has only its analyzers and its settings.
+pub fn parse_mapping_into(mut schema: Schema, mappings: &Json) -> Result<Schema, Error> {
+    let mut obstacles = Obstacles::default();
     for (parameter, value) in as_object(mappings, "mappings")? {
-        match parameter.as_str() {
-            "properties" => {}
-            "_meta" => schema.meta = Some(parse_meta(value)?),
-            "dynamic" => schema.unknown_fields = parse_dynamic(value)?,
-            "dynamic_templates" => schema.templates = Templates::parse(&schema, value)?,
-            _ => return Err(invalid(format!("mapping parameter [{}] is not supported", excerpt(parameter)))),
-        }
+        obstacles.note(read_root_parameter(&mut schema, parameter, value))?;
     }
     if let Some(properties) = mappings.get("properties") {
-        add_properties(&mut schema, "", properties)?;
+        add_each(&mut schema, "", properties, &mut obstacles)?;
     }
-    Ok(schema)
+    obstacles.finish().map(|()| schema)
+}
+
+fn read_root_parameter(schema: &mut Schema, parameter: &str, value: &Json) -> Result<(), Error> {
+    match parameter {
+        "properties" => {}
+        "_meta" => schema.meta = Some(parse_meta(value)?),
+        "dynamic" => schema.unknown_fields = parse_dynamic(value)?,
+        "dynamic_templates" => schema.templates = Templates::parse(schema, value)?,
+        _ if varieties::read_root_parameter(&mut schema.options.0, parameter, value)? => {}
+        _ => return Err(invalid(format!("mapping parameter [{}] is not supported", excerpt(parameter)))),
+    }
+    Ok(())
 }
 
 /// Writes a mapping as OpenSearch does: nested, sorted by name, and without the parameters that have their defaults.
@@ -118,7 +132,8 @@ pub fn render_mapping(schema: &Schema) -> Json {
     if let Some(meta) = schema.meta.as_deref().and_then(|meta| meta.parse().ok()) {
         root["_meta"] = meta;
     }
-    if let Some(properties) = render_properties(schema, "") {
+    varieties::render_root_parameters(&schema.options.0, &mut root);
+    if let Some(properties) = render_properties(&Tree::of(schema), "") {
         root["properties"] = properties;
     }
     root
@@ -147,6 +162,8 @@ pub(crate) fn type_name(field: &Field) -> &'static str {
         return FLAT;
     } else if field.is_disabled() {
         return "object";
+    } else if let Some(variety) = field.variety() {
+        return varieties::name_of(variety);
     } else if field.scaling_factor().is_some() {
         return SCALED;
     } else if let Some((name, _)) = NARROW.into_iter().find(|&(_, bits)| field.bits() == Some(bits)) {
@@ -179,26 +196,44 @@ fn parse_dynamic(value: &Json) -> Result<UnknownFields, Error> {
 
 /// `prefix` is empty, or an object's path and a dot.
 pub(crate) fn add_properties(schema: &mut Schema, prefix: &str, properties: &Json) -> Result<(), Error> {
-    for (key, definition) in as_object(properties, &format!("{prefix}properties"))? {
+    let mut obstacles = Obstacles::default();
+    add_each(schema, prefix, properties, &mut obstacles).and_then(|()| obstacles.finish())
+}
+
+fn add_each(schema: &mut Schema, prefix: &str, properties: &Json, obstacles: &mut Obstacles) -> Result<(), Error> {
+    // PHP writes an empty object so.
+    if properties.as_array().is_some_and(Vec::is_empty) {
+        return Ok(());
+    }
+    let properties = obstacles.note(as_object(properties, &format!("{prefix}properties")))?;
+    for (key, definition) in properties.into_iter().flatten() {
         let name = format!("{prefix}{}", field_name(key));
-        check_name(&name)?;
-        for (dot, _) in name.match_indices('.') {
-            add_object(schema, &name[..dot])?;
-        }
-        let definition = as_object(definition, &name)?;
-        match definition.get("type") {
-            Some(kind) if kind == FLAT => add_flat_object(schema, &name, definition)?,
-            Some(kind) if kind != "object" && kind != NESTED => add_field(schema, &name, &name, definition)?,
-            _ if definition.get("enabled").is_some_and(|it| show(it) == "false") => {
-                add_disabled_object(schema, &name, definition)?;
-            }
-            None if !definition.contains_key("properties") && !definition.contains_key("dynamic") => {
-                return Err(invalid(format!("no type specified for field [{name}]")));
-            }
-            _ => define_object(schema, &name, definition)?,
+        if let Some(Some(inside)) = obstacles.note(add_property(schema, &name, definition))? {
+            add_each(schema, &format!("{name}."), inside, obstacles)?;
         }
     }
     Ok(())
+}
+
+/// Gives the properties that are yet to be added inside it.
+fn add_property<'a>(schema: &mut Schema, name: &str, definition: &'a Json) -> Result<Option<&'a Json>, Error> {
+    check_name(name)?;
+    for (dot, _) in name.match_indices('.') {
+        add_object(schema, &name[..dot])?;
+    }
+    let definition = as_object(definition, name)?;
+    match definition.get("type") {
+        Some(kind) if kind == FLAT => add_flat_object(schema, name, definition)?,
+        Some(kind) if kind != "object" && kind != NESTED => add_field(schema, name, name, definition)?,
+        _ if definition.get("enabled").is_some_and(|it| show(it) == "false") => {
+            add_disabled_object(schema, name, definition)?
+        }
+        None if !definition.contains_key("properties") && !definition.contains_key("dynamic") => {
+            return Err(invalid(format!("no type specified for field [{name}]")));
+        }
+        _ => return define_object(schema, name, definition).map(|()| definition.get("properties")),
+    }
+    Ok(None)
 }
 
 fn check_name(name: &str) -> Result<(), Error> {
@@ -219,8 +254,7 @@ fn define_object(schema: &mut Schema, name: &str, definition: &Object) -> Result
     for (parameter, value) in definition {
         match parameter.as_str() {
             "type" if value == NESTED && schema.find_nested(name).is_none() => schema.add_nested(name.to_owned())?,
-            "type" => {}
-            "properties" => add_properties(schema, &format!("{name}."), value)?,
+            "type" | "properties" => {}
             "dynamic" => _ = schema.unknown_fields_in.insert(name.to_owned(), parse_dynamic(value)?),
             "include_in_parent" | "include_in_root" if show(value) == "false" => {}
             _ => return Err(unsupported(parameter, name, "object")),
@@ -263,18 +297,27 @@ fn add_flat_object(schema: &mut Schema, name: &str, definition: &Object) -> Resu
 fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -> Result<(), Error> {
     let given = definition.get("type").ok_or_else(|| invalid(format!("no type specified for field [{name}]")))?;
     let types = || {
-        KINDS.into_iter().chain([(SCALED, FieldKind::Double)]).chain(NARROW.map(|(name, _)| (name, FieldKind::Integer)))
+        let plain = KINDS
+            .into_iter()
+            .chain([(SCALED, FieldKind::Double)])
+            .chain(NARROW.map(|(name, _)| (name, FieldKind::Integer)));
+        plain.chain(VARIETIES.map(|(name, kind, _)| (name, kind)))
     };
     let (type_name, kind) = types().find(|(type_name, _)| given == type_name).ok_or_else(|| {
         let supported = Vec::from_iter(types().map(|(type_name, _)| type_name)).join(", ");
         invalid(format!("type [{}] of field [{name}] is not supported; the types are {supported}", show(given)))
     })?;
 
-    let mut field = Field { path: path.into(), ..Field::new(name, kind) };
+    let variety = VARIETIES.iter().find(|(name, ..)| *name == type_name).map(|&(.., variety)| variety);
+    if variety.is_some_and(Variety::is_structured) && schema.nested_around(path).is_some() {
+        return Err(invalid(format!("field [{name}] of type [{type_name}] is not supported in nested objects")));
+    }
+    let mut field = Field { path: path.into(), ..varieties::new_field(schema, name, kind, variety) };
     for (parameter, value) in definition {
         let unfit = |what| invalid(format!("[{parameter}] on field [{name}] must be {what}, not [{}]", show(value)));
         let flag = || show(value).parse().map_err(|_| unfit("true or false"));
         match (parameter.as_str(), kind) {
+            _ if varieties::read_parameter(schema, &mut field, parameter, value)? => {}
             ("type", _) => {}
             ("fields", _) if name == path => {}
             ("ignore_z_value", FieldKind::GeoPoint) if flag()? => {}
@@ -289,9 +332,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
                 Some(_) if parameter == "search_analyzer" => {
                     field.options.push(FieldOption::SearchAnalyzer(show(value)))
                 }
-                Some(analyzer) if analyzer.has_synonyms() => {
-                    return Err(unfit("one without synonyms, which belong in its [search_analyzer]"));
-                }
+
                 Some(_) => field.analyzer = Some(show(value)),
             },
             ("normalizer", FieldKind::Keyword) if value.is_null() => {}
@@ -329,10 +370,13 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
     }
     field.options.sort_unstable();
     field.options.dedup();
-    schema.check_room(name)?;
-    schema.fields.push(field);
+    let generated = varieties::generated(&field);
+    for field in [field].into_iter().chain(generated) {
+        schema.check_room(&field.name)?;
+        schema.fields.push(field);
+    }
 
-    if let Some(multi_fields) = definition.get("fields") {
+    if let Some(multi_fields) = definition.get("fields").filter(|it| !it.as_array().is_some_and(Vec::is_empty)) {
         for (key, definition) in as_object(multi_fields, &format!("{name}.fields"))? {
             if key.contains('.') || key.trim().is_empty() {
                 return Err(invalid(format!("multi-field [{}] of [{name}] needs a name without dots", excerpt(key))));
@@ -364,18 +408,35 @@ fn parse_copy_targets(name: &str, value: &Json) -> Result<Vec<FieldOption>, Erro
     targets.iter().map(parse).collect()
 }
 
-fn render_properties(schema: &Schema, prefix: &str) -> Option<Json> {
-    let fields =
-        schema.fields.iter().filter_map(|field| Some((child(prefix, &field.name)?, render_field(schema, field))));
-    let objects =
-        schema.objects.iter().filter_map(|object| Some((child(prefix, object)?, render_object(schema, object))));
-    let mut properties: Object = fields.chain(objects).collect();
-    properties.sort_keys();
-    (!properties.is_empty()).then_some(properties.into())
+/// A schema's fields and objects, by the paths that they lie directly under, each with its dot.
+struct Tree<'a> {
+    schema: &'a Schema,
+    children: BTreeMap<&'a str, Vec<(&'a str, Option<&'a Field>)>>,
 }
 
-fn render_object(schema: &Schema, path: &str) -> Json {
-    let properties = render_properties(schema, &format!("{path}."));
+impl Tree<'_> {
+    fn of(schema: &Schema) -> Tree<'_> {
+        let shown = schema.fields.iter().filter(|field| !field.variety().is_some_and(Variety::is_generated));
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        for (name, field) in shown.map(|it| (&it.name, Some(it))).chain(schema.objects.iter().map(|it| (it, None))) {
+            children.entry(&name[..name.rfind('.').map_or(0, |dot| dot + 1)]).or_default().push((name.as_str(), field));
+        }
+        Tree { schema, children }
+    }
+}
+
+fn render_properties(tree: &Tree, prefix: &str) -> Option<Json> {
+    let render = |&(name, field): &(&str, Option<&Field>)| {
+        (name[prefix.len()..].to_owned(), field.map_or_else(|| render_object(tree, name), |it| render_field(tree, it)))
+    };
+    let mut properties: Object = tree.children.get(prefix)?.iter().map(render).collect();
+    properties.sort_keys();
+    Some(properties.into())
+}
+
+fn render_object(tree: &Tree, path: &str) -> Json {
+    let schema = tree.schema;
+    let properties = render_properties(tree, &format!("{path}."));
     let mut definition = match (schema.find_nested(path), &properties) {
         (Some(_), _) => json!({"type": NESTED}),
         (None, None) => json!({"type": "object"}),
@@ -390,7 +451,7 @@ fn render_object(schema: &Schema, path: &str) -> Json {
     definition
 }
 
-fn render_field(schema: &Schema, field: &Field) -> Json {
+fn render_field(tree: &Tree, field: &Field) -> Json {
     let mut definition = json!({"type": type_name(field)});
     if field.is_disabled() {
         definition["enabled"] = false.into();
@@ -403,11 +464,12 @@ fn render_field(schema: &Schema, field: &Field) -> Json {
         definition["null_value"] =
             text.parse().ok().filter(|it| !is_text && means_the_same(it)).unwrap_or_else(|| Json::from(text));
     }
-    if !field.indexed {
-        definition["index"] = false.into();
+    let usual = varieties::new_field(tree.schema, "", field.kind, field.variety());
+    if field.indexed != usual.indexed {
+        definition["index"] = field.indexed.into();
     }
-    if !field.doc_values && field.kind != FieldKind::Text && !field.flat {
-        definition["doc_values"] = false.into();
+    if field.doc_values != usual.doc_values && !field.flat {
+        definition["doc_values"] = field.doc_values.into();
     }
     if field.stored {
         definition["store"] = true.into();
@@ -430,15 +492,11 @@ fn render_field(schema: &Schema, field: &Field) -> Json {
             definition[parameter] = name.into();
         }
     }
-    if let Some(multi_fields) = render_properties(schema, &format!("{}.", field.name)) {
+    varieties::render_parameters(tree.schema, field, &mut definition);
+    if let Some(multi_fields) = render_properties(tree, &format!("{}.", field.name)) {
         definition["fields"] = multi_fields;
     }
     definition
-}
-
-/// The last part of a name that lies directly under `prefix`.
-fn child(prefix: &str, name: &str) -> Option<String> {
-    name.strip_prefix(prefix).filter(|rest| !rest.contains('.')).map(str::to_owned)
 }
 
 /// For JSON that is kept as it was given. Descriptions and backups wrap it in more, and must stay within what parsers take.
@@ -465,7 +523,7 @@ pub(crate) fn show(value: &Json) -> String {
     excerpt(&value.as_str().map_or_else(|| value.to_string(), str::to_owned)).into_owned()
 }
 
-fn unsupported(parameter: &str, name: &str, type_name: &str) -> Error {
+pub(crate) fn unsupported(parameter: &str, name: &str, type_name: &str) -> Error {
     invalid(format!("parameter [{}] on field [{name}] of type [{type_name}] is not supported", excerpt(parameter)))
 }
 

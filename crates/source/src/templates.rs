@@ -1,11 +1,14 @@
 //! Dynamic templates: an index's own rules for mapping new fields.
 
+use crate::analyzer::WholeName;
 use crate::mapping::{add_properties, as_object, check_nesting, invalid, show};
-use epochal_model::{Error, Pattern, Schema};
+use epochal_model::{Error, Field, Pattern, Schema};
 use serde_json::{Value as Json, json};
 
 const MAX_BYTES: usize = 64 << 10;
 const MAX_NAME_CHARS: usize = 256;
+/// Of the regular expressions of all of a mapping's templates.
+const MAX_AUTOMATON_BYTES: usize = 8 << 20;
 const DETECTED_TYPES: [&str; 7] = ["*", "string", "long", "double", "boolean", "date", "object"];
 const CONDITIONS: [&str; 5] = ["match", "path_match", "match_mapping_type", "unmatch", "path_unmatch"];
 
@@ -14,8 +17,18 @@ pub struct Templates(Vec<Template>);
 
 struct Template {
     /// By its key in [`CONDITIONS`].
-    patterns: [Option<Pattern>; 5],
+    patterns: [Option<Matcher>; 5],
     mapping: Json,
+}
+
+enum Matcher {
+    Simple(Pattern),
+    Regex(WholeName),
+}
+
+/// Whether a condition of a template is a regular expression.
+fn is_regex(template: &Json, condition: &str) -> bool {
+    template["match_pattern"] == "regex" && condition != "match_mapping_type"
 }
 
 impl Templates {
@@ -27,7 +40,38 @@ impl Templates {
         if texts.iter().map(String::len).sum::<usize>() > MAX_BYTES {
             return Err(invalid(format!("[dynamic_templates] are limited to {MAX_BYTES} bytes")));
         }
-        list.iter().try_for_each(|named| check(schema, unnamed(named)?)).map(|()| texts)
+        let mut bytes = 0;
+        let mut obstacles = crate::Obstacles::default();
+        for named in list {
+            let template = unnamed(named)?;
+            obstacles.note(check(schema, template))?;
+            for regex in
+                CONDITIONS.iter().filter(|key| is_regex(template, key)).filter_map(|key| template[key].as_str())
+            {
+                bytes += obstacles.note(WholeName::check(regex))?.unwrap_or(0);
+                if bytes > MAX_AUTOMATON_BYTES {
+                    return Err(invalid(
+                        "[dynamic_templates] have too many regular expressions, or too complex ones".into(),
+                    ));
+                }
+            }
+        }
+        obstacles.finish().map(|()| texts)
+    }
+
+    /// Whether any has `match_pattern`, or could map a field that is new.
+    pub fn any_needs_version_8(schema: &Schema, is_new: impl Fn(&Field) -> bool) -> bool {
+        let named = Templates::render(schema);
+        named.as_array().into_iter().flatten().filter_map(|it| unnamed(it).ok()).any(|template| {
+            let given = template["mapping"].get("type").and_then(Json::as_str).filter(|it| *it != "{dynamic_type}");
+            let makes_a_new_field = |kind: &str| {
+                let (mut made, mut definition) = (crate::mapping::emptied(schema), template["mapping"].clone());
+                definition["type"] = given.unwrap_or(kind).into();
+                _ = add_properties(&mut made, "", &json!({"template": definition}));
+                made.fields.iter().any(&is_new)
+            };
+            template.get("match_pattern").is_some() || ["text", "long", "date"].into_iter().any(makes_a_new_field)
+        })
     }
 
     pub fn render(schema: &Schema) -> Json {
@@ -37,7 +81,12 @@ impl Templates {
     pub fn of(schema: &Schema) -> Result<Templates, Error> {
         let named = Templates::render(schema);
         let prepare = |template: &Json| Template {
-            patterns: CONDITIONS.map(|key| template[key].as_str().map(Pattern::new)),
+            patterns: CONDITIONS.map(|key| {
+                template[key].as_str().map(|text| match is_regex(template, key) {
+                    true => Matcher::Regex(WholeName::new(text)),
+                    false => Matcher::Simple(Pattern::new(text)),
+                })
+            }),
             mapping: template["mapping"].clone(),
         };
         named
@@ -53,7 +102,12 @@ impl Templates {
     pub fn definition(&self, path: &str, detected: &str, usual_type: &Json) -> Option<Json> {
         let name = path.rsplit('.').next().unwrap_or(path);
         let template = self.0.iter().find(|template| {
-            let test = |pattern: &Option<Pattern>, text| pattern.as_ref().map(|pattern| pattern.fits(text));
+            let test = |matcher: &Option<Matcher>, text| {
+                matcher.as_ref().map(|matcher| match matcher {
+                    Matcher::Simple(pattern) => pattern.fits(text),
+                    Matcher::Regex(regex) => regex.fits(text),
+                })
+            };
             let [by_name, by_path, by_type, not_name, not_path] = &template.patterns;
             let required = [test(by_name, name), test(by_path, path), test(by_type, detected)];
             !required.contains(&Some(false)) && ![test(not_name, name), test(not_path, path)].contains(&Some(true))
@@ -91,6 +145,7 @@ fn check(schema: &Schema, template: &Json) -> Result<(), Error> {
     for (key, value) in as_object(template, "dynamic_templates")? {
         match key.as_str() {
             "mapping" => {}
+            "match_pattern" if value == "regex" || value == "simple" => {}
             "match" | "unmatch" | "path_match" | "path_unmatch" if value.is_string() => {}
             "match_mapping_type" if DETECTED_TYPES.iter().any(|name| value == name) => {}
             _ => return Err(invalid(format!("[{key}] set to [{}] is not supported in a template", show(value)))),

@@ -14,7 +14,8 @@ use std::ops::{Bound, RangeInclusive};
 pub struct Notation<'a> {
     kind: FieldKind,
     date_format: Option<&'a str>,
-    scaling_factor: Option<f64>,
+    /// Only if its kind does not say it.
+    precision: Option<Precision>,
 }
 
 impl From<FieldKind> for Notation<'_> {
@@ -26,14 +27,14 @@ impl From<FieldKind> for Notation<'_> {
 impl<'a> From<&'a Field> for Notation<'a> {
     #[inline]
     fn from(field: &'a Field) -> Self {
-        Notation { kind: field.kind, date_format: field.date_format(), scaling_factor: field.scaling_factor() }
+        Notation { kind: field.kind, date_format: field.date_format(), precision: coarser_precision(field) }
     }
 }
 
 impl<'a> Notation<'a> {
     /// For a field's kind, and its format if it has one.
     pub fn new(kind: FieldKind, date_format: Option<&'a str>) -> Notation<'a> {
-        Notation { kind, date_format, scaling_factor: None }
+        Notation { kind, date_format, precision: None }
     }
 
     /// With another format for dates, if one is given.
@@ -79,9 +80,9 @@ pub fn parse_range<'a>(
     upper: Bound<&Json>,
 ) -> Result<Option<RangeInclusive<i64>>, Error> {
     let notation = notation.into();
-    let bracket = |value, round| match notation.scaling_factor {
+    let bracket = |value, round| match notation.precision {
         // A bound is rounded as the values are, so that each document is found by its own number.
-        Some(factor) => scaled(factor, &parse_keyword(value)?).map(|number| (number, number)),
+        Some(precision) => rounded(precision, &parse_keyword(value)?).map(|number| (number, number)),
         None => bracket(notation, &parse_keyword(value)?, round),
     };
     let first = match lower {
@@ -157,16 +158,21 @@ pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
             }
             Ok(Some(if floor < 0 { ceiling } else { floor }))
         }
-        _ => match field.scaling_factor() {
-            Some(factor) => scaled(factor, text).map(Some),
+        _ => match coarser_precision(field) {
+            Some(precision) => rounded(precision, text).map(Some),
             None => Ok(Some(bracket(field.into(), text, Round::Down)?.0)),
         },
     }
 }
 
-fn scaled(factor: f64, text: &str) -> Result<i64, Error> {
+#[inline]
+fn coarser_precision(field: &Field) -> Option<Precision> {
+    Precision::of(field).filter(|precision| !matches!(precision, Precision::Single | Precision::Double))
+}
+
+fn rounded(precision: Precision, text: &str) -> Result<i64, Error> {
     let given = number::to_f64(finite(text, text.trim().parse().ok())?);
-    finite(text, Some(Precision::Scaled(factor).round(given)))
+    finite(text, Some(precision.round(given)))
 }
 
 /// The nearest encoded numbers at or below, and at or above, a value. They differ only around a fraction.

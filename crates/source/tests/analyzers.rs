@@ -51,13 +51,14 @@ fn patterns_mean_what_they_do_in_java_or_are_refused() {
         ("[^A-Z0-9--]", "KT-40/B", "KT-40B"),
         (r"(?U)\W", "Tür 80", "Tür80"),
         (r"\.0+$", "12.00\n", "12\n"),
+        (r"(?<![a-z])0+(?=\d)", "a007 007 0", "a07 7 0"),
         ("(?i)ü|t", "TÜR", "ÜR"),
         (r"(\s*-?)+", "KT - 40", "KT40"),
         (&format!("(?i){}", r"\p{all}".repeat(40)), "oak", "oak"),
     ] {
         assert_eq!(tokens(&without(pattern, text))[0]["token"], left, "{pattern}");
     }
-    for (pattern, fault) in [("a++a", "possessive"), ("a(?=b)", "look-around"), ("(|a)+", "empty first")] {
+    for (pattern, fault) in [("a++a", "possessive"), ("(?<=b+)a", "look-behind"), ("(|a)+", "empty first")] {
         let reason = inspect_analysis(None, &without(pattern, "aa"), AnalysisRules::V8).unwrap_err().reason;
         assert!(reason.contains(fault), "{reason}");
     }

@@ -163,8 +163,8 @@ fn an_unsupported_mapping_is_refused_by_name() {
     for (mapping, cause) in [
         (wide(1001), "[1000]"),
         (json!({"dynamic": "runtime"}), "[runtime]"),
-        (json!({"dynamic_templates": [{"all": {"match_pattern": "regex"}}]}), "[match_pattern]"),
-        (json!({"_source": {"enabled": false}}), "[_source]"),
+        (json!({"dynamic_templates": [{"all": {"match_pattern": "glob"}}]}), "[match_pattern]"),
+        (json!({"_source": {"mode": "synthetic"}}), "[_source]"),
         (json!({"properties": {"_id": {"type": "long"}}}), "metadata"),
         (json!({"properties": {"a..b": {"type": "long"}}}), "empty"),
         (json!({"properties": {"a": {"type": "long"}, "a.b": {"type": "long"}}}), "both a field and an object"),

@@ -34,6 +34,7 @@ pub(crate) struct Call {
 }
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a run has few of these, and boxes would clutter every match")]
 pub(crate) enum Question {
     Write(Arc<Request>),
     Read {

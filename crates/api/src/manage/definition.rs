@@ -6,6 +6,8 @@ use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_model::{Alias, AnalysisRules, Schema, Sharding, TemplateKind, Term, check_alias_name};
+use epochal_platform::in_proportion_to;
+use epochal_source::Obstacles;
 use serde_json::{Map, Value as Json, json};
 use std::collections::BTreeSet;
 
@@ -58,6 +60,7 @@ impl Draft {
     }
 
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
+        let is_upgraded = rules >= AnalysisRules::V8;
         let Draft { mut settings, mappings, aliases, is_restored } = self;
         let mut sharding = Sharding::default();
         if let Some(shards) = settings.remove("number_of_shards") {
@@ -72,24 +75,45 @@ impl Draft {
         if is_restored || settings.contains_key(settings::ANALYSIS_RULES) {
             rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
         }
-        let Changes { kept, analysis } = Changes::parse(settings, copies, warnings)?;
-        let analyzers = settings::analyzers(analysis, is_restored, rules)?;
-
+        let mut obstacles = Obstacles::default();
+        let Changes { kept, analysis } =
+            Changes::parse_noting(settings, copies, is_upgraded, warnings, &mut obstacles)?;
+        let stand_ins = settings::stand_ins(&analysis);
+        let analyzers =
+            obstacles.note(settings::analyzers(analysis, is_restored, rules).map_err(Failure::into_error))?;
+        let settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+        let schema = Schema { analyzers: analyzers.unwrap_or(stand_ins), settings, ..Schema::default() };
+        obstacles.note(settings::check_similarities(&schema))?;
         let mut mappings = mappings.unwrap_or_else(|| json!({}));
-        idle_options::remove(&mut mappings, warnings);
-        let schema = epochal_source::parse_mapping_with(analyzers, &mappings);
+        let has_defaults = settings::gives_defaults(&schema);
+        idle_options::remove(&mut mappings, idle_options::Context { warnings, has_norms: is_upgraded, has_defaults });
+        let schema =
+            in_proportion_to(work_of_reading(&mappings), || epochal_source::parse_mapping_into(schema, &mappings));
+        if let Err(error) = obstacles.finish() {
+            let also = schema.err().map(|other| format!(". Also, {}", other.reason)).unwrap_or_default();
+            return Err(Failure::illegal(error.reason + &also));
+        }
         let mut schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
+        settings::check_version(&schema, is_upgraded)?;
         if !is_restored {
             epochal_source::check_copies(&Schema::default(), &schema.fields, &schema.objects, &schema.nested)?;
             schema.fields.iter_mut().for_each(|field| epochal_source::prefer_default_search(&schema.analyzers, field));
         }
-        schema.settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+
         if !filters.is_empty() && !sharding.splits_hot_terms {
             return Err(Failure::illegal("[common_filters] moves terms, and so needs [split_hot_terms]"));
         }
         let common_filters = common_filters::parse(&filters, &schema)?;
         Ok(Definition { sharding, schema, aliases, common_filters })
     }
+}
+
+/// Each name of a mapping is compared with all before it. This is like scanning so many bytes.
+pub fn work_of_reading(mappings: &Json) -> usize {
+    fn members(json: &Json) -> usize {
+        json.as_object().map_or(0, |object| 1 + object.values().map(members).sum::<usize>())
+    }
+    members(mappings).min(Schema::MAX_RAISED_FIELDS).pow(2)
 }
 
 /// Reads the body of a request to create an index, as a gateway would. Gives the warnings, or the reason for a refusal.

@@ -15,55 +15,66 @@ const TUNING: [&str; 7] = [
 ];
 
 /// Of a field or an object, with the value that says what happens anyway. Some clients spell out every default.
-const FIELD_DEFAULTS: [(&str, &str); 9] = [
+const FIELD_DEFAULTS: [(&str, &str); 6] = [
     ("boost", "1"),
     ("boost", "1.0"),
-    ("coerce", "true"),
     ("enabled", "true"),
     ("fielddata", "false"),
-    ("ignore_malformed", "false"),
     ("position_increment_gap", "100"),
-    ("similarity", "BM25"),
     ("split_queries_on_whitespace", "false"),
 ];
 
 /// Likewise, of the whole mapping.
-const ROOT_DEFAULTS: [(&str, &str); 5] = [
-    ("_routing", r#"{"required":false}"#),
-    ("_source", r#"{"enabled":true}"#),
-    ("date_detection", "true"),
-    ("enabled", "true"),
-    ("numeric_detection", "false"),
-];
+const ROOT_DEFAULTS: [(&str, &str); 3] =
+    [("_routing", r#"{"required":false}"#), ("_routing", "{}"), ("enabled", "true")];
+/// Likewise, of a field in an index whose settings give it no other default.
+const INHERITED_DEFAULTS: [(&str, &str); 3] =
+    [("coerce", "true"), ("ignore_malformed", "false"), ("similarity", "BM25")];
+
+/// What decides which options are idle.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub warnings: &'a Warnings,
+    /// Whether the cluster is at a version that obeys `norms`.
+    pub has_norms: bool,
+    /// Whether the index's settings give fields other defaults.
+    pub has_defaults: bool,
+}
 
 /// Whatever has the wrong shape is left for the mapping's reader to refuse.
-pub fn remove(mappings: &mut Json, warnings: &Warnings) {
+pub fn remove(mappings: &mut Json, context: Context) {
     let Json::Object(root) = mappings else { return };
     root.retain(|option, value| !is_among(&ROOT_DEFAULTS, option, value));
-    remove_below(root, warnings);
+    if root.get("_routing").is_some_and(|it| text_of(it) == r#"{"required":true}"#) {
+        context.warnings.add("[_routing] is never required here, since it places nothing");
+        root.shift_remove("_routing");
+    }
+    remove_below(root, context);
     let templates = root.get_mut("dynamic_templates").and_then(Json::as_array_mut).into_iter().flatten();
     for template in templates.filter_map(Json::as_object_mut).flat_map(Map::values_mut) {
         if let Some(Json::Object(field)) = template.get_mut("mapping") {
-            remove_from_field(field, warnings);
+            remove_from_field(field, context);
         }
     }
 }
 
-fn remove_below(parent: &mut Map<String, Json>, warnings: &Warnings) {
+fn remove_below(parent: &mut Map<String, Json>, context: Context) {
     for key in ["properties", "fields"] {
         let children = parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flat_map(Map::values_mut);
-        children.filter_map(Json::as_object_mut).for_each(|field| remove_from_field(field, warnings));
+        children.filter_map(Json::as_object_mut).for_each(|field| remove_from_field(field, context));
     }
 }
 
-fn remove_from_field(field: &mut Map<String, Json>, warnings: &Warnings) {
-    let is_text = field.get("type").is_some_and(|kind| kind == "text");
+fn remove_from_field(field: &mut Map<String, Json>, context: Context) {
+    let is_text = field.get("type").is_some_and(|kind| kind == "text" || kind == "search_as_you_type");
     field.retain(|option, value| {
         let warning = match (option.as_str(), text_of(value).as_str()) {
             _ if is_among(&FIELD_DEFAULTS, option, value) => return false,
+            _ if !context.has_defaults && is_among(&INHERITED_DEFAULTS, option, value) => return false,
+            ("norms", "false") if is_text && context.has_norms => return true,
             ("norms", given @ ("true" | "false")) if (given == "true") == is_text => return false,
             ("norms", "true" | "false") => {
-                "[norms] has no effect: a text's length always counts in its score, and a keyword's never".into()
+                "[norms] has no effect on this type, or before the upgrade to cluster version 8 is finished".into()
             }
             ("index_options", "docs") if is_text => {
                 "[index_options] has no effect: a word's frequency always counts in a text's score".into()
@@ -72,10 +83,10 @@ fn remove_from_field(field: &mut Map<String, Json>, warnings: &Warnings) {
             _ if TUNING.contains(&option.as_str()) => format!("[{option}] has no effect here, and is not kept"),
             _ => return true,
         };
-        warnings.add(&warning);
+        context.warnings.add(&warning);
         false
     });
-    remove_below(field, warnings);
+    remove_below(field, context);
 }
 
 fn is_among(defaults: &[(&str, &str)], option: &str, value: &Json) -> bool {
@@ -95,14 +106,14 @@ fn text_of(value: &Json) -> String {
 fn options_are_removed_at_any_depth_and_fields_of_the_same_names_stay() {
     use serde_json::json;
     let mut mappings = json!({
-        "date_detection": true,
+        "_routing": {},
         "dynamic_templates": [{"all": {"mapping": {"type": "keyword", "norms": false}}}],
         "properties": {"meta": {"properties": {"norms": {
             "type": "text", "term_vector": "yes", "coerce": false,
             "fields": {"raw": {"type": "keyword", "eager_global_ordinals": true}},
         }}}},
     });
-    remove(&mut mappings, &Warnings::default());
+    remove(&mut mappings, Context { warnings: &Warnings::default(), has_norms: true, has_defaults: false });
     let norms = json!({"type": "text", "coerce": false, "fields": {"raw": {"type": "keyword"}}});
     let expected = json!({
         "dynamic_templates": [{"all": {"mapping": {"type": "keyword"}}}],

@@ -112,9 +112,7 @@ pub fn name_missing_index(failure: Failure, expression: &str) -> Failure {
 
 /// Adds fields to a mapping, or changes what becomes of unknown ones.
 pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
-    let mut mappings = json::parse(&request.required_body()?, request.meter())?;
-    idle_options::remove(&mut mappings, request.warnings);
-    let mappings = &mappings;
+    let mappings = &json::parse(&request.required_body()?, request.meter())?;
     // They have nothing to choose among, as the one index or alias must exist.
     Selection::from_params(&mut request.params)?;
     let is_for_one = request.params.flag("write_index_only")?.unwrap_or(false);
@@ -122,9 +120,17 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let is_restoring = request.is_restoring();
+    let is_upgraded = request.analysis_rules().await? >= epochal_model::AnalysisRules::V8;
     let change = |schema: &Schema| {
-        let mut change = epochal_source::parse_mapping_change(schema, mappings)
-            .map_err(|error| ErrorKind::BadDocument.because(error.reason))?;
+        let (mut mappings, has_defaults) = (mappings.clone(), settings::gives_defaults(schema));
+        idle_options::remove(
+            &mut mappings,
+            idle_options::Context { warnings: request.warnings, has_norms: is_upgraded, has_defaults },
+        );
+        let work = super::definition::work_of_reading(&mappings);
+        let mut change =
+            epochal_platform::in_proportion_to(work, || epochal_source::parse_mapping_change(schema, &mappings))
+                .map_err(|error| ErrorKind::BadDocument.because(error.reason))?;
         for field in change.fields.iter_mut().filter(|field| field.analyzer.is_some()) {
             // A definition that is sent again means what it did.
             if schema.find(&field.name).map_or(!is_restoring, |(_, known)| known.search_analyzer().is_some()) {
@@ -134,6 +140,15 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
         if !is_restoring {
             epochal_source::check_copies(schema, &change.fields, &change.objects, &change.nested)?;
         }
+        if !is_upgraded {
+            return settings::check_version(&schema.changed(change.clone(), epochal_model::Epoch(0))?, false)
+                .map(|()| change);
+        }
+        let is_updated = |field: &mut epochal_model::Field| {
+            schema.find(&field.name).is_some_and(|(_, known)| !known.is_defined_as(field) && known.is_indexed_as(field))
+        };
+        change.updated_fields.0 =
+            epochal_platform::in_proportion_to(work, || change.fields.extract_if(.., is_updated).collect());
         Ok(change)
     };
     let changed = request.gateway.remap_all(indexes, change, request.terms()?, request.deadline.left()).await;
@@ -234,16 +249,14 @@ pub async fn exists(mut request: Request<'_>, name: &str) -> Result<Reply> {
     Ok(Reply::of_read(found, |found, _| Reply::new(if found.is_empty() { 404 } else { 200 }, Vec::new())))
 }
 
-/// No index is ever closed. Tools close a new one in order to give it analyzers, which it takes here as it is.
+/// No index is ever closed. Clients close one in order to change its analyzers, which it takes here as it is.
 pub async fn close(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
-    let are_blank = read(&mut request, Some(name), |_, index| index.schema.is_blank()).await?;
-    Ok(Reply::of_read(are_blank, |are_blank, _| {
-        if are_blank.contains(&false) {
-            return Failure::illegal("[_close] is not supported for an index that has fields").into();
-        }
-        request.warnings.add("the index stays open, and takes [analysis] settings for as long as it has no fields");
-        Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": {}}))
+    let names = read(&mut request, Some(name), |_, index| index.name.clone()).await?;
+    Ok(Reply::of_read(names, |names, _| {
+        request.warnings.add("the index stays open to searches and writes, and takes [analysis] settings even so");
+        let indices = Json::from_iter(names.into_iter().map(|name| (name, json!({"closed": true}))));
+        Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": indices}))
     }))
 }
 

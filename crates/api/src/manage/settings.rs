@@ -7,7 +7,11 @@ use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::Remapped;
-use epochal_model::{AnalysisRules, Analyzers, ErrorKind, Index, MappingChange, Pattern, Schema, SettingsChange};
+use epochal_model::{
+    AnalysisRules, Analyzers, Error, ErrorKind, Formula, Index, MappingChange, Namesakes, Pattern, Pipeline, Schema,
+    SettingsChange, Tokenizer,
+};
+use epochal_source::Obstacles;
 use serde_json::{Map, Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,7 +34,6 @@ const IDLE_SETTINGS: &[&str] = &[
     "mapping.depth.limit",
     "mapping.field_name_length.limit",
     "mapping.nested_fields.limit",
-    "mapping.total_fields.limit",
     "max_docvalue_fields_search",
     "max_inner_result_window",
     "max_ngram_diff",
@@ -62,6 +65,9 @@ const IDLE_SETTINGS: &[&str] = &[
 
 /// Switches, and families of them, that are taken only if they are off.
 const SWITCHES: &[&str] = &["append_only.enabled", "blocks", "derived_source.enabled", "hidden", "knn"];
+
+/// Settings, and families of them, that a node of cluster version 7 would not obey.
+const SETTINGS_OF_VERSION_8: &[&str] = &["mapping.coerce", "mapping.ignore_malformed", "similarity"];
 
 /// Settings by their dotted names, without `index.`.
 pub type Flat = BTreeMap<String, Json>;
@@ -95,47 +101,93 @@ pub struct Changes {
 }
 
 impl Changes {
-    pub fn parse(settings: Flat, copies: usize, warnings: &Warnings) -> Result<Changes> {
+    /// Takes those that it can, and notes what is wrong with the others.
+    pub fn parse_noting(
+        settings: Flat,
+        copies: usize,
+        is_upgraded: bool,
+        warnings: &Warnings,
+        obstacles: &mut Obstacles,
+    ) -> Result<Changes> {
         let mut changes = Changes::default();
         for (name, value) in settings {
-            match name.as_str() {
-                "split_hot_terms" | "common_filters" => return Err(is_final(&name)),
-                _ if name.contains('*') && value.is_null() => changes.keep(name, value)?,
-                _ if name.starts_with("analysis.") => drop(changes.analysis.insert(name, value)),
-                _ if value.is_null() => changes.keep(name, value)?,
-                "number_of_replicas" => {
-                    let replicas = copies as u64 - 1;
-                    if json::count(&name, value)? != replicas {
-                        warnings.add(&format!("[index.{name}] is {replicas} here, as each zone holds one copy"));
-                    }
-                }
-                "max_result_window" => {
-                    let window = json::count(&name, value)?;
-                    if window == 0 {
-                        return Err(Failure::illegal(format!("[index.{name}] must be at least 1")));
-                    }
-                    if window > MAX_RESULT_WINDOW {
-                        warnings.add(&format!("[from] + [size] is at most {MAX_RESULT_WINDOW}, whatever [{name}] is"));
-                    }
-                    changes.keep(name, window.into())?;
-                }
-                Schema::NESTED_OBJECTS_LIMIT => {
-                    let limit = json::count(&name, value)?;
-                    let max = Schema::MAX_NESTED_OBJECTS;
-                    if limit > max as u64 {
-                        warnings.add(&format!("a document has at most {max} nested objects, whatever [{name}] is"));
-                    }
-                    changes.keep(name, limit.into())?;
-                }
-                _ if is_in(SWITCHES, &name) && json::as_flag(&value) == Some(false) => {}
-                _ if is_in(IDLE_SETTINGS, &name) => {
-                    warnings.add(&format!("the setting [index.{name}] has no effect here"));
-                    changes.keep(name, value)?;
-                }
-                _ => return Err(unsupported(&name)),
-            }
+            obstacles.note(changes.add(name, value, copies, is_upgraded, warnings).map_err(Failure::into_error))?;
         }
         Ok(changes)
+    }
+
+    fn add(&mut self, name: String, value: Json, copies: usize, is_upgraded: bool, warnings: &Warnings) -> Result<()> {
+        match name.as_str() {
+            "split_hot_terms" | "common_filters" => return Err(is_final(&name)),
+            _ if name.contains('*') && value.is_null() => self.keep(name, value)?,
+            _ if name.starts_with("analysis.") => drop(self.analysis.insert(name, value)),
+            _ if value.is_null() => self.keep(name, value)?,
+            "number_of_replicas" => {
+                let replicas = copies as u64 - 1;
+                if json::count(&name, value)? != replicas {
+                    warnings.add(&format!("[index.{name}] is {replicas} here, as each zone holds one copy"));
+                }
+            }
+            "max_result_window" => {
+                let window = json::count(&name, value)?;
+                if window == 0 {
+                    return Err(Failure::illegal(format!("[index.{name}] must be at least 1")));
+                }
+                if window > MAX_RESULT_WINDOW {
+                    warnings.add(&format!("[from] + [size] is at most {MAX_RESULT_WINDOW}, whatever [{name}] is"));
+                }
+                self.keep(name, window.into())?;
+            }
+            Schema::NESTED_OBJECTS_LIMIT => {
+                let limit = json::count(&name, value)?;
+                let max = Schema::MAX_NESTED_OBJECTS;
+                if limit > max as u64 {
+                    warnings.add(&format!("a document has at most {max} nested objects, whatever [{name}] is"));
+                }
+                self.keep(name, limit.into())?;
+            }
+            _ if is_in(SWITCHES, &name) && json::as_flag(&value) == Some(false) => {}
+            _ if is_in(IDLE_SETTINGS, &name) => {
+                warnings.add(&format!("the setting [index.{name}] has no effect here"));
+                self.keep(name, value)?;
+            }
+            Schema::FIELDS_LIMIT => {
+                let (limit, least, most) =
+                    (json::count(&name, value)?, Schema::MAX_FIELDS as u64, Schema::MAX_RAISED_FIELDS as u64);
+                if !(least..=if is_upgraded { most } else { least }).contains(&limit) {
+                    warnings.add(&format!(
+                        "the limit on fields is {least}, and from cluster version 8 [{name}] raises it up to {most}"
+                    ));
+                }
+                self.keep(name, limit.into())?;
+            }
+            _ if !is_upgraded && is_in(SETTINGS_OF_VERSION_8, &name) => {
+                return Err(needs_version_8(&format!("[index.{name}]")).into());
+            }
+            "mapping.ignore_malformed" | "mapping.coerce" => {
+                let is_on = json::flag(&name, value)?;
+                self.keep(name, is_on.into())?;
+            }
+            _ if name.starts_with("similarity.") => {
+                let within = |most: f64| json::number(&name, value.clone()).is_ok_and(|it| (0.0..=most).contains(&it));
+                let is_fit = match name.split('.').collect::<Vec<_>>()[1..] {
+                    [own, _] if Formula::named(own).is_some() => false,
+                    [_, "type"] => value.as_str().and_then(Formula::named).is_some(),
+                    [_, "k1"] => within(1e6),
+                    [_, "b"] => within(1.0),
+                    [_, "discount_overlaps"] => json::as_flag(&value) == Some(true),
+                    _ => false,
+                };
+                if !is_fit {
+                    return Err(Failure::illegal(format!(
+                        "[index.{name}] set to [{value}] is not supported: a similarity has a [type] of BM25, LegacyBM25 or boolean, a [k1] and a [b]"
+                    )));
+                }
+                self.keep(name, value)?;
+            }
+            _ => return Err(unsupported(&name)),
+        }
+        Ok(())
     }
 
     fn keep(&mut self, name: String, value: Json) -> Result<()> {
@@ -170,6 +222,46 @@ pub fn analyzers(analysis: Flat, is_restored: bool, rules: AnalysisRules) -> Res
     }
     let parse = if is_restored { epochal_source::parse_restored_analyzers } else { epochal_source::parse_analyzers };
     Ok(nested.get("analysis").map(|analysis| parse(analysis, rules)).transpose()?.unwrap_or_default())
+}
+
+/// Something for each name that some refused settings define, so that the mapping can be checked even so.
+pub fn stand_ins(analysis: &Flat) -> Analyzers {
+    let pipeline = Pipeline {
+        char_filters: Vec::new(),
+        tokenizer: Tokenizer::Keyword,
+        filters: Vec::new(),
+        rules: Default::default(),
+    };
+    let both = Namesakes { analyzer: Some(pipeline.clone()), normalizer: Some(pipeline) };
+    let names = analysis.keys().filter_map(|name| name.split('.').nth(2));
+    Analyzers { by_name: names.map(|name| (name.into(), both.clone())).collect(), ..Analyzers::default() }
+}
+
+/// Whether an index's settings give its fields other defaults than the usual.
+pub fn gives_defaults(schema: &Schema) -> bool {
+    schema.settings.keys().any(|name| is_in(SETTINGS_OF_VERSION_8, name))
+}
+
+/// Refuses parameters that belong to no type, and so would have no effect.
+pub fn check_similarities(schema: &Schema) -> std::result::Result<(), Error> {
+    let mut names =
+        schema.settings.keys().filter_map(|name| Some(name.strip_prefix("similarity.")?.split_once('.')?.0));
+    match names.find(|name| schema.similarity_named(name).is_none()) {
+        Some(name) => {
+            Err(ErrorKind::IllegalArgument.because(format!("Similarity [{name}] must have an associated type")))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Refuses what an older node could not read, unless the cluster is past those.
+pub fn check_version(schema: &Schema, is_upgraded: bool) -> std::result::Result<(), Error> {
+    let new = (!is_upgraded).then(|| epochal_source::what_needs_version_8(schema)).flatten();
+    new.map_or(Ok(()), |what| Err(needs_version_8(&what)))
+}
+
+fn needs_version_8(what: &str) -> Error {
+    ErrorKind::IllegalArgument.because(format!("{what} needs cluster version 8: finish the cluster's upgrade first"))
 }
 
 /// An index's analyzers, once these settings have been added to those that defined them.
@@ -207,7 +299,12 @@ pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Resul
     // Libraries send what differs from what they asked for, as it does if they asked for one shard.
     let shards = settings.remove("number_of_shards").map(|count| json::count("number_of_shards", count)).transpose()?;
     let shards = shards.map(|count| definition::shards_for(count, request.warnings)).transpose()?;
-    let Changes { kept, analysis } = Changes::parse(settings, request.gateway.copies(), request.warnings)?;
+    let rules = request.analysis_rules().await?;
+    let (is_upgraded, mut obstacles) = (rules >= AnalysisRules::V8, Obstacles::default());
+    let Changes { kept, analysis } =
+        Changes::parse_noting(settings, request.gateway.copies(), is_upgraded, request.warnings, &mut obstacles)?;
+    obstacles.finish()?;
+    let needs_schema = !analysis.is_empty() || kept.keys().any(|name| name.starts_with("similarity."));
     let preserves_existing = request.params.flag("preserve_existing")?.unwrap_or(false);
     request.params.ignore(&["flat_settings", "cluster_manager_timeout", "master_timeout"]);
     let terms = request.terms()?;
@@ -219,15 +316,23 @@ pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Resul
         chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
     });
     let change = SettingsChange { settings: kept, preserves_existing };
-    let rules = request.analysis_rules().await?;
     let with_analysis = |schema: &Schema| {
+        // Stored documents were indexed by the rules that the index has.
+        let rules = schema.analyzers.rules().filter(|_| !schema.is_blank()).unwrap_or(rules);
         let analyzers = analyzers_with(&schema.analyzers, &analysis, preserves_existing, rules);
         let analyzers = analyzers.map_err(|failure| ErrorKind::IllegalArgument.because(failure.reason))?;
-        Ok(MappingChange { analyzers: Some(analyzers), ..change.of(schema) })
+        let change = MappingChange { analyzers: Some(analyzers), ..change.of(schema) };
+        let changed = schema.changed(change.clone(), epochal_model::Epoch(0))?;
+        check_similarities(&changed)?;
+        check_version(&changed, is_upgraded)?;
+        // A template's analyzers must stay too.
+        let templates =
+            epochal_source::render_mapping(&Schema { templates: changed.templates.clone(), ..Schema::default() });
+        epochal_source::parse_mapping_change(&changed, &templates).map(|_| change)
     };
     let time = request.deadline.left();
     let changed = match chosen {
-        Ok(ids) if analysis.is_empty() => {
+        Ok(ids) if !needs_schema => {
             request.gateway.change_settings(ids, change, terms, time).await.map_err(Failure::from)
         }
         Ok(ids) => {

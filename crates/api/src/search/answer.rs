@@ -3,11 +3,11 @@
 use super::aggregations::Aggregations;
 use super::body::SearchBody;
 use super::collapse::Collapse;
-use super::suggest::Suggestions;
 use crate::{PRIMARY_TERM, get, pins};
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
 use epochal_dsl::sort::Order;
 use epochal_model::{Document, Found, Hit, Index, Total, Value};
+use epochal_suggest::Suggestions;
 use serde_json::{Map, Value as Json};
 use std::sync::Arc;
 
@@ -18,6 +18,8 @@ pub struct Answer {
     pub indexes: Vec<Arc<Index>>,
     /// For each hit, the place of its index. Empty if there is only one index.
     pub origins: Vec<usize>,
+    /// Set if the indexes were searched apart, and their answers merged.
+    pub several: Option<Box<super::several::Merged>>,
     pub order: Order,
     pub aggregations: Aggregations,
     pub found: Found,
@@ -71,6 +73,9 @@ impl Answer {
         out.push(b',');
         self.write_hits(out, body);
         self.aggregations.write(out, typed_keys);
+        if let Some([plain, typed]) = self.several.as_ref().and_then(|merged| merged.aggregations.as_ref()) {
+            emit!(out, r#","aggregations":"#, Quoted(if typed_keys { typed } else { plain }));
+        }
         self.suggestions.write(out, typed_keys);
         if let Some(profile) = &self.profile {
             emit!(out, r#","profile":"#, Quoted(profile));
@@ -98,11 +103,18 @@ impl Answer {
         let mut extras = self.extras.iter();
         let mut highlights = self.highlights.iter();
         separated(out, self.found.hits.iter().zip(&self.documents).enumerate(), |out, (place, (hit, document))| {
-            emit!(out, &openings[*origins.next().unwrap_or(&0)][..]);
+            let origin = *origins.next().unwrap_or(&0);
+            emit!(out, &openings[origin][..]);
             if !body.fields.hides_metadata {
                 emit!(out, r#","_id":"#, Quoted(&document.id));
             }
-            self.write_hit(out, body, hit, document);
+            self.write_hit(
+                out,
+                body,
+                self.several.as_ref().map_or(&self.order, |it| &it.orders[origin]),
+                hit,
+                document,
+            );
             if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
                 emit!(out, r#","highlight":"#, Quoted(highlights));
             }
@@ -136,20 +148,20 @@ impl Answer {
     }
 
     /// Writes what follows the id.
-    fn write_hit(&self, out: &mut Vec<u8>, body: &SearchBody, hit: &Hit, document: &Document) {
+    fn write_hit(&self, out: &mut Vec<u8>, body: &SearchBody, order: &Order, hit: &Hit, document: &Document) {
         if body.show_version {
             emit!(out, r#","_version":"#, document.version);
         }
         if body.show_seq_no {
             emit!(out, r#","_seq_no":"#, document.seq, r#","_primary_term":"#, PRIMARY_TERM);
         }
-        emit!(out, r#","_score":"#, Quoted(self.order.score(hit).filter(|_| self.shows_scores(body))));
+        emit!(out, r#","_score":"#, Quoted(order.score(hit).filter(|_| self.shows_scores(body))));
         if let Some(routing) = &document.routing {
             emit!(out, r#","_routing":"#, Quoted(routing));
         }
         if let Some(source) = &document.source {
             emit!(out, r#","_source":"#, &source[..]);
         }
-        self.order.write_values(out, hit);
+        order.write_values(out, hit);
     }
 }

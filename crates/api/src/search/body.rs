@@ -58,6 +58,8 @@ pub struct SearchBody {
     pub highlight: Option<Json>,
     pub collapse: Option<Json>,
     pub suggest: Option<Json>,
+    /// Patterns of indexes, each with what their scores are multiplied by.
+    pub indices_boost: Vec<(String, f32)>,
     /// The nested objects that it searches, if it is for the inner hits of a `nested` query.
     pub within: Option<NestedId>,
     /// Whether its matches are to be written, so that a lenient query may leave out none.
@@ -213,6 +215,7 @@ impl SearchBody {
             highlight: body.take("highlight"),
             collapse: body.take("collapse"),
             suggest: body.take("suggest"),
+            indices_boost: body.read("indices_boost", super::several::parse_boosts)?.unwrap_or_default(),
             query: body.take("query"),
             compiled_query: None,
             outer: None,
@@ -235,6 +238,8 @@ impl SearchBody {
         if let Some(name) = search.collapse.as_ref().and_then(|collapse| collapse["field"].as_str()) {
             search.fields.add_collapsed(name);
         }
+        // They only name counters of OpenSearch's own.
+        body.ignore(&["stats"]);
         body.finish().map(|()| search)
     }
 
@@ -310,15 +315,15 @@ impl SearchBody {
             bare.count_up_to = self.count_up_to;
             return Ok((0, bare));
         }
-        if !self.sort.is_empty() || self.search_after.is_some() || self.aggregations.is_some() || self.profile {
-            return Err(Failure::illegal(
-                "[sort], [search_after], [aggs] and [profile] need one index, not several indexes",
-            ));
+        if self.collapse.is_some() || self.suggest.is_some() || self.profile {
+            return Err(Failure::illegal("[collapse], [suggest] and [profile] need one index, not several indexes"));
         }
-        if self.collapse.is_some() || self.suggest.is_some() {
-            return Err(Failure::illegal("[collapse] and [suggest] need one index, not several indexes"));
-        }
-        Ok((self.from, SearchBody { from: 0, size: self.from + self.size, ..self.clone() }))
+        let aggregations = self.aggregations.as_ref().map(epochal_dsl::merged::for_each_index).transpose()?;
+        Ok((self.from, SearchBody { from: 0, size: self.from + self.size, aggregations, ..self.clone() }))
+    }
+
+    pub fn aggregations(&self) -> Option<&Json> {
+        self.aggregations.as_ref()
     }
 
     pub fn pit(&self) -> Option<PinUse> {

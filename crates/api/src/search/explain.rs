@@ -217,8 +217,13 @@ fn describe(schema: &Schema, query: &Query) -> String {
             let WeightedFunction { function, weight, .. } = &scored.functions[0];
             match function {
                 Function::Constant(value) => format!("weight {}", *value as f32 * weight),
-                Function::Value(field, _) => format!("field value function of {}, weight {weight}", name(field)),
-                Function::Decay(field, _) => format!("decay function of {}, weight {weight}", name(field)),
+                Function::Value(field, _) | Function::ValueOfObject(field, ..) => {
+                    format!("field value function of {}, weight {weight}", name(field))
+                }
+                Function::Feature(field, _) => format!("rank feature of {}", name(field)),
+                Function::Decay(field, _) | Function::DecayOfObject(field, ..) => {
+                    format!("decay function of {}, weight {weight}", name(field))
+                }
                 Function::Random(..) => format!("random score function, weight {weight}"),
             }
         }

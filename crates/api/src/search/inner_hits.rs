@@ -221,6 +221,7 @@ impl Listing<'_> {
         let answer = Answer {
             indexes: vec![self.searcher.index.clone()],
             origins: Vec::new(),
+            several: None,
             order: list.plan.order.clone(),
             aggregations: Default::default(),
             found,

@@ -16,12 +16,13 @@ mod fields;
 mod fixture;
 mod highlight;
 mod inner_hits;
+mod lookups;
 mod narrowing;
 mod profile;
 mod rescore;
 pub mod scroll;
 mod several;
-mod suggest;
+
 pub mod validate;
 
 use crate::manage::selection::Selection;
@@ -32,6 +33,7 @@ use body::{Outer, Plan};
 use collapse::Collapse;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
+use epochal_dsl::lookups::Lookups;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::check_preference;
 use epochal_dsl::render::{emit, separated};
@@ -39,13 +41,13 @@ use epochal_dsl::{sort, url_query};
 use epochal_gateway::{PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Search, SourceFilter};
 use epochal_platform::in_proportion_to;
-use futures::{StreamExt, TryStreamExt, stream};
+use epochal_suggest::{Corpus, Suggestions};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use highlight::Highlighter;
 use narrowing::Narrower;
 use profile::Searcher;
 use rescore::Rescorer;
 use std::sync::Arc;
-use suggest::Suggestions;
 
 pub use body::SearchBody;
 pub use scroll::Scroll;
@@ -78,6 +80,7 @@ pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Repl
     let mut body = SearchBody::parse_count(given, index)?;
     body.bytes = request.account.charged() - before;
     body.selection = Selection::from_params(&mut request.params)?;
+    request.params.ignore(&["routing"]);
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
         let mut out = vec![b'{'];
         answer.write_count(&mut out);
@@ -167,7 +170,8 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Resu
     }))
 }
 
-/// Ways to say how OpenSearch should go about a search. Scores are always global here, and results never partial.
+/// Ways to say how OpenSearch should go about a search. Scores are always global here, results never partial, and a
+/// `routing` reaches every document, as it does in an index of one shard.
 const HARMLESS_OPTIONS: &[&str] = &[
     "allow_partial_search_results",
     "batched_reduce_size",
@@ -175,6 +179,7 @@ const HARMLESS_OPTIONS: &[&str] = &[
     "max_concurrent_shard_requests",
     "pre_filter_shard_size",
     "request_cache",
+    "routing",
     "search_type",
 ];
 
@@ -272,7 +277,17 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let meter = meter_of(reader);
     let plan_account = meter.account.part();
     let for_plan = meter.on(&plan_account);
-    let Plan { search, post_filter, order, mut aggregations, mut parts } = body.plan(&index.schema, for_plan)?;
+    let lookups = Lookups::default();
+    let make_plan = || body.plan(&index.schema, Meter { lookups: Some(&lookups), ..for_plan });
+    let mut plan = make_plan()?;
+    if lookups.wanted().is_some() {
+        lookups::answer(reader, &index, &lookups).boxed().await?;
+        plan = make_plan()?;
+    }
+    let Plan { mut search, post_filter, order, mut aggregations, mut parts } = plan;
+    if let Some(boost) = several::boost_of(reader, &index, &body.indices_boost)? {
+        search.query = Query::Boost(search.query.into(), boost);
+    }
     let marked = body.outer.as_ref().map_or(&search.query, |outer| &outer.query);
     let highlighter =
         body.highlight.clone().map(|options| Highlighter::parse(&index.schema, marked, options, for_plan));
@@ -342,7 +357,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         let best = Search { query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations };
         found.max_score = searcher.search(&best).await?.max_score;
     }
-    let documents = fetch(&searcher, &found, &body.source).await?;
+    let mut documents = fetch(&searcher, &found, &body.source).await?;
     let highlights = match highlighter {
         None => Vec::new(),
         Some(highlighter) if body.source == SourceFilter::All => {
@@ -359,16 +374,20 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     };
     let suggestions = match body.suggest.clone() {
         None => Suggestions::default(),
-        Some(suggesters) => Box::pin(Suggestions::find(&searcher, suggesters)).await?,
+        Some(suggesters) => {
+            Suggestions::find(Corpus { reader, index: &index, meter }, suggesters, &body.source).boxed().await?
+        }
     };
     if body.explain && !found.hits.is_empty() {
         Box::pin(explain::of_hits(&searcher, &search.query, &rescorers, &found.hits, &mut extras)).await?;
     }
+    documents.iter_mut().for_each(|document| epochal_source::hide_source(&index.schema, document));
     meter.account.charge(searcher.room_for_profile())?;
     let profile = searcher.into_profile();
     let answer = Answer {
         indexes: vec![index],
         origins: Vec::new(),
+        several: None,
         order,
         aggregations,
         found,
@@ -415,7 +434,7 @@ mod tests {
     #[test]
     fn a_bad_msearch_names_its_fault() {
         for (text, fault) in
-            [("", "no requests"), ("{}\n", "no search after it"), ("{\"routing\":\"r\"}\n{}\n", "[routing]")]
+            [("", "no requests"), ("{}\n", "no search after it"), ("{\"route\":\"r\"}\n{}\n", "[route]")]
         {
             assert!(indexes(text).unwrap_err().reason.contains(fault), "{text}");
         }

@@ -1,4 +1,4 @@
-//! A search of several indexes. Each is searched alone, at the same epoch, and their best hits are merged by score.
+//! A search of several indexes. Each is searched alone, at the same epoch, and their answers are merged.
 
 use super::answer::Answer;
 use super::body::SearchBody;
@@ -6,12 +6,49 @@ use super::run_on;
 use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::sort::Order;
+use epochal_dsl::{json, merged};
 use epochal_gateway::Reader;
 use epochal_model::{Found, Index, Schema, Total};
+use serde_json::Value as Json;
 use std::sync::Arc;
 
 /// Any index may have the whole page, so each gives that many documents.
 const MAX_HITS: usize = 50_000;
+
+const MAX_BOOSTS: usize = 256;
+/// Reading the indexes' aggregations and adding them up is like scanning them so many times, and takes as much memory.
+const WORK_FOR_A_BYTE: usize = 60;
+
+/// What the answer of several indexes has in place of one's.
+pub struct Merged {
+    /// By index.
+    pub orders: Vec<Order>,
+    /// Without and with `typed_keys`.
+    pub aggregations: Option<[Json; 2]>,
+}
+
+pub fn parse_boosts(name: &str, json: Json) -> Result<Vec<(String, f32)>> {
+    let mut boosts = Vec::new();
+    for entry in json::one_or_many(json) {
+        for (pattern, boost) in json::members(name, entry)? {
+            boosts.push((pattern, json::number(name, boost)? as f32));
+        }
+    }
+    if boosts.len() > MAX_BOOSTS || boosts.iter().any(|(_, boost)| !(0.0..=f32::MAX).contains(boost)) {
+        return Err(Failure::illegal(format!("[{name}] takes at most {MAX_BOOSTS} boosts, and none that is negative")));
+    }
+    Ok(boosts)
+}
+
+/// The first that is meant for an index.
+pub fn boost_of(reader: &Reader, index: &Index, boosts: &[(String, f32)]) -> Result<Option<f32>> {
+    for (pattern, boost) in boosts {
+        if super::lookups::is_named(reader, index, std::slice::from_ref(pattern))? {
+            return Ok(Some(*boost));
+        }
+    }
+    Ok(None)
+}
 
 pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
     let (from, of_each) = body.for_each_index(indexes.len())?;
@@ -22,9 +59,18 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     }
     let mut count = 0;
     let mut is_more = false;
-    let mut rows = Vec::new();
+    let (mut rows, mut orders, mut parts) = (Vec::new(), Vec::<Order>::new(), Vec::new());
+    let mut max_score = None;
+    let meter = meter_of(reader);
     for (origin, index) in indexes.iter().enumerate() {
-        let Answer { found, documents, highlights, extras, .. } = run_on(reader, &of_each, index.clone()).await?;
+        let Answer { found, documents, highlights, extras, order, aggregations, .. } =
+            run_on(reader, &of_each, index.clone()).await?;
+        orders.iter().try_for_each(|other| other.check_comparable(&order))?;
+        orders.push(order);
+        max_score = found.max_score.into_iter().chain(max_score).reduce(f32::max);
+        let mut text = Vec::new();
+        aggregations.write(&mut text, true);
+        parts.extend(text.strip_prefix(br#","aggregations":"#).map(<[u8]>::to_vec));
         let (Total::Exactly(part) | Total::MoreThan(part)) = found.total;
         count += part;
         is_more = is_more || found.total == Total::MoreThan(part);
@@ -34,21 +80,30 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
         rows.extend(parts.map(|((hit, document), (highlights, extras))| (hit, document, highlights, extras, origin)));
     }
 
-    // No sort is allowed here, so the order needs no mapping.
-    let order = Order::parse(&Schema::default(), None, Vec::new(), false, meter_of(reader))?;
+    let order =
+        orders.first().cloned().map_or_else(|| Order::parse(&Schema::default(), None, Vec::new(), false, meter), Ok)?;
     let limit = of_each.count_up_to.unwrap_or(0);
-    let score = |hit| order.score(hit).unwrap_or_default();
-    let mut ranked = Vec::from_iter(rows.iter().map(|(hit, ..)| score(hit)).zip(0..));
-    ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let page = ranked.iter().take(of_each.size()).skip(from).map(|&(_, place): &(f32, usize)| rows[place].clone());
+    meter.in_turn(100 * rows.len(), || rows.sort_by(|a, b| orders[a.4].compare(&a.0, &orders[b.4], &b.0)))?;
+    let page = rows.into_iter().take(of_each.size()).skip(from);
+    let aggregations = body.aggregations().filter(|_| !parts.is_empty()).map(|asked| {
+        let work = WORK_FOR_A_BYTE * parts.iter().map(Vec::len).sum::<usize>();
+        meter.spend(work)?;
+        meter.in_turn(work, || {
+            let parts = Vec::from_iter(parts.iter().map(|text| serde_json::from_slice(text).unwrap_or(Json::Null)));
+            let add_up = |typed_keys| merged::add_up(asked, &Vec::from_iter(&parts), typed_keys).map(Json::Object);
+            Ok::<_, Failure>([add_up(false)?, add_up(true)?])
+        })?
+    });
+    let several = Some(Box::new(Merged { orders, aggregations: aggregations.transpose()? }));
     let (hits, documents, highlights, extras, origins) = page.collect();
     let total = if is_more || count > limit { Total::MoreThan(limit) } else { Total::Exactly(count) };
-    let max_score = ranked.first().filter(|_| body.size() > 0).map(|&(best, _)| best);
+    let max_score = max_score.filter(|_| body.size() > 0);
     let found = Found { total, hits, max_score, aggregations: Vec::new() };
     Ok(Answer {
         total_as_number: body.total_as_number,
         indexes,
         origins,
+        several,
         order,
         aggregations: Default::default(),
         found,

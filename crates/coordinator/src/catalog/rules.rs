@@ -1,7 +1,8 @@
 //! The parts of a mapping that are replaced and not added to, at the older epochs that can still be read.
 
 use super::{Catalog, Entry, Target};
-use epochal_model::{Analyzers, Epoch, Index, IndexId, Schema, UnknownFields};
+use epochal_compat::Since;
+use epochal_model::{Analyzers, Epoch, FieldId, FieldOption, Index, IndexId, MappingOptions, Schema, UnknownFields};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,35 @@ pub(crate) struct FormerRules {
     settings: BTreeMap<String, String>,
     /// Only if they changed then too, since they are large. Otherwise they were those of the next record that has any.
     analyzers: Option<Analyzers>,
+    /// They go with `analyzers`: if either changed, both are kept.
+    options: Since<8, Options>,
+}
+
+/// The options of a mapping and of its fields that can change.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Options {
+    of_mapping: Box<MappingOptions>,
+    of_fields: BTreeMap<FieldId, Vec<FieldOption>>,
+}
+
+impl Options {
+    fn of(schema: &Schema) -> Options {
+        let each = schema.iter().map(|(id, field)| (id, Vec::from_iter(field.search_options().cloned())));
+        let of_fields = each.filter(|(_, options)| !options.is_empty()).collect();
+        Options { of_mapping: schema.options.0.clone(), of_fields }
+    }
+
+    fn differ(old: &Schema, new: &Schema) -> bool {
+        old.options != new.options
+            || old.fields.iter().zip(&new.fields).any(|(old, new)| !old.search_options().eq(new.search_options()))
+    }
+
+    fn give_to(&self, schema: &mut Schema) {
+        schema.options = Since(self.of_mapping.clone());
+        for (id, field) in (0..).map(FieldId).zip(&mut schema.fields) {
+            field.set_search_options(self.of_fields.get(&id).into_iter().flatten().cloned());
+        }
+    }
 }
 
 impl FormerRules {
@@ -27,6 +57,7 @@ impl FormerRules {
         (old.unknown_fields, &old.templates, &old.meta, &old.settings, &old.analyzers)
             != (new.unknown_fields, &new.templates, &new.meta, &new.settings, &new.analyzers)
             || !of_old_objects.eq(&old.unknown_fields_in)
+            || Options::differ(old, new)
     }
 
     pub fn weight(&self) -> usize {
@@ -34,7 +65,10 @@ impl FormerRules {
         let settings = self.settings.iter().flat_map(|(name, value)| [name, value]);
         let parts = self.unknown_fields_in.keys().chain(&self.templates).chain(&self.meta).chain(settings);
         let of_analyzers = self.analyzers.as_ref().map_or(0, Analyzers::weight);
-        parts.map(|part| WEIGHT_OF_A_PART + part.len()).sum::<usize>() + 4 * WEIGHT_OF_A_PART + of_analyzers
+        parts.map(|part| WEIGHT_OF_A_PART + part.len()).sum::<usize>()
+            + (4 + 2 * self.options.0.of_fields.len()) * WEIGHT_OF_A_PART
+            + self.options.0.of_mapping.weight()
+            + of_analyzers
     }
 }
 
@@ -74,8 +108,10 @@ impl Catalog {
         schema.templates = rules.templates.clone();
         schema.meta = rules.meta.clone();
         schema.settings = rules.settings.clone();
-        if let Some(analyzers) = later.find_map(|rules| rules.analyzers.as_ref()) {
+        if let Some((analyzers, options)) = later.find_map(|rules| Some((rules.analyzers.as_ref()?, &rules.options.0)))
+        {
             schema.analyzers = analyzers.clone();
+            options.give_to(schema);
         }
     }
 }
@@ -94,10 +130,14 @@ impl Entry {
                 meta: old.meta.clone(),
                 settings: old.settings.clone(),
                 analyzers: None,
+                options: Since::default(),
             }));
         }
-        if let Some(last) = former.last_mut().filter(|_| new.analyzers != old.analyzers) {
-            Arc::make_mut(last).analyzers.get_or_insert_with(|| old.analyzers.clone());
+        let have_changed = new.analyzers != old.analyzers || Options::differ(old, new);
+        if let Some(last) = former.last_mut().filter(|last| have_changed && last.analyzers.is_none()) {
+            let last = Arc::make_mut(last);
+            last.analyzers = Some(old.analyzers.clone());
+            last.options = Since(Options::of(old));
         }
     }
 

@@ -79,7 +79,7 @@ impl State {
         };
         let epoch = self.sealed;
         let old = old.clone();
-        let mut schema = old.schema.changed(change, epoch)?;
+        let mut schema = old.schema.changed_at(self.roster.cluster_version, change, epoch)?;
         self.give_present_rules(&mut schema.fields[old.schema.fields.len()..]);
         if schema == old.schema {
             return Ok(Outcome::Done);
@@ -94,6 +94,7 @@ impl State {
             || schema.unknown_fields_in != old.schema.unknown_fields_in
             || schema.templates != old.schema.templates
             || schema.analyzers != old.schema.analyzers
+            || schema.options != old.schema.options
             || self.roster.cluster_version >= ClusterVersion::V7 && schema.copies_further_than(&old.schema);
         let index = Arc::new(Index { schema, ..Index::clone(&old) });
         for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == index.id) {

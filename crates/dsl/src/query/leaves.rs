@@ -6,7 +6,7 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::json_tree::spelled;
 use epochal_compat::ClusterVersion;
-use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
+use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query, Variety};
 use epochal_source::{Notation, normalized, parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
 use std::borrow::Cow;
@@ -33,18 +33,26 @@ impl Compiler<'_> {
         if options.read("case_insensitive", json::flag)? == Some(true) {
             return self.in_any_case(name, &self.text(name, &options.require("value")?)?, None);
         }
+        if name == "_index" {
+            return self.in_indexes(vec![self.text(name, &options.require("value")?)?]);
+        }
         self.equal_to(name, self.look_up(name)?, &options.require("value")?)
     }
 
     pub(super) fn terms(&mut self, options: &mut Object) -> Result<Query> {
         let (name, values) = std::mem::replace(options, Object::empty("terms")).only()?;
-        if values.is_object() {
-            return Err(Failure::malformed(format!("[terms] on [{name}] does not support a lookup; list the values")));
-        }
-        let values = limited("terms", json::array("terms", values)?)?;
+        let values =
+            if values.is_object() { self.looked_up_values(&name, values)? } else { json::array("terms", values)? };
+        let values = limited("terms", values)?;
         let strings = distinct(values.iter().map(|value| self.text(&name, value)).collect::<Result<_>>()?);
+        if name == "_index" {
+            return self.in_indexes(strings);
+        }
         Ok(match self.look_up(&name)? {
             _ if values.is_empty() => Query::None,
+            searched @ Searched::Keyword(id) if self.is_address(id) && strings.iter().any(|it| it.contains('/')) => {
+                self.any_of(values.iter().map(|value| self.equal_to(&name, searched, value)).collect::<Result<_>>()?)?
+            }
             Searched::Unmapped => Query::None,
             Searched::Id => Query::Ids(strings),
             Searched::Flat(key) => {
@@ -127,6 +135,7 @@ impl Compiler<'_> {
             Searched::Flat(key) => key.range(as_text(&lower)?, as_text(&upper)?),
             Searched::Text(field) | Searched::Keyword(field) => match (as_text(&lower)?, as_text(&upper)?) {
                 (Bound::Unbounded, Bound::Unbounded) => Query::Exists(field),
+                (lower, upper) if self.is_address(field) => self.addresses(field, lower.as_ref(), upper.as_ref())?,
                 (lower, upper) => {
                     let normalized = |bound| match bound {
                         Bound::Included(value) => self.normalized(field, value).map(Bound::Included),
@@ -175,6 +184,9 @@ impl Compiler<'_> {
         if name.contains('*') || METADATA_FIELDS.contains(&name.as_str()) {
             return Err(Failure::against_mapping(format!("[exists] is not supported on [{name}]; name one field")));
         }
+        if let Some((id, _, key)) = self.feature_named(&name) {
+            return Ok(self.constant(Query::Term(id, key.into())));
+        }
         if let Some(key) = flat::Key::find(self.schema, &name).filter(|_| self.is_in_scope(&name)) {
             return self.any_of(key.exists(self.meter.cluster_version));
         }
@@ -182,7 +194,7 @@ impl Compiler<'_> {
             Some(_) => field.name == name,
             None => field.name.strip_prefix(&name).is_some_and(|rest| rest.starts_with('.')),
         };
-        let fields = self.schema.iter().filter(|(_, field)| is_searchable(field) && is_meant(field));
+        let fields = self.schema.iter().filter(|(_, field)| (field.indexed || field.doc_values) && is_meant(field));
         let fields = fields.filter(|(_, field)| self.is_in_scope(&field.name));
         self.any_of(fields.map(|(field, _)| Query::Exists(field)).collect())
     }
@@ -194,6 +206,9 @@ impl Compiler<'_> {
             Searched::Id => Query::Ids(vec![text]),
             Searched::Flat(key) => self.constant(Query::Term(key.field(), key.term(&text))),
             Searched::Text(field) => Query::Term(field, text),
+            Searched::Keyword(field) if self.is_address(field) && text.contains('/') => {
+                self.addresses(field, Bound::Included(&text), Bound::Included(&text))?
+            }
             // OpenSearch 3.9 gives every match of a keyword the same score.
             Searched::Keyword(field) => self.constant(Query::Term(field, self.normalized(field, text)?)),
             Searched::Number(field, _) => match self.span(field, value)? {
@@ -238,7 +253,10 @@ impl Compiler<'_> {
     /// A value as a keyword's normalizer makes it, if the field has one.
     pub(super) fn normalized(&self, id: FieldId, value: String) -> Result<String> {
         let field = self.schema.field(id);
-        let too_costly = |error| Failure::against_mapping(unfit(&field.name)(error).reason);
+        let too_costly = |error| match unfit(&field.name)(error) {
+            misfit if self.is_address(id) => misfit,
+            other => Failure::against_mapping(other.reason),
+        };
         let Cow::Owned(value) = normalized(self.schema, field, &value).map_err(too_costly)? else { return Ok(value) };
         self.meter.spend(COPIES_OF_A_KEYWORD * value.len())?;
         Ok(value)
@@ -273,6 +291,18 @@ impl Compiler<'_> {
                 Err(Failure::against_mapping(since("of the metadata fields only [_id] is supported")))
             }
             _ if !self.is_in_scope(name) => Ok(Searched::Unmapped),
+            None if name
+                .strip_suffix("._index_prefix")
+                .and_then(|it| self.schema.find(it))
+                .is_some_and(|(_, it)| it.variety().is_some()) =>
+            {
+                Err(Failure::against_mapping(since(
+                    "prefixes are not indexed apart; use a [bool_prefix] on its parent",
+                )))
+            }
+            Some((_, field)) if field.variety().is_some_and(|it| it.is_structured() || it == Variety::Binary) => {
+                Err(Failure::misfit(since("its type is not one for searching by value")))
+            }
             None => Ok(flat::Key::find(self.schema, name).map_or(Searched::Unmapped, Searched::Flat)),
             Some((_, field)) if !is_searchable(field) => {
                 Err(Failure::misfit(since("it is not indexed, and has no doc_values")))
@@ -304,7 +334,8 @@ fn bound(options: &mut Object, [closed, open, old, old_is_closed]: [&str; 4]) ->
 }
 
 pub fn is_searchable(field: &Field) -> bool {
-    field.indexed || field.doc_values
+    let is_opaque = |it: Variety| it.is_structured() || matches!(it, Variety::Binary | Variety::IpOrder);
+    (field.indexed || field.doc_values) && !field.variety().is_some_and(is_opaque)
 }
 
 fn between(field: FieldId, range: RangeInclusive<i64>) -> Query {

@@ -15,6 +15,7 @@ mod strings;
 mod tests;
 mod text;
 mod tokens;
+mod varieties;
 
 use super::minimum_should_match;
 use crate::failure::{Failure, Result};
@@ -159,6 +160,9 @@ impl<'a> Compiler<'a> {
             "boosting" => self.with_options(Object::new("boosting", body)?, Self::boosting),
             "nested" => self.with_options(Object::new("nested", body)?, Self::nested),
             "range" => self.on_field("range", None, body, Self::range),
+            "rank_feature" => self.with_options(Object::new("rank_feature", body)?, Self::rank_feature),
+            "distance_feature" => self.with_options(Object::new("distance_feature", body)?, Self::distance_feature),
+            "more_like_this" => self.with_options(Object::new("more_like_this", body)?, Self::more_like_this),
             "wrapper" => self.wrapper(Object::new("wrapper", body)?),
             _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
         }?;

@@ -77,8 +77,11 @@ impl Compiler<'_> {
     }
 
     pub(super) fn function_score(&mut self, options: &mut Object) -> Result<Query> {
-        self.require_documents("function_score")?;
         let min_score = options.read("min_score", json::number)?.map(|min| min as f32);
+        if self.within.is_some() {
+            self.require_version_8("function_score inside nested")?;
+            min_score.map_or(Ok(()), |_| self.require_documents("min_score"))?;
+        }
         self.min_scores += usize::from(min_score.is_some());
         if self.min_scores > MAX_MIN_SCORES {
             return Err(Failure::illegal(format!("at most {MAX_MIN_SCORES} parts of a query may have a [min_score]")));
@@ -114,7 +117,12 @@ impl Compiler<'_> {
             }
             for function in listed {
                 let mut function = Object::new("functions", function)?;
-                let filter = function.take("filter").map_or(Ok(Query::All), |filter| self.inner(filter, false))?;
+                // OpenSearch takes a list of one, which Searchkick sends.
+                let filter = function.take("filter").map(|filter| match filter {
+                    Json::Array(mut list) if list.len() == 1 => list.remove(0),
+                    filter => filter,
+                });
+                let filter = filter.map_or(Ok(Query::All), |filter| self.inner(filter, false))?;
                 let weighted = self.weighted_function(&mut function, filter)?;
                 function.finish()?;
                 functions.push(weighted.ok_or_else(|| Failure::malformed("an entry of [functions] has no function"))?);
@@ -152,10 +160,24 @@ impl Compiler<'_> {
         if self.functions > MAX_FUNCTIONS {
             return Err(Failure::illegal(format!("a query is limited to {MAX_FUNCTIONS} score [functions]")));
         }
+        let kind = |id| self.schema.field(id).kind;
+        let function = match function {
+            _ if self.within.is_none() => function,
+            Function::Value(id, factor) => Function::ValueOfObject(id, kind(id), factor),
+            Function::Decay(id, decay) => Function::DecayOfObject(id, kind(id), decay),
+            Function::Constant(_) => function,
+            _ => {
+                return Err(Failure::against_mapping(
+                    "only a weight, a [field_value_factor] or a decay is supported inside [nested]",
+                ));
+            }
+        };
         Ok(Some(WeightedFunction { filter, function, weight: weight.unwrap_or(1.0) }))
     }
 
     fn value_factor(&self, mut options: Object) -> Result<Function> {
+        // Searchkick sends this.
+        options.drop_default("modifier", Json::Null);
         let name = json::string("field", options.require("field")?)?;
         let factor = ValueFactor {
             missing: options.read("missing", json::number)?,
@@ -190,7 +212,7 @@ impl Compiler<'_> {
         kind_with_doc_values(mapped).map(|_| Function::Random(Some(field), seed))
     }
 
-    fn decay(&self, kind: &'static str, curve: Curve, body: Json) -> Result<Function> {
+    pub(super) fn decay(&self, kind: &'static str, curve: Curve, body: Json) -> Result<Function> {
         let mut body = Object::new(kind, body)?;
         let mode = body.choice("multi_value_mode", DISTANCE_MODES)?.unwrap_or(DistanceMode::Min);
         let (name, options) = body.only()?;
@@ -207,7 +229,8 @@ impl Compiler<'_> {
             }
             FieldKind::Date => {
                 let dates = DateReader::in_utc(mapped.date_format(), self.meter);
-                let origin = dates.read(&options.take("origin").unwrap_or("now".into()), End::First)?;
+                let end = if curve == Curve::Reciprocal { End::Last } else { End::First };
+                let origin = dates.read(&options.take("origin").unwrap_or("now".into()), end)?;
                 (Origin::Number(origin as f64), milliseconds)
             }
             _ => (Origin::Number(json::number("origin", options.require("origin")?)?), json::number),

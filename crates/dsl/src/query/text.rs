@@ -127,6 +127,7 @@ impl Compiler<'_> {
         let reason = || format!("[{query}] needs a text or a keyword, and [{name}] is neither");
         match self.look_up(name)? {
             Searched::Unmapped => Ok(None),
+            Searched::Keyword(field) if self.is_address(field) => Err(Failure::misfit(reason())),
             Searched::Text(field) | Searched::Keyword(field) => Ok(Some(field)),
             Searched::Number(..) => Err(Failure::misfit(reason())),
             Searched::Id => Err(Failure::without_terms(reason())),
@@ -392,6 +393,7 @@ impl Wanted {
             return Err(Failure::malformed("[fuzziness] is not allowed in a phrase"));
         }
         let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "fuzzy_transpositions", options)?;
+        options.choice("fuzzy_rewrite", &[("top_terms_blended_freqs_50", ())])?;
         Ok(Wanted {
             manner,
             value: options.require("query")?,

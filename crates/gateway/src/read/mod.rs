@@ -553,6 +553,22 @@ impl Reader {
         Ok(spellings)
     }
 
+    /// How many documents have each of some words of a field.
+    pub async fn frequencies(
+        &self,
+        index: &Index,
+        field: epochal_model::FieldId,
+        words: &[String],
+    ) -> Result<Vec<u64>, Error> {
+        epochal_search::frequencies(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field, words)
+            .await
+    }
+
+    /// How many words a field has in all documents together.
+    pub async fn field_length(&self, index: &Index, field: epochal_model::FieldId) -> Result<u64, Error> {
+        epochal_search::field_length(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field).await
+    }
+
     fn keep(&self, found: Found) -> Result<Found, Error> {
         self.account().charge(metering::bytes_of(&found)).map(|()| found)
     }

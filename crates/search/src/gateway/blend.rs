@@ -22,7 +22,8 @@ impl<G: Groups> Searcher<'_, G> {
         let mut options = Vec::new();
         for (steps, alike) in (0..).zip(found.chunk_by(|a, b| a.1.0 == b.1.0)) {
             for ((field, word, boost), (_, totals)) in alike {
-                let weight = totals.weight(totals.documents.min(commonest + steps));
+                let weight = totals
+                    .weight(totals.documents.min(commonest + steps), super::compile::similarity(self.index, *field));
                 options.push(Query::Boost(Query::Weighed(*field, vec![word.clone()], weight).into(), *boost));
             }
         }
@@ -33,7 +34,18 @@ impl<G: Groups> Searcher<'_, G> {
     pub(super) async fn statistics_of(&self, id: FieldId, word: &str) -> Result<(u64, FieldStatistics), Error> {
         field(self.index, id)?;
         let term = Term::new(id, word.as_bytes());
-        let term = if self.is_nested(id) { Term::objects_with(term.as_bytes()) } else { term };
+        self.count_of(id, if self.is_nested(id) { Term::objects_with(term.as_bytes()) } else { term }).await
+    }
+
+    /// The value of a feature whose code is the mean of all documents' codes.
+    pub(super) async fn typical_value(&self, id: FieldId, name: &str) -> Result<f32, Error> {
+        let term = Term::new(id, name.as_bytes());
+        let codes = self.count_of(id, Term::objects_with(term.as_bytes()));
+        let ((sum, _), (holders, _)) = futures::future::try_join(codes, self.count_of(id, term)).await?;
+        Ok(sum.checked_div(holders).map_or(1.0, |mean| epochal_model::feature::value(mean as u16)))
+    }
+
+    async fn count_of(&self, id: FieldId, term: Term) -> Result<(u64, FieldStatistics), Error> {
         let measure = async |group| {
             let lists = vec![(ListId(0), Terms::from_iter([term.clone()]))];
             let Reply::Measured { lists, fields } =

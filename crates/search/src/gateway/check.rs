@@ -199,7 +199,8 @@ impl<G: Groups> Searcher<'_, G> {
     pub(super) async fn weigh_phrase(&self, field: FieldId, stretches: &[Stretch]) -> Result<Option<Weight>, Error> {
         let weights = self.weigh_each(field, phrase::weighed_words(stretches).into_iter()).await?;
         let rarity = weights.iter().map(|it| f64::from(it.rarity)).sum::<f64>() as f32;
-        Ok(weights.first().map(|&first| Weight { rarity, ..first }))
+        let is_boolean = |weight: &Weight| weight.similarity.0.formula == epochal_model::Formula::Boolean;
+        Ok(weights.first().map(|&first| if is_boolean(&first) { first } else { Weight { rarity, ..first } }))
     }
 }
 

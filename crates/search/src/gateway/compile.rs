@@ -122,7 +122,9 @@ impl<G: Groups> Searcher<'_, G> {
         let mut weights = Vec::new();
         for some in words.chunks(WORDS_WEIGHED_AT_ONCE) {
             let steps = Vec::from_iter(some.iter().map(|(field, word)| self.statistics_of(*field, word)));
-            weights.extend(try_join_all(steps).await?.into_iter().map(|(holders, totals)| totals.weight(holders)));
+            let each = try_join_all(steps).await?.into_iter().zip(some);
+            weights
+                .extend(each.map(|((holders, totals), (id, _))| totals.weight(holders, similarity(self.index, *id))));
         }
         Ok(compiler(expansions, weights).compile(search, is_scored)?.0)
     }
@@ -436,7 +438,14 @@ impl Compiler<'_> {
 
     fn bm25(&self, id: FieldId, list: ListId, boost: f32) -> Result<Bm25, Error> {
         let is_text = field(self.index, id)?.kind == FieldKind::Text;
-        Ok(Bm25 { list, field: id, is_text, weight: boost, mean_length: None })
+        Ok(Bm25 {
+            list,
+            field: id,
+            is_text,
+            weight: boost,
+            mean_length: None,
+            similarity: epochal_compat::Since(similarity(self.index, id)),
+        })
     }
 
     fn any_of(&mut self, id: FieldId, mut values: Vec<&String>) -> Result<Condition, Error> {
@@ -447,7 +456,7 @@ impl Compiler<'_> {
         }
         let terms = values.iter().filter(|_| field.indexed).map(|value| Term::new(id, value.as_bytes()));
         let lists = self.lists_of(terms.map(|term| (Place::of(index, &term), term)));
-        if !field.doc_values || field.kind == FieldKind::Boolean {
+        if !field.doc_values || field.kind != FieldKind::Keyword {
             return Ok(Condition::in_any(lists));
         }
         let prefix = Term::new(id, b"").as_bytes().len();
@@ -512,6 +521,11 @@ impl Compiler<'_> {
 pub fn field(index: &Index, id: FieldId) -> Result<&Field, Error> {
     let missing = || ErrorKind::IllegalArgument.because(format!("index [{}] has no field number {}", index.name, id.0));
     index.schema.fields.get(usize::from(id.0)).ok_or_else(missing)
+}
+
+/// Of a field that exists.
+pub fn similarity(index: &Index, id: FieldId) -> epochal_model::Similarity {
+    index.schema.similarity(index.schema.field(id))
 }
 
 fn check(index: &Index, search: &Search) -> Result<(), Error> {

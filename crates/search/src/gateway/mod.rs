@@ -110,6 +110,28 @@ pub async fn spellings(
     Searcher { groups, estimates, index }.spellings(fuzzy).await
 }
 
+/// How many documents have each of some words of a field. In a field of nested objects, those are counted.
+pub async fn frequencies(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    field: epochal_model::FieldId,
+    words: &[String],
+) -> Result<Vec<u64>, Error> {
+    compile::field(index, field)?;
+    Searcher { groups, estimates, index }.count_holders(field, words).await
+}
+
+/// How many words a field has in all documents together.
+pub async fn field_length(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    field: epochal_model::FieldId,
+) -> Result<u64, Error> {
+    Ok(Searcher { groups, estimates, index }.statistics_of(field, "").await?.1.length)
+}
+
 /// The newest versions below a seq that have a word or keyword, up to so many.
 pub async fn holders(
     groups: &impl Groups,

@@ -50,7 +50,9 @@ impl<G: Groups> Searcher<'_, G> {
     pub(super) async fn weigh_in_objects(&self, field: FieldId, words: Vec<&String>) -> Result<Vec<Weight>, Error> {
         let statistics = try_join_all(words.into_iter().map(|word| self.statistics_of(field, word))).await?;
         let held = statistics.into_iter().filter(|&(holders, _)| holders > 0);
-        Ok(held.map(|(holders, totals)| totals.weight(holders)).collect())
+        Ok(held
+            .map(|(holders, totals)| totals.weight(holders, super::compile::similarity(self.index, field)))
+            .collect())
     }
 
     /// First rewrites the filters by which a search's sort keys and aggregations choose their objects.

@@ -10,7 +10,8 @@ use super::compile::field;
 use super::expand::{MAX_TERMS, TermRange};
 use super::{Groups, Searcher};
 use epochal_model::{
-    Bool, Error, FieldId, FieldKind, Index, LoosePhrase, Query, Search, SortBy, SortKey, Symbol, Weight,
+    Bool, Error, Feature, FieldId, FieldKind, Function, Index, LoosePhrase, Query, Rise, Search, SortBy, SortKey,
+    Symbol, Weight,
 };
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use std::ops::Bound;
@@ -28,9 +29,14 @@ pub fn is_plain(index: &Index, query: &Query) -> bool {
         Query::Synonyms(..) | Query::Phrase(..) => false,
         Query::Fuzzy(fuzzy) => has_only_a_column(index, fuzzy.field),
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
+        Query::FunctionScore(scored) => !scored.functions.iter().any(|it| lacks_pivot(&it.function)),
         Query::TermRange(id, ..) => !is_text(index, *id),
         _ => true,
     })
+}
+
+fn lacks_pivot(function: &Function) -> bool {
+    matches!(function, Function::Feature(_, Feature { rise: Rise::Sigmoid { pivot: None, .. }, .. }))
 }
 
 /// Whether it can also be taken out of its place. What a `min_score` matches depends on the boosts around it.
@@ -182,6 +188,12 @@ impl<G: Groups> Searcher<'_, G> {
                     let required = Some(&rewritten.query).filter(|query| can_be_context(self.index, query));
                     let context: Vec<&Query> = setting.context.iter().copied().chain(required).collect();
                     for function in &mut rewritten.functions {
+                        if let Function::Feature(id, Feature { rise: Rise::Sigmoid { pivot: pivot @ None, .. }, .. }) =
+                            &mut function.function
+                            && let Query::Term(_, name) = &function.filter
+                        {
+                            *pivot = Some(self.typical_value(*id, name).await?);
+                        }
                         function.filter =
                             self.rewrite(&function.filter, Setting { context: &context, ..setting }.adverse()).await?;
                     }
@@ -302,7 +314,11 @@ impl<G: Groups> Searcher<'_, G> {
         self.measure(&mut query, lists).await?;
         let mut weights = Vec::new();
         query.score.for_each_term(&mut |term| {
-            weights.extend(term.mean_length.map(|mean_length| Weight { rarity: term.weight, mean_length }));
+            weights.extend(term.mean_length.map(|mean_length| Weight {
+                rarity: term.weight,
+                mean_length,
+                similarity: term.similarity,
+            }));
         });
         Ok(weights)
     }

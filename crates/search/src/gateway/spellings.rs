@@ -35,7 +35,7 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(words.into_iter().zip(holders).filter_map(spelling).collect())
     }
 
-    async fn count_holders(&self, field: FieldId, words: &[String]) -> Result<Vec<u64>, Error> {
+    pub(super) async fn count_holders(&self, field: FieldId, words: &[String]) -> Result<Vec<u64>, Error> {
         let is_nested = self.is_nested(field);
         let mut by_group = BTreeMap::<GroupId, Vec<(usize, Term)>>::new();
         for (place, word) in words.iter().enumerate() {

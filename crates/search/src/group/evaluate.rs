@@ -101,6 +101,11 @@ fn values(clause: &Clause, candidates: &Candidates) -> Values<f64> {
         Function::Decay(field, decay) => columns::map_numbers(candidates, field.column(), |numbers| {
             functions::of_distances(decay, numbers.iter().map(|&number| clause.distance(decay.origin, number)))
         }),
+        Function::Feature(field, feature) => {
+            columns::map_numbers(candidates, field.column(), |numbers| functions::of_feature(feature, numbers))
+        }
+        // Only a nested query has these.
+        Function::ValueOfObject(..) | Function::DecayOfObject(..) => return Values::Same(0.0),
         Function::Random(None, seed) => {
             candidates.seq_nos().iter().map(|seq_no| functions::random(*seed, &seq_no.to_le_bytes())).collect()
         }

@@ -2,11 +2,13 @@
 //!
 //! A record may be long and a query large, so the work is [counted](count_values), which ends it once time is up.
 
+use crate::condition::{Condition, Truth};
+use crate::functions::{Clause, Functions, of_distances, of_value, usable};
 use crate::score::{Bm25, blend, times};
 use crate::{Speller, occurrences, windows};
 use epochal_model::{
-    Bool, FieldId, FieldKind, Nested, NestedId, NestedLevel, ObjectSort, Query, Reduction, Value, WeighedPhrase,
-    Weight, length, number,
+    Bool, FieldId, FieldKind, Function, FunctionScore, Nested, NestedId, NestedLevel, ObjectSort, Query, Reduction,
+    Value, WeighedPhrase, Weight, WeightedFunction, length, number,
 };
 use epochal_source::{NestedObject, NestedText, Objects, Values};
 use epochal_store::count_values;
@@ -115,16 +117,46 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
             return (scores.count > 0).then(|| blend(scores.max, scores.sum, *others));
         }
         Query::Bool(clauses) => return combination(clauses, object),
+        Query::FunctionScore(scored) => return with_functions(scored, object),
         Query::Nested(nested) => return score_of_parent(nested, object.children),
         Query::None => false,
         // These have been rewritten.
         Query::Term(..) | Query::Synonyms(..) | Query::Wildcard(_) | Query::Blended(..) => false,
         Query::Phrase(..) | Query::LoosePhrase(_) => false,
         // These cannot be asked of an object.
-        Query::Ids(_) | Query::FunctionScore(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
+        Query::Ids(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
         Query::WithoutPositions => false,
     };
     matches.then_some(1.0)
+}
+
+fn with_functions(scored: &FunctionScore, object: NestedObject) -> Option<f64> {
+    let FunctionScore { score_mode, boost_mode, max_factor, .. } = *scored;
+    let own = score(&scored.query, object)?;
+    let clause = |it: &WeightedFunction| {
+        let kind = match it.function {
+            Function::ValueOfObject(_, kind, _) | Function::DecayOfObject(_, kind, _) => Some(kind),
+            _ => None,
+        };
+        Clause { filter: Condition::TRUE, function: it.function, kind, weight: it.weight }
+    };
+    let clauses = Vec::from_iter(scored.functions.iter().map(clause));
+    let functions = Functions { clauses, score_mode, boost_mode, max_factor, highest: 0.0 };
+    let known = scored.functions.iter().zip(&functions.clauses).map(|(function, clause)| {
+        let values = clause.function.field().and_then(|field| values_of(object, field));
+        let numbers = values.into_iter().flat_map(|values| values.numbers());
+        let value = match &clause.function {
+            Function::ValueOfObject(_, _, factor) => of_value(factor, numbers.min().map(|it| clause.decode(it))),
+            Function::DecayOfObject(_, _, decay) => {
+                of_distances(decay, Vec::from_iter(numbers.map(|it| clause.distance(decay.origin, it))).into_iter())
+            }
+            Function::Constant(value) => usable(*value),
+            // These cannot be asked of an object.
+            _ => 0.0,
+        };
+        (if score(&function.filter, object).is_some() { Truth::Yes } else { Truth::No }, value)
+    });
+    Some(if scored.functions.is_empty() { own } else { functions.apply(own, functions.factor(known)) })
 }
 
 fn combination(clauses: &Bool, object: NestedObject) -> Option<f64> {

@@ -28,6 +28,7 @@ pub fn flatten(query: &Query) -> Flattened {
             Flattened { query: with_words(phrase.field, &phrase.stretches), is_exact: false }
         }
         Query::Constant(inner) | Query::Boost(inner, _) => flatten(inner),
+        Query::FunctionScore(scored) => flatten(&scored.query),
         Query::Nested(nested) => flatten(&nested.query),
         Query::Best(options, _) => combine([].iter(), options, 1, true),
         // One object may have what another must not, so exclusions say nothing of the document.
@@ -60,7 +61,7 @@ fn combine<'a>(
 pub fn uniform_score(nested: &Nested) -> Option<f64> {
     fn of(query: &Query) -> Option<f64> {
         match query {
-            Query::Weighed(..) | Query::WeighedPhrase(_) | Query::Best(..) => None,
+            Query::Weighed(..) | Query::WeighedPhrase(_) | Query::Best(..) | Query::FunctionScore(_) => None,
             Query::Boost(inner, factor) => Some(times(of(inner)?, f64::from(*factor))),
             Query::Bool(clauses) if clauses.should.is_empty() => clauses.must.iter().map(of).sum(),
             Query::Bool(_) => None,
@@ -88,6 +89,7 @@ pub fn highest_score(nested: &Nested) -> f64 {
                 blend(max, sum, *others)
             }
             Query::Bool(clauses) => clauses.must.iter().chain(&clauses.should).map(of).sum(),
+            Query::FunctionScore(_) => times(1.0, f64::INFINITY),
             Query::Nested(nested) => highest_score(nested),
             _ => 1.0,
         }

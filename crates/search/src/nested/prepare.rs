@@ -21,6 +21,13 @@ pub fn prepare(schema: &Schema, query: Query, is_scored: bool) -> Query {
             must_not: each(must_not, false),
             minimum_should_match,
         }),
+        Query::FunctionScore(mut scored) => {
+            scored.query = prepare(schema, scored.query, is_scored);
+            for function in &mut scored.functions {
+                function.filter = prepare(schema, std::mem::replace(&mut function.filter, Query::All), false);
+            }
+            Query::FunctionScore(scored)
+        }
         ready => ready,
     }
 }

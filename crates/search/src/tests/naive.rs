@@ -464,8 +464,12 @@ fn value_of(function: &Function, seq: Seq, fields: &Fields) -> f64 {
             match decay.curve {
                 Curve::Gauss => libm::exp(libm::log(decay.decay) * scales * scales),
                 Curve::Exponential => libm::exp(libm::log(decay.decay) * scales),
+                Curve::Reciprocal => unreachable!("these tests have no such curve"),
                 Curve::Linear => 1.0 - (1.0 - decay.decay) * scales,
             }
+        }
+        Function::Feature(..) | Function::ValueOfObject(..) | Function::DecayOfObject(..) => {
+            unreachable!("these tests have no features or objects")
         }
         Function::Random(None, seed) => random(seed, &seq.to_le_bytes()),
         Function::Random(Some(field), seed) => match fields[usize::from(field.0)].iter().min() {

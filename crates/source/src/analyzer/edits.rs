@@ -1,7 +1,7 @@
 //! What filters do to one word.
 
 use super::classes::is_in;
-use super::{Token, folding, light, pattern, porter, snowball};
+use super::{Token, folding, light, markets, pattern, porter, snowball};
 use crate::words::lower_case_into;
 use epochal_model::cost::CostMeter;
 use epochal_model::{AnalysisRules, CharacterClass, Error, Stemmer, WordEdit, WordSet};
@@ -11,6 +11,8 @@ use unicode_normalization::char::{compose, decompose_compatible};
 const MAX_STEMMED_BYTES: usize = 1020;
 const SNOWBALL_BYTE_COST: usize = 30;
 const LIGHT_BYTE_COST: usize = 12;
+/// Trying some fifty endings on a word.
+const LISTED_ENDINGS_COST: usize = 400;
 /// Folding can make a word four times as long.
 const FOLDED_BYTE_COST: usize = 8;
 
@@ -38,6 +40,24 @@ pub(super) fn apply<'a>(
             // Java never makes two characters of one.
             let single = |it: char| Some(it.to_uppercase()).filter(|upper| upper.len() == 1)?.next();
             buffer.extend(word.chars().map(|it| single(it).unwrap_or(it)));
+            buffer
+        }
+        WordEdit::ProtectMatches(anchored) => {
+            token.is_protected |=
+                pattern::Regex::of(rules, anchored).matches(word, meter).next().transpose()?.is_some();
+            word
+        }
+        WordEdit::KeepOnly(words) => return Ok(contains(words, word, buffer).then_some(token)),
+        WordEdit::CutAtApostrophe => word.split(['\'', '’']).next().unwrap_or(word),
+        WordEdit::FoldDigits if word.is_ascii() => word,
+        WordEdit::FoldDigits => {
+            meter.charge(SNOWBALL_BYTE_COST * word.len())?;
+            buffer.extend(word.chars().map(markets::plain_digit));
+            buffer
+        }
+        WordEdit::Fold(spelling) => {
+            meter.charge(SNOWBALL_BYTE_COST * word.len())?;
+            markets::fold(*spelling, word, buffer);
             buffer
         }
         WordEdit::Keep => word,
@@ -107,6 +127,14 @@ fn stem(stemmer: &Stemmer, word: &str, out: &mut String, meter: &CostMeter) -> R
             out.push_str(&snowball::stem(language, word));
             return Ok(());
         }
+        Stemmer::Greek => {
+            meter.charge(SNOWBALL_BYTE_COST * (word.len() + 1))?;
+            out.push_str(&snowball::greek_stem(word));
+            return Ok(());
+        }
+        Stemmer::Czech => meter.charge(LISTED_ENDINGS_COST).map(|()| markets::czech)?,
+        Stemmer::Arabic => markets::arabic,
+        Stemmer::Brazilian => meter.charge(4 * LISTED_ENDINGS_COST).map(|()| markets::brazilian)?,
         Stemmer::MinimalEnglish => light::english,
         Stemmer::LightFrench => light::french,
         Stemmer::LightGerman => light::german,

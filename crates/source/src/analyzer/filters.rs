@@ -33,7 +33,16 @@ impl Run<'_> {
         match last {
             WordFilter::Edit(edit) => self.edit(edit, false, source, sink),
             WordFilter::EditAndKeep(edit) => self.edit(edit, true, source, sink),
-            WordFilter::Synonyms(rules) => synonyms::as_graph(rules, &|sink| self.kept(source, sink), sink),
+            WordFilter::Synonyms(rules) => synonyms::as_graph(rules, &|sink| self.kept(source, sink), &mut |token| {
+                self.meter.charge(ADDED_WORD_COST).and_then(|()| sink(token))
+            }),
+            WordFilter::FlatSynonyms(rules) => self.flat_synonyms(rules, &|sink| self.kept(source, sink), sink),
+            WordFilter::Capture { patterns, keeps_word } => self.capture(patterns, *keeps_word, source, sink),
+            WordFilter::Decompound(how) => self.decompound(how, source, sink),
+            WordFilter::Limit(most) => {
+                let mut words = 0..*most;
+                source(&mut |token| words.next().map_or(Ok(()), |_| sink(token)))
+            }
             WordFilter::Grams { grams, keeps_word } => self.grams(*grams, *keeps_word, source, sink),
             WordFilter::Shingles(shingles) => self.shingles(shingles, source, sink),
             WordFilter::CjkBigrams { keeps_singles } => self.bigrams(*keeps_singles, source, sink),
@@ -91,7 +100,7 @@ impl Run<'_> {
     }
 
     /// As in Lucene, words that share a position are taken to follow each other.
-    fn shingles(&self, shingles: &Shingles, source: Source, sink: Sink) -> Result<u32, Error> {
+    pub fn shingles(&self, shingles: &Shingles, source: Source, sink: Sink) -> Result<u32, Error> {
         let mut window = Window { shingles, meter: self.meter, words: VecDeque::new(), positions: 0, sink };
         let mut numbering = Numbering::default();
         let positions = self.kept(source, &mut |token| {

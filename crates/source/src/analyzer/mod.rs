@@ -6,6 +6,7 @@
 //! the filters before the next is cut, and is charged for at each. So stages that multiply their input hold little
 //! memory, and stop as soon as the write cannot pay.
 
+mod additions;
 mod char_filters;
 mod classes;
 mod delimiter;
@@ -16,6 +17,7 @@ mod graph;
 mod html;
 mod inspection;
 mod light;
+mod markets;
 mod normalize;
 mod pattern;
 mod porter;
@@ -28,12 +30,15 @@ mod tokenizers;
 use char_filters::Filtered;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
-    AnalysisRules, CharFilter, Error, Field, Pipeline, Schema, Stretch, Tokenizer, WordEdit, WordFilter,
+    AnalysisRules, CharFilter, Error, Field, Pipeline, Schema, Shingles, Stretch, Tokenizer, Variety, WordEdit,
+    WordFilter,
 };
 pub use graph::Purpose;
 pub use inspection::inspect_analysis;
 pub use normalize::Normalizers;
+pub(crate) use pattern::WholeName;
 pub use pattern::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
+pub(crate) use settings::is_built_in_since_8;
 pub use settings::{parse_analyzers, parse_restored_analyzers};
 use std::borrow::Cow;
 pub use token::Token;
@@ -52,11 +57,13 @@ pub struct Analyzer<'a> {
     tokenizer: &'a Tokenizer,
     filters: &'a [WordFilter],
     rules: AnalysisRules,
+    /// Unless it is 0, what the filters give is then joined into shingles of just so many words.
+    shingles: u8,
 }
 
 impl<'a> From<&'a Pipeline> for Analyzer<'a> {
     fn from(Pipeline { char_filters, tokenizer, filters, rules }: &'a Pipeline) -> Analyzer<'a> {
-        Analyzer { char_filters, tokenizer, filters, rules: rules.0 }
+        Analyzer { char_filters, tokenizer, filters, rules: rules.0, shingles: 0 }
     }
 }
 
@@ -67,10 +74,16 @@ impl<'a> Analyzer<'a> {
         tokenizer: &Tokenizer::Standard,
         filters: &[WordFilter::Edit(WordEdit::Lowercase)],
         rules: BUILT_IN_RULES,
+        shingles: 0,
     };
 
-    const KEYWORD: Analyzer<'static> =
-        Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &[], rules: BUILT_IN_RULES };
+    const KEYWORD: Analyzer<'static> = Analyzer {
+        char_filters: &[],
+        tokenizer: &Tokenizer::Keyword,
+        filters: &[],
+        rules: BUILT_IN_RULES,
+        shingles: 0,
+    };
 
     /// One that the index defines, or one that is built in.
     #[inline]
@@ -94,12 +107,25 @@ impl<'a> Analyzer<'a> {
     /// The one for a text field's values.
     #[inline]
     pub fn of_documents(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
-        Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default")).unwrap_or(Analyzer::STANDARD)
+        Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default"))
+            .unwrap_or(Analyzer::STANDARD)
+            .for_field(field)
+    }
+
+    /// The same, with the shingles that a multi-field of a `search_as_you_type` adds.
+    #[inline]
+    fn for_field(self, field: &Field) -> Analyzer<'a> {
+        match field.variety() {
+            Some(Variety::Shingles(shingles)) => Analyzer { shingles, ..self },
+            _ => self,
+        }
     }
 
     /// The one for what is searched for in a text field.
     pub fn of_searches(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
-        Analyzer::named(schema, Analyzer::name_for_searches(schema, field)).unwrap_or(Analyzer::STANDARD)
+        Analyzer::named(schema, Analyzer::name_for_searches(schema, field))
+            .unwrap_or(Analyzer::STANDARD)
+            .for_field(field)
     }
 
     /// The name of that. See [`prefer_default_search`](crate::prefer_default_search) for why this is not OpenSearch's order.
@@ -118,12 +144,26 @@ impl<'a> Analyzer<'a> {
     #[inline]
     pub fn is_standard(self) -> bool {
         let stages = (self.char_filters, self.tokenizer, self.filters);
-        matches!(stages, ([], Tokenizer::Standard, [WordFilter::Edit(WordEdit::Lowercase)]))
+        self.shingles == 0 && matches!(stages, ([], Tokenizer::Standard, [WordFilter::Edit(WordEdit::Lowercase)]))
     }
 
-    /// Whether it can be used for searches only.
+    /// Whether before cluster version 8 it could be used for searches only.
     pub fn has_synonyms(self) -> bool {
-        self.filters.iter().any(|filter| matches!(filter, WordFilter::Synonyms(_)))
+        self.filters.iter().any(WordFilter::is_synonyms)
+    }
+
+    /// The most words in one of its shingles, if it makes any.
+    pub fn longest_shingle(self) -> Option<usize> {
+        self.filters.iter().find_map(|filter| match filter {
+            WordFilter::Shingles(shingles) => Some(shingles.max),
+            _ => None,
+        })
+    }
+
+    /// Whether it has one filter of synonyms, and no other that adds words.
+    pub(crate) fn has_plain_synonyms(self) -> bool {
+        let mut others = self.filters.iter().filter(|filter| !matches!(filter, WordFilter::Edit(_)));
+        self.shingles == 0 && others.next().is_some_and(WordFilter::is_synonyms) && others.next().is_none()
     }
 
     /// The words of a document's text. Their positions never fall, and several may share one.
@@ -150,7 +190,13 @@ impl<'a> Analyzer<'a> {
                 sink(Token { span: filtered.original(&token.span), ..token })
             })
         };
-        filters::Run { text, meter, rules: self.rules }.through(self.filters, &words, sink)
+        let run = filters::Run { text, meter, rules: self.rules };
+        if self.shingles == 0 {
+            return run.through(self.filters, &words, sink);
+        }
+        let (size, separator, filler) = (self.shingles.into(), " ".into(), String::new());
+        let shingles = Shingles { min: size, max: size, keeps_words: false, keeps_too_few: false, separator, filler };
+        run.shingles(&shingles, &|sink| run.through(self.filters, &words, sink), sink)
     }
 
     /// The one word that a normalizer makes.
@@ -180,7 +226,7 @@ impl<'a> Analyzer<'a> {
             WordFilter::Synonyms(rules) => Some((place, rules)),
             _ => None,
         });
-        let Some((place, rules)) = synonyms else {
+        let Some((place, rules)) = synonyms.filter(|_| self.has_plain_synonyms()) else {
             return graph::without_remnants(self.by_position(text, most, purpose, meter)?, purpose, most, meter);
         };
 
@@ -202,7 +248,8 @@ impl<'a> Analyzer<'a> {
     fn by_position(self, text: &str, most: usize, purpose: Purpose, meter: &CostMeter) -> Option<Vec<Stretch>> {
         // Shingles and bigrams cover several positions too, but OpenSearch takes them for synonyms of their first words.
         let has = |is_meant: fn(&WordFilter) -> bool| self.filters.iter().any(is_meant);
-        let is_graph = has(|filter| matches!(filter, WordFilter::Delimit(_)))
+        let is_graph = has(|filter| matches!(filter, WordFilter::Delimit(_) | WordFilter::Synonyms(_)))
+            && self.shingles == 0
             && !has(|filter| matches!(filter, WordFilter::Shingles(_) | WordFilter::CjkBigrams { .. }));
         let gap = || vec![(None, 1)];
         let mut edges: Vec<Vec<graph::Edge>> = Vec::new();
@@ -233,6 +280,9 @@ impl<'a> Analyzer<'a> {
 
 /// A value that is looked for in a field, as its normalizer would have indexed it. Only keywords have one.
 pub fn normalized<'a>(schema: &Schema, field: &Field, value: &'a str) -> Result<Cow<'a, str>, Error> {
+    if let Some(address) = crate::address::keyword(field, value) {
+        return address.map(Cow::Owned);
+    }
     match Analyzer::of_keywords(schema, field).filter(|_| field.kind == epochal_model::FieldKind::Keyword) {
         Some(normalizer) => match normalizer.normalize(value, &CostMeter::new(MAX_SEARCH_COST)) {
             Ok(normalized) => Ok(normalized.into()),

@@ -69,9 +69,18 @@ pub(super) fn stem<'a>(language: &str, word: &'a str) -> Cow<'a, str> {
     algorithm(language).map_or(word.into(), |algorithm| Stemmer::create(algorithm).stem(word))
 }
 
+/// It has a [`Stemmer`](epochal_model::Stemmer) of its own, since a node of cluster version 7 does not know its name.
+pub(super) fn greek_stem(word: &str) -> Cow<'_, str> {
+    Stemmer::create(Algorithm::Greek).stem(word)
+}
+
 pub(super) fn stop_words(language: &str) -> Option<BTreeSet<String>> {
     if language == "english" {
         return Some(ENGLISH_STOP_WORDS.split(' ').map(str::to_owned).collect());
+    }
+    let listed = include_str!("stop_words.txt").lines().filter_map(|line| line.split_once(' '));
+    if let Some((_, words)) = listed.filter(|(name, _)| *name != "#").find(|(name, _)| *name == language) {
+        return Some(words.split(' ').map(str::to_owned).collect());
     }
     let &(_, code, more, fewer) = STOP_WORDS.iter().find(|(name, ..)| *name == language)?;
     let kept = stop_words::lookup(code)?.iter().copied().filter(|word| !fewer.split(' ').any(|other| other == *word));

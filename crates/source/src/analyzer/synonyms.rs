@@ -34,10 +34,10 @@ pub(super) fn replace(rules: &Rules, stretches: Vec<Stretch>) -> Vec<Vec<Synonym
     replaced
 }
 
-fn longest_rule<'a, 'w>(
-    rules: &'a Rules,
+pub(super) fn longest_rule<'a, 'w, T>(
+    rules: &'a BTreeMap<Vec<String>, T>,
     words: impl Iterator<Item = &'w String>,
-) -> Option<(&'a Vec<String>, &'a BTreeSet<Vec<String>>)> {
+) -> Option<(&'a Vec<String>, &'a T)> {
     let mut run = Vec::new();
     let mut longest = None;
     for word in words {

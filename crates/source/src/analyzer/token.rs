@@ -29,6 +29,25 @@ impl Token<'_> {
         Token { word, position, span, positions: 1, kind, is_protected: false }
     }
 
+    /// The one word that a whole text comes to.
+    pub fn whole<'a>(word: &'a str, text: &str) -> Token<'a> {
+        Token::new(word, 0, 0..text.len(), TokenType::Word)
+    }
+
+    /// Whether it is several words of the text, joined.
+    pub fn is_shingle(&self) -> bool {
+        self.kind == TokenType::Shingle
+    }
+
+    /// Whether the text has another word in its place.
+    pub fn is_synonym(&self) -> bool {
+        self.kind == TokenType::Synonym
+    }
+
+    pub(crate) fn positions(&self) -> u32 {
+        self.positions
+    }
+
     pub(super) fn with_word<'w>(&self, word: &'w str) -> Token<'w> {
         let Token { position, positions, kind, is_protected, .. } = *self;
         Token { word, position, span: self.span.clone(), positions, kind, is_protected }

@@ -195,7 +195,7 @@ impl Recorder<'_> {
             FieldKind::Keyword if is_ignored(field, text) => None,
             FieldKind::Keyword => Some(Value::Keyword(match Analyzer::of_keywords(self.schema, field) {
                 Some(normalizer) => normalizer.normalize(text, self.meter)?,
-                None => text.to_owned(),
+                None => crate::address::keyword(field, text).unwrap_or_else(|| Ok(text.to_owned()))?,
             })),
             _ => {
                 self.meter.charge(DATE_FORMAT_BYTE_COST * field.date_format().map_or(0, str::len))?;

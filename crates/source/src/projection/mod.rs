@@ -6,6 +6,20 @@ use crate::json::{Cursor, Shape, write_key};
 use epochal_model::{Error, SourceFilter};
 use patterns::{Patterns, Place, Verdict};
 
+/// Leaves of a document's source only what its mapping's `_source` lets clients see.
+#[inline]
+pub fn hide_source(schema: &epochal_model::Schema, document: &mut epochal_model::Document) {
+    match (&schema.options.0.source, &document.source) {
+        (SourceFilter::All, _) | (_, None) => {}
+        (SourceFilter::Nothing, _) => document.source = None,
+        (filter, Some(whole)) => {
+            let mut shown = Vec::new();
+            Projection::new(filter).apply(whole, &mut shown);
+            document.source = Some(shown.into());
+        }
+    }
+}
+
 /// A [`SourceFilter`], ready to be applied. It is cheap to make.
 pub struct Projection<'a>(Plan<'a>);
 

@@ -1,6 +1,7 @@
 //! Follows a pattern's choices in Java's order, to decide its [`assertions`] and to find its groups.
 
 use super::assertions;
+use super::java::{FIRST_LOOK, LookAround};
 use epochal_model::Error;
 use epochal_model::cost::CostMeter;
 use regex_automata::nfa::thompson::{NFA, State};
@@ -14,7 +15,10 @@ const CHOICE_COST: usize = 2 * (size_of::<(StateID, u32)>() + size_of::<Thread>(
 /// The searches of one pattern in one text.
 pub struct Backtracker<'a> {
     nfa: &'a NFA,
+    looks: &'a [LookAround<NFA>],
     text: &'a str,
+    /// Where a match must end, if it is of a look-behind.
+    end: Option<usize>,
     /// The choices that have been met at each offset since the last match. None is tried twice, so the work up to the
     /// next match is linear in the text.
     tried: foldhash::HashSet<(StateID, u32)>,
@@ -30,8 +34,8 @@ struct Thread {
 }
 
 impl<'a> Backtracker<'a> {
-    pub fn new(nfa: &'a NFA, text: &'a str) -> Backtracker<'a> {
-        Backtracker { nfa, text, tried: Default::default(), open: Vec::new() }
+    pub fn new(nfa: &'a NFA, looks: &'a [LookAround<NFA>], text: &'a str) -> Backtracker<'a> {
+        Backtracker { nfa, looks, text, end: None, tried: Default::default(), open: Vec::new() }
     }
 
     /// A group of the match that starts here, if there is a match. A group that took no part in it is empty.
@@ -53,6 +57,12 @@ impl<'a> Backtracker<'a> {
                 }
                 State::Union { alternates } => self.choose(thread, alternates, meter)?,
                 &State::BinaryUnion { alt1, alt2 } => self.choose(thread, &[alt1, alt2], meter)?,
+                &State::Capture { next, group_index, slot, .. } if group_index.as_u32() >= FIRST_LOOK => {
+                    let look = &self.looks[(group_index.as_u32() - FIRST_LOOK) as usize];
+                    if slot.as_usize() % 2 == 1 || self.sees(look, thread.at as usize, meter)? != look.is_negated {
+                        self.open.push(Thread { state: next, ..thread });
+                    }
+                }
                 &State::Capture { next, group_index, slot, .. } => {
                     if group_index.as_usize() == usize::from(group) {
                         thread.group[slot.as_usize() % 2] = thread.at;
@@ -60,6 +70,7 @@ impl<'a> Backtracker<'a> {
                     self.open.push(Thread { state: next, ..thread });
                 }
                 State::Fail => {}
+                State::Match { .. } if self.end.is_some_and(|end| end != thread.at as usize) => {}
                 State::Match { .. } => {
                     self.open.clear();
                     self.tried = Default::default();
@@ -68,6 +79,19 @@ impl<'a> Backtracker<'a> {
             }
         }
         Ok(None)
+    }
+
+    fn sees(&self, look: &'a LookAround<NFA>, at: usize, meter: &CostMeter) -> Result<bool, Error> {
+        let mut inner =
+            Backtracker { end: look.reach.map(|_| at), ..Backtracker::new(&look.inside, self.looks, self.text) };
+        let earlier = self.text[..at].char_indices().rev().take(look.reach.unwrap_or(0)).map(|(start, _)| start);
+        for start in [at].into_iter().chain(earlier) {
+            meter.charge(CHOICE_COST)?;
+            if inner.find(start, 0, meter)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn choose(&mut self, thread: Thread, states: &[StateID], meter: &CostMeter) -> Result<(), Error> {

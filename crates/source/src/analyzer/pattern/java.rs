@@ -20,12 +20,33 @@ pub struct Group {
     pub may_be_stale: bool,
 }
 
-pub fn parse(pattern: &str) -> Result<(Hir, Vec<Group>)> {
+/// A look-ahead or a look-behind. In its pattern's tree, an empty group whose number is [`FIRST_LOOK`] or more stands for it.
+pub struct LookAround<T> {
+    pub inside: T,
+    pub is_negated: bool,
+    /// If it looks behind, the most characters that it can match.
+    pub reach: Option<usize>,
+}
+
+/// Above the number of any real group.
+pub const FIRST_LOOK: u32 = 256;
+const MAX_LOOKS: usize = 32;
+const MAX_REACH: usize = 256;
+
+/// A tree, its groups and its look-arounds.
+pub type Parsed = (Hir, Vec<Group>, Vec<LookAround<Hir>>);
+
+pub fn parse(pattern: &str) -> Result<Parsed> {
     let pattern = without_quotes(pattern);
     let groups = vec![Group::default()];
-    let mut parser = Parser { rest: &pattern, flags: Flags::default(), groups, depth: 0, choices: 0 };
+    let mut parser =
+        Parser { rest: &pattern, flags: Flags::default(), groups, depth: 0, choices: 0, looks: Vec::new() };
     let tree = parser.alternatives()?;
-    if parser.rest.is_empty() { Ok((tree, parser.groups)) } else { Err("closes a group that it never opened".into()) }
+    if parser.rest.is_empty() {
+        Ok((tree, parser.groups, parser.looks))
+    } else {
+        Err("closes a group that it never opened".into())
+    }
 }
 
 /// The pattern with OpenSearch's `flags` written into it.
@@ -112,6 +133,7 @@ struct Parser<'a> {
     depth: usize,
     /// How many alternatives, and repetitions without a fixed count, have been read.
     choices: usize,
+    looks: Vec<LookAround<Hir>>,
 }
 
 impl Parser<'_> {
@@ -243,8 +265,8 @@ impl Parser<'_> {
         let outer_flags = self.flags;
         let index = if !self.take('?') {
             Some(self.add_group(None)?)
-        } else if ["=", "!", "<=", "<!"].iter().any(|sign| self.rest.starts_with(sign)) {
-            return unsupported("look-around");
+        } else if let Some(sign) = ["=", "!", "<=", "<!"].into_iter().find(|sign| self.take_at_once(sign)) {
+            return self.look_around(sign);
         } else if self.take_at_once(">") {
             return unsupported("an atomic group");
         } else if self.take_at_once("<") {
@@ -276,6 +298,29 @@ impl Parser<'_> {
             self.groups[first_stale..].iter_mut().for_each(|group| group.may_be_stale = true);
         }
         Ok(group)
+    }
+
+    /// Reads what follows its sign.
+    fn look_around(&mut self, sign: &str) -> Result<Hir> {
+        let (outer_flags, first_group) = (self.flags, self.groups.len());
+        let inside = self.alternatives()?;
+        if !self.take(')') {
+            return Err("has a group that is never closed".into());
+        } else if self.looks.len() == MAX_LOOKS {
+            return Err(format!("looks around more than {MAX_LOOKS} times"));
+        }
+        self.flags = outer_flags;
+        self.groups[first_group..].iter_mut().for_each(|group| group.may_be_stale = true);
+        let reach = sign.starts_with('<').then(|| most_characters(&inside));
+        if reach > Some(MAX_REACH) {
+            return unsupported(&format!("a look-behind of more than {MAX_REACH} characters"));
+        }
+        let index = FIRST_LOOK + self.looks.len() as u32;
+        self.looks.push(LookAround { inside, is_negated: sign.ends_with('!'), reach });
+        if self.peek().is_some_and(is_quantifier) {
+            return unsupported("a repetition of a look-around");
+        }
+        Ok(Hir::capture(Capture { index, name: None, sub: Hir::empty().into() }))
     }
 
     fn add_group(&mut self, name: Option<String>) -> Result<u8> {
@@ -446,6 +491,16 @@ fn is_space(character: char) -> bool {
     matches!(character, ' ' | '\t'..='\r')
 }
 
+fn most_characters(tree: &Hir) -> usize {
+    match tree.kind() {
+        HirKind::Literal(literal) => String::from_utf8_lossy(&literal.0).chars().count(),
+        HirKind::Class(_) => 1,
+        HirKind::Repetition(it) => most_characters(&it.sub).saturating_mul(it.max.unwrap_or(u32::MAX) as usize),
+        HirKind::Alternation(alternatives) => alternatives.iter().map(most_characters).max().unwrap_or(0),
+        other => other.subs().iter().map(most_characters).fold(0, usize::saturating_add),
+    }
+}
+
 fn can_be_empty(tree: &Hir) -> bool {
     match tree.kind() {
         HirKind::Literal(_) | HirKind::Class(_) => false,
@@ -460,6 +515,7 @@ fn is_empty_only_at_last(tree: &Hir) -> bool {
     match tree.kind() {
         _ if !can_be_empty(tree) => true,
         HirKind::Look(_) | HirKind::Repetition(Repetition { greedy: false, .. }) => false,
+        HirKind::Capture(group) if group.index >= FIRST_LOOK => false,
         HirKind::Alternation(all) => {
             let mut from_empty = all.iter().filter(|it| **it != Hir::fail()).skip_while(|it| !can_be_empty(it));
             from_empty.next().is_some_and(is_empty_only_at_last) && from_empty.next().is_none()

@@ -48,6 +48,7 @@ enum Engine {
     Library(PikeVM),
     Java {
         nfa: NFA,
+        looks: Vec<java::LookAround<NFA>>,
         /// If so, the automaton leaves them out, and tells only where a match may start.
         has_assertions: bool,
     },
@@ -144,11 +145,13 @@ impl Regex {
     }
 
     fn bytes(&self) -> usize {
-        let nfa = match &self.engine {
-            Engine::Library(groups) => groups.get_nfa(),
-            Engine::Java { nfa, .. } => nfa,
+        let of_engine = match &self.engine {
+            Engine::Library(groups) => groups.get_nfa().memory_usage(),
+            Engine::Java { nfa, looks, .. } => {
+                looks.iter().map(|it| &it.inside).chain([nfa]).map(NFA::memory_usage).sum()
+            }
         };
-        (self.automaton.memory_usage() + nfa.memory_usage()).max(MIN_COUNTED_BYTES)
+        (self.automaton.memory_usage() + of_engine).max(MIN_COUNTED_BYTES)
     }
 
     fn build(rules: AnalysisRules, pattern: &str, limit: Option<usize>) -> Result<(Regex, Vec<Group>), String> {
@@ -162,11 +165,18 @@ impl Regex {
                 (nfa.clone(), Engine::Library(PikeVM::new_from_nfa(nfa).or(Err(TOO_COMPLEX))?), groups)
             }
             AnalysisRules::V8 => {
-                let (tree, groups) = java::parse(pattern)?;
+                let (tree, groups, looks) = java::parse(pattern)?;
                 let compile = |tree: &_| compiler.build_from_hir(tree).or(Err(TOO_COMPLEX));
-                let (nfa, has_assertions) = (compile(&tree)?, assertions::are_in(&tree));
+                let (nfa, has_assertions) = (compile(&tree)?, assertions::are_in(&tree) || !looks.is_empty());
+                let looks = looks.into_iter().map(|java::LookAround { inside, is_negated, reach }| {
+                    compile(&inside).map(|inside| java::LookAround { inside, is_negated, reach })
+                });
+                let looks: Vec<_> = looks.collect::<Result<_, _>>()?;
+                if limit.is_some_and(|limit| looks.iter().map(|it| it.inside.memory_usage()).sum::<usize>() > limit) {
+                    return Err(TOO_COMPLEX.into());
+                }
                 let outline = if has_assertions { compile(&assertions::relaxed(&tree))? } else { nfa.clone() };
-                (outline, Engine::Java { nfa, has_assertions }, groups)
+                (outline, Engine::Java { nfa, looks, has_assertions }, groups)
             }
         };
         let config =
@@ -183,7 +193,7 @@ impl Regex {
     ) -> impl Iterator<Item = Result<Range<usize>, Error>> {
         let mut next = 0;
         let mut backtracker = match &self.engine {
-            Engine::Java { nfa, has_assertions: true } => Some(Backtracker::new(nfa, text)),
+            Engine::Java { nfa, looks, has_assertions: true } => Some(Backtracker::new(nfa, looks, text)),
             _ => None,
         };
         let mut end_of_match = move |start| {
@@ -241,7 +251,9 @@ impl Regex {
             return Ok(Some(found));
         }
         let groups = match &self.engine {
-            Engine::Java { nfa, .. } => return Backtracker::new(nfa, text).find(found.start, group, meter),
+            Engine::Java { nfa, looks, .. } => {
+                return Backtracker::new(nfa, looks, text).find(found.start, group, meter);
+            }
             Engine::Library(groups) => groups,
         };
         let nfa = groups.get_nfa();
@@ -252,6 +264,33 @@ impl Regex {
         groups.search(&mut groups.create_cache(), &input, &mut captures);
         Ok(captures.get_group(group.into()).map(|span| span.range()))
     }
+}
+
+/// One of Java's patterns that a whole name must match.
+pub(crate) struct WholeName(Arc<Regex>);
+
+impl WholeName {
+    /// Checks it, and gives what it counts for in memory.
+    pub fn check(java: &str) -> Result<usize, Error> {
+        Regex::translate(AnalysisRules::V8, java, "", &mut 0)?;
+        let (anchored, _) = Regex::translate(AnalysisRules::V8, &anchored(java), "", &mut 0)?;
+        Ok(Regex::lend((AnalysisRules::V8, &anchored)).bytes())
+    }
+
+    /// For one that has been checked.
+    pub fn new(java: &str) -> WholeName {
+        WholeName(Regex::of(AnalysisRules::V8, &anchored(java)))
+    }
+
+    pub fn fits(&self, name: &str) -> bool {
+        let meter = CostMeter::new(super::MAX_SEARCH_COST);
+        self.0.matches(name, &meter).next().is_some_and(|found| found.is_ok())
+    }
+}
+
+/// A pattern that matches only a whole text.
+pub(super) fn anchored(java: &str) -> String {
+    format!(r"\A(?:{java})\z")
 }
 
 /// Visits each match that is to be replaced, with what takes its place.

@@ -4,15 +4,22 @@ use super::filters::{FRENCH_ARTICLES, language, snowball_stemmer, stemmer, stop_
 use super::{Options, Reader};
 use crate::analyzer::BUILT_IN_RULES;
 use crate::excerpt;
-use epochal_model::{Error, Pipeline, Tokenizer, WordEdit, WordFilter};
+use epochal_model::{Error, Pipeline, Spelling, Tokenizer, WordEdit, WordFilter};
 use serde_json::{Map, Value as Json};
 use std::sync::OnceLock;
 
 #[rustfmt::skip]
-const NAMES: [&str; 20] = [
+const NAMES: [&str; 28] = [
     "keyword", "whitespace", "simple", "stop", "pattern", "snowball", "cjk", "english", "danish", "dutch", "finnish",
     "french", "german", "hungarian", "italian", "norwegian", "portuguese", "russian", "spanish", "swedish",
+    "arabic", "brazilian", "catalan", "czech", "greek", "lithuanian", "romanian", "turkish",
 ];
+/// How many of those a node of cluster version 7 knows.
+const NAMES_OF_VERSION_7: usize = 20;
+
+pub fn is_built_in_since_8(name: &str) -> bool {
+    NAMES[NAMES_OF_VERSION_7..].contains(&name)
+}
 
 const CJK_STOP_WORDS: &str = "a and are as at be but by for if in into is it no not of on or s such t that the their then \
                               there these they this to was will with www";
@@ -78,10 +85,19 @@ impl Reader<'_> {
             "english" => vec![WordEdit::Possessive],
             "french" => vec![WordEdit::Elide(elide(FRENCH_ARTICLES)?)],
             "italian" => vec![WordEdit::Elide(elide(ITALIAN_ARTICLES)?)],
+            "catalan" => vec![WordEdit::Elide(elide("d l m n s t")?)],
+            "turkish" => vec![WordEdit::CutAtApostrophe],
+            "arabic" => vec![WordEdit::FoldDigits],
             _ => Vec::new(),
         };
-        edits.push(WordEdit::Lowercase);
+        edits.push(match language {
+            "turkish" => WordEdit::Fold(Spelling::Turkish),
+            "greek" => WordEdit::Fold(Spelling::Greek),
+            _ => WordEdit::Lowercase,
+        });
         edits.extend(self.stop(options, &format!("_{language}_"))?);
+        edits.extend((language == "arabic").then_some(WordEdit::Fold(Spelling::Arabic)));
+        edits.extend((language == "romanian").then_some(WordEdit::Fold(Spelling::Romanian)));
         if let Some(words) = options.strings("stem_exclusion")? {
             edits.push(WordEdit::Protect(self.word_set(words, false)?));
         }

@@ -79,7 +79,7 @@ impl Reader<'_> {
 pub(super) fn checked_group(group: u8, groups: &[Group], options: &Options) -> Result<u8, Error> {
     match groups[usize::from(group)].may_be_stale {
         true => Err(options.bad(&format!(
-            "uses group {group}, of a loop whose rounds are of one length or may be empty, which is not supported"
+            "uses group {group}, of a look-around, or of a loop whose rounds are of one length or may be empty, which is not supported"
         ))),
         false => Ok(group),
     }

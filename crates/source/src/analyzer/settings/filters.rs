@@ -1,18 +1,22 @@
 //! The definitions of the filters that follow a tokenizer.
 
-use super::char_filters::unescaped;
+use super::char_filters::{checked_group, unescaped};
 use super::tokenizers::grams;
 use super::{MAX_WORDS, Options, Reader};
-use crate::analyzer::synonyms::Rules;
+use crate::analyzer::pattern::anchored;
+
 use crate::analyzer::{Analyzer, snowball};
 use crate::excerpt;
 use crate::mapping::invalid;
 use crate::words::lower_case_into;
-use epochal_model::{Delimiting, Error, PartClass, Pipeline, Shingles, Stemmer, WordEdit, WordFilter, WordSet};
+use epochal_model::{
+    Decompounding, Delimiting, Error, PartClass, Pipeline, Shingles, Spelling, Stemmer, WordEdit, WordFilter, WordSet,
+};
 use std::collections::BTreeMap;
 
 const MAX_SHINGLE_WORDS: usize = 16;
 const MAX_SEPARATOR_BYTES: usize = 32;
+const MAX_PART: usize = 255;
 const MAX_LENGTH: usize = i32::MAX as usize;
 
 pub(super) const FRENCH_ARTICLES: &str = "l m t qu n s j d c jusqu quoiqu lorsqu puisqu";
@@ -46,6 +50,21 @@ impl Reader<'_> {
             }
             // The only graphs that can be indexed are flat already.
             "flatten_graph" => WordFilter::Edit(WordEdit::Keep),
+            "pattern_capture" => self.capture(options)?,
+            "dictionary_decompounder" => {
+                let min_part = options.number("min_subword_size", 2, 1..=MAX_PART)?;
+                WordFilter::Decompound(Decompounding {
+                    words: self.word_set(options.required_strings("word_list")?, false)?.words,
+                    min_word: options.number("min_word_size", 5, 0..=MAX_LENGTH)?,
+                    min_part,
+                    max_part: options.number("max_subword_size", 15, min_part..=MAX_PART)?,
+                    takes_longest: options.flag("only_longest_match", false)?,
+                })
+            }
+            "limit" => {
+                options.flag("consume_all_tokens", false)?;
+                WordFilter::Limit(options.number("max_token_count", 1, 1..=MAX_LENGTH)?)
+            }
             "keyword_repeat" => WordFilter::Repeat,
             "unique" => WordFilter::Unique { within_position: options.flag("only_on_same_position", false)? },
             "remove_duplicates" => WordFilter::Unique { within_position: true },
@@ -55,7 +74,26 @@ impl Reader<'_> {
 
     fn edit_of_type(&mut self, kind: &str, options: &Options) -> Result<Option<WordEdit>, Error> {
         Ok(Some(match kind {
-            "lowercase" => WordEdit::Lowercase,
+            "lowercase" => match options.text("language")?.as_deref() {
+                None => WordEdit::Lowercase,
+                Some("greek") => WordEdit::Fold(Spelling::Greek),
+                Some("turkish") => WordEdit::Fold(Spelling::Turkish),
+                Some(_) => return Err(options.unfit("language", "greek or turkish")),
+            },
+            "arabic_normalization" => WordEdit::Fold(Spelling::Arabic),
+            "scandinavian_folding" => WordEdit::Fold(Spelling::Scandinavian),
+            "apostrophe" => WordEdit::CutAtApostrophe,
+            "decimal_digit" => WordEdit::FoldDigits,
+            "keep" => {
+                let words = options.required_strings("keep_words")?;
+                WordEdit::KeepOnly(self.word_set(words, options.flag("keep_words_case", false)?)?)
+            }
+            "arabic_stem" | "brazilian_stem" | "czech_stem" => stemmer(kind.trim_end_matches("_stem"))?,
+            "keyword_marker" if options.get("keywords_pattern").is_some() => {
+                let java = options.text("keywords_pattern")?.unwrap_or_default();
+                self.translated([java.clone(), String::new()])?;
+                WordEdit::ProtectMatches(self.translated([anchored(&java), String::new()])?.0)
+            }
             "uppercase" => WordEdit::Uppercase,
             "asciifolding" => WordEdit::FoldToAscii,
             "german_normalization" => WordEdit::FoldGerman,
@@ -138,6 +176,17 @@ impl Reader<'_> {
         })
     }
 
+    fn capture(&mut self, options: &Options) -> Result<WordFilter, Error> {
+        let mut patterns = Vec::new();
+        for java in options.required_strings("patterns")? {
+            let (pattern, groups) = self.translated([java, String::new()])?;
+            let last = (groups.len() - 1) as u8;
+            (1..=last).try_for_each(|group| checked_group(group, &groups, options).map(drop))?;
+            patterns.push((pattern, last));
+        }
+        Ok(WordFilter::Capture { patterns, keeps_word: options.flag("preserve_original", true)? })
+    }
+
     fn stem_overrides(&mut self, options: &Options) -> Result<WordEdit, Error> {
         let mut stems = BTreeMap::new();
         for rule in options.required_strings("rules")? {
@@ -160,40 +209,74 @@ impl Reader<'_> {
     fn synonyms(&mut self, options: &Options, is_graph: bool, earlier: &Pipeline) -> Result<WordFilter, Error> {
         options.get("updateable");
         let expands = options.flag("expand", true)?;
-        let mut rules = Rules::new();
+        let is_lenient = options.flag("lenient", false)?;
+        if options.text("format")?.is_some_and(|format| format != "solr") {
+            return Err(options.unfit("format", "solr"));
+        }
+        // As in OpenSearch, stages that add words are left out for this.
+        let filters = earlier.filters.iter().filter(|filter| matches!(filter, WordFilter::Edit(_)));
+        let earlier = &Pipeline { filters: filters.cloned().collect(), ..earlier.clone() };
+        let mut rules = BTreeMap::<_, Vec<Vec<String>>>::new();
         for rule in options.required_strings("synonyms")? {
             if rule.is_empty() || rule.starts_with('#') {
                 continue;
             }
             let bad = |problem| invalid(format!("the synonym rule [{}] {problem}", excerpt(&rule)));
-            let run = |text: &str| {
-                let stretches = Analyzer::from(earlier).stretches(text.trim(), MAX_WORDS).unwrap_or_default();
-                match stretches.into_iter().flatten().flatten().collect::<Option<Vec<String>>>() {
-                    Some(words) if words.len() > 1 && !is_graph => {
-                        Err(bad("has a phrase, which needs [synonym_graph]"))
-                    }
-                    Some(words) if !words.is_empty() => Ok(words),
-                    _ => Err(bad("has a stop word, or a part with no words")),
-                }
-            };
             // Earlier stages may multiply a rule's words, so they are counted as they come.
             let mut side = |text: &str| {
-                let counted = |text| run(text).and_then(|words| self.keep(&words).map(|()| words));
-                text.split(',').map(counted).collect::<Result<Vec<_>, _>>()
+                let mut runs = Vec::new();
+                for part in cut_unescaped(text, ",") {
+                    let stretches = Analyzer::from(earlier).stretches(without_escapes(part).trim(), MAX_WORDS);
+                    match stretches.into_iter().flatten().flatten().flatten().collect::<Option<Vec<String>>>() {
+                        Some(words) if words.iter().any(|word| !word.is_empty()) => {
+                            self.keep(&words).map(|()| runs.push(words))?
+                        }
+                        _ if is_lenient => {}
+                        _ => return Err(bad("has a stop word, or a part with no words")),
+                    }
+                }
+                Ok(runs)
             };
-            let (from, to) = match rule.split("=>").collect::<Vec<_>>()[..] {
-                _ if rule.contains('\\') => return Err(bad("has an escape, which is not supported")),
+            let (from, to) = match cut_unescaped(&rule, "=>")[..] {
                 [from, to] => (side(from)?, side(to)?),
-                [all] => side(all).map(|all| (all.clone(), if expands { all } else { all[..1].to_vec() }))?,
+                [all] => side(all)
+                    .map(|all| (all.clone(), all.into_iter().take(if expands { usize::MAX } else { 1 }).collect()))?,
                 _ => return Err(bad("has more than one [=>]")),
             };
-            for (number, from) in from.into_iter().enumerate() {
+            for (number, from) in from.into_iter().enumerate().filter(|_| !to.is_empty()) {
                 self.keep(to.iter().flatten().filter(|_| number > 0))?;
                 rules.entry(from).or_default().extend(to.iter().cloned());
             }
         }
-        Ok(WordFilter::Synonyms(rules))
+        for runs in rules.values_mut() {
+            let mut seen = std::collections::BTreeSet::new();
+            runs.retain(|run| seen.insert(run.clone()));
+        }
+        Ok(if is_graph { as_graph(rules) } else { WordFilter::FlatSynonyms(rules) })
     }
+}
+
+pub(super) fn as_graph(rules: BTreeMap<Vec<String>, Vec<Vec<String>>>) -> WordFilter {
+    WordFilter::Synonyms(rules.into_iter().map(|(from, to)| (from, to.into_iter().collect())).collect())
+}
+
+/// Cuts a rule at each separator that no backslash escapes.
+fn cut_unescaped<'a>(text: &'a str, separator: &str) -> Vec<&'a str> {
+    let mut parts = Vec::new();
+    let mut start = 0;
+    for (at, _) in text.match_indices(separator) {
+        if (at - text[..at].trim_end_matches('\\').len()).is_multiple_of(2) {
+            parts.push(&text[std::mem::replace(&mut start, at + separator.len())..at]);
+        }
+    }
+    parts.push(&text[start..]);
+    parts
+}
+
+fn without_escapes(text: &str) -> String {
+    let mut characters = text.chars();
+    std::iter::from_fn(|| characters.next().and_then(|it| if it == '\\' { characters.next() } else { Some(it) }))
+        .collect()
 }
 
 fn shingles(options: &Options) -> Result<Shingles, Error> {
@@ -250,8 +333,10 @@ pub(super) fn stemmer(name: &str) -> Result<WordEdit, Error> {
         "light_italian" => Stemmer::LightItalian,
         "light_portuguese" => Stemmer::LightPortuguese,
         "light_spanish" => Stemmer::LightSpanish,
-        // Here this name means a stemmer that is not Snowball's.
-        "arabic" => return Err(no_stemmer(name)),
+        "arabic" => Stemmer::Arabic,
+        "brazilian" => Stemmer::Brazilian,
+        "czech" => Stemmer::Czech,
+        "greek" => Stemmer::Greek,
         language => snowball_stemmer(language)?,
     }))
 }

@@ -8,9 +8,11 @@ mod tokenizers;
 
 use super::Analyzer;
 use super::pattern::{Group, Regex};
+use crate::Obstacles;
 use crate::excerpt;
 use crate::mapping::{as_object, check_nesting, invalid, show};
 pub(super) use built_in::built_in;
+pub(crate) use built_in::is_built_in_since_8;
 use epochal_compat::Since;
 use epochal_model::{AnalysisRules, Analyzers, CharFilter, Error, Pipeline, Tokenizer, WordEdit, WordFilter};
 pub(super) use options::Options;
@@ -23,14 +25,15 @@ const MAX_DEFINITION_BYTES: usize = 256 << 10;
 const MAX_WORDS: usize = 200_000;
 /// What is kept counts as a word for every so many bytes.
 const BYTES_IN_A_WORD: usize = 32;
-const MAX_FILTERS: usize = 16;
-const MAX_PATTERNS: usize = 16;
+const MAX_FILTERS: usize = 24;
+const MAX_PATTERNS: usize = 32;
 /// Ignoring the case of so many takes the parser of patterns about a third of a second.
 const MAX_FOLDED_CHARS: usize = 32 * char::MAX as usize;
 /// The options that are lists of strings.
 const LISTS: &[&str] = &[
     "articles",
     "escaped_tags",
+    "keep_words",
     "keywords",
     "mappings",
     "protected_words",
@@ -41,6 +44,7 @@ const LISTS: &[&str] = &[
     "token_chars",
     "tokenize_on_chars",
     "type_table",
+    "word_list",
 ];
 
 /// Reads an index's `analysis` settings. Whatever is not supported is an error that names it.
@@ -94,32 +98,35 @@ fn parse(settings: &Json, rules: AnalysisRules, foldable_chars: usize) -> Result
     let section = |name| sections.get(name).map_or(Ok(&none), |section| as_object(section, name));
 
     let mut reader = Reader { foldable_chars, ..Reader::new(settings, rules) };
+    let mut obstacles = Obstacles::default();
     for name in section("char_filter")?.keys() {
-        reader.char_filter(&name.as_str().into())?;
+        obstacles.note(reader.char_filter(&name.as_str().into()))?;
     }
     for name in section("tokenizer")?.keys() {
-        reader.tokenizer(&name.as_str().into())?;
+        obstacles.note(reader.tokenizer(&name.as_str().into()))?;
     }
     for name in section("filter")?.keys() {
-        reader.filter(&name.as_str().into(), &reader.with_tokenizer(Tokenizer::Standard))?;
+        // What a rule of synonyms comes to depends on the analyzer that it is in.
+        let earlier = reader.with_tokenizer(Tokenizer::Keyword);
+        obstacles.note(reader.filter(&name.as_str().into(), &earlier))?;
     }
     let mut analyzers = Analyzers { definition, ..Analyzers::default() };
     for (name, options) in section("analyzer")? {
-        let pipeline = reader.analyzer(&Options::new(name, as_object(options, name)?))?;
-        if name == "default" && Analyzer::from(&pipeline).has_synonyms() {
-            return Err(invalid("synonyms are for searches only: put them in [default_search], not [default]".into()));
-        }
-        analyzers.by_name.entry(name.clone()).or_default().analyzer = Some(pipeline);
+        let pipeline = as_object(options, name).and_then(|options| reader.analyzer(&Options::new(name, options)));
+        analyzers.by_name.entry(name.clone()).or_default().analyzer = obstacles.note(pipeline)?;
     }
     for (name, options) in section("normalizer")? {
-        let options = Options::new(name, as_object(options, name)?);
-        if options.text("type")?.is_some_and(|kind| kind != "custom") {
-            return Err(options.unfit("type", "custom"));
-        }
-        analyzers.by_name.entry(name.clone()).or_default().normalizer = Some(reader.normalizer(&options)?);
-        options.finish()?;
+        let pipeline = as_object(options, name).and_then(|options| {
+            let options = Options::new(name, options);
+            if options.text("type")?.is_some_and(|kind| kind != "custom") {
+                return Err(options.unfit("type", "custom"));
+            }
+            reader.normalizer(&options).and_then(|pipeline| options.finish().map(|()| pipeline))
+        });
+        analyzers.by_name.entry(name.clone()).or_default().normalizer = obstacles.note(pipeline)?;
     }
-    sections.finish().map(|()| analyzers)
+    obstacles.note(sections.finish())?;
+    obstacles.finish().map(|()| analyzers)
 }
 
 /// The analyzer that an `_analyze` request spells out, if it does. It may use the stages that an index has defined.
@@ -183,12 +190,15 @@ impl Reader<'_> {
         let tokenizer = options.get("tokenizer").ok_or_else(|| options.bad("needs a [tokenizer] or a [type]"))?;
         let mut pipeline = self.tokenizer(tokenizer)?;
         self.add_filters(&mut pipeline, options)?;
-        let synonyms = pipeline.filters.iter().filter(|filter| matches!(filter, WordFilter::Synonyms(_))).count();
-        let edits = pipeline.filters.iter().filter(|filter| matches!(filter, WordFilter::Edit(_))).count();
-        if synonyms > 1 {
-            return Err(options.bad("is limited to one filter of synonyms"));
-        } else if synonyms == 1 && edits + 1 < pipeline.filters.len() {
-            return Err(options.bad("has synonyms, so its other filters must each work on one word, and add none"));
+        // Synonyms of single words are a graph too, and in that form they say more to a search.
+        if Analyzer::from(&pipeline).has_plain_synonyms() {
+            for filter in &mut pipeline.filters {
+                if let WordFilter::FlatSynonyms(rules) = filter
+                    && rules.keys().chain(rules.values().flatten()).all(|run| run.len() == 1)
+                {
+                    *filter = filters::as_graph(std::mem::take(rules));
+                }
+            }
         }
         Ok(pipeline)
     }
@@ -197,7 +207,7 @@ impl Reader<'_> {
         let mut pipeline = self.with_tokenizer(Tokenizer::Keyword);
         self.add_filters(&mut pipeline, options)?;
         let keeps_one_word = |filter: &WordFilter| match filter {
-            WordFilter::Edit(edit) => !matches!(edit, WordEdit::Stop(_) | WordEdit::Length(..)),
+            WordFilter::Edit(edit) => !matches!(edit, WordEdit::Stop(_) | WordEdit::Length(..) | WordEdit::KeepOnly(_)),
             _ => false,
         };
         if !pipeline.filters.iter().all(keeps_one_word) {
@@ -254,7 +264,14 @@ impl Reader<'_> {
     /// A stage's regular expression, and its groups.
     fn pattern(&mut self, options: &Options, default: Option<&str>) -> Result<(String, Vec<Group>), Error> {
         let java = options.text("pattern")?.or(default.map(String::from));
-        let key = [java.ok_or_else(|| options.bad("needs a [pattern]"))?, options.text("flags")?.unwrap_or_default()];
+        self.translated([
+            java.ok_or_else(|| options.bad("needs a [pattern]"))?,
+            options.text("flags")?.unwrap_or_default(),
+        ])
+    }
+
+    /// The same for one of Java's patterns, and its flags.
+    fn translated(&mut self, key: [String; 2]) -> Result<(String, Vec<Group>), Error> {
         if !self.patterns.contains_key(&key) {
             if self.patterns.len() == MAX_PATTERNS {
                 return Err(invalid(format!("[analysis] is limited to {MAX_PATTERNS} patterns")));
@@ -293,12 +310,11 @@ fn a_bad_definition_names_its_fault() {
         (filter(json!({"type": "ngram", "min_gram": 0})), "[min_gram]"),
         (filter(json!({"type": "edge_ngram", "min_gram": 3})), "[max_gram]"),
         (filter(json!({"type": "shingle", "max_shingle_size": 1000})), "[max_shingle_size]"),
-        (filter(json!({"type": "pattern_replace", "pattern": "(?<=a)b"})), "look-around"),
+        (filter(json!({"type": "pattern_replace", "pattern": "(?<=a*)b"})), "look-behind"),
         (filter(json!({"type": "pattern_replace", "pattern": "[ab]*a[ab]{30}"})), "too complex"),
         (filter(json!({"type": "pattern_replace", "pattern": "a", "replacement": "$1"})), "group"),
         (filter(json!({"type": "stop", "stopwords": "_thai_"})), "[_thai_]"),
         (filter(json!({"type": "synonym", "synonyms_path": "a.txt"})), "files"),
-        (synonyms("tv, flat screen"), "[synonym_graph]"),
         (synonyms("a => b => c"), "more than one"),
         (synonyms("a,,b"), "no words"),
         (synonyms(&(0..500).map(|word| word.to_string()).collect::<Vec<_>>().join(", ")), "limited"),

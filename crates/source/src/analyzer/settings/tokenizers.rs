@@ -26,6 +26,8 @@ impl Reader<'_> {
                 Tokenizer::RunsBetween(self.characters(options, options.required_strings("tokenize_on_chars")?)?)
             }
             "ngram" | "edge_ngram" => {
+                // OpenSearch takes this of a tokenizer, and pays no heed to it.
+                options.get("side");
                 let mut names = options.strings("token_chars")?.unwrap_or_default();
                 let custom = options.text("custom_token_chars")?;
                 if names.extract_if(.., |name| name == "custom").count() > 0 {

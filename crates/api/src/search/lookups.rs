@@ -1,0 +1,63 @@
+//! Answers the [lookups](epochal_dsl::lookups) of a search, at its epoch.
+use crate::manage::indexes;
+use crate::request::meter_of;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::lookups::{LookedUp, Lookup, Lookups};
+use epochal_gateway::Reader;
+use epochal_model::{Index, Pattern, Query, SourceFilter};
+use epochal_suggest::Corpus;
+use serde_json::Value as Json;
+
+pub async fn answer(reader: &Reader, index: &Index, lookups: &Lookups) -> Result<()> {
+    while let Some(lookup) = lookups.wanted() {
+        lookups.answer(match lookup {
+            Lookup::Likeness(options) => {
+                let corpus = Corpus { reader, index, meter: meter_of(reader) };
+                LookedUp::Query(epochal_suggest::more_like_this(corpus, Object::new("more_like_this", options)?).await?)
+            }
+            Lookup::Terms(_, options) => LookedUp::Values(values(reader, Object::new("terms", options)?).await?),
+            Lookup::IndexName(patterns) => {
+                LookedUp::Query(if is_named(reader, index, &patterns)? { Query::All } else { Query::None })
+            }
+        });
+    }
+    Ok(())
+}
+
+/// Whether an index, or an alias of it, fits any of some patterns.
+pub fn is_named(reader: &Reader, index: &Index, patterns: &[String]) -> Result<bool> {
+    let aliases = reader.aliases().filter(|(_, id)| *id == index.id).map(|(alias, _)| &alias.name);
+    let names = Vec::from_iter(aliases.chain([&index.name]));
+    for pattern in patterns.iter().map(|pattern| Pattern::new(pattern)) {
+        meter_of(reader).check_time()?;
+        if names.iter().any(|name| pattern.fits(name)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
+    let mut string = |key| json::string(key, options.require(key)?);
+    let (index, id, path) = (string("index")?, string("id")?, string("path")?);
+    options.ignore(&["routing"]);
+    options.read("store", json::flag)?;
+    options.finish()?;
+    if path.len() > 1024 || path.contains('*') {
+        return Err(Failure::illegal("the [path] of a lookup must be that of one field"));
+    }
+    let filter = SourceFilter::Paths { includes: vec![path], excludes: Vec::new() };
+    let found = reader.get(&*indexes::find(reader, &index)?, &[id], &filter).await?.pop().flatten();
+    let Some(source) = found.and_then(|document| document.source) else { return Ok(Vec::new()) };
+    let (mut open, mut values) = (vec![json::parse_search(&source, meter_of(reader))?], Vec::new());
+    while let Some(value) = open.pop() {
+        match value {
+            Json::Object(members) => open.extend(members.into_iter().map(|(_, inner)| inner)),
+            Json::Array(items) => open.extend(items),
+            Json::Null => {}
+            value => values.push(value),
+        }
+    }
+    Ok(values)
+}

@@ -1,0 +1,134 @@
+//! The types of field that are stored as one of the [`FieldKind`](crate::FieldKind)s, and the options of a whole mapping.
+use crate::{Field, FieldOption, SourceFilter};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A type of OpenSearch's that differs from its field's kind in how values are read, or in what may be asked of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Variety {
+    /// A keyword in Base64, which cannot be searched.
+    Binary,
+    /// A keyword by another name.
+    Wildcard,
+    /// A text in which every word scores 1.
+    MatchOnlyText,
+    /// A float that is rounded to half precision.
+    HalfFloat,
+    /// A keyword that is an IP address, in its usual spelling.
+    Ip,
+    /// The multi-field of an address that has it as 32 hexadecimal digits, for ranges.
+    IpOrder,
+    /// A long that holds one [`feature`], whose name is empty.
+    RankFeature,
+    /// A long that holds a [`feature`] for each member of an object.
+    RankFeatures,
+    /// A text that has a multi-field for the shingles of each size up to this.
+    SearchAsYouType(u8),
+    /// One of those multi-fields.
+    Shingles(u8),
+    /// A long that holds the weights of some suggestions. Its terms are all their prefixes, and their contexts.
+    Completion,
+}
+
+impl Variety {
+    /// Whether a value is read as one piece of JSON, and makes both terms and numbers. Only a query or a suggester of
+    /// its own can use those.
+    pub fn is_structured(self) -> bool {
+        matches!(self, Variety::RankFeature | Variety::RankFeatures | Variety::Completion)
+    }
+
+    /// Whether it comes with its parent, and is in no mapping that a client sees.
+    pub fn is_generated(self) -> bool {
+        matches!(self, Variety::IpOrder | Variety::Shingles(_))
+    }
+}
+
+impl Field {
+    /// See [`Variety`].
+    #[inline]
+    pub fn variety(&self) -> Option<Variety> {
+        self.options.iter().find_map(|option| match *option {
+            FieldOption::Variety(variety) => Some(variety),
+            _ => None,
+        })
+    }
+
+    /// Whether it has an option.
+    #[inline]
+    pub fn has(&self, option: &FieldOption) -> bool {
+        self.options.contains(option)
+    }
+
+    /// Its options that bear only on searches, and so can change.
+    pub fn search_options(&self) -> impl Iterator<Item = &FieldOption> {
+        self.options.iter().filter(|option| option.is_for_searches())
+    }
+
+    /// Replaces those.
+    pub fn set_search_options(&mut self, options: impl IntoIterator<Item = FieldOption>) {
+        self.options.retain(|option| !option.is_for_searches());
+        self.options.extend(options);
+        self.options.sort_unstable();
+    }
+
+    /// Whether both make the same of any value, though they may be searched otherwise.
+    pub fn is_indexed_as(&self, other: &Field) -> bool {
+        let mut alike = self.clone();
+        alike.set_search_options(other.search_options().cloned());
+        alike.is_defined_as(other)
+    }
+}
+
+impl FieldOption {
+    fn is_for_searches(&self) -> bool {
+        matches!(self, FieldOption::SearchAnalyzer(_) | FieldOption::NoNorms | FieldOption::Similarity(_))
+    }
+
+    /// Whether a node of cluster version 7 could not read it.
+    pub fn needs_version_8(&self) -> bool {
+        *self > FieldOption::TakesDottedKeys
+    }
+}
+
+/// The parameters of a whole mapping that few have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MappingOptions {
+    /// What clients are shown of a source. All of it is kept even so, since its postings are removed by reading it.
+    pub source: SourceFilter,
+    /// `date_detection` is off.
+    pub ignores_dates: bool,
+    /// `numeric_detection` is on.
+    pub detects_numbers: bool,
+    /// The `dynamic_date_formats`, if they were given.
+    pub date_formats: Option<Vec<String>>,
+}
+
+/// A *feature* is a positive number with a name. Its field has the name as a term, and one number in its column: a hash
+/// of the name, and below that the value's *code*, which keeps nine significant bits as Lucene's does. The codes of
+/// each name are also summed, in its [`Term::objects_with`](crate::Term::objects_with).
+pub mod feature {
+    const CODE_BITS: u32 = 16;
+    const DROPPED_BITS: u32 = 15;
+    /// That of the greatest float.
+    pub const MAX_CODE: u16 = (f32::MAX.to_bits() >> DROPPED_BITS) as u16;
+
+    /// Of a positive value.
+    pub fn code(value: f32) -> u16 {
+        (value.to_bits() >> DROPPED_BITS) as u16
+    }
+
+    /// What a code stands for.
+    pub fn value(code: u16) -> f32 {
+        f32::from_bits(u32::from(code.min(MAX_CODE)) << DROPPED_BITS)
+    }
+
+    /// The number to which the codes of a name are added.
+    pub fn base(name: &str) -> i64 {
+        if name.is_empty() { 0 } else { (super::xxh3_64(name.as_bytes()) << CODE_BITS) as i64 }
+    }
+
+    /// The code in a column's number, if that is of the name with this base.
+    pub fn code_in(number: i64, base: i64) -> Option<u16> {
+        (number >> CODE_BITS == base >> CODE_BITS).then_some(number as u16)
+    }
+}

@@ -1,0 +1,307 @@
+//! `suggest` with `completion`: the heaviest inputs that begin as a text does.
+//!
+//! Every beginning of an input is a term, and a column has the weights. So a search by descending weight gives the
+//! candidates, each with a bound on its score, and their sources tell which of their inputs are meant.
+use crate::{Corpus, analyzer_in, count_in, number_in, room_for, score_of};
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::render::{Quoted, emit, separated};
+use epochal_dsl::sort;
+use epochal_model::cost::CostMeter;
+use epochal_model::{
+    Bool, Document, Field, FieldId, FieldKind, Fuzzy, Hit, Query, Search, Seq, SortBy, SortKey, SortMode, SourceFilter,
+    Value, Variety,
+};
+use epochal_source::{
+    Analyzer, Completion, MAX_SEARCH_COST, completion_keys, completions, context_term, contexts_of, texts,
+};
+use serde_json::Value as Json;
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_SIZE: usize = 1000;
+const MAX_CONTEXTS: usize = 64;
+/// Equal weights go by their texts, among at least so many of the newest documents.
+const FIRST_PAGE: usize = 24;
+const LAST_PAGE: usize = 1024;
+/// Finding a source's inputs and analyzing them is like scanning it so many times, and takes as much memory.
+const WORK_FOR_A_BYTE: usize = 40;
+
+struct Suggester<'a> {
+    corpus: Corpus<'a>,
+    id: FieldId,
+    field: &'a Field,
+    size: usize,
+    skips_duplicates: bool,
+    /// The beginnings that count, each with its boost, which is 0 unless the search is fuzzy.
+    beginnings: BTreeMap<String, u32>,
+    contexts: Vec<Context>,
+}
+
+struct Context {
+    name: String,
+    value: String,
+    boost: f32,
+    is_prefix: bool,
+}
+
+/// The best input of one document.
+struct Found {
+    hit: Hit,
+    text: String,
+    score: f32,
+    contexts: BTreeMap<String, BTreeSet<String>>,
+}
+
+pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source: &SourceFilter) -> Result<Vec<u8>> {
+    let Corpus { reader, index, meter } = corpus;
+    let name = json::string("field", options.require("field")?)?;
+    let found = index.schema.find(&name).filter(|(_, field)| field.variety() == Some(Variety::Completion));
+    let unfit = || Failure::illegal(format!("Field [{name}] is not a completion suggest field")).in_search_phase();
+    let (id, field) = found.ok_or_else(unfit)?;
+    let analyzer = analyzer_in(&index.schema, &mut options, "analyzer")?;
+    let analyzer = analyzer.unwrap_or(Analyzer::of_searches(&index.schema, field));
+    let keys = completion_keys(field, analyzer, text, &CostMeter::new(MAX_SEARCH_COST / 16))?;
+    let size = count_in(&mut options, "size", 5, 1)?;
+    if size > MAX_SIZE {
+        return Err(Failure::illegal(format!("[completion] is limited to {MAX_SIZE} suggestions")));
+    }
+    count_in(&mut options, "shard_size", 1, 1)?;
+    let skips_duplicates = options.read("skip_duplicates", json::flag)?.unwrap_or(false);
+    let contexts = parse_contexts(field, options.take("contexts"))?;
+    let fuzzy = options.take("fuzzy").filter(|fuzzy| json::as_flag(fuzzy) != Some(false));
+    options.finish()?;
+    let beginnings = beginnings(corpus, id, keys.into_iter().filter(|key| !key.is_empty()).collect(), fuzzy).await?;
+
+    let best = Suggester { corpus, id, field, size, skips_duplicates, beginnings, contexts }.best().await?;
+    let mut documents = reader.fetch(index, &Vec::from_iter(best.iter().map(|it| it.hit.clone())), source).await?;
+    documents.iter_mut().for_each(|document| epochal_source::hide_source(&index.schema, document));
+    meter.spend(best.iter().zip(&documents).map(|(it, document)| room_for(&it.text) + 4 * document.bytes()).sum())?;
+    let mut out = Vec::new();
+    emit!(
+        &mut out,
+        r#"[{"text":"#,
+        Quoted(text),
+        r#","offset":0,"length":"#,
+        text.encode_utf16().count(),
+        r#","options":["#
+    );
+    separated(&mut out, best.iter().zip(&documents), |out, (found, document)| {
+        emit!(out, r#"{"text":"#, Quoted(&found.text), r#","_index":"#, Quoted(&index.name));
+        emit!(out, r#","_id":"#, Quoted(&document.id), r#","_score":"#, Quoted(score_of(found.score)));
+        if let Some(source) = &document.source {
+            emit!(out, r#","_source":"#, &source[..]);
+        }
+        if !found.contexts.is_empty() {
+            emit!(out, r#","contexts":"#, Quoted(&found.contexts));
+        }
+        out.push(b'}');
+    });
+    emit!(&mut out, "]}]");
+    Ok(out)
+}
+
+/// A fuzzy beginning is boosted by the number of bytes that it shares with what was typed, as in Lucene.
+async fn beginnings(
+    corpus: Corpus<'_>,
+    field: FieldId,
+    keys: Vec<String>,
+    fuzzy: Option<Json>,
+) -> Result<BTreeMap<String, u32>> {
+    let Some(fuzzy) = fuzzy else { return Ok(keys.into_iter().map(|key| (key, 0)).collect()) };
+    let mut options = if fuzzy.is_object() { Object::new("fuzzy", fuzzy)? } else { Object::empty("fuzzy") };
+    let edits = match options.read("fuzziness", json::string)?.as_deref() {
+        Some("0") => 0,
+        Some("2") => 2,
+        Some(given) if given != "1" && !given.eq_ignore_ascii_case("auto") => {
+            return Err(Failure::illegal("the [fuzziness] of a completion must be 0, 1, 2 or AUTO"));
+        }
+        _ => 1,
+    };
+    let swaps = options.read("transpositions", json::flag)?.unwrap_or(true);
+    let min_length = count_in(&mut options, "min_length", 3, 0)?;
+    let fixed = count_in(&mut options, "prefix_length", 1, 0)?;
+    options.read("unicode_aware", json::flag)?;
+    options.ignore(&["max_determinized_states"]);
+    options.finish()?;
+    let mut near = BTreeSet::from_iter(keys.iter().cloned());
+    for key in keys.iter().filter(|key| edits > 0 && key.chars().count() >= min_length.max(fixed + 1)) {
+        let fuzzy = Fuzzy { field, word: key.clone(), edits, swaps, fixed, max_words: usize::MAX };
+        near.extend(corpus.reader.spellings(corpus.index, &fuzzy).await?.into_iter().map(|it| it.word));
+    }
+    let mut shortest = BTreeMap::<String, u32>::new();
+    for word in near.into_iter().filter(|word| !word.starts_with('\0')) {
+        if shortest.last_key_value().is_none_or(|(last, _)| !word.starts_with(last)) {
+            let shared = keys.iter().map(|key| key.bytes().zip(word.bytes()).take_while(|(a, b)| a == b).count()).max();
+            shortest.insert(word, shared.unwrap_or(0) as u32);
+        }
+    }
+    Ok(shortest)
+}
+
+fn parse_contexts(field: &Field, given: Option<Json>) -> Result<Vec<Context>> {
+    let mut contexts = Vec::new();
+    for (name, values) in given.map(|it| json::members("contexts", it)).transpose()?.unwrap_or_default() {
+        if contexts_of(field).all(|(known, _)| known != name) {
+            return Err(Failure::illegal(format!("Unknown context name [{name}]")).in_search_phase());
+        }
+        for value in json::one_or_many(values) {
+            let mut options = Object::or_shorthand("contexts", "context", value)?;
+            contexts.push(Context {
+                name: name.clone(),
+                value: epochal_source::parse_keyword(&options.require("context")?)?.into(),
+                boost: number_in(&mut options, "boost", 1.0)?.trunc(),
+                is_prefix: options.read("prefix", json::flag)?.unwrap_or(false),
+            });
+            options.finish()?;
+            if contexts.len() > MAX_CONTEXTS {
+                return Err(Failure::illegal(format!("[completion] is limited to {MAX_CONTEXTS} [contexts]")));
+            }
+        }
+    }
+    if contexts.is_empty() && contexts_of(field).next().is_some() {
+        return Err(Failure::illegal("Missing mandatory contexts in context query").in_search_phase());
+    }
+    Ok(contexts)
+}
+
+fn score(weight: f32, boost: f32) -> f32 {
+    if boost == 0.0 { weight } else { (weight.max(1.0) * boost).min(f32::MAX) }
+}
+
+impl Suggester<'_> {
+    /// Reads one list for each boost, the highest first, for as long as it could have something better.
+    async fn best(&self) -> Result<Vec<Found>> {
+        let mut best: Vec<Found> = Vec::new();
+        let mut seen = BTreeSet::<Seq>::new();
+        let by_weight = SortKey::new(SortBy::Field(self.id, SortMode::Max), true);
+        for (boost, query) in self.lists() {
+            let (sort, size) = (vec![by_weight.clone(), sort::NEWEST_FIRST], FIRST_PAGE.max(2 * self.size));
+            let mut search =
+                Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() };
+            loop {
+                let mut hits = self.corpus.reader.search(self.corpus.index, &search).await?.hits;
+                search.after = hits.get(search.size - 1).map(|hit| hit.sort.to_vec());
+                let bound = |values: &[Option<Value>]| match values[0] {
+                    Some(Value::Number(weight)) => score(weight as f32, boost),
+                    _ => 0.0,
+                };
+                let least = |best: &[Found]| best.get(self.size - 1).map_or(-1.0, |last| last.score);
+                hits.retain(|hit| bound(&hit.sort) >= least(&best) && seen.insert(hit.seq));
+                self.consider(hits, &mut best).await?;
+                if search.after.as_ref().is_none_or(|last| bound(last) <= least(&best)) {
+                    break;
+                }
+                search.size = search.size.max(LAST_PAGE.min(4 * search.size));
+            }
+        }
+        Ok(best)
+    }
+
+    fn lists(&self) -> Vec<(f32, Query)> {
+        let mut by_boost = BTreeMap::<u32, Vec<String>>::new();
+        self.beginnings.iter().for_each(|(word, boost)| by_boost.entry(*boost).or_default().push(word.clone()));
+        let mut filters = BTreeMap::<u32, Vec<Query>>::new();
+        self.contexts.iter().for_each(|it| filters.entry(it.boost as u32).or_default().push(self.candidates_in(it)));
+        filters.extend(self.contexts.is_empty().then(|| (0, vec![Query::All])));
+        let mut lists = Vec::new();
+        for (own, words) in &by_boost {
+            for (other, should) in &filters {
+                let filter = vec![Query::Terms(self.id, words.clone())];
+                let query = Bool { filter, should: should.clone(), minimum_should_match: 1, ..Bool::default() };
+                lists.push((*own as f32 + *other as f32, Query::Bool(query)));
+            }
+        }
+        lists.sort_by(|a, b| b.0.total_cmp(&a.0));
+        lists
+    }
+
+    /// Matches at least the documents that have an input in a context.
+    fn candidates_in(&self, context: &Context) -> Query {
+        let schema = &self.corpus.index.schema;
+        let own = Query::Terms(self.id, vec![context_term(&context.name, &context.value)]);
+        let path = contexts_of(self.field).find(|(name, _)| *name == context.name).and_then(|(_, path)| path);
+        let is_whole = |it: &Field| {
+            it.kind == FieldKind::Keyword && it.indexed && it.analyzer.is_none() && it.ignore_above.is_none()
+        };
+        match path.and_then(|path| schema.find(path)) {
+            _ if context.is_prefix => Query::All,
+            None => own,
+            Some((id, field)) if is_whole(field) && !field.flat && field.variety().is_none() => {
+                let should = vec![own, Query::Terms(id, vec![context.value.clone()])];
+                Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() })
+            }
+            Some(_) => Query::All,
+        }
+    }
+
+    async fn consider(&self, hits: Vec<Hit>, best: &mut Vec<Found>) -> Result<()> {
+        let Corpus { reader, index, meter } = self.corpus;
+        let mut includes = index.schema.paths_into(self.field);
+        includes.extend(contexts_of(self.field).filter_map(|(_, path)| Some(path?.to_owned())));
+        let documents = reader.fetch(index, &hits, &SourceFilter::Paths { includes, excludes: Vec::new() }).await?;
+        let sizes = || documents.iter().map(Document::bytes);
+        let scratch = meter.account.part();
+        meter.on(&scratch).spend(WORK_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
+        meter.in_turn(WORK_FOR_A_BYTE * sizes().sum::<usize>(), || {
+            hits.into_iter()
+                .zip(&documents)
+                .try_for_each(|(hit, it)| self.best_of(hit, it).map(|found| best.extend(found)))
+        })??;
+        best.sort_by(|a, b| b.score.total_cmp(&a.score).then_with(|| (&a.text, a.hit.seq).cmp(&(&b.text, b.hit.seq))));
+        let mut shown = BTreeSet::new();
+        let mut documents = BTreeSet::new();
+        best.retain(|it| {
+            let is_new = !(documents.contains(&it.hit.seq) || self.skips_duplicates && !shown.insert(it.text.clone()));
+            is_new && documents.insert(it.hit.seq)
+        });
+        best.truncate(self.size);
+        Ok(())
+    }
+
+    /// The inputs of a document that are meant.
+    fn best_of(&self, hit: Hit, document: &Document) -> Result<Vec<Found>> {
+        let schema = &self.corpus.index.schema;
+        let values_of = |id| {
+            let (extent, mut values) = (schema.extent_at(document.epoch).unwrap_or(schema.extent()), Vec::new());
+            let source = document.source.as_deref().unwrap_or_default();
+            texts(schema, extent, source, id, |text| values.push(text.to_owned())).map(|()| values)
+        };
+        let mut shared = Vec::new();
+        for (name, (id, _)) in contexts_of(self.field).filter_map(|(name, path)| Some((name, schema.find(path?)?))) {
+            shared.extend(values_of(id)?.into_iter().map(|value| (name.to_owned(), value)));
+        }
+        let (analyzer, mut found) = (Analyzer::of_documents(schema, self.field), Vec::new());
+        for value in values_of(self.id)? {
+            for Completion { input, weight, contexts } in completions(self.field, &value)? {
+                self.corpus.meter.check_time()?;
+                let keys = completion_keys(self.field, analyzer, &input, &CostMeter::unlimited())?;
+                let beginning = |key: &String| {
+                    self.beginnings.range::<String, _>(..=key).next_back().filter(|it| key.starts_with(it.0))
+                };
+                let Some(own) = keys.iter().filter_map(beginning).map(|(_, boost)| *boost).max() else { continue };
+                let (mut boost, mut met) = (0.0_f32, BTreeMap::<String, BTreeSet<String>>::new());
+                for (name, value) in contexts.iter().chain(&shared) {
+                    let fits = |it: &&Context| {
+                        it.name == *name && (it.value == *value || it.is_prefix && value.starts_with(&it.value))
+                    };
+                    if let Some(highest) = self.contexts.iter().filter(fits).map(|it| it.boost).reduce(f32::max) {
+                        boost = boost.max(highest);
+                        met.entry(name.clone()).or_default().insert(value.clone());
+                    }
+                }
+                let score = score(weight as f32, own as f32 + boost);
+                found.extend((self.contexts.is_empty() || !met.is_empty()).then(|| Found {
+                    hit: hit.clone(),
+                    text: input,
+                    score,
+                    contexts: met,
+                }));
+            }
+        }
+        found.sort_by(|a, b| {
+            b.score.total_cmp(&a.score).then_with(|| a.text.to_lowercase().cmp(&b.text.to_lowercase()))
+        });
+        found.truncate(if self.skips_duplicates { self.size } else { 1 });
+        Ok(found)
+    }
+}
