@@ -20,7 +20,7 @@ pub struct Key<'a> {
     pub(crate) hash: u64,
     /// Different in every process. It chooses an [`Interner`]'s slot, on which nothing else depends.
     pub(crate) secret_hash: u64,
-    text: Text,
+    pub(crate) text: Text,
 }
 
 impl<'a> Key<'a> {
@@ -52,7 +52,7 @@ pub(crate) fn hash_of(head: Head) -> u64 {
 }
 
 #[inline]
-fn is_whole(text: &Text) -> bool {
+pub(crate) fn is_whole(text: &Text) -> bool {
     usize::from(text[Head::BYTES]) <= Head::BYTES
 }
 
@@ -77,7 +77,7 @@ fn id_in(slot: u64) -> u32 {
     (slot as u32 & !(1 << PARITY_BIT)).wrapping_sub(1)
 }
 
-/// With the value of a memtable's term, it is half a cache line.
+/// With the value of a vocabulary's word, it is half a cache line.
 #[derive(Clone)]
 #[repr(align(32))]
 struct Entry<T> {
@@ -87,7 +87,7 @@ struct Entry<T> {
 
 /// The start of [`Head::to_bytes`]. If that is not the whole string, its first eight bytes are instead the string's
 /// place and length in the overflow.
-type Text = [u8; Head::BYTES + 1];
+pub(crate) type Text = [u8; Head::BYTES + 1];
 
 #[inline]
 fn text_of(head: Head) -> Text {
@@ -95,13 +95,6 @@ fn text_of(head: Head) -> Text {
 }
 
 impl<T: Clone + Default> Interner<T> {
-    /// One that can hold as much as this, and a little more, before it has to grow.
-    pub fn successor(&self) -> Interner<T> {
-        let slots = vec![0; slots_for(self.len() * 9 / 8)];
-        let entries = Vec::with_capacity(self.len() * 5 / 4);
-        Interner { slots, entries, overflow: Vec::new(), parities: Vec::with_capacity(self.len() * 5 / 4) }
-    }
-
     /// A copy that can take so many more strings without growing, unless this can.
     pub fn enlarged(&self, more: usize) -> Option<Interner<T>> {
         let len = self.len() + more;
@@ -193,13 +186,6 @@ impl<T: Clone + Default> Interner<T> {
         prefetch(&self.entries, id as usize);
     }
 
-    /// Starts loading what [`text`](Self::text) reads of a short string.
-    #[inline]
-    pub fn prefetch_text(&self, id: u32) {
-        self.prefetch_entry(id);
-        prefetch(&self.parities, id as usize);
-    }
-
     #[inline(always)]
     fn is(&self, id: u32, key: Key<'_>) -> bool {
         // A string that has the hash and yet differs may be damaged, which reading it shows.
@@ -244,27 +230,6 @@ impl<T: Clone + Default> Interner<T> {
         }
         larger.slots
     }
-}
-
-#[cfg(test)]
-impl<T> Interner<T> {
-    pub fn flip_first_text(&mut self) {
-        self.entries[0].text[1] ^= 2;
-    }
-
-    pub fn flip_slot(&mut self) {
-        *self.slots.iter_mut().find(|slot| **slot as u8 == 1).unwrap() ^= 1 << 40;
-    }
-}
-
-/// Some ids, in the order of their strings.
-pub fn sorted_by_text<'a>(ids: Vec<u32>, text: impl Fn(u32) -> &'a [u8]) -> Vec<u32> {
-    let mut order: Vec<u128> = ids.into_iter().map(|id| Head::of(text(id)).numbered(id)).collect();
-    order.sort_unstable();
-    for ties in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
-        ties.sort_unstable_by_key(|&id| text(id as u32));
-    }
-    order.iter().map(|&id| id as u32).collect()
 }
 
 fn slots_for(entries: usize) -> usize {

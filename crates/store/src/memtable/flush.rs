@@ -33,8 +33,12 @@ impl Memtable {
 impl Contents {
     /// The rows that were dead at an epoch, and that none of some earlier pins can see.
     pub fn unseen(&self, epoch: Epoch, pins: &[Epoch]) -> RowSet {
-        let born = self.born(pins, &RowSet::default());
         let mut unseen = RowSet::default();
+        if pins.is_empty() {
+            self.deletes.settle(epoch, &mut unseen);
+            return unseen;
+        }
+        let born = self.born(pins, &RowSet::default());
         for row in self.deletes.unsettled(&RowSet::default()) {
             let first_pin = pins.get(born.partition_point(|&born| born <= row));
             if self.deletes.is_dead(row, first_pin.copied().unwrap_or(epoch)) {
@@ -79,9 +83,9 @@ impl Frozen<'_> {
 
     /// Writes what takes the counts of this memtable's segment back to each pin. There is at least one.
     pub fn rewinds(&self, dir: &Dir, segment: u64, pins: &[Epoch], breaks: &Breaks) -> io::Result<Rewinds> {
-        let changed = self.terms.sorted(|terms, id| terms.has_changed(id, pins[0]));
+        let changed = self.terms.sorted(|terms, term| terms.has_changed(term, pins[0]));
         let changed = changed.into_iter().map(|term| (self.terms.text(term), self.terms.get(term)));
-        Rewinds::write(dir, segment, changed, |(terms, id), steps| terms.rewind(id, pins, steps), breaks)
+        Rewinds::write(dir, segment, changed, |(terms, term), steps| terms.rewind(term, pins, steps), breaks)
     }
 }
 

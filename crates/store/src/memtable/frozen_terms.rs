@@ -3,8 +3,9 @@
 //! In the order of the terms, their entries, lists and rows are all over memory. So terms are read in batches, whose cache
 //! misses overlap.
 
-use super::stripes::{AllStripes, TermId};
+use super::stripes::{AllStripes, TermPlace};
 use super::{Contents, is_repeated, offset};
+use super::{dictionary, terms::Terms};
 use crate::BLOCK;
 use crate::codec::prefetch;
 use crate::column::{Column, ColumnKey};
@@ -22,7 +23,7 @@ pub struct FrozenTerms<'a> {
     contents: &'a Contents,
     terms: &'a AllStripes<'a>,
     numbered: Option<&'a Numbered>,
-    unread: std::vec::IntoIter<TermId>,
+    unread: std::vec::IntoIter<TermPlace>,
     batch: Vec<Entry<'a>>,
     /// The place of the present term in that.
     place: usize,
@@ -33,7 +34,8 @@ pub struct FrozenTerms<'a> {
 }
 
 struct Entry<'a> {
-    id: TermId,
+    terms: &'a Terms,
+    term: &'a dictionary::Term,
     text: &'a [u8],
     head: Head,
     list: &'a [u32],
@@ -46,7 +48,7 @@ impl<'a> FrozenTerms<'a> {
         contents: &'a Contents,
         terms: &'a AllStripes<'a>,
         numbered: Option<&'a Numbered>,
-        sorted: Vec<TermId>,
+        sorted: Vec<TermPlace>,
     ) -> FrozenTerms<'a> {
         FrozenTerms {
             contents,
@@ -66,15 +68,12 @@ impl<'a> FrozenTerms<'a> {
         self.batch.clear();
         let mut hosts = Vec::new();
         while self.batch.len() < BATCH
-            && let Some(id) = self.unread.next()
+            && let Some(place) = self.unread.next()
         {
-            if let Some(&later) = self.unread.as_slice().get(AHEAD) {
-                let (terms, later) = self.terms.get(later);
-                terms.prefetch(later);
-            }
-            let (terms, local) = self.terms.get(id);
-            let (text, list) = (self.terms.text(id), terms.list(local));
-            prefetch(list, 0);
+            self.unread.as_slice().get(AHEAD).inspect(|&&later| self.terms.prefetch(later));
+            let (terms, term) = self.terms.get(place);
+            let (text, list) = (terms.dictionary.text_of(term), terms.list_of(term));
+            (0..list.len()).step_by(16).take(4).for_each(|at| prefetch(list, at));
             let field = Term::field_of(text);
             if field != self.field.0 {
                 let column = field.and_then(|field| self.contents.column(ColumnKey::Signatures(field.column())));
@@ -84,7 +83,8 @@ impl<'a> FrozenTerms<'a> {
             if self.field.2 && !list.is_empty() {
                 hosts.push(self.batch.len());
             }
-            self.batch.push(Entry { id, text, head: Head::of(text), list, signatures: self.field.1, host: None });
+            let head = terms.dictionary.head_of(term);
+            self.batch.push(Entry { terms, term, text, head, list, signatures: self.field.1, host: None });
         }
         if let Some(numbered) = self.numbered.filter(|_| !hosts.is_empty()) {
             let found = numbered.hosts(hosts.iter().map(|&place| self.batch[place].text));
@@ -128,18 +128,17 @@ impl SourceTerms for FrozenTerms<'_> {
 
     #[inline]
     fn net(&self) -> i64 {
-        let (terms, id) = self.terms.get(self.batch[self.place].id);
-        terms.last_net(id)
+        let Entry { terms, term, .. } = self.batch[self.place];
+        terms.last_net(term)
     }
 
     #[inline]
     fn offer(&mut self, base: Seq, _: bool, list: &mut ListWriter<'_>) -> io::Result<()> {
-        let Entry { id, signatures, host, .. } = self.batch[self.place];
-        let (terms, id) = self.terms.get(id);
+        let Entry { terms, term, signatures, host, .. } = self.batch[self.place];
         if let Some(numbered) = self.numbered.filter(|_| signatures.is_some()) {
             self.prefetch_words(numbered, base, list);
         }
-        for block in terms.verified_list(id).chunks(BLOCK) {
+        for block in terms.verified_list_of(term).chunks(BLOCK) {
             let mut has_repeats = false;
             for (out, &posting) in self.offsets.iter_mut().zip(block) {
                 *out = offset(posting);
@@ -147,7 +146,7 @@ impl SourceTerms for FrozenTerms<'_> {
             }
             self.frequencies.clear();
             if has_repeats {
-                self.frequencies.extend(block.iter().map(|&posting| terms.frequency(id, posting)));
+                self.frequencies.extend(block.iter().map(|&posting| terms.frequency(term.id(), posting)));
             }
             list.offer(base, &self.offsets[..block.len()], &self.frequencies)?;
 

@@ -8,6 +8,7 @@
 //! flush, which would otherwise give a flipped bit a good checksum, and a place in every later copy of the replica.
 
 pub mod column_cache;
+mod dictionary;
 mod flush;
 mod frozen_terms;
 pub mod sorted_terms;

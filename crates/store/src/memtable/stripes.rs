@@ -3,11 +3,12 @@
 //! To insert an epoch's terms takes a busy group a fifth of its time. Under one lock, searches would stand still for
 //! all of that. With lock striping the writer is in one stripe at a time, and a search seldom needs just that one.
 
+use super::dictionary::{ID_BITS, Term};
 use super::terms::{Selection, TERMS_PER_LOCK, Terms};
 use super::{read, renew, write};
 use crate::changes::{STRIPES, TermChanges};
 use crate::codec::enlarged;
-use crate::interner::{Key, sorted_by_text};
+use crate::interner::Key;
 use crate::threads::Threads;
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::ops::Range;
@@ -36,7 +37,7 @@ pub struct TermId(pub u32);
 
 impl TermId {
     fn new(stripe: usize, id: u32) -> TermId {
-        assert!(id < 1 << (u32::BITS - STRIPE_BITS), "a memtable is frozen long before it has so many terms");
+        const { assert!(ID_BITS + STRIPE_BITS <= u32::BITS) };
         TermId(id << STRIPE_BITS | stripe as u32)
     }
 
@@ -51,6 +52,10 @@ impl TermId {
         self.0 >> STRIPE_BITS
     }
 }
+
+/// Names a term of a frozen memtable in the same way, but by the place of its slot.
+#[derive(Clone, Copy)]
+pub struct TermPlace(TermId);
 
 /// Every stripe, locked for reading.
 pub struct AllStripes<'a>(Vec<RwLockReadGuard<'a, Terms>>);
@@ -161,25 +166,36 @@ impl AllStripes<'_> {
         &self.0[stripe_of(key, self.0.len())]
     }
 
-    /// A term's stripe, and its id there.
+    /// A term, and its stripe.
     #[inline]
-    pub fn get(&self, term: TermId) -> (&Terms, u32) {
-        (&self.0[term.stripe()], term.local())
+    pub fn get(&self, TermPlace(place): TermPlace) -> (&Terms, &Term) {
+        let terms = &self.0[place.stripe()];
+        (terms, terms.dictionary.at(place.local()))
     }
 
     #[inline]
-    pub fn text(&self, term: TermId) -> &[u8] {
-        let (terms, id) = self.get(term);
-        terms.dictionary.text(id)
+    pub fn prefetch(&self, TermPlace(place): TermPlace) {
+        self.0[place.stripe()].dictionary.prefetch_place(place.local());
+    }
+
+    #[inline]
+    pub fn text(&self, place: TermPlace) -> &[u8] {
+        let (terms, term) = self.get(place);
+        terms.dictionary.text_of(term)
     }
 
     /// The terms that are wanted, in order.
-    pub fn sorted(&self, is_wanted: impl Fn(&Terms, u32) -> bool) -> Vec<TermId> {
-        let mut ids = Vec::with_capacity(self.0.iter().map(|terms| terms.dictionary.len()).sum());
+    pub fn sorted(&self, is_wanted: impl Fn(&Terms, &Term) -> bool) -> Vec<TermPlace> {
+        let mut order = Vec::with_capacity(self.0.iter().map(|terms| terms.dictionary.len()).sum());
         for (stripe, terms) in self.0.iter().enumerate() {
-            let wanted = (0..terms.dictionary.len() as u32).filter(|&id| is_wanted(terms, id));
-            ids.extend(wanted.map(|id| TermId::new(stripe, id).0));
+            let wanted = terms.dictionary.terms().filter(|(_, term)| is_wanted(terms, term));
+            order.extend(wanted.map(|(at, term)| terms.dictionary.head_of(term).numbered(TermId::new(stripe, at).0)));
         }
-        sorted_by_text(ids, |id| self.text(TermId(id))).into_iter().map(TermId).collect()
+        order.sort_unstable();
+        let place_of = |&numbered: &u128| TermPlace(TermId(numbered as u32));
+        for ties in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
+            ties.sort_unstable_by_key(|numbered| self.text(place_of(numbered)));
+        }
+        order.iter().map(place_of).collect()
     }
 }

@@ -1,10 +1,10 @@
 //! One stripe of a memtable's dictionary: for each term, its postings and the history of its count.
 
+use super::dictionary::{Dictionary, State, Term};
 use crate::changes::{Posting, TermChanges};
 use crate::checked::Checked;
 use crate::codec::{gallop, prefetch};
-use crate::damage::{ensure_intact, parity};
-use crate::interner::Interner;
+use crate::damage::{ensure_intact, evened, unevened};
 use crate::rank::ones;
 use epochal_model::{Epoch, Seq};
 use std::{collections::BTreeMap, hint::select_unpredictable, ops::Range};
@@ -18,19 +18,17 @@ const SATURATED: u32 = (1 << FREQUENCY_BITS) - 1;
 const WIDE: i32 = i32::MIN;
 
 /// How many terms ahead a cache miss is started.
-const LEAD: usize = 12;
+const LEAD: usize = 16;
 /// The most terms to insert at once: few enough that a reader who meets the writer waits some microseconds.
 pub const TERMS_PER_LOCK: usize = 256;
-/// In place of the id of a term that is not in the dictionary yet.
+/// Stands for the place of a term that is not in the dictionary yet.
 const NEW: u32 = u32::MAX;
 /// The room for a list when its second posting comes.
 const FIRST_ROOM: usize = 4;
 
 #[derive(Default)]
 pub struct Terms {
-    pub dictionary: Interner<Term>,
-    /// One for each term.
-    parities: Vec<Parities>,
+    pub dictionary: Dictionary,
     /// Each list is contiguous, so that readers can gallop through it. It moves when it outgrows a power of two.
     pub(super) arena: Vec<u32>,
     /// The places that lists have moved out of, by the logarithm of their size.
@@ -38,59 +36,37 @@ pub struct Terms {
     /// The frequencies that are saturated, by term and offset.
     high_frequencies: BTreeMap<(u32, u32), Checked<u32>>,
     /// Oldest first, and at most one for a term in an epoch.
-    pub(super) undos: Vec<Checked<Undo>>,
+    pub(super) undos: Vec<Undo>,
     /// The nets that are too wide for their undos, by the number of those.
     wide_nets: BTreeMap<u32, Checked<i64>>,
+    /// Likewise those that are too wide for their terms, by id.
+    wide_last_nets: BTreeMap<u32, Checked<i64>>,
     /// Each epoch that has changed counts here, and how many undos there were before it.
     epochs: Vec<Checked<(Epoch, u32)>>,
 }
 
-/// Twenty bytes, as there may be millions.
-#[derive(Clone, Copy, Default)]
-#[repr(Rust, packed(4))]
-pub struct Term {
-    pub net: i64,
-    /// The length of the list, above the bits of its highest frequency.
-    summary: u32,
-    /// Where the list starts in the arena. A list of one posting is kept here instead.
-    list: u32,
-    /// The number of the newest undo, counting from 1.
-    undo: u32,
-}
+/// A term's net before an epoch changed it, or [`WIDE`], above a bit of parity, above the number of its next older undo.
+#[derive(Clone, Copy)]
+pub(super) struct Undo(u64);
 
-impl Term {
+impl Undo {
+    const PARITY_BIT: u32 = 31;
+
     #[inline]
-    fn len(&self) -> usize {
-        (self.summary >> FREQUENCY_BITS) as usize
+    fn new(net: i32, older: u32) -> Undo {
+        Undo(evened(u64::from(net as u32) << 32 | u64::from(older), Undo::PARITY_BIT))
     }
 
     #[inline]
-    fn header_parity(&self) -> u8 {
-        parity((self.summary ^ self.list).into())
-    }
-
-    #[inline]
-    fn net_parity(&self) -> u8 {
-        parity(self.net as u64 ^ u64::from(self.undo))
+    fn get(self) -> (i32, u32) {
+        let both = unevened(self.0, Undo::PARITY_BIT, "a term's earlier count");
+        ((both >> 32) as i32, both as u32)
     }
 }
 
-#[derive(Clone, Copy, Default)]
-struct Parities {
-    /// Of the postings.
-    list: u8,
-    /// Of the summary, and of where the list is.
-    header: u8,
-    /// Of the net and the number of the undo.
-    net: u8,
-}
-
-/// A term's net before an epoch changed it.
-#[derive(Clone, Copy, Hash)]
-pub(super) struct Undo {
-    /// Or [`WIDE`].
-    net: i32,
-    older: u32,
+#[inline]
+fn len_of(state: State) -> usize {
+    (state.summary >> FREQUENCY_BITS) as usize
 }
 
 /// What to take from some changes.
@@ -115,28 +91,21 @@ impl Terms {
     /// Finds a run of the terms, and brings what inserting them will touch into the cache. That is most of the time
     /// that they take, and readers need not wait for it.
     pub fn prepare(&self, terms: &TermChanges, run: Range<usize>) -> [u32; TERMS_PER_LOCK] {
-        let mut hashes = [0; TERMS_PER_LOCK];
-        let mut ids = [NEW; TERMS_PER_LOCK];
-        // Each round starts one of a term's three cache misses for each of three terms, so they overlap with the work.
-        for round in 0..run.len() + 2 * LEAD {
-            let place = |lag: usize| round.checked_sub(lag).filter(|&place| place < run.len());
-            if let Some(place) = place(0) {
-                hashes[place] = terms.key(run.start + place).secret_hash;
-                self.dictionary.prefetch_slot(hashes[place]);
+        let mut places = [NEW; TERMS_PER_LOCK];
+        let load = |term: usize| self.dictionary.prefetch_slot(terms.key(term).secret_hash);
+        run.clone().take(LEAD).for_each(load);
+        for (term, out) in run.clone().zip(&mut places) {
+            if term + LEAD < run.end {
+                load(term + LEAD);
             }
-            if let Some(place) = place(LEAD) {
-                self.dictionary.prefetch_likely_entry(hashes[place]);
-            }
-            if let Some(place) = place(2 * LEAD)
-                && let Some(id) = self.dictionary.find(terms.key(run.start + place))
-            {
-                ids[place] = id;
-                prefetch(&self.parities, id as usize);
+            if let Some((place, &Term { state, .. })) = self.dictionary.locate(terms.key(term)) {
+                *out = place;
                 // A term whose count falls has seldom got a posting.
-                self.prefetch_end(id, terms.nets[run.start + place] >= 0);
+                let will_grow = (terms.nets[term] >= 0) & (len_of(state) > 1);
+                prefetch(&self.arena, select_unpredictable(will_grow, state.list as usize + len_of(state), 0));
             }
         }
-        ids
+        places
     }
 
     /// Inserts the run that was prepared. Each loop does one thing for all of its terms, since a loop that did
@@ -145,22 +114,21 @@ impl Terms {
         &mut self,
         terms: &TermChanges,
         run: Range<usize>,
-        mut ids: [u32; TERMS_PER_LOCK],
+        mut places: [u32; TERMS_PER_LOCK],
         from: &Selection<'_>,
     ) {
-        for (ids, first) in ids[..run.len()].chunks_mut(64).zip(run.clone().step_by(64)) {
-            let new = ids.iter().rev().fold(0, |new, &id| new << 1 | u64::from(id == NEW));
-            ones(new).for_each(|place| ids[place as usize] = self.dictionary.intern(terms.key(first + place as usize)));
+        for (places, first) in places[..run.len()].chunks_mut(64).zip(run.clone().step_by(64)) {
+            let new = places.iter().rev().fold(0, |new, &place| new << 1 | u64::from(place == NEW));
+            ones(new).for_each(|at| places[at as usize] = self.dictionary.add(terms.key(first + at as usize)));
         }
-        self.parities.resize(self.dictionary.len(), Parities::default());
         for &Posting { term, row, frequency } in terms.postings(run.clone()) {
             if from.rows.contains(&row) {
-                self.push(ids[term as usize - run.start], (from.seqs[row as usize] - from.base) as u32, frequency);
+                self.push(places[term as usize - run.start], (from.seqs[row as usize] - from.base) as u32, frequency);
             }
         }
         if from.counts {
             let earlier_undos = self.begin(from.epoch);
-            ids.iter().zip(&terms.nets[run]).for_each(|(&id, &net)| self.count(id, net, earlier_undos));
+            places.iter().zip(&terms.nets[run]).for_each(|(&place, &net)| self.count(place, net, earlier_undos));
         }
     }
 
@@ -180,52 +148,38 @@ impl Terms {
         self.epochs.get(len - later).map_or(self.undos.len() as u32, |first| first.get().1)
     }
 
-    /// Starts loading a term's text and header, with their parities.
-    #[inline]
-    pub fn prefetch(&self, id: u32) {
-        self.dictionary.prefetch_text(id);
-        prefetch(&self.parities, id as usize);
-    }
-
-    /// A term, whose summary and list are verified.
-    #[inline]
-    fn header(&self, id: u32) -> &Term {
-        let term = self.dictionary.value(id);
-        ensure_intact(term.header_parity() == self.parities[id as usize].header, "a list's length or place");
-        term
-    }
-
     /// A term's postings, ascending.
     #[inline]
     pub fn list(&self, id: u32) -> &[u32] {
-        let term = self.header(id);
-        match term.len() {
-            1 => std::slice::from_ref(&term.list),
-            len => &self.arena[term.list as usize..][..len],
+        self.list_of(self.dictionary.term(id))
+    }
+
+    #[inline]
+    pub fn list_of<'a>(&'a self, Term { state, .. }: &'a Term) -> &'a [u32] {
+        match len_of(*state) {
+            1 => std::slice::from_ref(&state.list),
+            len => &self.arena[state.list as usize..][..len],
         }
     }
 
     /// The same, after going through all of them to verify them.
     #[inline]
     pub fn verified_list(&self, id: u32) -> &[u32] {
-        let list = self.list(id);
+        self.verified_list_of(self.dictionary.term(id))
+    }
+
+    #[inline]
+    pub fn verified_list_of<'a>(&'a self, term: &'a Term) -> &'a [u32] {
+        let list = self.list_of(term);
         let all = list.iter().fold(0, |all, posting| all ^ posting);
-        ensure_intact(parity(all.into()) == self.parities[id as usize].list, "a list of postings");
+        ensure_intact((all.count_ones() % 2 == 1) == term.list_parity(), "a list of postings");
         list
     }
 
     /// A term's net after the last epoch.
     #[inline]
-    pub fn last_net(&self, id: u32) -> i64 {
-        self.newest(id).0
-    }
-
-    /// A term's last net, and its newest undo.
-    #[inline]
-    fn newest(&self, id: u32) -> (i64, u32) {
-        let term = self.dictionary.value(id);
-        ensure_intact(term.net_parity() == self.parities[id as usize].net, "a term's count");
-        (term.net, term.undo)
+    pub fn last_net(&self, term: &Term) -> i64 {
+        if term.state.net == WIDE { *self.wide_last_nets[&term.id()].get() } else { term.state.net.into() }
     }
 
     /// Abandons the read if an earlier net has changed.
@@ -243,7 +197,7 @@ impl Terms {
 
     /// The highest frequency among a term's postings.
     pub fn max_frequency(&self, id: u32) -> u32 {
-        match self.header(id).summary & SATURATED {
+        match self.dictionary.term(id).state.summary & SATURATED {
             SATURATED => {
                 self.high_frequencies.range((id, 0)..=(id, u32::MAX)).map(|(_, it)| *it.get()).fold(0, u32::max)
             }
@@ -254,7 +208,8 @@ impl Terms {
     /// A term's net as it was at an epoch.
     pub fn net(&self, id: u32, epoch: Epoch) -> i64 {
         let undos = self.undos_at(epoch);
-        let (mut net, mut undo) = self.newest(id);
+        let term = self.dictionary.term(id);
+        let (mut net, mut undo) = (self.last_net(term), term.state.undo);
         while undo > undos {
             (net, undo) = self.undo(undo);
         }
@@ -262,13 +217,13 @@ impl Terms {
     }
 
     /// Whether a term's net has changed since an epoch.
-    pub fn has_changed(&self, id: u32, epoch: Epoch) -> bool {
-        self.newest(id).1 > self.undos_at(epoch)
+    pub fn has_changed(&self, term: &Term, epoch: Epoch) -> bool {
+        term.state.undo > self.undos_at(epoch)
     }
 
     /// Appends a term's steps for [`Rewinds`](crate::segment::Rewinds) back to some pins.
-    pub fn rewind(&self, id: u32, pins: &[Epoch], steps: &mut Vec<(usize, i64)>) {
-        let (last, mut undo) = self.newest(id);
+    pub fn rewind(&self, term: &Term, pins: &[Epoch], steps: &mut Vec<(usize, i64)>) {
+        let (last, mut undo) = (self.last_net(term), term.state.undo);
         let mut net = last;
         let mut difference = 0;
         while let earlier @ 1.. = pins.partition_point(|&pin| self.undos_at(pin) < undo) {
@@ -285,82 +240,69 @@ impl Terms {
     /// The net that an undo restores, and the term's next older undo.
     #[inline]
     fn undo(&self, number: u32) -> (i64, u32) {
-        let Undo { net, older } = *self.undos[number as usize - 1].get();
+        let (net, older) = self.undos[number as usize - 1].get();
         (if net == WIDE { *self.wide_nets[&number].get() } else { net.into() }, older)
     }
 
     /// The memory in use.
     pub fn bytes(&self) -> usize {
         self.dictionary.bytes()
-            + size_of_val(&self.parities[..])
             + size_of_val(&self.arena[..])
             + size_of_val(&self.undos[..])
             + size_of_val(&self.epochs[..])
     }
 
     #[inline]
-    fn prefetch_end(&self, id: u32, is_wanted: bool) {
-        let term = self.dictionary.value(id);
-        prefetch(&self.arena, select_unpredictable(is_wanted & (term.len() > 1), term.list as usize + term.len(), 0));
-    }
-
-    #[inline]
-    fn push(&mut self, id: u32, offset: u32, frequency: u32) {
+    fn push(&mut self, place: u32, offset: u32, frequency: u32) {
+        let term = self.dictionary.at_mut(place);
         if frequency >= SATURATED {
-            self.high_frequencies.insert((id, offset), Checked::new(frequency));
+            self.high_frequencies.insert((term.id(), offset), Checked::new(frequency));
         }
         let posting = offset << FREQUENCY_BITS | frequency.min(SATURATED);
-        self.header(id);
-        self.append(id, posting);
-        let parities = &mut self.parities[id as usize];
-        parities.list ^= parity(posting.into());
-        parities.header = self.dictionary.value(id).header_parity();
-    }
-
-    #[inline]
-    fn append(&mut self, id: u32, posting: u32) {
-        let term = self.dictionary.value_mut(id);
-        let len = term.len();
-        let old = term.list;
-        term.summary = (len as u32 + 1) << FREQUENCY_BITS | (term.summary & SATURATED).max(posting & SATURATED);
+        let mut state = term.state;
+        let (len, old) = (len_of(state), state.list);
+        state.summary = (len as u32 + 1) << FREQUENCY_BITS | (state.summary & SATURATED).max(posting & SATURATED);
         if len == 0 {
-            term.list = posting;
-            return;
+            state.list = posting;
+            return term.set(state, posting);
         }
         if len.is_power_of_two() & (len != FIRST_ROOM / 2) {
-            let size = len.ilog2() as usize;
             let room = FIRST_ROOM.max(2 * len);
-            term.list = self.vacant[room.ilog2() as usize].pop().unwrap_or_else(|| {
+            state.list = self.vacant[room.ilog2() as usize].pop().unwrap_or_else(|| {
                 let start = self.arena.len();
                 self.arena.resize(start + room, 0);
                 start as u32
             });
             if len == 1 {
-                self.arena[term.list as usize] = old;
+                self.arena[state.list as usize] = old;
             } else {
-                self.arena.copy_within(old as usize..old as usize + len, term.list as usize);
-                self.vacant[size].push(old);
+                self.arena.copy_within(old as usize..old as usize + len, state.list as usize);
+                self.vacant[len.ilog2() as usize].push(old);
             }
         }
-        self.arena[term.list as usize + len] = posting;
+        self.arena[state.list as usize + len] = posting;
+        term.set(state, posting);
     }
 
     #[inline]
-    fn count(&mut self, id: u32, delta: i64, earlier_undos: u32) {
-        let term = self.dictionary.value_mut(id);
-        let old_parity = term.net_parity();
-        let is_first = (term.undo <= earlier_undos) & (delta != 0);
-        let net = i32::try_from(term.net).unwrap_or(WIDE);
+    fn count(&mut self, place: u32, delta: i64, earlier_undos: u32) {
+        let term = self.dictionary.at_mut(place);
+        let State { net: old, undo, .. } = term.state;
+        let is_first = (undo <= earlier_undos) & (delta != 0);
         // Pushing and taking back costs less than a branch.
-        self.undos.push(Checked::new(Undo { net, older: term.undo }));
+        self.undos.push(Undo::new(old, undo));
         self.undos.truncate(self.undos.len() - usize::from(!is_first));
-        term.undo = select_unpredictable(is_first, self.undos.len() as u32, term.undo);
-        if net == WIDE && is_first {
-            self.wide_nets.insert(term.undo, Checked::new(term.net));
+        let undo = select_unpredictable(is_first, self.undos.len() as u32, undo);
+        let mut net = i32::try_from(i64::from(old).wrapping_add(delta)).unwrap_or(WIDE);
+        if (old == WIDE) | (net == WIDE) {
+            let wide = self.wide_last_nets.entry(term.id()).or_insert(Checked::new(old.into()));
+            if old == WIDE && is_first {
+                self.wide_nets.insert(undo, *wide);
+            }
+            *wide = Checked::new(wide.get().wrapping_add(delta));
+            net = WIDE;
         }
-        term.net = term.net.wrapping_add(delta);
-        // By the difference, so that damage to the old net is not given a good parity.
-        self.parities[id as usize].net ^= old_parity ^ term.net_parity();
+        term.set(State { net, undo, ..term.state }, 0);
     }
 }
 
@@ -371,15 +313,15 @@ impl Terms {
     }
 
     pub fn flip_undo(&mut self) {
-        self.undos[0].tamper().net ^= 2;
+        self.undos[0].0 ^= 2 << 32;
     }
 
     pub fn flip_link_to_undo(&mut self) {
-        self.dictionary.value_mut(0).undo ^= 1;
+        self.dictionary.first_mut().state.undo ^= 1;
     }
 
     pub fn flip_highest_frequency(&mut self) {
-        self.dictionary.value_mut(0).summary ^= 1;
+        self.dictionary.first_mut().state.summary ^= 1;
     }
 }
 

@@ -69,7 +69,10 @@ fn a_flipped_value_is_neither_served_nor_flushed() {
 fn a_flipped_term_posting_or_count_is_neither_served_nor_flushed() {
     assert_noticed(|memtable| terms(memtable).dictionary.flip_first_text(), |snapshot| _ = snapshot.find(b"oak"));
     assert_noticed(|memtable| terms(memtable).arena[1] ^= 2, |snapshot| _ = snapshot.find(b"oak"));
-    assert_noticed(|memtable| terms(memtable).dictionary.value_mut(0).net ^= 4, |snapshot| _ = snapshot.count(b"oak"));
+    assert_noticed(
+        |memtable| terms(memtable).dictionary.first_mut().state.net ^= 4,
+        |snapshot| _ = snapshot.count(b"oak"),
+    );
 }
 
 #[test]

@@ -37,7 +37,6 @@ impl Snapshot {
                     let stripes = memtable.terms.read_all();
                     let dictionary = |key| &stripes.home(key).dictionary;
                     likely.iter().for_each(|&(_, key)| dictionary(key).prefetch_slot(key.secret_hash));
-                    likely.iter().for_each(|&(_, key)| dictionary(key).prefetch_likely_entry(key.secret_hash));
                     likely.retain(|&(_, key)| dictionary(key).find(key).is_some());
                 }
             }

@@ -257,9 +257,7 @@ impl Numbering<'_> {
                 let found = recent.find(head);
                 let cell = &mut self.cells[cell as usize];
                 *cell = Cell::new(select_unpredictable(found > 0, found.wrapping_sub(1), NO_NUMBER), 0, cell.times());
-                if let Some(count) = counts.get_mut(found.saturating_sub(1) as usize) {
-                    *count += u32::from(found > 0);
-                }
+                prefetch(counts, found.wrapping_sub(1) as usize);
                 unknown |= u64::from(found == 0) << place;
             }
             mentions.extend(ones(unknown).map(|place| {
@@ -267,7 +265,13 @@ impl Numbering<'_> {
                 Mention { key: Key::with_head(term, head), seq: seqs[row as usize], cell: cell as usize, text }
             }));
         }
-        glimpses.clear();
+        // In a loop of its own, since a count cannot be loaded before it is known which the earlier stores go to.
+        for number in glimpses.drain(..).map(|glimpse| self.cells[glimpse.cell as usize].number()) {
+            let is_known = number != NO_NUMBER;
+            if let Some(count) = counts.get_mut(select_unpredictable(is_known, number, 0) as usize) {
+                *count += u32::from(is_known);
+            }
+        }
     }
 
     fn look_up(&mut self, mentions: &mut Vec<Mention<'_>>) {

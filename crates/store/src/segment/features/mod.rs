@@ -12,6 +12,7 @@
 
 mod gaps;
 mod reader;
+mod sorting;
 #[cfg(test)]
 mod tests;
 mod unpacked;

@@ -1,6 +1,7 @@
 //! Gathers a list's features, and packs them a chunk at a time.
 
 use super::gaps::{self, RUN_KEYS};
+use super::sorting::sort;
 use super::unpacked::head_of;
 use super::{CHUNK, END_BYTES, Feature, KEY_BYTES, PLACE_BITS, SKIP_BYTES};
 use super::{Unpacked, place_bits};
@@ -261,35 +262,5 @@ impl FeatureWriter {
             unmoved = next;
         }
         facts.drain(kept..unmoved);
-    }
-}
-
-/// Sorts facts in which each feature's places ascend already.
-fn sort(facts: &mut Vec<u64>, spare: &mut Vec<u64>) {
-    const DIGIT_BITS: u32 = 9;
-    const DIGITS: usize = 3;
-    const FEW_FACTS: usize = 192;
-    const FEW_RUNS: usize = 5;
-    const { assert!(Feature::WORDS * (Feature::MAX_TIMES + 2) <= 1 << (DIGIT_BITS * DIGITS as u32)) };
-
-    if facts.iter().zip(facts.iter().skip(1)).filter(|(a, b)| a > b).count() < FEW_RUNS {
-        // The stable sort merges the runs that are in order, of which each source of a merge gives one.
-        return facts.sort();
-    } else if facts.len() <= FEW_FACTS {
-        return facts.sort_unstable();
-    }
-    let digit =
-        |fact: u64, place: usize| (fact >> (PLACE_BITS + place as u32 * DIGIT_BITS)) as usize % (1 << DIGIT_BITS);
-    let mut counts = [[0u32; 1 << DIGIT_BITS]; DIGITS];
-    facts.iter().for_each(|&fact| (0..DIGITS).for_each(|place| counts[place][digit(fact, place)] += 1));
-    spare.resize(facts.len(), 0);
-    for (place, starts) in counts.iter_mut().enumerate() {
-        starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        for &fact in facts.iter() {
-            let next = &mut starts[digit(fact, place)];
-            spare[*next as usize] = fact;
-            *next += 1;
-        }
-        std::mem::swap(facts, spare);
     }
 }
