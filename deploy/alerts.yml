@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has found a damaged file. It mends itself, but its disk may be failing."
 
+      - alert: EpochalShortOfMemory
+        expr: max by (node) (epochal_node_short_of_memory) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has more data than memory, so its searches wait for the disk."
+
       - alert: EpochalGatewayCutOff
         expr: epochal_gateway_ready == 0
         for: 1m

@@ -1,5 +1,6 @@
 //! A memory budget: how an operator writes it, and how the allocator is kept to it.
 
+use epochal_platform::paging;
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -90,14 +91,20 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
     let mut peaks = Peaks::default();
     let mut looked = Instant::now();
     let mut looked_at_machine = Instant::now();
+    let (mut paging, mut looked_at_paging) = (paging::Watch::default(), Instant::now());
     loop {
         let bytes = anonymous_bytes().unwrap_or(0);
         report(bytes);
         purge_policy.meet(bytes);
         peaks.note_large_blocks(epochal_allocator::large_block_bytes());
+        if looked_at_paging.elapsed() >= Duration::from_secs(1) {
+            looked_at_paging = Instant::now();
+            paging.look();
+        }
         if looked_at_machine.elapsed() >= LOOK_AT_MACHINE_EVERY {
             looked_at_machine = Instant::now();
-            if std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| is_crowded(&it)) == Some(true) {
+            let is_crowded = std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| is_crowded(&it));
+            if is_crowded == Some(true) || paging::is_memory_short() {
                 collect();
             }
         }

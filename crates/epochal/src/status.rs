@@ -164,6 +164,8 @@ pub struct Node {
     lost: bool,
     #[serde(default)]
     short_of_space: bool,
+    #[serde(default)]
+    short_of_memory: bool,
 }
 
 impl Node {
@@ -279,12 +281,14 @@ impl fmt::Display for Status {
                  leaving,
                  lost,
                  short_of_space,
+                 short_of_memory,
                  ..
              }| {
                 let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
                 let state = catch_up.as_ref().map_or(state.clone(), |catch_up| format!("{state}, {catch_up}"));
                 let state = state + if *lost { ", lost" } else { "" } + if *leaving { ", leaving" } else { "" };
                 let state = state + if *short_of_space { ", short of space" } else { "" };
+                let state = state + if *short_of_memory { ", short of memory" } else { "" };
                 [name.clone(), zone.clone(), roles.join(","), holds.len().to_string(), durable_epoch.to_string(), state]
             },
         );

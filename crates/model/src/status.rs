@@ -159,6 +159,8 @@ pub struct NodeStatus {
     pub lost: bool,
     /// Whether the coordinator has it on record as short of space.
     pub short_of_space: bool,
+    /// Whether it says that it has lately had to read its data back from the disk.
+    pub short_of_memory: bool,
     /// Its disk, if it answers and keeps anything there.
     pub disk: Option<DiskSpace>,
 }

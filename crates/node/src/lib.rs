@@ -8,11 +8,12 @@
 mod raise;
 mod space;
 
-use epochal_compat::ClusterVersion;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Client, Coordinator, Founding, Remains, Seat};
 use epochal_events::{Event, emit};
 use epochal_gateway::{Gateway, Health, ReadHealth, serve_as_relay};
 use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
+use epochal_platform::paging::is_memory_short;
 use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Routes, Stopped, distrust_replicas};
@@ -199,6 +200,7 @@ impl Node {
             damage_found: self.host.damage_found(),
             copied: self.replicas.copied(),
             disk: *self.disk.lock(),
+            short_of_memory: Since(is_memory_short() && self.client.roster().cluster_version >= ClusterVersion::V8),
         }
     }
 

@@ -159,7 +159,12 @@ impl Dir {
     /// The same for a file that is read here and there for a long time. It is brought into memory at once, and what the
     /// system evicts later comes back a page at a time, without reading ahead.
     pub fn map_resident(&self, name: &str) -> io::Result<Bytes> {
-        self.at(name, |path| self.open_at(path)?.map_resident())
+        self.at(name, |path| self.open_at(path)?.map_resident(true))
+    }
+
+    /// Likewise, but all of it comes into memory in that way.
+    pub fn map_on_demand(&self, name: &str) -> io::Result<Bytes> {
+        self.at(name, |path| self.open_at(path)?.map_resident(false))
     }
 
     /// Renames a file atomically, replacing any that is called `to`.

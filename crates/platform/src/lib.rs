@@ -15,6 +15,7 @@ mod disk_claims;
 mod envelope;
 mod host;
 mod long_work;
+pub mod paging;
 mod real;
 pub mod rpc;
 #[cfg(feature = "sim")]

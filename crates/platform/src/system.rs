@@ -105,7 +105,7 @@ pub(crate) trait File: Send + Sync {
     /// The whole file, which must never change again.
     fn map(&self) -> io::Result<Bytes>;
     /// See [`Dir::map_resident`](crate::Dir::map_resident).
-    fn map_resident(&self) -> io::Result<Bytes> {
+    fn map_resident(&self, _at_once: bool) -> io::Result<Bytes> {
         self.map()
     }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;

@@ -249,6 +249,7 @@ impl Store {
             self.read(|| self.kill(*index, &changes.kills, head.epoch))?;
         }
         let added = writer.active.bytes - bytes_before;
+        self.0.maintenance.traffic.note_applied(added);
         self.publish(&mut writer, head, added);
         writer.is_torn = false;
         Ok(())
@@ -278,6 +279,7 @@ impl Store {
 
     /// An index at an epoch from the checkpoint to the last applied, or at a pinned one. An unknown index is empty.
     pub fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Unreadable> {
+        self.0.maintenance.traffic.note_read();
         let state = self.0.state.read();
         let table = if self.damage().is_some() {
             return Err(Unreadable::Damaged);
@@ -474,7 +476,11 @@ impl Shared {
     }
 
     pub fn policy(&self) -> Policy {
-        let mut policy = if self.options.searched { Policy::SEARCHED } else { Policy::LOOKED_UP };
+        let mut policy = match self.options.searched {
+            true if self.maintenance.traffic.is_loading() => Policy::LOADING,
+            true => Policy::SEARCHED,
+            false => Policy::LOOKED_UP,
+        };
         if self.maintenance.is_by_hand.load(Relaxed) {
             policy.leisure = 0;
         }

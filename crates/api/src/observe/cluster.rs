@@ -157,6 +157,7 @@ fn describe_node(status: &NodeStatus) -> Json {
         "leaving": leaving,
         "lost": lost,
         "short_of_space": short_of_space,
+        "short_of_memory": status.short_of_memory,
         "disk": disk.map(|disk| json!({"free_bytes": disk.free_bytes, "reserve_bytes": disk.reserve_bytes})),
     });
     if let NodeState::Failed(reason) = state {

@@ -90,6 +90,9 @@ impl Gauges {
         let damage = self.family("node_damage_found", help, ["node"]);
         let help = "How long it will take to catch up. Infinite while it is not known to be gaining.";
         let left = self.family("node_catch_up_seconds", help, ["node"]);
+        let help = "1 for a node whose searches have lately had to read its data from the disk.";
+        let short = self.family("node_short_of_memory", help, ["node"]);
+        status.nodes.iter().for_each(|node| short([&node.member.name], node.short_of_memory.into()));
         for NodeStatus { member, state: its_state, catch_up, calls_served, damage_found, .. } in &status.nodes {
             catch_up.inspect(|it| left([&member.name], it.time_left.map_or(f64::INFINITY, |time| time.as_secs_f64())));
             calls_served.inspect(|&served| calls([&member.name], served as f64));

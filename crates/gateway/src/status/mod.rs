@@ -11,6 +11,7 @@ pub use survey::Survey;
 pub use usage::{Queues, ReplicaUsage};
 
 use crate::Gateway;
+use epochal_compat::Since;
 use epochal_coordinator::{Overview, Roster, majority};
 use epochal_model::{
     CatchUp, DiskSpace, Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status,
@@ -53,6 +54,8 @@ pub struct Health {
     pub copied: Option<(u64, u64)>,
     /// Its disk, if it keeps anything there.
     pub disk: Option<DiskSpace>,
+    /// Whether it has lately had to read its data back from the disk.
+    pub short_of_memory: Since<8, bool>,
 }
 
 impl Gateway {
@@ -124,6 +127,7 @@ impl Gateway {
                 leaving,
                 lost,
                 short_of_space: roster.is_short_of_space(node),
+                short_of_memory: healths.get(&node).is_some_and(|health| health.short_of_memory.0),
                 disk: healths.get(&node).and_then(|health| health.disk),
             }
         });

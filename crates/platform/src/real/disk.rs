@@ -257,7 +257,7 @@ impl File for RealFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn map_resident(&self) -> io::Result<Bytes> {
+    fn map_resident(&self, at_once: bool) -> io::Result<Bytes> {
         use memmap2::Advice;
         /// Nothing else can be mapped while one step is read.
         const STEP_BYTES: usize = 16 << 20;
@@ -267,7 +267,7 @@ impl File for RealFile {
         // These are only hints. If a page cannot be read, whoever touches it finds out.
         let owner = self.new_map(permit)?;
         let map = &owner.map;
-        for start in (0..map.len()).step_by(STEP_BYTES) {
+        for start in (0..map.len()).step_by(STEP_BYTES).filter(|_| at_once) {
             let _ = map.advise_range(Advice::PopulateRead, start, STEP_BYTES.min(map.len() - start));
         }
         // The huge pages that it has stay. But to read one back for a few bytes would evict another, and so on without

@@ -496,7 +496,8 @@ impl Partition {
 
     pub async fn fetch(self: &Arc<Self>, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {
         let snapshot = self.snapshot(request.index, request.epoch).await?;
-        Ok(self.replica.store.read(|| documents::fetch(&snapshot, &request.wanted, &request.filter))?)
+        let fetch = || documents::fetch(&snapshot, &request.wanted, &request.filter);
+        Ok(epochal_platform::paging::reading_files(|| self.replica.store.read(fetch))?)
     }
 
     pub async fn list_old(

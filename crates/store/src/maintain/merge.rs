@@ -117,6 +117,7 @@ impl Shared {
             rows: segment.rows.len(),
             dropped: dead,
         });
+        claim.sources.iter().for_each(|source| source.segment.rows.will_need_columns());
         let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
         let merged = self.build(&inputs.collect::<Vec<_>>(), largest, &breaks)?;
         if let Some(vocabulary) = claim.sources.last().and_then(|newest| newest.segment.vocabulary.get()) {

@@ -10,6 +10,7 @@
 mod breaks;
 mod by_hand;
 mod flush;
+mod loading;
 mod merge;
 mod policy;
 mod scrub;
@@ -28,6 +29,7 @@ use crate::vocabulary::Vocabulary;
 use breaks::check_open;
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
+use loading::Traffic;
 use merge::Claim;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +62,7 @@ pub struct Maintenance {
     spare_bytes: AtomicU64,
     /// See [`ByHand`].
     pub is_by_hand: AtomicBool,
+    pub traffic: Traffic,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
     next_segment: AtomicU64,
     closed: AtomicBool,
@@ -73,6 +76,7 @@ impl Maintenance {
             claimed: Default::default(),
             spare_bytes: u64::MAX.into(),
             is_by_hand: Default::default(),
+            traffic: Default::default(),
             borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),
             closed: Default::default(),
@@ -88,6 +92,7 @@ impl Store {
             biased;
             damage = self.0.until(|| self.damage().cloned()) => Err(damage.into()),
             damage = self.scrub() => Err(damage.into()),
+            never = self.0.watch_traffic() => Ok(never),
             stopped = self.flush_in(flushes) => stopped,
             stopped = self.merge_in(merges) => stopped,
             stopped = self.merge_in(more_merges) => stopped,

@@ -20,6 +20,8 @@ const MAX_ROWS: u64 = 1 << 31;
 /// How eagerly a store merges.
 pub struct Policy {
     max_segments: usize,
+    /// It may always have so many more than merges could bring it down to, or each flush would be merged at once.
+    young_segments: usize,
     /// The share of a table's bytes that may be of dead rows. Few segments are merged so often that they stay well below it.
     max_dead: f64,
     /// A table is large if half of it is more than this. A merge may then write as much, or [`MAX_JOINED_IF_LARGE`].
@@ -64,10 +66,23 @@ impl Candidate {
 
 impl Policy {
     /// Every step of a search pays a few cache misses for each segment, and for each memtable that is yet to be flushed.
-    pub const SEARCHED: Policy =
-        Policy { max_segments: FEW_SEGMENTS, max_dead: 0.27, full_segment_bytes: 2e9, leisure: 1 };
+    pub const SEARCHED: Policy = Policy {
+        max_segments: FEW_SEGMENTS,
+        young_segments: YOUNG_SEGMENTS,
+        max_dead: 0.27,
+        full_segment_bytes: 2e9,
+        leisure: 1,
+    };
+    /// For such a store while it is [loaded](super::loading).
+    pub const LOADING: Policy = Policy { max_segments: 20, young_segments: 16, ..Policy::SEARCHED };
     /// A seq leads straight to its segment, and a term that is absent costs one cache miss, which overlaps with others.
-    pub const LOOKED_UP: Policy = Policy { max_segments: 16, max_dead: 0.24, full_segment_bytes: 1e9, leisure: 3 };
+    pub const LOOKED_UP: Policy = Policy {
+        max_segments: 16,
+        young_segments: YOUNG_SEGMENTS,
+        max_dead: 0.24,
+        full_segment_bytes: 1e9,
+        leisure: 3,
+    };
 
     /// The leisure of a merge in a table of so many segments, given its [`max_segments`](Self::max_segments).
     pub fn leisure_with(&self, segments: usize, max_segments: usize) -> u32 {
@@ -88,7 +103,9 @@ impl Policy {
             room -= segment.live_bytes();
         }
         let affordable = (sum(table, |segment| segment.bytes) / MIN_AVERAGE_BYTES) as usize;
-        affordable.clamp(FEW_SEGMENTS, self.max_segments).max(fewest + YOUNG_SEGMENTS)
+        affordable
+            .clamp(FEW_SEGMENTS, self.max_segments)
+            .max(fewest + self.young_segments.min(affordable.max(YOUNG_SEGMENTS)))
     }
 
     /// The disk space that a table's two merges take before they free any. One that pays debts may wait for more.

@@ -4,13 +4,14 @@
 //!
 //! A file is there twice: mapped, which is what reads see, and under its name on the disk, which is what the next start
 //! will see. Both are checked. If only the second is bad, it is written again from the first, which may be the last copy.
+//! While memory is short only the disk is checked, unless that is bad, since to look at the map would bring all of it in.
 
 use super::breaks::check_open;
 use crate::damage::Damage;
 use crate::segment::check_file;
 use crate::store::{Shared, Store};
 use bytes::Bytes;
-use epochal_platform::{Dir, is_damage};
+use epochal_platform::{Dir, is_damage, paging::is_memory_short};
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
@@ -120,15 +121,30 @@ struct Check {
     hashed: usize,
     hasher: Xxh3Default,
     fault_on_disk: Option<String>,
+    /// Whether it is the disk's bytes that are hashed.
+    spares_memory: bool,
 }
 
 impl Check {
     fn new((name, bytes): &(String, Bytes)) -> Check {
-        Check { name: name.clone(), bytes: bytes.clone(), hashed: 0, hasher: Xxh3Default::new(), fault_on_disk: None }
+        Check {
+            name: name.clone(),
+            bytes: bytes.clone(),
+            hashed: 0,
+            hasher: Xxh3Default::new(),
+            fault_on_disk: None,
+            spares_memory: is_memory_short(),
+        }
     }
 
     /// Spends from a budget of bytes, and tells whether that was enough to finish.
     fn advance(&mut self, dir: &Dir, budget: &mut usize) -> Result<bool, Damage> {
+        if self.spares_memory {
+            return Ok(self.advance_on_disk(dir, budget).unwrap_or_else(|| {
+                *self = Check { spares_memory: false, ..Check::new(&(self.name.clone(), self.bytes.clone())) };
+                false
+            }));
+        }
         let mismatch = || Damage::new(format!("{} does not match its checksum", self.name));
         let (summed, checksum) = self.bytes.split_last_chunk().ok_or_else(mismatch)?;
         let taken = (summed.len() - self.hashed).min(*budget);
@@ -149,6 +165,19 @@ impl Check {
         self.hashed += taken;
         *budget -= taken;
         Ok(is_finished)
+    }
+
+    /// The same without the map, but for its checksum. `None` if anything is amiss.
+    fn advance_on_disk(&mut self, dir: &Dir, budget: &mut usize) -> Option<bool> {
+        let (summed, checksum) = self.bytes.split_last_chunk::<8>()?;
+        let taken = (summed.len() - self.hashed).min(*budget);
+        let is_finished = self.hashed + taken == summed.len();
+        let on_disk = dir.read_uncached(&self.name, self.hashed as u64, taken + checksum.len() + 1).ok()?;
+        let (contents, rest) = on_disk.split_at_checked(taken)?;
+        self.hasher.update(contents);
+        self.hashed += taken;
+        *budget -= taken;
+        (!is_finished || rest == checksum && self.hasher.digest().to_le_bytes() == *checksum).then_some(is_finished)
     }
 }
 

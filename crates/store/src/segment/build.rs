@@ -9,7 +9,7 @@ use super::file::{Format, Soundness};
 use super::{Segment, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
 use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks, rank::ones, vocabulary};
 use epochal_model::{Head, Seq};
-use epochal_platform::Dir;
+use epochal_platform::{Dir, paging::is_memory_short};
 use std::io;
 
 /// A part that no longer grows.
@@ -82,15 +82,23 @@ pub fn build<S: Source>(
     breaks: &Breaks,
 ) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
+    let soundness = || if is_memory_short() { Soundness::WholeOnDisk } else { Soundness::Whole };
     let usual_codebook = relative.and_then(|it| it.rows.codebook());
     let format = inputs.iter().map(|input| input.format).max().unwrap_or_default();
     let vocabulary_changes = vocabulary::fold(inputs.iter().map(|input| input.source.vocabulary_changes()));
-    rows_writer::write(Output::create(dir, &rows_name, format, breaks)?, inputs, usual_codebook, &vocabulary_changes)?;
-    let mut rows = Rows::open(dir, &rows_name, Soundness::Whole)?;
+    rows_writer::write(
+        dir,
+        Output::create(dir, &rows_name, format, breaks)?,
+        inputs,
+        usual_codebook,
+        &vocabulary_changes,
+    )?;
+    let mut rows = Rows::open(dir, &rows_name, soundness())?;
+    rows.will_need_columns();
     rows.share_codebook(usual_codebook);
     let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
     write_terms(ListWriter::new(&rows, dictionary, dir), inputs)?;
-    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, Soundness::Whole)?))
+    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness())?))
 }
 
 fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> io::Result<()> {

@@ -51,6 +51,8 @@ impl Format {
 pub enum Soundness {
     /// Every byte is checked first.
     Whole,
+    /// Likewise, but on the disk, so that none of it pushes other files out of memory.
+    WholeOnDisk,
     /// Only its header and footer are. Any other line fails the read that comes to it.
     InPart,
 }
@@ -69,9 +71,14 @@ pub fn open<Footer: DeserializeOwned, Supplement: DeserializeOwned>(
     name: &str,
     soundness: Soundness,
 ) -> io::Result<Opened<Footer, Supplement>> {
-    let bytes = dir.map_resident(name)?;
+    let bytes = if soundness == Soundness::WholeOnDisk {
+        check_file(dir, name)?;
+        dir.map_on_demand(name)?
+    } else {
+        dir.map_resident(name)?
+    };
     let checksum = match bytes.last_chunk() {
-        Some(checksum) if soundness == Soundness::InPart && bytes.len() > LINE_BYTES => {
+        Some(checksum) if soundness != Soundness::Whole && bytes.len() > LINE_BYTES => {
             Lines::new(name, bytes.clone()).read(0..HEADER, |_| ());
             u64::from_le_bytes(*checksum)
         }

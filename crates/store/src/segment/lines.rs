@@ -14,6 +14,7 @@
 use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead};
 use crate::damage::Damage;
 use bytes::Bytes;
+use epochal_platform::paging::{is_memory_short, will_need};
 use std::hint::black_box;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
@@ -128,6 +129,18 @@ impl Lines {
     #[inline]
     pub fn guess(&self, at: usize, width: usize) -> u64 {
         fixed_at(&self.stored, stored_position(at), width)
+    }
+
+    /// Asks the disk for a range in one go, if memory is short. Otherwise each page of it would be waited for in turn.
+    #[inline]
+    pub fn will_need(&self, Range { start, end }: Range<usize>) {
+        if is_memory_short() {
+            will_need(
+                self.stored
+                    .get(stored_position(start)..stored_position(end).min(self.stored.len()))
+                    .unwrap_or_default(),
+            );
+        }
     }
 
     /// Starts loading so many lines, from the one that has a position.

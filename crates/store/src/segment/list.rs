@@ -4,7 +4,7 @@
 //! have an item for each block, so that a search can judge a block without reading it:
 //!
 //! ```text
-//! list   = payload? (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* summary? extremes? map? block* features?
+//! list   = payload? (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds*? summary? extremes? map? block* features?
 //! bounds = (lowest highest (some row has none:u8)?)*          for each bounded column, as distances from its minimum
 //! summary = (highest frequency:u8)* bounds*                   the same for each superblock, from format 4 on
 //! ```
@@ -38,7 +38,13 @@ const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
 pub const SKIP_BYTES: usize = 9;
 
-/// Whether a list of so many postings has a summary.
+/// Whether a list of so many postings has bounds.
+#[inline]
+pub fn has_bounds(len: usize, payload: Contents, rows: &Rows) -> bool {
+    len > BLOCK && (payload.is_long || len >= rows.min_bounded_postings)
+}
+
+/// Whether it has a summary.
 pub fn has_summary(len: usize, rows: &Rows) -> bool {
     len > SUPERBLOCK * BLOCK && rows.format >= Format::V4
 }
@@ -188,7 +194,7 @@ impl<'a> List<'a> {
 
     /// The bounds of each block in a column, if they are stored.
     pub fn bounds(&self, key: ColumnKey) -> Option<ListBounds<'a>> {
-        (self.len > BLOCK).then(|| self.bounds_among(key, self.start + SKIP_BYTES * self.blocks(), self.blocks()))?
+        self.has_bounds().then(|| self.bounds_among(key, self.start + SKIP_BYTES * self.blocks(), self.blocks()))?
     }
 
     /// Likewise those of each superblock.
@@ -280,7 +286,7 @@ impl<'a> List<'a> {
     }
 
     fn columns_with_extremes(&self) -> impl Iterator<Item = (Cells<'a>, usize)> {
-        let has_extremes = extremes::are_kept(self.len) && !self.payload.is_long;
+        let has_extremes = extremes::are_kept(self.len) && !self.payload.is_long && self.has_bounds();
         extremes::columns(self.rows).take_while(move |_| has_extremes)
     }
 
@@ -293,7 +299,12 @@ impl<'a> List<'a> {
     }
 
     fn bounds_end(&self) -> usize {
-        self.start + (SKIP_BYTES + self.rows.bounds_bytes) * self.blocks()
+        self.start + (SKIP_BYTES + if self.has_bounds() { self.rows.bounds_bytes } else { 0 }) * self.blocks()
+    }
+
+    #[inline]
+    fn has_bounds(&self) -> bool {
+        has_bounds(self.len, self.payload, self.rows)
     }
 
     fn extremes_start(&self) -> usize {

@@ -3,7 +3,7 @@
 use super::block::{self, Block, OVERREAD};
 use super::block_rows::BlockRows;
 use super::extremes::{self, ExtremesWriter};
-use super::list::{SKIP_BYTES, has_summary};
+use super::list::{SKIP_BYTES, has_bounds, has_summary};
 use super::map::{self, MapWriter};
 use super::payload::Contents;
 use super::payload_writer::PayloadWriter;
@@ -91,9 +91,10 @@ impl<'a> ListEncoder<'a> {
 
     /// Takes a superblock of a longer list, and appends its payload.
     pub fn add_superblock(&mut self, contents: Contents, postings: Stretch<'_>, out: &mut Vec<u8>) {
+        let has_bounds = has_bounds(self.lasts.len() * BLOCK + postings.offsets.len(), contents, self.rows);
         let blocks = postings.offsets.chunks(BLOCK).zip(postings.frequencies.chunks(BLOCK));
         for ((offsets, frequencies), first) in blocks.zip((0..).step_by(BLOCK)) {
-            self.read_block(contents, true, &postings.rows[first..]);
+            self.read_block(contents, has_bounds, &postings.rows[first..]);
             self.starts.push(self.blocks.len() as u32);
             block::put(&mut self.blocks, self.lasts.last().copied(), offsets, frequencies);
             self.lasts.extend(offsets.last());
@@ -109,7 +110,7 @@ impl<'a> ListEncoder<'a> {
         let is_of_a_word = has_features || contents.has_signatures;
         let map = if map::has_place(len, self.rows.seqs()) { self.map(len, is_of_a_word) } else { Vec::new() };
         let summary = if has_summary(len, self.rows) { self.summary() } else { Vec::new() };
-        let bounds = self.rows.bounds_bytes * self.lasts.len() + summary.len();
+        let bounds = self.columns.iter().map(|column| column.of_blocks.len()).sum::<usize>() + summary.len();
         let extremes = self.columns.iter().flat_map(|column| &column.extremes).filter(|_| has_extremes);
         let extremes_bytes: usize = extremes.map(ExtremesWriter::bytes).sum();
         let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + extremes_bytes + map.len()) as u32;

@@ -149,7 +149,7 @@ impl<'a> ListWriter<'a> {
             return self.end_long(len, net);
         }
         let contents = if len > 0 { self.choose() } else { Contents::default() };
-        if contents.has_values {
+        if contents.has_values && self.rows.covered.short.bits > 0 {
             let rows = self.postings.rows[self.start..].iter().take(FEW_ROWS);
             rows.for_each(|&row| prefetch_record(self.rows, row));
         }

@@ -3,15 +3,13 @@
 use super::block::{Block, Decoded, OVERREAD};
 use super::dictionary::Cursor;
 use super::features::{CHUNK, Unpacked};
-use super::lines::{CONTENT_BYTES, Lines};
+use super::stream::Stream;
 use super::{List, ListWriter, Segment, SourceTerms};
 use crate::codec::Shape;
 use crate::{BLOCK, SUPERBLOCK};
 use epochal_model::{Head, Seq};
-use std::{io, ops::Range};
+use std::io;
 
-/// Short lists lie close together, so this much is read at once.
-const MIN_READ_BYTES: usize = 32 * CONTENT_BYTES;
 /// Up to this size, a list's blocks and features are read together.
 const MAX_JOINT_BYTES: usize = 32 << 10;
 
@@ -28,34 +26,12 @@ pub struct SegmentTerms<'a> {
     features: Unpacked,
 }
 
-/// A verified copy of the part of a file that was last read.
-struct Stream<'a> {
-    file: &'a Lines,
-    held: Range<usize>,
-    buffer: Vec<u8>,
-}
-
-impl Stream<'_> {
-    /// A range of the contents, and the few bytes after it that unpacking loads.
-    #[inline]
-    fn read(&mut self, Range { start, end }: Range<usize>) -> &[u8] {
-        let end = end + OVERREAD;
-        if start < self.held.start || self.held.end < end {
-            let first = start - start % CONTENT_BYTES;
-            self.held = first..end.max(self.file.len().min(first + MIN_READ_BYTES));
-            self.file.read_into(self.held.clone(), &mut self.buffer);
-            self.file.prefetch_range(self.held.end..self.held.end + MIN_READ_BYTES);
-        }
-        &self.buffer[start - self.held.start..end - self.held.start]
-    }
-}
-
 impl<'a> SegmentTerms<'a> {
     pub fn new(segment: &'a Segment) -> SegmentTerms<'a> {
         SegmentTerms {
             segment,
             cursor: segment.dictionary.cursor(),
-            stream: Stream { file: &segment.dictionary.file, held: 0..0, buffer: Vec::new() },
+            stream: Stream::new(&segment.dictionary.file),
             decoded: [0; _],
             frequencies: Vec::new(),
             signatures: Vec::new(),
@@ -176,7 +152,7 @@ impl SourceTerms for SegmentTerms<'_> {
         if let Shape::One { posting, .. } = self.cursor.entry.shape {
             return out.offer(self.segment.rows.seq_of_posting(posting), &[0], &[]);
         }
-        match self.segment.list_at(self.cursor.entry) {
+        match List::new(&self.segment.rows, &self.segment.dictionary.file, self.cursor.entry) {
             None => Ok(()),
             Some(list) if list.len > BLOCK || self.cursor.entry.payload.has_signatures || list.rows.is_vast() => {
                 self.offer_any(list, out)

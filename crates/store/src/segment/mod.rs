@@ -33,6 +33,7 @@ mod rewinds;
 mod row_finder;
 mod rows;
 mod rows_writer;
+mod stream;
 
 pub use block::{Decoded, Finder};
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
@@ -73,6 +74,9 @@ use std::sync::{Arc, OnceLock};
 
 /// The most seqs whose offsets fit in postings. See [`Rows::is_vast`].
 const SPAN: u64 = u32::MAX as u64;
+
+/// Where memory is short, so much of a list is read when it is opened. Of a longer one, a search needs only parts.
+const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
 
 pub struct Segment {
     pub id: u64,
@@ -196,6 +200,7 @@ impl Segment {
     }
 
     pub fn list_at(&self, located: Located) -> Option<List<'_>> {
+        self.dictionary.file.will_need(located.start..located.end.min(located.start + MAX_READ_AHEAD_BYTES));
         List::new(&self.rows, &self.dictionary.file, located)
     }
 

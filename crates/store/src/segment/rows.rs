@@ -20,9 +20,10 @@ use super::file::{self, Array, Format, Opened, Soundness};
 use super::lines::{CONTENT_BYTES, Lines, Window};
 use super::outliers::Outliers;
 use super::rows_writer::RECORDS_AT_ONCE;
+use super::stream::Stream;
 use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
-use crate::codec::{bisect, u64_at, width_of};
+use crate::codec::{bisect, fixed_at, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
 use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
@@ -54,6 +55,8 @@ pub struct Covering {
     pub columns: Vec<ColumnKey>,
     /// Where it is said what the numbers in their features stand for.
     pub vocabulary: Range<usize>,
+    /// A list of fewer postings has no bounds or extremes, unless its payload is long.
+    pub min_bounded_postings: usize,
 }
 
 /// Some of the bits of each record. They lie within eight bytes, so that one load gets them.
@@ -155,6 +158,7 @@ pub struct Rows {
     footer: Footer,
     pub covered: Covered,
     vocabulary: Range<usize>,
+    pub min_bounded_postings: usize,
     /// Those of the columns, apart from the layouts so that finding one touches a single line of the cache.
     keys: Box<[ColumnKey]>,
     /// The places of the columns that are `bounded`, and the bytes of all their bounds.
@@ -171,7 +175,7 @@ impl Rows {
     pub fn open(dir: &Dir, name: &str, soundness: Soundness) -> io::Result<Rows> {
         let Opened { file, format, footer, supplement, checksum } =
             file::open::<Footer, Covering>(dir, name, soundness)?;
-        let Covering { columns, vocabulary } = supplement.unwrap_or_default();
+        let Covering { columns, vocabulary, min_bounded_postings } = supplement.unwrap_or_default();
         let covered = Covered::new(footer.columns.iter().filter(|layout| columns.contains(&layout.key)));
         let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
         let bounds_bytes = footer.columns.iter().filter(|layout| layout.bounded).map(Layout::bounds_bytes).sum();
@@ -188,6 +192,7 @@ impl Rows {
             footer,
             covered,
             vocabulary,
+            min_bounded_postings,
             keys,
             bounded,
             bounds_bytes,
@@ -266,6 +271,7 @@ impl Rows {
         let Footer { records_start, record_bytes, .. } = self.footer;
         self.file.prefetch(records_start + row as usize * record_bytes, 1);
         self.file.prefetch(records_start + (row as usize + 2) * record_bytes, 1);
+        self.file.will_need(self.record(row).start..self.record(row + 1).end);
     }
 
     pub fn columns(&self) -> impl Iterator<Item = Cells<'_>> {
@@ -292,9 +298,11 @@ impl Rows {
 
     /// Appends a row's blob.
     pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
-        let Some(codebook) = self.codebook() else { return self.stored_blob(row, |blob| out.extend_from_slice(blob)) };
         let mut window = self.file.window();
         let Range { start, end } = self.blob_range(row, |at, width| window.number(at, width));
+        let Some(codebook) = self.codebook() else {
+            return self.file.read(start..end, |blob| out.extend_from_slice(blob));
+        };
         // Records always follow the blobs.
         self.file.read(start..end + blobs::OVERREAD, |stored| codebook.decode(stored, out));
     }
@@ -328,15 +336,30 @@ impl Rows {
         }
     }
 
-    /// Shows a row's blob as it is stored.
-    pub fn stored_blob(&self, row: RowId, look: impl FnOnce(&[u8])) {
-        let mut window = self.file.window();
-        self.file.read(self.blob_range(row, |at, width| window.number(at, width)), look);
+    /// Shows the blobs of some ascending rows as they are stored, for as long as that succeeds.
+    pub fn each_stored_blob(
+        &self,
+        rows: impl Iterator<Item = RowId>,
+        mut each: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut records, mut blobs) = (Stream::new(&self.file), Stream::new(&self.file));
+        for row in rows {
+            let range = self.blob_range(row, |at, width| fixed_at(records.read(at..at), 0, width));
+            each(&blobs.read(range.clone())[..range.len()])?;
+        }
+        Ok(())
+    }
+
+    /// See [`Lines::will_need`]. That is for all but the blobs.
+    pub fn will_need_columns(&self) {
+        let blobs_end = self.blob_range(self.len().saturating_sub(1), |at, width| self.file.guess(at, width)).end;
+        self.file.will_need(if self.has_blobs() { blobs_end } else { 0 }..self.file.len());
     }
 
     pub fn prefetch_blob(&self, row: RowId) {
         let range = self.blob_range(row, |at, width| self.file.guess(at, width));
         self.file.prefetch(range.start, range.len().div_ceil(64).min(7) + 1);
+        self.file.will_need(range);
     }
 
     fn blob_range(&self, row: RowId, mut number: impl FnMut(usize, usize) -> u64) -> Range<usize> {

@@ -10,8 +10,10 @@ use super::rows::{Covering, Field, Footer, Layout, Overflow};
 use super::{Input, Source, SourceColumn};
 use crate::codec::put_fixed;
 use crate::column::{Bounds, ColumnKey};
+use crate::tuning::covering::MIN_LONG_POSTINGS;
 use crate::{Mask, RowId, mask};
 use epochal_model::{ColumnId, Seq};
+use epochal_platform::Dir;
 use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
 /// Each column that is bounded costs bytes in every block, and time for every posting written.
@@ -32,6 +34,7 @@ const SAMPLED_BYTES_PER_BLOB: usize = 4 << 10;
 pub const RECORDS_AT_ONCE: u32 = 1024;
 
 pub fn write<S: Source>(
+    dir: &Dir,
     mut out: Output<'_>,
     inputs: &[Input<'_, S>],
     usual_codebook: Option<&Arc<Codebook>>,
@@ -101,6 +104,7 @@ pub fn write<S: Source>(
 
     let covering = Covering {
         columns: covered::choose(columns.iter().map(|column| &column.layout)),
+        min_bounded_postings: dir.limit(MIN_LONG_POSTINGS),
         vocabulary: out.position()..out.position() + vocabulary_changes.len(),
     };
     out.buffer.extend_from_slice(vocabulary_changes);
@@ -223,12 +227,16 @@ fn write_blobs<S: Source>(
         ends.push((out.position() - start) as u64);
     };
     for input @ Input { source, .. } in inputs {
-        let copyable = source.stored_blobs(blobs.codebook.as_deref());
+        if let Some(copyable) = source.stored_blobs(blobs.codebook.as_deref()) {
+            copyable.each_stored_blob(input.kept(), |stored| {
+                put(out, stored);
+                out.drain()
+            })?;
+            continue;
+        }
         for row in input.kept() {
-            match copyable {
-                Some(stored) => stored.stored_blob(row, |stored| put(out, stored)),
-                None if blobs.add(|plain| source.append_blob(row, plain)) => blobs.drain(|stored| put(out, stored)),
-                None => {}
+            if blobs.add(|plain| source.append_blob(row, plain)) {
+                blobs.drain(|stored| put(out, stored));
             }
             out.drain()?;
         }

@@ -18,7 +18,7 @@ const MAX_DECAY: f64 = 0.04;
 /// A codebook flatters the blobs that it was trained on, so one in so many is held out to judge it.
 const HELD_OUT: usize = 4;
 /// So many bytes are gathered before they are encoded. They stay in the cache, along with their tokens.
-const BATCH_BYTES: usize = 32 << 10;
+const BATCH_BYTES: usize = 128 << 10;
 
 /// Compresses blobs in batches.
 #[derive(Default)]

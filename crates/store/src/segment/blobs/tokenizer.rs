@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-const LANES: usize = 4;
+const LANES: usize = 8;
 /// Any `u16` is a node's number, so none needs checking.
 const NODES: usize = 1 << u16::BITS;
 const ROOT: u16 = 0;
@@ -86,14 +86,14 @@ impl Tokenizer {
             let mut running: [_; LANES] = std::array::from_fn(|_| waiting.next().expect("there are enough"));
             let mut is_fed = true;
             while is_fed {
-                let [mut a, mut b, mut c, mut d] = running.map(|(_, lane)| lane);
-                while a.has_more() & b.has_more() & c.has_more() & d.has_more() {
-                    a.step(nodes, plain, tokens);
-                    b.step(nodes, plain, tokens);
-                    c.step(nodes, plain, tokens);
-                    d.step(nodes, plain, tokens);
+                let mut lanes = running.map(|(_, lane)| lane);
+                // No step takes more than a byte.
+                while let steps @ 1.. = lanes.iter().map(|lane| lane.end - lane.from).fold(usize::MAX, usize::min) {
+                    for _ in 0..steps {
+                        lanes.iter_mut().for_each(|lane| lane.step(nodes, plain, tokens));
+                    }
                 }
-                for (slot, lane) in running.iter_mut().zip([a, b, c, d]) {
+                for (slot, lane) in running.iter_mut().zip(lanes) {
                     slot.1 = lane;
                     if !lane.has_more() {
                         match waiting.next() {

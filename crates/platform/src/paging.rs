@@ -1,0 +1,111 @@
+//! Notices when the mapped files that a process reads no longer fit in memory.
+//!
+//! While they fit, a read of one never waits, and no hint to the system is worth its call. Once they do not, readers ask the
+//! disk for all that they will need at once, and wait for it off the workers. Nothing but speed depends on any of this, and a
+//! simulation never finds memory short.
+
+use crate::long_work::off_the_workers;
+use crate::real::pool_size;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+/// Memory is short if between two looks the process waited for the disk so often,
+const MIN_FAULTS: u64 = 20;
+/// and the machine read back so many pages that it had evicted. A start reads many, but for the first time.
+const MIN_REFAULTS: u64 = 256;
+/// It is then taken to stay so for so many looks, since reading ahead hides most waits.
+const SHORT_FOR_LOOKS: u32 = 30;
+
+static IS_SHORT: AtomicBool = AtomicBool::new(false);
+static READERS_ASIDE: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether the process has lately had to read back pages that were evicted.
+#[inline]
+pub fn is_memory_short() -> bool {
+    IS_SHORT.load(Relaxed)
+}
+
+/// Runs work that reads mapped files. If it may have to wait for them, it is done [`off_the_workers`], as far as there are
+/// threads to spare.
+#[inline]
+pub fn reading_files<T>(work: impl FnOnce() -> T) -> T {
+    struct Aside;
+    impl Drop for Aside {
+        fn drop(&mut self) {
+            READERS_ASIDE.fetch_sub(1, Relaxed);
+        }
+    }
+
+    if !is_memory_short() {
+        return work();
+    }
+    let (others, _aside) = (READERS_ASIDE.fetch_add(1, Relaxed), Aside);
+    if others < pool_size() / 4 { off_the_workers(work) } else { work() }
+}
+
+/// Starts reading part of a mapped file from the disk, unless it is in memory.
+#[allow(unsafe_code)]
+pub fn will_need(bytes: &[u8]) {
+    /// Linux reads no more than its read-ahead for one call, and that is seldom less than this.
+    const STEP_BYTES: usize = 128 << 10;
+    for step in bytes.chunks(STEP_BYTES) {
+        let before = step.as_ptr().addr() % rustix::param::page_size();
+        let start = step.as_ptr().wrapping_sub(before).cast_mut();
+        // SAFETY: this advice changes no memory, and the pages are those of a slice that is borrowed.
+        unsafe { libc::madvise(start.cast(), before + step.len(), libc::MADV_WILLNEED) };
+    }
+}
+
+/// Keeps [`is_memory_short`] up to date.
+#[derive(Default)]
+pub struct Watch {
+    faults: u64,
+    /// Unless the last look had no cause to count them.
+    refaults: Option<u64>,
+    looks_left: u32,
+}
+
+impl Watch {
+    /// To be called about once a second.
+    pub fn look(&mut self) {
+        let is_short = self.judge(major_faults().unwrap_or(0), refaults);
+        if is_short && !IS_SHORT.swap(true, Relaxed) {
+            tracing::warn!("memory is short: searches are reading the data from the disk, and will be slower");
+        } else if !is_short && IS_SHORT.swap(false, Relaxed) {
+            tracing::info!("memory is no longer short");
+        }
+    }
+
+    fn judge(&mut self, faults: u64, refaults: impl FnOnce() -> Option<u64>) -> bool {
+        let has_waited = faults >= std::mem::replace(&mut self.faults, faults) + MIN_FAULTS;
+        let before = std::mem::replace(&mut self.refaults, has_waited.then(refaults).flatten());
+        let is_short = before.zip(self.refaults).is_some_and(|(before, now)| now >= before + MIN_REFAULTS);
+        self.looks_left = if is_short { SHORT_FOR_LOOKS } else { self.looks_left.saturating_sub(1) };
+        self.looks_left > 0
+    }
+}
+
+#[allow(unsafe_code)]
+fn major_faults() -> Option<u64> {
+    let mut usage = std::mem::MaybeUninit::<libc::rusage>::uninit();
+    // SAFETY: the call fills the structure in if it succeeds, and only then is that read.
+    unsafe {
+        (libc::getrusage(libc::RUSAGE_SELF, usage.as_mut_ptr()) == 0).then(|| usage.assume_init().ru_majflt as u64)
+    }
+}
+
+/// Only Linux says. Before 5.9 it had one count for files and swap.
+fn refaults() -> Option<u64> {
+    let counts = std::fs::read_to_string("/proc/vmstat").ok()?;
+    let names = ["workingset_refault_file ", "workingset_refault "];
+    counts.lines().find_map(|line| names.iter().find_map(|name| line.strip_prefix(name)))?.parse().ok()
+}
+
+#[test]
+fn memory_is_short_only_if_the_process_waits_for_pages_that_had_been_evicted() {
+    let judge = |faults: u64, refaults: u64| {
+        let mut watch = Watch::default();
+        let verdicts = (1..60).map(|look| watch.judge(faults * look.min(5), || Some(refaults * look.min(5))));
+        verdicts.filter(|&is_short| is_short).count()
+    };
+    assert_eq!([judge(5000, 0), judge(3, 5000), judge(5000, 5000)], [0, 0, 3 + SHORT_FOR_LOOKS as usize]);
+}
