@@ -24,13 +24,13 @@ pub use manage::backup::{
     SETTINGS_LEFT_BEHIND, definition as backup_definition, render_page as backup_page, templates as backup_templates,
 };
 pub use manage::definition::check as check_definition;
+pub use manage::scripts::for_backup as backup_scripts;
 
 /// What the endpoints of other crates share with those of this one.
 pub mod shared {
     pub use crate::manage::selection::Selection;
     pub use crate::search::scroll::Begun;
     pub use crate::search::{Scroll, SearchBody};
-    pub use crate::write::assignments::Assignments;
 }
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.

@@ -37,6 +37,7 @@ pub(crate) fn meter_of(reader: &Reader) -> Meter<'_> {
         account: reader.account(),
         deadline: reader.deadline(),
         now: Some(reader.now()),
+        stored_scripts: Some(reader.stored_scripts()),
         epoch: reader.epoch(),
         cluster_version: reader.cluster_version(),
         lookups: None,

@@ -1,6 +1,7 @@
 //! Which endpoint a method and a path lead to. A new one is for admins alone, until [`crate::access`] says otherwise.
 
 use crate::manage::indexes::{self, Part};
+use crate::manage::scripts;
 use crate::manage::{aliases, analyze, backup, field_caps, fills, orders, settings, templates};
 use crate::observe::{self, Census, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes};
 use crate::reply::Reply;
@@ -108,6 +109,12 @@ pub async fn route(
         ("DELETE", None, [api @ ("_index_template" | "_template"), names]) => {
             templates::delete(request, template_kind(api), names).await
         }
+
+        ("PUT" | "POST", None, ["_scripts", id] | ["_scripts", id, _]) if *id != "painless" => {
+            Box::pin(scripts::put(request, id)).await
+        }
+        ("GET", None, ["_scripts", id]) => Box::pin(scripts::get(request, id)).await,
+        ("DELETE", None, ["_scripts", id]) => Box::pin(scripts::delete(request, id)).await,
 
         ("POST", None, ["_aliases"]) => aliases::change(request).await,
         ("PUT" | "POST", Some(index), ["_alias" | "_aliases", name]) => aliases::add(request, index, name).await,

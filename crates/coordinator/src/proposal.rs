@@ -189,6 +189,8 @@ pub enum Intent {
         /// What `now` is to mean under it.
         now: WallTime,
     },
+    /// Keeps a script under an id, or without a source forgets it. From cluster version 8 on.
+    StoreScript(String, Option<Arc<str>>),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

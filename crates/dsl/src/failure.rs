@@ -5,6 +5,7 @@ use epochal_model::{Error, ErrorKind};
 
 /// A reason may quote its input, which may be huge.
 const MAX_REASON_BYTES: usize = 2000;
+const NEEDS_STORED_SCRIPTS: &str = "stored_script_exception";
 
 /// The outcome of a request, or of a part of one.
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -85,6 +86,16 @@ impl Failure {
     /// The body passes a limit on its size.
     pub fn too_large(reason: impl Into<String>) -> Failure {
         Failure::new(413, "content_too_long_exception", reason)
+    }
+
+    /// The request names a stored script, and is to be read again with a meter that has those.
+    pub fn needs_stored_scripts() -> Failure {
+        Failure::bad_request(NEEDS_STORED_SCRIPTS, "a stored script cannot be used here")
+    }
+
+    /// Whether it is [that](Failure::needs_stored_scripts).
+    pub fn is_for_stored_scripts(&self) -> bool {
+        self.name == NEEDS_STORED_SCRIPTS
     }
 
     /// The endpoint panicked.
@@ -196,6 +207,9 @@ impl From<Error> for Failure {
             ErrorKind::AliasMissing => (404, "aliases_not_found_exception"),
             ErrorKind::DocumentMissing => (404, "document_missing_exception"),
             ErrorKind::VersionConflict => (409, "version_conflict_engine_exception"),
+            ErrorKind::Unforeseen => (409, "version_conflict_engine_exception"),
+            ErrorKind::Script => (400, "script_exception"),
+            ErrorKind::ScriptMissing => (404, "resource_not_found_exception"),
             ErrorKind::KeyReused => (422, "idempotency_key_reused_exception"),
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
             ErrorKind::Overloaded | ErrorKind::TimedOut | ErrorKind::NoRoom => (429, "rejected_execution_exception"),

@@ -21,6 +21,7 @@ pub mod params;
 pub mod query;
 pub mod regexp;
 pub mod render;
+pub mod script;
 pub mod sort;
 pub mod source_filter;
 pub mod url_query;

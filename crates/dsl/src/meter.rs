@@ -21,12 +21,22 @@ pub struct Meter<'a> {
     pub cluster_version: ClusterVersion,
     /// Set where a query may ask for a look at the cluster.
     pub lookups: Option<&'a crate::lookups::Lookups>,
+    /// A read has them, and a write gets them once it needs them.
+    pub stored_scripts: Option<&'a epochal_model::StoredScripts>,
 }
 
 impl<'a> Meter<'a> {
     /// For work outside a read.
     pub fn new(account: &'a Account, deadline: Deadline) -> Meter<'a> {
-        Meter { account, deadline, now: None, epoch: Epoch(0), cluster_version: ClusterVersion::NEWEST, lookups: None }
+        Meter {
+            account,
+            deadline,
+            now: None,
+            epoch: Epoch(0),
+            cluster_version: ClusterVersion::NEWEST,
+            lookups: None,
+            stored_scripts: None,
+        }
     }
 
     /// A meter without limits, for tests.

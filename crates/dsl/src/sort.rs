@@ -9,8 +9,8 @@ use crate::meter::Meter;
 use crate::render::{Quoted, emit, separated};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
-    Field, FieldKind, Hit, NestedId, NestedLevel, ObjectSort, Query, Reduction, Schema, Search, SortBy, SortKey,
-    SortMode, Value, Variety, number,
+    Field, FieldKind, Hit, NestedId, NestedLevel, ObjectSort, Query, Reduction, Schema, ScriptResult, Search, SortBy,
+    SortKey, SortMode, Value, Variety, number,
 };
 use epochal_source::{parse_keyword, parse_number, render_sort_value};
 use serde_json::Value as Json;
@@ -262,6 +262,26 @@ impl Level {
         let (by, kind) = match name {
             "_score" => (Some(SortBy::Score), FieldKind::Float),
             "_doc" | "_shard_doc" => (Some(SortBy::Seq), FieldKind::Long),
+            "_script" if within.is_none() => {
+                let kinds = [
+                    ("number", (ScriptResult::Number, FieldKind::Double)),
+                    ("string", (ScriptResult::Text, FieldKind::Keyword)),
+                ];
+                let (result, kind) = json::choice("type", options.require("type")?, &kinds)?;
+                // A script gives one value.
+                options.choice("mode", MODES)?;
+                let by = SortBy::Script(crate::script::for_engine(options.require("script")?, result, schema, meter)?);
+                options.finish()?;
+                return Ok(Level {
+                    key: Some(SortKey::new(by, descending)),
+                    kind,
+                    date_format: None,
+                    stand_in: None,
+                    descending,
+                    missing_first,
+                });
+            }
+            "_script" => return Err(Failure::illegal("nested objects cannot be sorted by a [_script]")),
             "_geo_distance" => {
                 // A document without a point is infinitely far away.
                 missing_first = descending;
@@ -275,7 +295,7 @@ impl Level {
                 }
                 (sort.map(SortBy::Distance), FieldKind::Double)
             }
-            "_id" | "_index" | "_seq_no" | "_script" => {
+            "_id" | "_index" | "_seq_no" => {
                 return Err(Failure::illegal(format!(
                     "sorting on [{name}] is not supported; under a [pit], [_shard_doc] breaks ties"
                 )));
@@ -418,6 +438,7 @@ pub fn fit_keys(schema: &Schema, keys: &[SortKey], values: &[Option<Value>]) -> 
         (&SortBy::Field(field, _), Some(value)) => {
             matches!(value, Value::Keyword(_)) == (schema.field(field).kind == FieldKind::Keyword)
         }
+        (SortBy::Script(it), Some(value)) => matches!(value, Value::Keyword(_)) == (it.result == ScriptResult::Text),
         (SortBy::Distance(_), None) => true,
         (_, value) => matches!(value, Some(Value::Number(_))),
     };

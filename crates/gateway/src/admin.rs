@@ -227,7 +227,12 @@ impl Gateway {
         }
     }
 
-    async fn change(&self, intent: Intent, key: Option<IdempotencyKey>, timeout: Duration) -> Result<(), Error> {
+    pub(crate) async fn change(
+        &self,
+        intent: Intent,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         self.0.decide_once(intent, Limits::Enforced, &self.due(key, timeout)).await.map(drop)
     }
 

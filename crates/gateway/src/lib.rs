@@ -17,6 +17,7 @@ mod read;
 mod regroup;
 mod relay;
 mod status;
+mod stored_scripts;
 mod tuning;
 mod watermark;
 mod waves;

@@ -58,6 +58,12 @@ pub enum ErrorKind {
     Blocked,
     /// A document has a field that its index will map only once it has been restored. From cluster version 8 on.
     UnmappedForNow,
+    /// A script cannot be compiled, or has failed. From cluster version 8 on.
+    Script,
+    /// A script has made a field that its gateway had not foreseen, and so had not mapped. From cluster version 8 on.
+    Unforeseen,
+    /// No script is stored under that id. From cluster version 8 on.
+    ScriptMissing,
 }
 
 impl ErrorKind {
@@ -76,7 +82,7 @@ impl ErrorKind {
         match self {
             _ if version >= ClusterVersion::V8 => self,
             ErrorKind::NoRoom => ErrorKind::OverBudget,
-            ErrorKind::Blocked => ErrorKind::IllegalArgument,
+            ErrorKind::Blocked | ErrorKind::Script | ErrorKind::ScriptMissing => ErrorKind::IllegalArgument,
             ErrorKind::UnmappedForNow => ErrorKind::UnmappedField,
             _ => self,
         }

@@ -1,7 +1,8 @@
 //! Functions of a document's values that change its score.
 
-use crate::{FieldId, FieldKind, GeoPoint, Query};
+use crate::{FieldId, FieldKind, GeoPoint, Query, ScriptUse};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A query whose scores are changed by some functions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +37,11 @@ impl FunctionScore {
         }
     }
 
+    /// Whether a script is given the query's score. The new score may then fall as that rises.
+    pub fn reads_score(&self) -> bool {
+        self.functions.iter().any(|it| matches!(&it.function, Function::Script(it) if it.script.reads_score))
+    }
+
     /// The same functions over another query.
     pub fn with_query(&self, query: Query) -> FunctionScore {
         FunctionScore { query, functions: self.functions.clone(), ..*self }
@@ -60,7 +66,7 @@ pub struct WeightedFunction {
 }
 
 /// A number for each document. It is 0 where it would be negative or undefined.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Function {
     /// The same for all.
     Constant(f64),
@@ -76,13 +82,15 @@ pub enum Function {
     ValueOfObject(FieldId, FieldKind, ValueFactor),
     /// The same for [`Function::Decay`].
     DecayOfObject(FieldId, FieldKind, Decay),
+    /// Of any fields, and of the query's score. From cluster version 8 on.
+    Script(Arc<ScriptUse>),
 }
 
 impl Function {
     /// The field that it reads.
     pub fn field(&self) -> Option<FieldId> {
         match *self {
-            Function::Constant(_) => None,
+            Function::Constant(_) | Function::Script(_) => None,
             Function::Value(field, _) | Function::Decay(field, _) | Function::Feature(field, _) => Some(field),
             Function::ValueOfObject(field, ..) | Function::DecayOfObject(field, ..) => Some(field),
             Function::Random(field, _) => field,

@@ -31,6 +31,7 @@ mod precision;
 mod query;
 mod recursion;
 mod schema;
+mod script;
 mod signature;
 mod similarity;
 mod split;
@@ -82,6 +83,7 @@ pub use recursion::recursive;
 pub use schema::{
     ColumnId, Field, FieldId, FieldKind, FieldOption, Index, IndexId, Schema, Sharding, UnknownFields, number,
 };
+pub use script::{OnFailure, ScriptField, ScriptResult, ScriptUse, ScriptedUpdate, SearchScript, StoredScripts};
 pub use signature::{Signature, SignedWord};
 pub use similarity::{Formula, Similarity};
 pub use split::{Mark, Placement, Split};

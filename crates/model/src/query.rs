@@ -1,8 +1,8 @@
 //! Searches and their answers. Field names are already resolved, and text is already cut into words.
 
 use crate::{
-    Aggregated, Aggregation, Area, DistanceSort, FieldId, FunctionScore, Nested, ObjectSort, Seq, Slot, Stretch,
-    Wildcard, recursive,
+    Aggregated, Aggregation, Area, DistanceSort, FieldId, FunctionScore, Nested, ObjectSort, ScriptUse, Seq, Slot,
+    Stretch, Wildcard, recursive,
 };
 use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,8 @@ pub enum Query {
     WeighedPhrase(Box<WeighedPhrase>),
     /// The versions that have no [positions](crate::PositionCode), with score 1. The engine makes it.
     WithoutPositions,
+    /// A script that says so, with score 1. From cluster version 8 on.
+    Script(Arc<ScriptUse>),
 }
 
 /// A phrase with all that it takes to find it in a text, and to score it.
@@ -225,6 +227,8 @@ pub enum SortBy {
     /// The `_seq_no` that clients see: the seq, or after a reissue that of the version which a client wrote. So it is
     /// never above the seq, and no two hits share it. From version 7.
     SeqNo,
+    /// What a script gives: a keyword, or a number encoded as a double is. From version 8.
+    Script(Arc<ScriptUse>),
 }
 
 impl SortBy {

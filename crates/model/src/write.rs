@@ -1,6 +1,6 @@
 //! Writes, their results, and the documents that they leave.
 
-use crate::{Epoch, Error, FieldId, IndexId, Seq};
+use crate::{Epoch, Error, FieldId, IndexId, ScriptedUpdate, Seq};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
@@ -146,15 +146,23 @@ pub enum Action<B = Bytes> {
     /// Stores the document again under a new [`Seq`], so that its postings go where [splits](crate::Split) now want
     /// them. Clients can neither ask for this nor see it.
     Reissue,
+    /// Changes the document by a script. From cluster version 8 on.
+    Script(Box<ScriptedUpdate<B>>),
 }
 
 impl<B: AsRef<[u8]>> Action<B> {
+    /// Whether it changes a document that is there, by a patch or by a script.
+    pub fn is_update(&self) -> bool {
+        matches!(self, Action::Update(_) | Action::Script(_))
+    }
+
     /// The size of its JSON.
     pub fn bytes(&self) -> usize {
         let len = |json: &B| json.as_ref().len();
         match self {
             Action::Index(source) | Action::Create(source) => len(source),
             Action::Update(update) => len(&update.patch) + update.upsert.as_ref().map_or(0, len),
+            Action::Script(update) => len(&update.script) + len(&update.params) + update.upsert.as_ref().map_or(0, len),
             Action::Delete | Action::Refuse(_) | Action::Reissue => 0,
         }
     }

@@ -32,6 +32,8 @@ pub enum Condition {
     Reaches(#[serde(deserialize_with = "recursive")] Box<Score>, f32),
     /// One of the objects in the row's record matches.
     Nested(Arc<Nested>),
+    /// A script of the row's values says so.
+    Script(Arc<epochal_model::ScriptUse>),
 }
 
 /// Kleene's three-valued logic. In this order, "and" is the minimum.
@@ -126,7 +128,7 @@ impl Condition {
         match self {
             Condition::In(_) | Condition::Among(_) => 0,
             Condition::Column { .. } => 1,
-            Condition::Nested(_) => READS_FOR_A_RECORD,
+            Condition::Nested(_) | Condition::Script(_) => READS_FOR_A_RECORD,
             // It reads lengths too.
             Condition::Reaches(score, _) => 1 + score.column_reads(),
             Condition::Not(inner) => inner.column_reads(),
@@ -146,7 +148,9 @@ impl Condition {
             Condition::Column { twins, .. } if !twins.is_empty() && twins.iter().all(|&list| known(list).is_some()) => {
                 Condition::FALSE
             }
-            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) => self.clone(),
+            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) | Condition::Script(_) => {
+                self.clone()
+            }
             Condition::Reaches(score, min) => Condition::Reaches(score.given(known).into(), *min),
             Condition::Not(inner) => inner.given(known).negated(),
             Condition::All(clauses) => Condition::all(clauses.iter().map(|clause| clause.given(known))),
@@ -184,7 +188,7 @@ impl Condition {
     pub fn probed_lists(&self, out: &mut Vec<ListId>) {
         match self {
             Condition::In(list) => out.push(*list),
-            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) => {}
+            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) | Condition::Script(_) => {}
             Condition::Reaches(score, _) => score.probed_lists(out),
             Condition::Not(inner) => inner.probed_lists(out),
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
@@ -198,7 +202,11 @@ impl Condition {
         match self {
             Condition::In(list) => out.push(*list),
             Condition::Column { twins, .. } => out.extend(twins),
-            Condition::Not(_) | Condition::Among(_) | Condition::Nested(_) | Condition::Reaches(..) => {}
+            Condition::Not(_)
+            | Condition::Among(_)
+            | Condition::Nested(_)
+            | Condition::Script(_)
+            | Condition::Reaches(..) => {}
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
                 clauses.iter().for_each(|clause| clause.driving_lists(out));
             }
@@ -216,6 +224,7 @@ impl Condition {
             | Condition::Not(_)
             | Condition::Among(_)
             | Condition::Nested(_)
+            | Condition::Script(_)
             | Condition::Reaches(..) => None,
             Condition::All(clauses) => clauses.iter().filter_map(|clause| clause.driver_set(cost)).min(),
             Condition::AtLeast(needed, clauses) => {
@@ -234,7 +243,7 @@ impl Condition {
     pub fn names_lists(&self) -> bool {
         match self {
             Condition::In(_) => true,
-            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) => false,
+            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) | Condition::Script(_) => false,
             Condition::Reaches(score, _) => {
                 let mut lists = Vec::new();
                 score.probed_lists(&mut lists);

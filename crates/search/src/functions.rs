@@ -133,7 +133,11 @@ impl Functions {
 
     /// See [`Condition::given`].
     pub fn given(&self, known: &impl Fn(ListId) -> Option<bool>) -> Functions {
-        let clauses = self.clauses.iter().map(|clause| Clause { filter: clause.filter.given(known), ..*clause });
+        let clauses = self.clauses.iter().map(|clause| Clause {
+            filter: clause.filter.given(known),
+            function: clause.function.clone(),
+            ..*clause
+        });
         Functions { clauses: clauses.collect(), ..*self }
     }
 
@@ -142,7 +146,7 @@ impl Functions {
         self.clauses.iter().filter_map(|clause| match clause.function {
             Function::Value(field, _) | Function::Decay(field, _) => Some(field.column()),
             Function::Feature(field, feature) => (feature.base == 0).then_some(field.column()),
-            Function::Constant(_) | Function::Random(..) => None,
+            Function::Constant(_) | Function::Random(..) | Function::Script(_) => None,
             Function::ValueOfObject(..) | Function::DecayOfObject(..) => None,
         })
     }
@@ -173,7 +177,7 @@ impl Clause {
         match &self.function {
             Function::Constant(value) => usable(*value),
             Function::Random(..) | Function::DecayOfObject(..) => 1.0,
-            Function::ValueOfObject(..) => usable(f64::INFINITY),
+            Function::ValueOfObject(..) | Function::Script(_) => usable(f64::INFINITY),
             Function::Feature(field, feature) => {
                 let highest = of_column(field.column()).max.min(feature.base + i64::from(feature::MAX_CODE));
                 of_feature(feature, &[highest]) * ROUNDING

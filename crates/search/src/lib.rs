@@ -55,6 +55,7 @@ mod packing;
 mod phrase;
 mod place;
 mod score;
+mod scripts;
 mod slop;
 mod spelling;
 mod step;
@@ -70,6 +71,7 @@ pub use gateway::{
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;
 pub use nested::{matches_object, rank_objects};
+pub use order::{TopHits, compare_values};
 pub use slop::windows;
 pub use spelling::Speller;
 pub use step::{Answer, Step};

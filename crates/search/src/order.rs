@@ -126,10 +126,12 @@ pub struct TopHits<'a> {
 }
 
 impl<'a> TopHits<'a> {
+    /// For the first so many.
     pub fn new(sort: &'a [SortKey], depth: usize) -> TopHits<'a> {
         TopHits { sort, depth, hits: Vec::new(), bytes: 0 }
     }
 
+    /// Takes some more.
     pub fn add(&mut self, hits: impl IntoIterator<Item = Hit>) {
         self.hits.extend(hits.into_iter().inspect(|hit| self.bytes += hit.bytes()));
         if self.hits.len() / 4 > self.depth {

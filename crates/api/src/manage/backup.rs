@@ -88,9 +88,8 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
             }
             all.insert(index.name.clone(), saved);
         }
-        Ok(
-            json!({"partitions": reader.partitions()?.count, "indexes": all, "templates": templates(reader.templates())}),
-        )
+        Ok(json!({"partitions": reader.partitions()?.count, "indexes": all, "templates": templates(reader.templates()),
+                "scripts": super::scripts::for_backup(reader.stored_scripts())}))
     };
     let read = request.gateway.read(options, |reader| async move { own_fault(describe_all(&reader).await) }).await?;
     Ok(Reply::of_read(read, |body, _| Reply::ok(&body)))

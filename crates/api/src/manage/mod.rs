@@ -10,6 +10,7 @@ pub mod fills;
 mod idle_options;
 pub mod indexes;
 pub mod orders;
+pub mod scripts;
 pub mod selection;
 pub mod settings;
 pub mod templates;

@@ -149,6 +149,7 @@ impl SearchBody {
             "track_scores",
             "stored_fields",
             "docvalue_fields",
+            "script_fields",
             "fields",
         ];
         const TREE_BYTES_FOR_A_BYTE: usize = 16;
@@ -341,6 +342,9 @@ impl SearchBody {
 
     fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
         check_window((self.from + self.size) as u64, result_window(schema))?;
+        if self.within.is_some() && self.fields.scripts.is_some() {
+            return Err(Failure::illegal("[script_fields] are not supported for nested objects"));
+        }
         let mut parts = self.outer.as_ref().map(|outer| outer.parts.clone()).unwrap_or_default();
         parts.respelled = self.respelled.clone();
         let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);

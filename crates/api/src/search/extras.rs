@@ -25,7 +25,8 @@ pub async fn of_hits(
     let meter = meter_of(searcher.reader);
     let mut extras = vec![Vec::new(); documents.len()];
     let fields = body.fields.resolve(&searcher.index.schema, None, meter)?;
-    let must_fetch = body.source != SourceFilter::All && (fields.is_some() || !inner_hits.is_empty());
+    let must_fetch = body.source != SourceFilter::All
+        && (fields.is_some() || body.fields.scripts.is_some() || !inner_hits.is_empty());
     let fetched = if must_fetch { fetch(searcher, found, &SourceFilter::All).await? } else { Vec::new() };
     let whole_documents = if must_fetch { &fetched } else { documents };
     let mut shown = vec![None; documents.len()];
@@ -34,6 +35,9 @@ pub async fn of_hits(
             *shown = fields.of(whole.source.as_deref().unwrap_or_default(), meter)?;
             tokio::task::consume_budget().await;
         }
+    }
+    if let Some(scripts) = &body.fields.scripts {
+        Box::pin(super::scripts::add_fields(scripts.clone(), searcher, whole_documents, &mut shown)).await?;
     }
     let shows_id = body.fields.include_id();
     for ((out, shown), Document { id, .. }) in extras.iter_mut().zip(shown).zip(documents) {

@@ -36,6 +36,8 @@ struct Wish {
 #[derive(Clone, Default)]
 pub struct Wishes {
     all: Vec<Wish>,
+    /// Its `script_fields`.
+    pub scripts: Option<Json>,
     /// Whether there is no `_source` unless the search asks for it.
     pub hides_source: bool,
     /// Whether there is not even an `_id`.
@@ -44,7 +46,8 @@ pub struct Wishes {
 
 impl Wishes {
     pub fn take(body: &mut Object) -> Result<Wishes> {
-        let mut wishes = Wishes::default();
+        let scripts = body.take("script_fields");
+        let mut wishes = Wishes { hides_source: scripts.is_some(), scripts, ..Wishes::default() };
         if let Some(names) = body.read("stored_fields", json::strings)? {
             wishes.hides_source = !names.iter().any(|name| name == "_source");
             wishes.hides_metadata = names.iter().any(|name| name == "_none_");
@@ -78,7 +81,7 @@ impl Wishes {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
+        self.all.is_empty() && self.scripts.is_none()
     }
 
     /// Magento asks for nothing else of a hit, and in this way.

@@ -20,6 +20,7 @@ mod lookups;
 mod narrowing;
 mod profile;
 mod rescore;
+mod scripts;
 pub mod scroll;
 mod several;
 

@@ -20,6 +20,14 @@ pub struct Searcher<'a> {
 
 impl Searcher<'_> {
     pub async fn search(&self, search: &Search) -> Result<Found, Error> {
+        if search.sort.iter().any(super::scripts::needs_documents) {
+            return futures::FutureExt::boxed(super::scripts::search(self, search)).await;
+        }
+        self.search_by_groups(search).await
+    }
+
+    /// For one whose keys the groups can work out.
+    pub async fn search_by_groups(&self, search: &Search) -> Result<Found, Error> {
         match &self.profile {
             None => self.reader.search(self.index, search).await,
             Some(profile) => Box::pin(self.reader.profile(self.index, search, profile)).await,

@@ -6,8 +6,11 @@ use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
+use epochal_dsl::script::Script;
 use epochal_dsl::{json, source_filter};
-use epochal_model::{Action, ErrorKind, Expect, ExternalVersion, Extras, Seq, SourceFilter, Update, Write};
+use epochal_model::{
+    Action, ErrorKind, Expect, ExternalVersion, Extras, ScriptedUpdate, Seq, SourceFilter, Update, WallTime, Write,
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use std::{collections::BTreeMap, sync::Arc};
@@ -41,6 +44,7 @@ impl Verb {
 }
 
 /// All that is said about a write, apart from its body.
+#[derive(Clone)]
 pub struct Item {
     pub verb: Verb,
     pub index: String,
@@ -93,7 +97,7 @@ impl Item {
                 let Parsed { update, source: own_source, if_seq_no, if_primary_term } = parse_update(&body, meter)?;
                 condition = (if_seq_no.or(self.if_seq_no), if_primary_term.or(self.if_primary_term));
                 show = own_source.map(Arc::new).or(source).filter(|filter| **filter != SourceFilter::Nothing);
-                Action::Update(update)
+                update
             }
             Verb::Delete => Action::Delete,
         };
@@ -111,10 +115,13 @@ impl Item {
             _ if if_seq.is_some() && version.is_some() && !is_restoring => "if_seq_no can not be used with a version",
             _ if routing.as_ref().is_some_and(|it| it.len() > MAX_ROUTING_BYTES) => "routing is longer than 512 bytes",
             (_, Some(id)) if id.len() > MAX_ID_BYTES => "id is too long, must be no longer than 512 bytes",
-            (Action::Update(_) | Action::Delete, None) => "id is missing",
+            (Action::Update(_) | Action::Script(_) | Action::Delete, None) => "id is missing",
             (_, None) if conditional => "an id must be provided if if_seq_no or version is set",
             (Action::Create(_), _) if conditional => "create operations do not support if_seq_no; use index instead",
             (Action::Update(Update { upsert: Some(_), .. }), _) if conditional => {
+                "if_seq_no can not be used with upsert"
+            }
+            (Action::Script(update), _) if conditional && update.upsert.is_some() => {
                 "if_seq_no can not be used with upsert"
             }
             _ => "",
@@ -180,6 +187,7 @@ struct UpdateBody<'a> {
     #[serde(borrow, rename = "_source")]
     source: Option<&'a RawValue>,
     doc_as_upsert: Option<bool>,
+    scripted_upsert: Option<bool>,
     detect_noop: Option<bool>,
     if_seq_no: Option<u64>,
     if_primary_term: Option<u64>,
@@ -187,7 +195,7 @@ struct UpdateBody<'a> {
 
 /// An update, with what its body says in place of its URL or its action.
 struct Parsed {
-    update: Update,
+    update: Action,
     source: Option<SourceFilter>,
     if_seq_no: Option<u64>,
     if_primary_term: Option<u64>,
@@ -203,9 +211,6 @@ fn parse_update(body: &Bytes, meter: Meter) -> Result<Parsed> {
     }
     let update: UpdateBody =
         serde_json::from_slice(body).map_err(|error| misspelling(body).unwrap_or_else(|| malformed(&error)))?;
-    if update.script.is_some() {
-        return Err(Failure::illegal("[script] is not supported in an update; send the changed fields as [doc]"));
-    }
     let source = update.source.map(|raw| {
         let tree = meter.account.part();
         source_filter::from_json("_source", json::parse(raw.get().as_bytes(), meter.on(&tree))?)
@@ -214,13 +219,28 @@ fn parse_update(body: &Bytes, meter: Meter) -> Result<Parsed> {
         object @ [b'{', ..] => Ok(body.slice_ref(object)),
         _ => Err(malformed(&format_args!("[{name}] must be an object"))),
     };
+    if let Some(script) = update.script {
+        if update.doc.is_some() || update.doc_as_upsert == Some(true) {
+            return Err(Failure::invalid("can't provide both script and doc"));
+        }
+        let Script { source: script, params } = Script::of_write(script, meter)?;
+        let upsert = update.upsert.map(|upsert| object("upsert", upsert)).transpose()?;
+        let (runs_on_upsert, now) = (update.scripted_upsert == Some(true), WallTime(meter.now()));
+        let params = Bytes::copy_from_slice(params.as_bytes());
+        let scripted = |script: String| {
+            Action::Script(ScriptedUpdate { script: script.into(), params, upsert, runs_on_upsert, now }.into())
+        };
+        let UpdateBody { if_seq_no, if_primary_term, .. } = update;
+        let update = script.map_or_else(Action::Refuse, scripted);
+        return Ok(Parsed { update, source: source.transpose()?, if_seq_no, if_primary_term });
+    }
     let patch = object("doc", update.doc.ok_or_else(|| Failure::invalid("script or doc is missing"))?)?;
     let upsert = match update.doc_as_upsert {
         Some(true) => Some(patch.clone()),
         _ => update.upsert.map(|upsert| object("upsert", upsert)).transpose()?,
     };
     let UpdateBody { detect_noop, if_seq_no, if_primary_term, .. } = update;
-    let update = Update { patch, upsert, detect_noop: detect_noop.unwrap_or(true) };
+    let update = Action::Update(Update { patch, upsert, detect_noop: detect_noop.unwrap_or(true) });
     Ok(Parsed { update, source: source.transpose()?, if_seq_no, if_primary_term })
 }
 
@@ -243,7 +263,10 @@ mod tests {
     use super::*;
 
     fn update(body: &'static str) -> Result<Update> {
-        parse_update(&body.into(), Meter::unlimited()).map(|parsed| parsed.update)
+        parse_update(&body.into(), Meter::unlimited()).map(|parsed| match parsed.update {
+            Action::Update(update) => update,
+            other => panic!("{other:?} is no patch"),
+        })
     }
 
     #[test]
@@ -257,7 +280,7 @@ mod tests {
     #[test]
     fn a_bad_update_names_its_fault() {
         for (body, fault) in [
-            (r#"{"script":"ctx._source.a++"}"#, "[script]"),
+            (r#"{"script":"ctx._source.a++","doc":{}}"#, "both script and doc"),
             (r#"{"doc":{},"fields":[]}"#, "`fields`"),
             (r#"{"doc":{},"upsret":{}}"#, "did you mean [upsert]"),
             (r#"{"doc":7}"#, "[doc]"),

@@ -1,6 +1,5 @@
 //! Writes: one document at a time, or in `_bulk`.
 
-pub mod assignments;
 mod bulk;
 mod item;
 mod shown;
@@ -12,6 +11,7 @@ use crate::reply::Reply;
 use crate::request::Request;
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::source_filter;
 use epochal_model::{Action, Change, Error, ErrorKind, Write, WriteOutcome, Written};
@@ -55,17 +55,14 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
         version_type,
         shared,
     };
-    let (key, write) = in_proportion_to(body.len(), || {
+    let key = in_proportion_to(body.len(), || {
         let rest = meaning_of(&item.shared);
         let condition = [if_seq_no, if_primary_term, version, version_type.map(|kind| kind as u64)]
             .map(|number| number.unwrap_or(u64::MAX).to_le_bytes());
         let [verb, index, id] = [verb.name(), index, id.unwrap_or_default()].map(str::as_bytes);
-        (
-            request.idempotency_key(&[verb, index, id, condition.as_flattened(), &rest, &body]),
-            item.into_write(body, request.meter()),
-        )
+        request.idempotency_key(&[verb, index, id, condition.as_flattened(), &rest, &body])
     });
-    let (write, filter) = write?;
+    let (write, filter) = with_stored_scripts(&request, |meter| item.clone().into_write(body.clone(), meter)).await?;
     // Java's high-level client says it in both places.
     if must_upsert && !matches!(&write.action, Action::Update(update) if update.upsert.as_ref() == Some(&update.patch))
     {
@@ -109,16 +106,11 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     }
     request.params.finish()?;
     request.required_body()?;
-    let (key, parsed) = in_proportion_to(request.body.len(), || {
-        let key = request.idempotency_key(&[
-            b"bulk",
-            index.unwrap_or_default().as_bytes(),
-            &meaning_of(&shared),
-            &request.body,
-        ]);
-        (key, bulk::parse(&request.body, index, &shared, request.meter()))
+    let key = in_proportion_to(request.body.len(), || {
+        request.idempotency_key(&[b"bulk", index.unwrap_or_default().as_bytes(), &meaning_of(&shared), &request.body])
     });
-    let (mut writes, labels, filters) = parsed?;
+    let parse = |meter: Meter| bulk::parse(&request.body, index, &shared, meter);
+    let (mut writes, labels, filters) = with_stored_scripts(&request, parse).await?;
     spare_what_clients_made(&request, &mut writes);
     let time_left = request.deadline.left();
     let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
@@ -159,6 +151,16 @@ pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
     separated(&mut out, outcomes, |out, it| write_item(out, Verb::Index, index, it, request.gateway.copies(), false));
     emit!(&mut out, "]}");
     Ok(Reply::new(200, out))
+}
+
+/// Parses a body. The stored scripts are fetched only if it turns out to name one.
+async fn with_stored_scripts<T>(request: &Request<'_>, parse: impl Fn(Meter) -> Result<T>) -> Result<T> {
+    match in_proportion_to(request.body.len(), || parse(request.meter())) {
+        Err(failure) if failure.is_for_stored_scripts() => {}
+        parsed => return parsed,
+    }
+    let scripts = Box::pin(request.gateway.stored_scripts(request.deadline.left())).await?;
+    in_proportion_to(request.body.len(), || parse(Meter { stored_scripts: Some(&scripts), ..request.meter() }))
 }
 
 /// `epochal restore` and `import --from` fill an index that they have made. Whatever is there has been written by a client,

@@ -44,6 +44,7 @@ impl Abridger {
             entries: catalog.entries.clone(),
             links: catalog.links.iter().filter(|link| !is_link_known(link.added)).cloned().collect(),
             templates: catalog.templates.clone(),
+            scripts: catalog.scripts.clone(),
             first_epochs: catalog.first_epochs.clone(),
             conversions: catalog.conversions.clone(),
             ..**catalog

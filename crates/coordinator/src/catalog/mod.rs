@@ -50,6 +50,10 @@ pub struct Catalog {
     pub(crate) conversions: Since<8, BTreeMap<IndexId, Conversion>>,
     /// While there are none, gateways need not look for jobs to resume.
     pub running_jobs: Since<8, usize>,
+    /// The latest ones. Like templates, they have no history.
+    pub scripts: Since<8, Arc<epochal_model::StoredScripts>>,
+    /// When they last changed.
+    pub scripts_changed: Since<8, Epoch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

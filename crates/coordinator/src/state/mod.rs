@@ -13,6 +13,7 @@ mod pins;
 mod receipts;
 mod regrouping;
 mod repartitioning;
+mod scripts;
 mod templates;
 mod writes;
 
@@ -367,6 +368,7 @@ impl State {
             Intent::RemapAll(changes) => self.remap_all(changes, limits, draft),
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
             Intent::PutTemplate { template, must_be_new } => self.put_template(template, must_be_new, limits),
+            Intent::StoreScript(id, source) => self.store_script(id, source),
             Intent::DeleteTemplates(kind, names) => Ok(self.delete_templates(kind, &names)),
             Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
             Intent::SetCommonWords(index, words) => self.set_common_words(index, words, draft),

@@ -9,6 +9,7 @@ mod normalize;
 mod patterns;
 mod query_string;
 mod scoring;
+mod scripts;
 mod simple_query_string;
 mod strings;
 #[cfg(test)]
@@ -148,6 +149,8 @@ impl<'a> Compiler<'a> {
             "multi_match" => self.with_options(Object::new("multi_match", body)?, Self::multi_match),
             "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
             "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
+            "script" => self.with_options(Object::new("script", body)?, Self::script),
+            "script_score" => self.with_options(Object::new("script_score", body)?, Self::script_score),
             "geo_distance" => self.with_options(Object::new("geo_distance", body)?, Self::geo_distance),
             "geo_bounding_box" => self.with_options(Object::new("geo_bounding_box", body)?, Self::geo_bounding_box),
             "geo_shape" => {

@@ -16,7 +16,7 @@ use serde_json::Value as Json;
 /// Every function is worked out for every candidate.
 const MAX_FUNCTIONS: usize = 128;
 /// Each holds a copy of the score inside it, so that they double a query when they nest.
-const MAX_MIN_SCORES: usize = 4;
+pub(super) const MAX_MIN_SCORES: usize = 4;
 
 const MODIFIERS: &[(&str, Modifier)] = &[
     ("none", Modifier::None),
@@ -140,16 +140,21 @@ impl Compiler<'_> {
         if let Some(random) = options.take("random_score") {
             found.push(self.random(Object::new("random_score", random)?)?);
         }
+        if let Some(script) = options.take("script_score") {
+            let mut script = Object::new("script_score", script)?;
+            found.push(Function::Script(self.script_in(&mut script, epochal_model::ScriptResult::Score)?));
+            script.finish()?;
+        }
         for (name, curve) in CURVES {
             if let Some(decay) = options.take(name) {
                 found.push(self.decay(name, curve, decay)?);
             }
         }
         let weight = options.read("weight", boost)?;
-        let function = match found[..] {
+        let function = match &found[..] {
             [] if weight.is_none() => return Ok(None),
             [] => Function::Constant(1.0),
-            [function] => function,
+            [function] => function.clone(),
             _ => {
                 return Err(Failure::malformed(
                     "each function of a [function_score] needs its own entry in [functions]",

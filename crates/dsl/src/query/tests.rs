@@ -152,7 +152,7 @@ fn a_bad_query_names_its_fault() {
         ),
         (json!({"multi_match": {"query": "a", "fields": ["title^much"]}}), "[title^much]"),
         (json!({"prefix": {"price": "1"}}), "[price]"),
-        (json!({"function_score": {"script_score": {}}}), "[script_score]"),
+        (json!({"function_score": {"script_score": {}}}), "[script]"),
         (json!({"function_score": {"field_value_factor": {"field": "tags"}}}), "[tags]"),
         (json!({"function_score": {"functions": [{"gauss": {"price": {"origin": 1, "scale": 0}}}]}}), "[scale]"),
         (json!({"match": {"title": "a", "tags": "b"}}), "[title, tags]"),

@@ -38,6 +38,9 @@ pub struct Manifest {
     /// As they were when the backup began, since templates have no history.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub templates: Vec<SavedTemplate>,
+    /// Likewise the stored scripts: the body that stores each, by its id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub scripts: BTreeMap<String, Value>,
 }
 
 /// What a manifest of any format has.

@@ -44,6 +44,8 @@ struct Contents {
     /// A cluster of an older version names none.
     #[serde(default)]
     templates: Vec<SavedTemplate>,
+    #[serde(default)]
+    scripts: BTreeMap<String, serde_json::Value>,
 }
 
 /// The last line of a page.
@@ -84,7 +86,7 @@ pub fn holds(file: &Path) -> bool {
 }
 
 fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Result<Manifest> {
-    let Contents { partitions, mut indexes, templates } = gateways.ask("GET", pin, "")?;
+    let Contents { partitions, mut indexes, templates, scripts } = gateways.ask("GET", pin, "")?;
     let mut shares = Vec::new();
     for (number, (name, index)) in indexes.iter_mut().enumerate() {
         // A cluster of version 6, which can still be backed up, does not say so, but shows the alias that does.
@@ -121,7 +123,7 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
         let copied = counts[name];
         ensure!(copied == *documents, "{name} has {documents} documents at epoch {epoch}, but {copied} were read");
     }
-    let manifest = Manifest { format: FORMAT, epoch, after_epoch: None, indexes, templates };
+    let manifest = Manifest { format: FORMAT, epoch, after_epoch: None, indexes, templates, scripts };
     archive.commit(&manifest, sums)?;
     manifest.name_unfinished()?;
     Ok(manifest)

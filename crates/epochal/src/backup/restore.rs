@@ -52,6 +52,7 @@ pub fn run(Options { from, check, target, fill }: &Options) -> Result<()> {
     ensure_epochs_grow(&mut gateways, &manifest)?;
     ensure_names_are_free(&mut gateways, &manifest)?;
     add_templates(&mut gateways, &manifest.templates)?;
+    add_scripts(&mut gateways, &manifest)?;
     let progress = progress_bar("Restoring", Some(bytes))?;
     let restored =
         Job::run(&mut gateways, fill, |gateways, job| restore(gateways, job, &archive, &manifest, &progress));
@@ -94,6 +95,16 @@ fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result
             !gateways.has_index(name)?,
             "the cluster already has an index or an alias called {name}; nothing was restored"
         );
+    }
+    Ok(())
+}
+
+/// A stored script that is there already must be the same.
+fn add_scripts(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
+    for (id, body) in &manifest.scripts {
+        let path = format!("/_scripts/{}?create=true", segment(id));
+        let added = gateways.insist("PUT", &path, Some(&new_key()?), body.to_string().as_bytes());
+        added.context("a stored script of the backup was refused, and no index was restored")?;
     }
     Ok(())
 }

@@ -97,6 +97,7 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
         epoch: whole_through.0,
         after_epoch: Some(after_epoch),
         indexes: BTreeMap::new(),
+        scripts: serde_json::from_value(epochal_api::backup_scripts(&remains.catalog.scripts.0))?,
         templates: serde_json::from_value(epochal_api::backup_templates(&remains.catalog.templates))?,
     };
     let saved = save(&Archive::create(to)?, &mut manifest, &remains, &indexes, sources, &lists);
@@ -221,6 +222,13 @@ fn bulk_lines(index: &str, SetAside { id, action, if_seq, extras, .. }: &SetAsid
         Action::Update(Update { patch, upsert, detect_noop }) => {
             let upsert = upsert.as_ref().map_or(String::new(), |source| format!(r#","upsert":{}"#, text(source)));
             ("update", format!(r#"{{"doc":{},"detect_noop":{detect_noop}{upsert}}}"#, text(patch)) + "\n")
+        }
+        Action::Script(update) => {
+            let upsert =
+                update.upsert.as_ref().map_or(String::new(), |source| format!(r#","upsert":{}"#, text(source)));
+            let (source, params) = (json!(String::from_utf8_lossy(&update.script)), text(&update.params));
+            let script = format!(r#""script":{{"source":{source},"params":{params}}}"#);
+            ("update", format!(r#"{{{script},"scripted_upsert":{}{upsert}}}"#, update.runs_on_upsert) + "\n")
         }
         Action::Delete => ("delete", String::new()),
         Action::Refuse(_) | Action::Reissue => unreachable!("only what a client asked for is set aside"),

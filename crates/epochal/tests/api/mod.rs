@@ -26,6 +26,7 @@ mod pins;
 mod readings;
 mod retries;
 mod scoring;
+mod scripts;
 mod scrolls;
 mod searches;
 mod suggestions;

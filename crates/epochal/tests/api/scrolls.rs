@@ -176,8 +176,8 @@ fn an_update_by_query_sets_fields_or_only_indexes_again() {
     assert_eq!(client.send("POST", "/shop/_update_by_query", "").ok()["updated"], 10);
     assert_eq!(count_of(json!({"term": {"title.raw": "oak table"}})), 3);
 
-    let sum = client.post("/shop/_update_by_query", json!({"script": "ctx._source.price += 1"}));
-    refused(sum, 400, "illegal_argument_exception", "[script]");
+    let sum = client.post("/shop/_update_by_query", json!({"script": "ctx._source.price += Math.random()"}));
+    refused(sum, 400, "script_exception", "[random]");
 }
 
 #[test]

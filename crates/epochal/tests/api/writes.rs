@@ -77,7 +77,7 @@ fn an_update_merges_upserts_or_does_nothing() {
 
     update(2, json!({"doc": {"price": 9}, "doc_as_upsert": true})).expect(201);
     assert_eq!(client.get("/shop/_source/2").ok(), json!({"price": 9}));
-    refused(update(2, json!({"script": "ctx._source.price++"})), 400, "illegal_argument_exception", "[script]");
+    refused(update(2, json!({"script": "ctx._source.price = Math.random()"})), 400, "script_exception", "[random]");
 }
 
 #[test]

@@ -34,6 +34,11 @@ impl Reader {
         &self.catalog.templates
     }
 
+    /// The stored scripts, of which the same holds.
+    pub fn stored_scripts(&self) -> &epochal_model::StoredScripts {
+        &self.catalog.scripts.0
+    }
+
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
         let request = Scan { partition, index: index.id, epoch: self.epoch, from };

@@ -12,6 +12,7 @@ mod patched;
 pub mod patience;
 mod rehearsal;
 mod retries;
+mod scripted;
 mod space;
 pub mod staging;
 mod targets;
@@ -50,6 +51,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
 const MEMORY_FOR_EACH_WRITE: usize = 512;
+/// How often a scripted update is tried again, after its document has changed so that it adds another field.
+const TRIES_TO_FORESEE: usize = 3;
 /// The coordinator lets no more be under way.
 const AMPLIFIED_AT_ONCE: usize = 2;
 /// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
@@ -162,9 +165,16 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         let began = Instant::now();
         let first = writes.first().cloned();
-        let keyed = key.map(|key| Keyed::begin(self, key, timeout));
+        let mut keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let mut outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
         *was_decided = true;
+        for _ in 0..TRIES_TO_FORESEE {
+            let Some(again) = first.as_ref().filter(|_| scripted::was_unforeseen(&outcomes)) else { break };
+            // As below, the key has the failure for its result, which leads every retry to the next key.
+            keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
+            let left = timeout.saturating_sub(began.elapsed());
+            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), false, left)).await?;
+        }
         no_room::withdraw_later_refusals(&mut outcomes);
         // Its client would send the very same request again, and the reserve may never do for that.
         let Some(again) = first.and_then(|first| no_room::second_try(first, &outcomes)) else {

@@ -66,7 +66,7 @@ impl<'a> Patched<'a> {
                     patched.documents.entry(document).or_default().push(Patch { position, write, update });
                     patched.targets.entry(target.index).or_insert_with(|| target.clone());
                 }
-                Action::Index(_) | Action::Delete => {
+                Action::Index(_) | Action::Delete | Action::Script(_) => {
                     patched.replacements.entry(document).or_default().push((position, write))
                 }
                 Action::Create(_) | Action::Refuse(_) | Action::Reissue => {}
@@ -177,7 +177,10 @@ impl Shared {
             match &write.action {
                 Action::Delete => _ = is_there.insert(document, false),
                 Action::Update(Update { upsert: None, .. }) | Action::Refuse(_) | Action::Reissue => {}
-                Action::Index(_) | Action::Create(_) | Action::Update(_) => _ = is_there.insert(document, true),
+                Action::Script(update) if update.upsert.is_none() => {}
+                Action::Index(_) | Action::Create(_) | Action::Update(_) | Action::Script(_) => {
+                    _ = is_there.insert(document, true)
+                }
             }
         }
         // An index that has only just been made has no documents, and its partitions may not know of it.
@@ -197,7 +200,7 @@ impl Shared {
     }
 
     /// At least one of the first few of some documents, unless the epoch has been collected.
-    async fn fetch_some<'a>(
+    pub(super) async fn fetch_some<'a>(
         &self,
         documents: impl Iterator<Item = (IndexId, &'a str)>,
         filter: &SourceFilter,

@@ -43,6 +43,7 @@ fn bytes_until_spent(writes: &[Write], schemas: &BTreeMap<&str, &Schema>, limit:
         let sources = match &write.action {
             Action::Index(source) | Action::Create(source) => [Some(source), None],
             Action::Update(update) => [Some(&update.patch), update.upsert.as_ref()],
+            Action::Script(update) => [update.upsert.as_ref(), None],
             Action::Delete | Action::Refuse(_) | Action::Reissue => [None, None],
         };
         for source in sources.into_iter().flatten() {

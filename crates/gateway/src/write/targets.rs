@@ -8,6 +8,7 @@ use crate::write::patched::Patched;
 use crate::write::patience::Keyed;
 use crate::write::rehearsal::{is_amplified, may_amplify};
 use crate::write::retries::Stop;
+use crate::write::scripted;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
@@ -115,10 +116,15 @@ impl Shared {
                 }
             }
             let patched = if needs.is_empty() { Patched::among(writes, &targets, &view) } else { Patched::default() };
-            let is_settled = fresh || targets.refusals.is_empty() && patched.is_empty();
+            let scripts = if needs.is_empty() { scripted::suspects(writes, &targets, &view) } else { Vec::new() };
+            let is_settled = fresh || targets.refusals.is_empty() && patched.is_empty() && scripts.is_empty();
             if fresh && !patched.is_empty() {
                 let read = self.survey_patched(patched, &view, &mut targets, account, Deadline::at(deadline));
                 needs = timeout_at(deadline, Box::pin(read)).await.map_err(|_| out_of_time())??;
+            }
+            if fresh && needs.is_empty() && !scripts.is_empty() {
+                let tried = self.try_scripts(writes, &scripts, &view, account, Deadline::at(deadline));
+                needs = timeout_at(deadline, Box::pin(tried)).await.map_err(|_| out_of_time())??;
             }
             if needs.is_empty() && is_settled {
                 let mut targets = targets.with_grounds(writes, view.sealed);
@@ -209,6 +215,7 @@ async fn survey(
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
+            (Action::Script(_), _) if version < ClusterVersion::V8 => Err(crate::stored_scripts::too_early()),
             (_, Ok((_, index, discovery))) => {
                 let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
                 work_done += work;
@@ -328,6 +335,9 @@ fn admit(
             discovery.read_spare(spare, leave, take_room)
         }
         Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| read(it)),
+        Action::Script(update) => {
+            update.upsert.as_ref().map_or(Ok(()), |it| discovery.read_spare(it, leave, take_room))
+        }
         Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),
     }
 }

@@ -2,11 +2,12 @@
 //! with a batch of writes for each page.
 
 mod run;
+mod script;
 
 use crate::Jobs;
 use epochal_api::request::Request;
 use epochal_api::route::segments;
-use epochal_api::shared::{Assignments, SearchBody, Selection};
+use epochal_api::shared::{SearchBody, Selection};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::json_tree;
@@ -15,6 +16,8 @@ use epochal_dsl::url_query;
 use epochal_gateway::Pin;
 use epochal_model::{Action, Document, Expect, ExternalVersion, Extras, IndexId, SourceFilter, Write};
 use epochal_platform::in_proportion_to;
+use epochal_script::{Edit, Edited};
+use script::{Editing, Given};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
 
@@ -26,6 +29,7 @@ const DEFAULT_BATCH: u64 = 1000;
 const MAX_BATCH: u64 = 10_000;
 /// Every write repeats the name. No index or alias has a longer one.
 const MAX_NAME_BYTES: usize = 255;
+const MAX_ID_BYTES: usize = 512;
 
 /// A job of one of the three kinds above.
 pub struct ByQuery<const VERB: usize>(Plan);
@@ -41,6 +45,7 @@ struct Plan {
     source: String,
     search: SearchBody,
     task: Task,
+    script: Option<Given>,
     max_docs: u64,
     proceeds_on_conflicts: bool,
     /// The last one that ended before it had been used.
@@ -51,8 +56,8 @@ struct Plan {
 enum Task {
     /// Unless it has changed since.
     Delete,
-    /// Likewise. With nothing to assign, it is only indexed again, by the mapping as it is now.
-    Update(Assignments),
+    /// Likewise. Without a script, it is only indexed again, by the mapping as it is now.
+    Update,
     Copy(Destination),
 }
 
@@ -89,9 +94,7 @@ fn parse_update(request: &mut Request<'_>, index: &str) -> Result<Plan> {
     url_query::move_into(&mut body, &mut request.params);
     let search = body.take("query").map(|query| ("query", query)).into_iter().collect();
     let batch = request.params.number("scroll_size")?.or(body.read("size", json::count)?);
-    let assignments =
-        body.take("script").map(|script| Assignments::parse(script, &request.body)).transpose()?.unwrap_or_default();
-    Plan::parse(request, body, Task::Update(assignments), index, search, batch)
+    Plan::parse(request, body, Task::Update, index, search, batch)
 }
 
 fn parse_copy(request: &mut Request<'_>) -> Result<Plan> {
@@ -132,6 +135,8 @@ impl Plan {
         search: Json,
         batch: Option<u64>,
     ) -> Result<Plan> {
+        let has_script = !matches!(task, Task::Delete) && body.take("script").is_some();
+        let script = has_script.then(|| Given::parse(&request.body, request.meter())).transpose()?;
         let params = &mut request.params;
         if let Some(value) = params.take("conflicts") {
             body.set("conflicts", value.into());
@@ -162,32 +167,53 @@ impl Plan {
         if matches!(task, Task::Copy(_)) && search.source == SourceFilter::Nothing {
             return Err(Failure::invalid("_source:false is not supported in this context"));
         }
-        Ok(Plan { source: index.into(), search, task, max_docs, proceeds_on_conflicts, lost_pin: None })
+        Ok(Plan { source: index.into(), search, task, script, max_docs, proceeds_on_conflicts, lost_pin: None })
     }
 }
 
 impl Task {
-    /// The most by which a document grows.
-    fn added_bytes(&self) -> usize {
-        if let Task::Update(assignments) = self { assignments.bytes() } else { 0 }
+    /// Runs a script on a match of the index `read`. `None` if that leaves nothing to write.
+    fn write_edited(
+        &self,
+        script: &Editing,
+        index: &(String, IndexId),
+        read: &epochal_model::Index,
+        mut document: Document,
+        meter: Meter,
+    ) -> Result<Option<Write>> {
+        let Edited { edit, address } = script.run(&read.name, &document, meter)?;
+        let is_deletion = edit == Edit::Delete;
+        match edit {
+            Edit::Leave => return Ok(None),
+            Edit::Store(source) => meter.spend(2 * source.len()).map(|()| document.source = Some(source.into()))?,
+            Edit::Delete => {}
+        }
+        let mut elsewhere = None;
+        if let Some(address) = address {
+            let fits = |name: &String| (1..=MAX_ID_BYTES).contains(&name.len());
+            let (Task::Copy(_), [Some(name), Some(id), routing], true) =
+                (self, address.clone(), address.iter().flatten().all(fits))
+            else {
+                return Err(Failure::illegal(
+                    "only the script of a reindex can change [_index], [_id] or [_routing], each to at most 512 bytes",
+                ));
+            };
+            (document.id, document.routing, elsewhere) = (id, routing, Some(name).filter(|name| *name != read.name));
+        }
+        let mut write = self.write(index, read.id, document);
+        if let Some(name) = elsewhere {
+            let needs_alias = matches!(self, Task::Copy(Destination { needs_alias: true, .. }));
+            (write.index, write.expect) = (name, if needs_alias { Expect::Alias } else { Expect::Nothing });
+        }
+        Ok(Some(if is_deletion { Write { action: Action::Delete, ..write } } else { write }))
     }
 
-    fn write(
-        &self,
-        (name, index): &(String, IndexId),
-        origin: IndexId,
-        document: Document,
-        meter: Meter,
-    ) -> Result<Write> {
+    fn write(&self, (name, index): &(String, IndexId), origin: IndexId, document: Document) -> Write {
         let Document { id, version, seq, routing, source, .. } = document;
         let mut extras = Extras { routing, ..Extras::default() };
         let (action, if_seq) = match self {
             Task::Delete => (Action::Delete, Some(seq)),
-            Task::Update(assignments) => {
-                let source = source.expect("an update asks for the source");
-                meter.spend(2 * (source.len() + assignments.bytes()))?;
-                (Action::Index(assignments.apply(source)?), Some(seq))
-            }
+            Task::Update => (Action::Index(source.expect("an update asks for the source")), Some(seq)),
             Task::Copy(Destination { only_creates, may_repeat_version, .. }) => {
                 extras.version = may_repeat_version.map(|may_repeat| ExternalVersion { number: version, may_repeat });
                 let source = source.expect("a copy asks for the source");
@@ -196,6 +222,6 @@ impl Task {
         };
         let extras = (extras != Extras::default()).then(|| Box::new(extras));
         let expect = Expect::Same { index: *index, origin };
-        Ok(Write { index: name.clone(), expect, id: Some(id), action, if_seq, extras })
+        Write { index: name.clone(), expect, id: Some(id), action, if_seq, extras }
     }
 }

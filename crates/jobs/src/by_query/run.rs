@@ -47,6 +47,7 @@ struct Counts {
     deleted: u64,
     batches: u64,
     conflicts: u64,
+    noops: u64,
     retries: u64,
     /// The indexes, ids and errors of the batch that ended it.
     failures: Vec<(String, String, Error)>,
@@ -71,7 +72,7 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
         let Plan { source, task, .. } = &self.0;
         match task {
             Task::Delete => format!("delete-by-query [{source}]"),
-            Task::Update(_) => format!("update-by-query [{source}]"),
+            Task::Update => format!("update-by-query [{source}]"),
             Task::Copy(destination) => format!("reindex from [{source}] to [{}]", destination.index),
         }
     }
@@ -146,7 +147,7 @@ impl Run<'_> {
                     found => found,
                 }
             }
-            Task::Delete | Task::Update(_) => None,
+            Task::Delete | Task::Update => None,
         };
         // Reading that page again could only fail, if the pin has ended since.
         if !has_work {
@@ -229,12 +230,23 @@ impl Run<'_> {
         }
         let index = progress.destination.clone().unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
         let meter = request.meter().on(&account);
-        let bytes = account.charged() + job.task.added_bytes() * page.documents.len();
+        let script = match &job.script {
+            Some(script) => Some(script.resolve(request.gateway, meter, self.step.time_left()).await?),
+            None => None,
+        };
+        // Nothing tells beforehand how long a script takes.
+        let (bytes, matches) = (if script.is_some() { usize::MAX } else { account.charged() }, page.documents.len());
         let writes = page.documents.into_iter().map(|document| {
             let written = document.epoch;
-            Ok((job.task.write(&index, page.indexes[0].id, document, meter)?, written))
+            let write = match &script {
+                Some(script) => job.task.write_edited(script, &index, &page.indexes[0], document, meter)?,
+                None => Some(job.task.write(&index, page.indexes[0].id, document)),
+            };
+            Ok(write.map(|write| (write, written)))
         });
-        let mut left = in_proportion_to(bytes, || writes.collect::<Result<VecDeque<_>>>())?;
+        let mut left =
+            in_proportion_to(bytes, || writes.filter_map(Result::transpose).collect::<Result<VecDeque<_>>>())?;
+        let noops = (matches - left.len()) as u64;
         // Others' writes wait while a batch is applied. It is the page that shrinks, so that copies cut the same batches.
         let size: usize = left.iter().map(|(write, _)| write.action.bytes() + write.option_bytes()).sum();
         if left.len() > 1 && size > Quota::Body.of(request.gateway.memory()) {
@@ -283,6 +295,7 @@ impl Run<'_> {
             at_once = if unpaid.is_empty() { 2 * count } else { (count - unpaid.len()).max(1) };
             unpaid.into_iter().rev().for_each(|write| left.push_front(write));
         }
+        progress.counts.noops += noops;
         progress.scroll = advanced;
         Ok(!progress.scroll.is_finished())
     }
@@ -291,7 +304,7 @@ impl Run<'_> {
     /// whether it is worth another try.
     async fn vouch_for(&self, write: &mut Write, source: &Index, written: Epoch) -> Result<bool> {
         let has_been_vouched_for = write.extras.as_ref().is_some_and(|extras| extras.provenance.0.is_some());
-        if has_been_vouched_for || !matches!(self.job.task, Task::Copy(_)) {
+        if has_been_vouched_for || self.job.script.is_some() || !matches!(self.job.task, Task::Copy(_)) {
             return Ok(false);
         }
         let name = &write.index;
@@ -346,7 +359,7 @@ impl Plan {
         let mut summary = json!({"took": step.took_ms(), "timed_out": false});
         let is_shown = |name: &str| match self.task {
             Task::Delete => !matches!(name, "created" | "updated"),
-            Task::Update(_) => name != "created",
+            Task::Update => name != "created",
             Task::Copy(_) => true,
         };
         for (name, count) in step.with_pace(counts.to_json()).as_object().into_iter().flatten() {
@@ -396,7 +409,7 @@ impl Counts {
             "deleted": self.deleted,
             "batches": self.batches,
             "version_conflicts": self.conflicts,
-            "noops": 0,
+            "noops": self.noops,
             "retries": {"bulk": self.retries, "search": 0},
         })
     }

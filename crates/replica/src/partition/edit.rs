@@ -8,6 +8,7 @@ use super::budget::{Bill, Budget, Payer};
 use super::costly::REHEARSAL_SEQ;
 use super::documents::{Stamp, Stored, Version, store};
 use super::prices::{self, GroupRows, Quote};
+use super::scripted;
 use super::uncertain::Uncertainty;
 use crate::messages::ItemRef;
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use epochal_model::{
     Action, Change, Epoch, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema,
     Seq, Unmappable, Update, Written,
 };
+use epochal_script::{Context, Edit as ScriptEdit};
 use epochal_source::{Analysis, Discovery, merge_metered};
 use epochal_store::{ChangeWriter, Snapshot};
 use hashbrown::{HashMap, HashSet};
@@ -279,7 +281,8 @@ impl<'a> Edit<'a> {
                 old.as_ref(),
                 deletion,
                 filling.and_then(|filling| filling.replaces_before),
-                self.head.cluster_version.0,
+                self.index,
+                self.head,
                 meter,
             )?,
             Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
@@ -334,7 +337,7 @@ impl<'a> Edit<'a> {
                 let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
                 let costs = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
                 // Any routing reaches a document that has none. A patch must not hide it from those who give none.
-                let stays_unrouted = matches!(item.action, Action::Update(_))
+                let stays_unrouted = item.action.is_update()
                     && live.is_some_and(|(old, _)| old.routing.is_none())
                     && self.head.cluster_version.0 >= ClusterVersion::V7;
                 let routing = routing(item).filter(|_| !stays_unrouted).map(Cow::Borrowed);
@@ -578,10 +581,11 @@ fn decide<'a>(
     old: Option<&Version>,
     deletion: Option<Stamp>,
     copy_began: Option<Epoch>,
-    rules: ClusterVersion,
+    index: &Index,
+    head: &EpochHead,
     meter: &CostMeter,
 ) -> Result<Effect<'a>, Error> {
-    let id = item.id;
+    let (id, rules) = (item.id, head.cluster_version.0);
     let conflict =
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
     let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
@@ -608,6 +612,9 @@ fn decide<'a>(
             Ok(Effect::Leave(old.stamp.written(Change::NotFound)))
         }
         (Action::Update(Update { upsert: None, .. }), _, Some((old, _))) if is_elsewhere(old) => Err(missing()),
+        (Action::Script(update), ..) if update.upsert.is_none() && live.is_none_or(|(old, _)| is_elsewhere(old)) => {
+            Err(missing())
+        }
         // OpenSearch would make a second document with this id. Replacing the first would lose it.
         (.., Some((old, _))) if is_elsewhere(old) => conflict("the document exists with another routing".into()),
         (Action::Update(Update { upsert: None, .. }), _, None) => Err(missing()),
@@ -628,6 +635,21 @@ fn decide<'a>(
                 Some(merged) => Effect::Store(merged.into()),
                 None if !detects_noop => Effect::Store(source.to_vec().into()),
                 None => Effect::Leave(old.stamp.written(Change::Noop)),
+            })
+        }
+        (Action::Script(update), ..) => {
+            let context = Context {
+                source: live.map_or(&[], |(_, source)| source),
+                id,
+                routing: item.extras.as_ref().and_then(|extras| extras.routing.as_deref()),
+                version: live.map(|(old, _)| old.stamp.number),
+                ..Context::default()
+            };
+            Ok(match (scripted::run(&update, context, index, head, meter)?, live) {
+                (ScriptEdit::Store(source), _) => Effect::Store(source.into()),
+                (ScriptEdit::Delete, _) => Effect::Delete,
+                (ScriptEdit::Leave, Some((old, _))) => Effect::Leave(old.stamp.written(Change::Noop)),
+                (ScriptEdit::Leave, None) => Effect::Leave(Written { change: Change::Noop, version: 0, seq: 0 }),
             })
         }
         (Action::Delete, ..) => Ok(Effect::Delete),

@@ -21,6 +21,7 @@ mod prices;
 mod records;
 mod salvage;
 mod sampling;
+mod scripted;
 mod second_look;
 pub mod staging;
 #[cfg(test)]

@@ -144,7 +144,7 @@ impl Uncertainty {
         let depends_on_old = match item.action {
             Action::Index(_) | Action::Delete => is_routed_otherwise && live.is_some_and(|old| old.routing.is_some()),
             Action::Create(_) => old.is_some() || !self.made_up_ids.contains(item.id),
-            Action::Update(_) => true,
+            Action::Update(_) | Action::Script(_) => true,
             Action::Refuse(_) | Action::Reissue => return Ok(()),
         };
         let is_kept = match (fate, &item.action) {
@@ -152,7 +152,7 @@ impl Uncertainty {
             (Fate::NotMade, Action::Delete) if is_known && live.is_none() => return Ok(()),
             // These may have been acknowledged, because what is lost had done their work already.
             (Fate::NotMade, Action::Delete) => !is_known && live.is_some(),
-            (Fate::NotMade, Action::Update(_)) => !is_known || self.is_doubtful(item),
+            (Fate::NotMade, Action::Update(_) | Action::Script(_)) => !is_known || self.is_doubtful(item),
             (Fate::NotMade, _) => false,
             _ if has_condition || !is_known && depends_on_old || is_incomplete && fate == Fate::Contested => true,
             _ => {
@@ -182,7 +182,9 @@ impl Uncertainty {
                 let doubtful = self.findings.doubtful.entry(item.index).or_default();
                 if let Some(undoing) = undoing {
                     doubtful.entry(item.id.into()).or_default().push(undoing);
-                } else if fate == Fate::Made && !matches!(item.action, Action::Update(_) | Action::Reissue) {
+                } else if fate == Fate::Made
+                    && !matches!(item.action, Action::Update(_) | Action::Script(_) | Action::Reissue)
+                {
                     doubtful.remove(item.id);
                 }
             }
@@ -190,7 +192,8 @@ impl Uncertainty {
             Err(error) => {
                 // What a write costs depends on the old version, and what it may cost on the epoch's other writes.
                 let is_unpaid = error.kind == ErrorKind::NoRoom || is_too_costly(error);
-                let is_at_odds = matches!(error.kind, ErrorKind::VersionConflict | ErrorKind::DocumentMissing);
+                let is_at_odds =
+                    matches!(error.kind, ErrorKind::VersionConflict | ErrorKind::DocumentMissing | ErrorKind::Script);
                 if fate == Fate::Made || is_unpaid || is_at_odds && self.is_doubtful(item) {
                     self.keep(epoch, item, last);
                 }
@@ -208,6 +211,13 @@ impl Uncertainty {
             Action::Update(Update { patch, upsert, detect_noop }) => {
                 Action::Update(Update { patch: owned(patch), upsert: upsert.map(owned), detect_noop })
             }
+            Action::Script(ref it) => Action::Script(Box::new(epochal_model::ScriptedUpdate {
+                script: owned(it.script),
+                params: owned(it.params),
+                upsert: it.upsert.map(owned),
+                runs_on_upsert: it.runs_on_upsert,
+                now: it.now,
+            })),
             Action::Delete => Action::Delete,
         };
         let (index, id, if_seq, extras) = (item.index, item.id.into(), item.if_seq, item.extras.clone());

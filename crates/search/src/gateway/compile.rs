@@ -207,6 +207,7 @@ impl Compiler<'_> {
             Query::NumberRange(id, low, high) => column(*id, Predicate::NumberRange(*low, *high))?,
             Query::Within(id, area) => column(*id, Predicate::Within(*area))?,
             Query::Fuzzy(fuzzy) => column(fuzzy.field, Predicate::Near(fuzzy.clone()))?,
+            Query::Script(script) => Condition::Script(script.clone()),
             Query::Exists(id) => column(*id, Predicate::Exists)?,
             Query::Ids(ids) => {
                 self.disjoint_lists(ids.iter().map(|id| Term::id(id)).map(|term| (Place::of(index, &term), term)))
@@ -320,8 +321,9 @@ impl Compiler<'_> {
             return self.under_boost(inner_boost, |this| this.query(&scored.query, None, depth));
         }
         let outer = self.needs_weights;
-        self.needs_weights |= scored.min_score.is_some();
-        let is_replaced = scored.boost_mode == BoostMode::Replace && !scored.functions.is_empty();
+        self.needs_weights |= scored.min_score.is_some() || scored.reads_score();
+        let is_replaced =
+            scored.boost_mode == BoostMode::Replace && !scored.functions.is_empty() && !scored.reads_score();
         let (condition, mut score) = self
             .under_boost(inner_boost, |this| this.query(&scored.query, (!is_replaced).then_some(inner_boost), depth))?;
         self.needs_weights = outer;
@@ -330,7 +332,7 @@ impl Compiler<'_> {
         for function in &scored.functions {
             let kind = function.function.field().map(|id| field(self.index, id).map(|field| field.kind)).transpose()?;
             let (filter, _) = self.under_boost(1.0, |this| this.query(&function.filter, None, depth))?;
-            clauses.push(Clause { filter, function: function.function, kind, weight: function.weight });
+            clauses.push(Clause { filter, function: function.function.clone(), kind, weight: function.weight });
         }
         if !clauses.is_empty() {
             let FunctionScore { score_mode, boost_mode, max_factor, .. } = *scored;

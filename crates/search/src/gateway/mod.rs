@@ -13,6 +13,7 @@ mod plan;
 mod positions;
 mod profile;
 mod rewrite;
+mod scripts;
 mod spellings;
 mod stages;
 mod statistics;
@@ -80,10 +81,15 @@ pub async fn search(
     search: &Search,
 ) -> Result<Found, Error> {
     let searcher = Searcher { groups, estimates, index };
+    let is_plain = rewrite::is_plain(index, &search.query);
+    if !is_plain && scripts::are_in(&search.query) || search.sort.iter().any(|key| matches!(key.by, SortBy::Script(_)))
+    {
+        return scripts::search(&searcher, search).await;
+    }
     if nested::has_levels(search) {
         return Box::pin(searcher.search_with_levels(search)).await;
     }
-    if rewrite::is_plain(index, &search.query) {
+    if is_plain {
         return searcher.run(search, 0..Seq::MAX).await;
     }
     // Boxed, lest every search's future be larger.

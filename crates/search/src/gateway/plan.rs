@@ -72,7 +72,8 @@ impl<'a> Plan<'a> {
     ) -> Plan<'a> {
         let mut drivers = query.driver_set(limits);
         // A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
-        let needs_exact_scores = query.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some());
+        let needs_exact_scores = query.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some())
+            || crate::scripts::any(&query.condition, &query.score, &[], &mut |it| it.script.reads_score);
         let overlap = match query.are_disjoint(&drivers) {
             true => Overlap::Impossible,
             false if is_exhaustive(search) || needs_exact_scores => Overlap::Excluded,

@@ -31,7 +31,7 @@ pub fn is_plain(index: &Index, query: &Query) -> bool {
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
         Query::FunctionScore(scored) => !scored.functions.iter().any(|it| lacks_pivot(&it.function)),
         Query::TermRange(id, ..) => !is_text(index, *id),
-        _ => true,
+        _ => !super::scripts::is_scripted(part),
     })
 }
 
@@ -175,6 +175,9 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Boost(inner, factor) => Query::Boost(self.rewrite(inner, setting).await?.into(), *factor),
                 Query::FunctionScore(scored) => {
                     let inner = match scored.min_score {
+                        min if scored.reads_score() => {
+                            Setting { is_scored: setting.is_scored || min.is_some(), ..setting.adverse() }
+                        }
                         Some(_) => Setting { is_scored: true, defers_optional: setting.defers, ..setting },
                         None => setting,
                     };

@@ -4,7 +4,7 @@
 //! the same code gives the exact answer.
 
 use super::candidates::{Candidates, Values};
-use super::columns;
+use super::{columns, scripts};
 use crate::condition::{Condition, Truth};
 use crate::functions::{self, Clause, Functions};
 use crate::nested::{self, map_records};
@@ -50,6 +50,7 @@ fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
             let matches = |objects: Objects| decided(nested::score_of_parent(nested, objects).is_some());
             Values::Each(map_records(candidates.part, candidates.rows(), matches))
         }
+        Condition::Script(script) => Values::Each(scripts::test(script, candidates)).map(decided),
         Condition::Not(inner) => truth(inner, candidates).map(|it| Truth::between(it == Truth::No, it != Truth::Yes)),
         Condition::All(clauses) => all(clauses, candidates),
         Condition::AtLeast(needed, clauses) => {
@@ -71,6 +72,9 @@ pub fn keys(by: &SortKey, candidates: &Candidates) -> Vec<NormalizedKey> {
             let distances = columns::distances(candidates, sort);
             distances.into_iter().map(|distance| order::number_key(by, distance)).collect()
         }
+        SortBy::Script(ref script) => {
+            scripts::values(script, candidates).iter().map(|it| order::value_key(by, it)).collect()
+        }
         SortBy::Seq => candidates.seqs().iter().map(|&seq| order::seq_key(by, seq)).collect(),
         SortBy::SeqNo => candidates.seq_nos().iter().map(|&seq_no| order::seq_key(by, seq_no)).collect(),
         SortBy::Field(field, mode) => columns::keys(candidates, field.column(), mode, by),
@@ -91,7 +95,7 @@ fn norms(term: &Bm25, candidates: &Candidates) -> Vec<f32> {
 }
 
 /// The candidates' values of a score function.
-fn values(clause: &Clause, candidates: &Candidates) -> Values<f64> {
+fn values(clause: &Clause, candidates: &Candidates, inner: (&Score, &Values<f64>)) -> Values<f64> {
     Values::Each(match &clause.function {
         Function::Constant(value) => return Values::Same(functions::usable(*value)),
         Function::Value(field, factor) => {
@@ -106,6 +110,12 @@ fn values(clause: &Clause, candidates: &Candidates) -> Values<f64> {
         }
         // Only a nested query has these.
         Function::ValueOfObject(..) | Function::DecayOfObject(..) => return Values::Same(0.0),
+        Function::Script(script) => {
+            let mut lists = Vec::new();
+            inner.0.probed_lists(&mut lists);
+            let are_open = candidates.are_open_in(|list| script.script.reads_score && lists.contains(&list.id));
+            scripts::scores(script, candidates, inner.1, &are_open)
+        }
         Function::Random(None, seed) => {
             candidates.seq_nos().iter().map(|seq_no| functions::random(*seed, &seq_no.to_le_bytes())).collect()
         }
@@ -159,7 +169,8 @@ impl Scorer<'_, '_> {
                 both.map(|(highest, sum)| blend(highest, sum, *others))
             }
             Score::Combined(inner, functions) => {
-                self.of(inner).zip(&self.factors(functions), |score, factor| functions.apply(score, factor))
+                let scores = self.of(inner);
+                scores.zip(&self.factors(functions, (inner, &scores)), |score, factor| functions.apply(score, factor))
             }
             Score::Nested { nested, boost, highest } => {
                 let boosted = |score| times(score, f64::from(*boost)).min(f64::from(*highest));
@@ -198,8 +209,8 @@ impl Scorer<'_, '_> {
         })
     }
 
-    fn factors(&self, functions: &Functions) -> Values<f64> {
-        let known = |clause: &Clause| (truth(&clause.filter, self.candidates), values(clause, self.candidates));
+    fn factors(&self, functions: &Functions, inner: (&Score, &Values<f64>)) -> Values<f64> {
+        let known = |clause: &Clause| (truth(&clause.filter, self.candidates), values(clause, self.candidates, inner));
         let known: Vec<_> = functions.clauses.iter().map(known).collect();
         let factor =
             |place| functions.factor(known.iter().map(|(truths, values)| (truths.get(place), values.get(place))));

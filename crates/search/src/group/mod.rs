@@ -17,6 +17,7 @@ mod pruning;
 mod ranges;
 mod scan;
 mod score_bounds;
+mod scripts;
 mod verify;
 mod window;
 

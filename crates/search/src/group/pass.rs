@@ -64,6 +64,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     memory.watch(execution.run()).await?;
     let results = execution.finish();
     memory.check()?;
+    super::scripts::check(pass)?;
     Ok(Reply::Passed(Box::new(results)))
 }
 

@@ -150,7 +150,7 @@ impl<'a> Test<'a> {
         match condition {
             Condition::In(id) => lists.iter().position(|list| list.id == *id).map_or(Test::Unknown, Test::In),
             Condition::Column { column, predicate, .. } => Test::of_column(*column, predicate, part),
-            Condition::Among(_) | Condition::Nested(_) | Condition::Reaches(..) => Test::Unknown,
+            Condition::Among(_) | Condition::Nested(_) | Condition::Script(_) | Condition::Reaches(..) => Test::Unknown,
             Condition::Not(inner) => Test::Not(Box::new(Test::new(inner, lists, part))),
             Condition::All(clauses) => Test::AtLeast(clauses.len(), each(clauses)),
             Condition::AtLeast(needed, clauses) => Test::AtLeast(*needed, each(clauses)),

@@ -468,6 +468,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     pub async fn pause_if_due(&mut self) {
+        self.work_since_pause += super::scripts::take_work();
         if self.work_since_pause >= WORK_BETWEEN_PAUSES {
             self.work_since_pause = 0;
             self.peers.pause().await;

@@ -124,7 +124,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::Term(..) | Query::Synonyms(..) | Query::Wildcard(_) | Query::Blended(..) => false,
         Query::Phrase(..) | Query::LoosePhrase(_) => false,
         // These cannot be asked of an object.
-        Query::Ids(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
+        Query::Ids(_) | Query::Script(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
         Query::WithoutPositions => false,
     };
     matches.then_some(1.0)
@@ -138,7 +138,7 @@ fn with_functions(scored: &FunctionScore, object: NestedObject) -> Option<f64> {
             Function::ValueOfObject(_, kind, _) | Function::DecayOfObject(_, kind, _) => Some(kind),
             _ => None,
         };
-        Clause { filter: Condition::TRUE, function: it.function, kind, weight: it.weight }
+        Clause { filter: Condition::TRUE, function: it.function.clone(), kind, weight: it.weight }
     };
     let clauses = Vec::from_iter(scored.functions.iter().map(clause));
     let functions = Functions { clauses, score_mode, boost_mode, max_factor, highest: 0.0 };

@@ -43,6 +43,7 @@ pub fn search(schema: &Schema, collection: &Collection, seq_nos: &BTreeMap<Seq, 
             SortBy::SeqNo => Some(Value::Number(naive.seq_no(id) as i64)),
             SortBy::Field(field, SortMode::Min) => fields[usize::from(field.0)].iter().min().cloned(),
             SortBy::Field(field, SortMode::Max) => fields[usize::from(field.0)].iter().max().cloned(),
+            SortBy::Script(_) => unreachable!("these searches have no scripts"),
             SortBy::Objects(_) => unreachable!("these documents have no nested objects"),
         });
         Hit { seq, slot: Slot::of(id), sort: values.collect() }
@@ -266,6 +267,7 @@ impl<'a> Naive<'a> {
             | Query::WeighedPhrase(_) => {
                 unreachable!("only the engine makes these")
             }
+            Query::Script(_) => unreachable!("these searches have no scripts"),
             Query::Nested(_) => unreachable!("these documents have no nested objects"),
             Query::Bool(clauses) => {
                 let scores = |queries: &'a [Query]| queries.iter().map(|query| self.score(query, boost, id, fields));
@@ -471,6 +473,7 @@ fn value_of(function: &Function, seq: Seq, fields: &Fields) -> f64 {
         Function::Feature(..) | Function::ValueOfObject(..) | Function::DecayOfObject(..) => {
             unreachable!("these tests have no features or objects")
         }
+        Function::Script(_) => unreachable!("these searches have no scripts"),
         Function::Random(None, seed) => random(seed, &seq.to_le_bytes()),
         Function::Random(Some(field), seed) => match fields[usize::from(field.0)].iter().min() {
             Some(Value::Number(number)) => random(seed, &number.to_le_bytes()),

@@ -15,6 +15,7 @@ mod nested;
 mod patterns;
 mod query;
 mod reads;
+mod scripts;
 mod writes;
 
 use dice::Dice;
@@ -69,7 +70,7 @@ static CREATE: Kind = write("create-index", 0, |dice, index| {
     Draft::new("PUT", format!("/{}", index.name), String::new(), index.definition(dice))
 });
 static STOCK: Kind = write("stock", 0, writes::stock);
-static KINDS: [Kind; 27] = [
+static KINDS: [Kind; 29] = [
     read("search", 20, reads::search),
     read("search-several", 1, reads::search_of_several),
     read("search-nested", 6, nested::search),
@@ -88,6 +89,8 @@ static KINDS: [Kind; 27] = [
     write("bulk-novelties", 1, writes::bulk_of_novelties),
     write("delete-by-query", 1, writes::delete_by_query),
     write("update-by-query", 1, writes::update_by_query),
+    write("scripted-write", 2, scripts::write),
+    read("scripted-search", 2, scripts::search),
     write("reindex", 2, writes::reindex),
     write("template", 2, management::template),
     write("remap", 1, management::remap),

@@ -68,6 +68,8 @@ impl<'a> KthBest<'a> {
     pub fn offer(&mut self, mut candidates: Candidates<'a>, floor: Threshold) {
         if let SortBy::Field(field, _) = self.by.by {
             self.ties_go_by_seq &= candidates.part.keywords(field.column()).is_none();
+        } else if let SortBy::Script(script) = &self.by.by {
+            self.ties_go_by_seq &= script.result != epochal_model::ScriptResult::Text;
         } else if let SortBy::Objects(sort) = &self.by.by {
             self.ties_go_by_seq &= sort.kind != FieldKind::Keyword;
         }
@@ -246,6 +248,7 @@ fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
             }
             SortBy::Seq => numbers(Values::Each(seqs.iter().map(|&seq| seq as i64).collect())).collect(),
             SortBy::SeqNo => numbers(Values::Each(matches.seq_nos().iter().map(|&it| it as i64).collect())).collect(),
+            SortBy::Script(ref script) => crate::group::scripts::values(script, matches),
             SortBy::Field(field, mode) => columns::values(matches, field.column(), mode),
             SortBy::Objects(ref sort) => map_records(matches.part, matches.rows(), |objects| sort_value(sort, objects)),
         };

@@ -1,0 +1,71 @@
+//! `_scripts`: the stored scripts.
+
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_model::{ErrorKind, StoredScripts};
+use serde_json::{Value as Json, json};
+
+const MAX_ID_BYTES: usize = 255;
+const TIMEOUTS: &[&str] = &["master_timeout", "cluster_manager_timeout"];
+
+pub async fn put(mut request: Request<'_>, id: &str) -> Result<Reply> {
+    request.params.ignore(TIMEOUTS);
+    request.params.ignore(&["context"]);
+    // A restore must not replace what a client has stored.
+    let must_be_new = request.params.flag("create")? == Some(true);
+    request.params.finish()?;
+    let mut body = Object::new("stored script", json::parse(&request.required_body()?, request.meter())?)?;
+    let mut script = Object::new("script", body.require("script")?)?;
+    epochal_dsl::script::check_language(Some(&json::string("lang", script.require("lang")?)?))?;
+    let source = json::string("source", script.require("source")?)?;
+    script.finish().and_then(|()| body.finish())?;
+    if id.len() > MAX_ID_BYTES || id.contains('#') {
+        return Err(Failure::invalid("a script's id has at most 255 bytes, and no '#'"));
+    }
+    epochal_script::compile(&source)?;
+    if must_be_new
+        && request.gateway.stored_scripts(request.deadline.left()).await?.get(id).is_some_and(|old| **old != *source)
+    {
+        return Err(Failure::illegal(format!("another script is already stored as [{id}]")));
+    }
+    let key = request.idempotency_key(&[b"put script", id.as_bytes(), source.as_bytes()])?;
+    request.gateway.store_script(id.into(), Some(source.into()), key, request.deadline.left()).await?;
+    Ok(reply(200, json!({"acknowledged": true})))
+}
+
+pub async fn get(mut request: Request<'_>, id: &str) -> Result<Reply> {
+    request.params.ignore(TIMEOUTS);
+    request.finish_without_body()?;
+    Ok(match request.gateway.stored_scripts(request.deadline.left()).await?.get(id) {
+        Some(source) => reply(200, json!({"_id": id, "found": true, "script": definition(source)})),
+        None => reply(404, json!({"_id": id, "found": false})),
+    })
+}
+
+pub async fn delete(mut request: Request<'_>, id: &str) -> Result<Reply> {
+    request.params.ignore(TIMEOUTS);
+    request.finish_without_body()?;
+    let key = request.idempotency_key(&[b"delete script", id.as_bytes()])?;
+    if request.gateway.stored_scripts(request.deadline.left()).await?.contains_key(id) {
+        request.gateway.store_script(id.into(), None, key, request.deadline.left()).await?;
+    } else {
+        let missing = ErrorKind::ScriptMissing.because(format!("stored script [{id}] does not exist"));
+        request.gateway.refuse(missing, key, request.deadline.left()).await?;
+    }
+    Ok(reply(200, json!({"acknowledged": true})))
+}
+
+/// The stored scripts as a backup's manifest lists them: the body that stores each, by its id.
+pub fn for_backup(scripts: &StoredScripts) -> Json {
+    scripts.iter().map(|(id, source)| (id.clone(), json!({"script": definition(source)}))).collect()
+}
+
+fn definition(source: &str) -> Json {
+    json!({"lang": "painless", "source": source})
+}
+
+fn reply(status: u16, body: Json) -> Reply {
+    Reply::new(status, body.to_string().into_bytes())
+}

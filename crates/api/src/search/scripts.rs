@@ -1,0 +1,208 @@
+//! The scripts that a gateway runs on fetched documents: `script_fields`, and the sorts that need an id, a source or a score.
+
+use super::profile::Searcher;
+use crate::request::meter_of;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object};
+use epochal_dsl::meter::Meter;
+use epochal_dsl::render::{Quoted, emit};
+use epochal_dsl::sort::{BEST_FIRST, NEWEST_FIRST};
+use epochal_model::{
+    ColumnId, Document, Error, ErrorKind, FieldId, Found, Hit, Schema, Search, SearchScript, SortBy, SortKey,
+    SourceFilter, Value, number,
+};
+use epochal_platform::in_proportion_to;
+use epochal_script::{DocValues, Runner};
+use epochal_search::{TopHits, compare_values};
+use epochal_source::{Analysis, Covered};
+use serde_json::Value as Json;
+use std::sync::Arc;
+
+/// As in OpenSearch.
+const MAX_FIELDS: usize = 32;
+/// The most documents that a sort may read, which takes some seconds.
+const MAX_READS: usize = 1_000_000;
+const MAX_PAGE: usize = 32 << 10;
+const DOCUMENTS_AT_ONCE: usize = 2 << 10;
+/// What a document is reckoned to take, in bytes scanned.
+const WORK_FOR_A_DOCUMENT: usize = 4 << 10;
+
+/// One script, with what it takes to find the doc values in a source.
+struct Reading {
+    runner: Runner,
+    /// With only the fields that it can reach, if there are any.
+    schema: Option<Schema>,
+    analysis: Analysis,
+}
+
+struct Fetched<'a>(&'a Document, &'a Analysis);
+
+impl Reading {
+    fn new(script: Arc<SearchScript>, schema: &Schema, meter: Meter) -> std::result::Result<Reading, Error> {
+        let mut ids = Vec::from_iter(script.fields.iter().filter(|field| field.kind.is_some()).map(|field| field.id));
+        ids.sort_unstable();
+        meter.account.charge(if ids.is_empty() { 0 } else { schema.weight() })?;
+        let schema = (!ids.is_empty()).then(|| schema.with_only(|id| ids.binary_search(&id).is_ok()));
+        Ok(Reading { runner: Runner::new(script)?, schema, analysis: Analysis::default() })
+    }
+
+    fn open<'a>(&'a mut self, document: &'a Document) -> std::result::Result<(&'a mut Runner, Fetched<'a>), Error> {
+        if let (Some(schema), Some(source)) = (&self.schema, &document.source) {
+            self.analysis.read_again(
+                schema,
+                schema.extent_at(document.epoch).unwrap_or(schema.extent()),
+                source,
+                None,
+            )?;
+        }
+        Ok((&mut self.runner, Fetched(document, &self.analysis)))
+    }
+}
+
+impl Fetched<'_> {
+    fn cells(&self, column: ColumnId) -> impl Iterator<Item = Covered<'_>> {
+        self.1.covered().filter(move |(own, _)| *own == column).map(|(_, cell)| cell)
+    }
+}
+
+impl DocValues for Fetched<'_> {
+    fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
+        self.cells(field.column()).for_each(|cell| {
+            if let Covered::Number(number) = cell {
+                each(number)
+            }
+        });
+    }
+
+    fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8])) {
+        self.cells(field.column()).for_each(|cell| {
+            if let Covered::Keyword(keyword) = cell {
+                each(keyword)
+            }
+        });
+    }
+
+    fn stored(&self) -> Option<(&str, &[u8])> {
+        Some((&self.0.id, self.0.source.as_deref().unwrap_or(b"{}")))
+    }
+}
+
+/// Adds the `script_fields` to the JSON of each hit's `fields`. The documents have their whole sources.
+pub async fn add_fields(
+    fields: Json,
+    searcher: &Searcher<'_>,
+    documents: &[Document],
+    shown: &mut [Option<String>],
+) -> Result<()> {
+    let (schema, meter) = (&searcher.index.schema, meter_of(searcher.reader));
+    let fields = json::members("script_fields", fields)?;
+    if fields.len() > MAX_FIELDS {
+        return Err(Failure::illegal(format!("a search is limited to {MAX_FIELDS} [script_fields]")));
+    }
+    for (name, options) in fields {
+        let mut options = Object::new("script_fields", options)?;
+        let script = epochal_dsl::script::of_search(options.require("script")?, &["doc"], schema, meter)?;
+        let ignores_failure = options.read("ignore_failure", json::flag)?.unwrap_or(false);
+        options.finish()?;
+        let mut reading = Reading::new(script, schema, meter)?;
+        for (document, shown) in documents.iter().zip(&mut *shown) {
+            tokio::task::consume_budget().await;
+            let (runner, mut fetched) = reading.open(document)?;
+            let values = match runner.json(&mut fetched) {
+                Err(_) if ignores_failure && !runner.is_exhausted() => continue,
+                values => values?,
+            };
+            meter.spend(2 * (name.len() + values.len()))?;
+            let mut out = shown.take().map_or(Vec::new(), String::into_bytes);
+            let opening = if out.pop().is_some() { "," } else { "{" };
+            emit!(&mut out, opening, Quoted(&name), ":", &values[..], "}");
+            *shown = String::from_utf8(out).ok();
+        }
+    }
+    Ok(())
+}
+
+/// Whether no group can work out a key.
+pub fn needs_documents(key: &SortKey) -> bool {
+    matches!(&key.by, SortBy::Script(it) if it.script.reads_documents || it.script.reads_score)
+}
+
+/// Answers a search with such keys. It reads the matches in the order of the keys before those, until no later one can
+/// reach the page. So a script that only breaks ties is run on few documents.
+pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Result<Found, Error> {
+    let (meter, sort) = (meter_of(searcher.reader), &search.sort);
+    let leading = sort.iter().take_while(|key| !needs_documents(key)).count();
+    let (mut readings, mut filter, mut reads_score) = (Vec::new(), SourceFilter::Nothing, false);
+    let mut keys = Vec::from_iter(sort[..leading].iter().cloned().chain([NEWEST_FIRST]));
+    for key in &sort[leading..] {
+        let (SortBy::Script(script), true) = (&key.by, needs_documents(key)) else {
+            keys.push(key.clone());
+            readings.push(None);
+            continue;
+        };
+        if script.script.reads_source || !script.script.fields.is_empty() {
+            filter = SourceFilter::All;
+        }
+        reads_score |= script.script.reads_score;
+        readings.push(Some((Reading::new(script.script.clone(), &searcher.index.schema, meter)?, script.result)));
+    }
+    keys.extend(reads_score.then_some(BEST_FIRST));
+
+    let depth = if search.size == 0 { 0 } else { search.from + search.size };
+    let after = search.after.as_ref().filter(|_| leading > 0).map(|after| {
+        let values = after[..leading].iter().cloned().chain([Some(Value::Number(i64::MAX))]);
+        values.chain(std::iter::repeat(None)).take(keys.len()).collect()
+    });
+    let size = if leading == 0 && depth > 0 { MAX_PAGE / 4 } else { MAX_PAGE.min(4 * depth) };
+    let mut next = Search { sort: keys, after, from: 0, size, ..search.clone() };
+    let mut found = searcher.search_by_groups(&next).await?;
+    let (mut page, mut top, mut reads) = (std::mem::take(&mut found.hits), TopHits::new(sort, depth), 0);
+    let held = meter.account.part();
+    while let Some(last) = page.last() {
+        reads += page.len();
+        if reads > MAX_READS {
+            let reason = format!(
+                "a sort by a script of [_id], [_source] or [_score] may read at most {MAX_READS} documents; add a filter"
+            );
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
+        for hits in page.chunks(DOCUMENTS_AT_ONCE) {
+            let documents = searcher.reader.fetch(searcher.index, hits, &filter).await?;
+            let complete = |(hit, document): (&Hit, &Document)| {
+                let score = if let (true, Some(Some(Value::Number(it)))) = (reads_score, hit.sort.last()) {
+                    number::to_f64(*it)
+                } else {
+                    0.0
+                };
+                let (mut values, mut carried) = (hit.sort[..leading].to_vec(), hit.sort[leading + 1..].iter());
+                for reading in &mut readings {
+                    values.push(match reading {
+                        Some((reading, result)) => Some(
+                            reading.open(document).and_then(|(it, mut of)| it.sort_value(&mut of, score, *result))?,
+                        ),
+                        None => carried.next().cloned().flatten(),
+                    });
+                }
+                Ok(Hit { sort: values.into_iter().collect(), ..*hit })
+            };
+            let work = || hits.iter().zip(&documents).map(complete).collect::<std::result::Result<Vec<_>, Error>>();
+            let hits = in_proportion_to(WORK_FOR_A_DOCUMENT * hits.len(), work)?;
+            top.add(
+                hits.into_iter()
+                    .filter(|hit| search.after.as_ref().is_none_or(|it| compare_values(sort, &hit.sort, it).is_gt())),
+            );
+            held.resize(top.bytes())?;
+            meter.check_time().map_err(Failure::into_error)?;
+        }
+        if page.len() < next.size
+            || top.last().is_some_and(|hit| compare_values(&sort[..leading], &hit.sort, &last.sort).is_lt())
+        {
+            break;
+        }
+        (next.after, next.size, next.count_up_to) = (Some(last.sort.to_vec()), MAX_PAGE.min(8 * next.size), 0);
+        next.aggregations.clear();
+        page = searcher.search_by_groups(&next).await?.hits;
+    }
+    found.hits = top.into_hits().into_iter().skip(search.from).collect();
+    Ok(found)
+}

@@ -1,0 +1,44 @@
+//! The queries that run scripts.
+
+use super::Compiler;
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use epochal_model::{BoostMode, Function, FunctionScore, Query, ScoreMode, ScriptResult, ScriptUse, WeightedFunction};
+use std::sync::Arc;
+
+/// A script counts as so many clauses.
+const CLAUSES_FOR_A_SCRIPT: usize = 32;
+
+impl Compiler<'_> {
+    pub(super) fn script(&mut self, options: &mut Object) -> Result<Query> {
+        self.script_in(options, ScriptResult::Match).map(Query::Script)
+    }
+
+    pub(super) fn script_score(&mut self, options: &mut Object) -> Result<Query> {
+        let function = Function::Script(self.script_in(options, ScriptResult::Score)?);
+        let min_score = options.read("min_score", json::number)?.map(|min| min as f32);
+        self.min_scores += usize::from(min_score.is_some());
+        if self.min_scores > super::scoring::MAX_MIN_SCORES {
+            return Err(Failure::illegal("too many parts of the query have a [min_score]"));
+        }
+        let is_scored = self.scoring || min_score.is_some();
+        let outer = std::mem::replace(&mut self.scoring, is_scored);
+        let query = options.require("query").and_then(|query| self.query(query));
+        self.scoring = outer;
+        let scored = FunctionScore {
+            functions: vec![WeightedFunction { filter: Query::All, function, weight: 1.0 }],
+            score_mode: ScoreMode::First,
+            boost_mode: BoostMode::Replace,
+            is_boosted_whole: true,
+            min_score,
+            ..FunctionScore::of(query?)
+        };
+        Ok(if is_scored { scored.into() } else { scored.query })
+    }
+
+    pub(super) fn script_in(&mut self, options: &mut Object, result: ScriptResult) -> Result<Arc<ScriptUse>> {
+        self.require_documents("script")?;
+        self.add_clauses(CLAUSES_FOR_A_SCRIPT)?;
+        crate::script::for_engine(options.require("script")?, result, self.schema, self.meter)
+    }
+}

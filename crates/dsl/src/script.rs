@@ -1,0 +1,114 @@
+//! The `script` of a request: its source or the id of a stored one, and its parameters.
+
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::meter::Meter;
+use epochal_compat::ClusterVersion;
+use epochal_model::{Error, ErrorKind, OnFailure, Schema, ScriptResult, ScriptUse, SearchScript, WallTime};
+use serde::Deserialize;
+use serde_json::{Value as Json, value::RawValue};
+use std::sync::Arc;
+
+/// Every group that a search asks reads them.
+const MAX_PARAMETER_BYTES: usize = 1 << 20;
+/// What an interpreter makes of a byte of a script or of its parameters.
+const EXPANSION: usize = 32;
+
+/// The script of a write. Its parameters are as they were written, since they may become part of documents.
+pub struct Script<'a> {
+    /// An error is that of its item alone.
+    pub source: std::result::Result<String, Error>,
+    /// The JSON of an object.
+    pub params: &'a str,
+}
+
+impl<'a> Script<'a> {
+    /// Also compiles it. One that is stored needs a meter that [has those](Meter::stored_scripts).
+    pub fn of_write(text: &'a RawValue, meter: Meter) -> Result<Script<'a>> {
+        #[derive(Default, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Parts<'a> {
+            #[serde(alias = "inline")]
+            source: Option<String>,
+            id: Option<String>,
+            lang: Option<String>,
+            #[serde(borrow)]
+            params: Option<&'a RawValue>,
+        }
+        let parts = match text.get().starts_with('{') {
+            true => serde_json::from_str(text.get()),
+            false => serde_json::from_str(text.get()).map(|source| Parts { source: Some(source), ..Parts::default() }),
+        };
+        let Parts { source, id, lang, params } =
+            parts.map_err(|error| Failure::malformed(format!("[script]: {error}")))?;
+        let params = params.map_or("{}", RawValue::get);
+        if !params.starts_with('{') {
+            return Err(Failure::malformed("the [params] of a [script] must be an object"));
+        }
+        let source = resolve(source, id, lang, meter)?.and_then(|source| {
+            epochal_script::compile(&source)?.check_variables(&["ctx"])?;
+            Ok(source)
+        });
+        Ok(Script { source, params })
+    }
+}
+
+/// The outer error is one of the request's form.
+fn resolve(
+    source: Option<String>,
+    id: Option<String>,
+    lang: Option<String>,
+    meter: Meter,
+) -> Result<std::result::Result<String, Error>> {
+    check_language(lang.as_deref())?;
+    let source = match (source, id) {
+        (Some(source), None) => source,
+        (None, Some(id)) => match meter.stored_scripts.ok_or_else(Failure::needs_stored_scripts)?.get(&id) {
+            Some(source) => source.to_string(),
+            None => return Ok(Err(ErrorKind::ScriptMissing.because(format!("unable to find script [{id}]")))),
+        },
+        _ => return Err(Failure::illegal("a [script] needs either a [source] or an [id]")),
+    };
+    meter.spend(source.len()).map(|()| Ok(source))
+}
+
+/// Refuses all but Painless.
+pub fn check_language(lang: Option<&str>) -> Result<()> {
+    let other = lang.filter(|&lang| lang != "painless");
+    other.map_or(Ok(()), |lang| Err(Failure::illegal(format!("the [lang] [{lang}] is not supported; use [painless]"))))
+}
+
+/// The script of a search, which may use these variables beside `params`.
+pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter) -> Result<Arc<SearchScript>> {
+    let mut script = Object::or_shorthand("script", "source", script)?;
+    let source =
+        script.read("source", json::string)?.map_or_else(|| script.read("inline", json::string), |it| Ok(Some(it)))?;
+    let (id, lang) = (script.read("id", json::string)?, script.read("lang", json::string)?);
+    let params = script.take("params").filter(|params| !params.is_null() && *params != Json::Array(Vec::new()));
+    let params =
+        Json::from(params.map(|params| json::members("params", params)).transpose()?.unwrap_or_default()).to_string();
+    script.finish()?;
+    if params.len() > MAX_PARAMETER_BYTES {
+        return Err(Failure::illegal("the [params] of a search's [script] are limited to 1 MB"));
+    }
+    let source = resolve(source, id, lang, meter)??;
+    meter.spend(EXPANSION * (source.len() + params.len()))?;
+    let script = epochal_script::bind(&source, params, variables, schema, WallTime(meter.now()))?;
+    meter.spend(script.fields.iter().map(|field| 4 * (size_of_val(field) + field.name.len())).sum())?;
+    Ok(script.into())
+}
+
+/// One that the engine is to run.
+pub fn for_engine(script: Json, result: ScriptResult, schema: &Schema, meter: Meter) -> Result<Arc<ScriptUse>> {
+    if meter.cluster_version < ClusterVersion::V8 {
+        return Err(Failure::illegal("a [script] needs cluster version 8; finish the upgrade first"));
+    }
+    let variables = if result == ScriptResult::Match { &["doc"][..] } else { &["doc", "_score"] };
+    let script = of_search(script, variables, schema, meter)?;
+    if script.reads_documents && matches!(result, ScriptResult::Match | ScriptResult::Score) {
+        let reason =
+            "only the scripts of sorts and of [script_fields] can read [_id] or [_source]; use a field's doc values";
+        return Err(ErrorKind::Script.because(reason).into());
+    }
+    Ok(ScriptUse::new(script, result, OnFailure::Stop))
+}

@@ -1,0 +1,359 @@
+//! Values, and the arena in which a run keeps its strings, lists and maps.
+//!
+//! Nothing is freed before the run ends, and all is charged for as it is made. So a value is a plain copy, a list that holds
+//! itself does no harm, and the cost of a run bounds its memory.
+
+use crate::Fault;
+use crate::tree::Type;
+use std::collections::BTreeSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub type Outcome<T> = Result<T, Box<Fault>>;
+
+/// Of lists and maps inside each other, wherever they are compared, printed or read. It is that of a document.
+pub const MAX_NESTING: u32 = 100;
+/// The cost of a place in a list, which may double as it grows.
+const ELEMENT: usize = 2 * size_of::<Value>();
+const ENTRY: usize = 160;
+/// A map of more entries has an index.
+const MAX_SCANNED: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Span {
+    pub start: u32,
+    pub len: u32,
+}
+
+impl Span {
+    pub fn range(self) -> std::ops::Range<usize> {
+        self.start as usize..(self.start + self.len) as usize
+    }
+}
+
+/// A double and a string that were read from JSON know where, unless that is 0. They are stored again as they were spelled.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Value {
+    /// The result of what returns none, and the key of an entry that has been removed.
+    Void,
+    Null,
+    Boolean(bool),
+    Byte(i8),
+    Short(i16),
+    Char(u16),
+    Int(i32),
+    Long(i64),
+    Float(f32),
+    Double(f64, u32),
+    Text(Span, u32),
+    /// Each of these four names a list.
+    List(u32),
+    Stream(u32),
+    Optional(u32),
+    Builder(u32),
+    Map(u32),
+    /// A set, or a part of a map's entries.
+    View(u32, Part),
+    Entry(u32, u32),
+    /// In milliseconds since 1970.
+    Date(i64),
+    /// A `ChronoUnit`, in milliseconds.
+    Unit(i64),
+    Weekday(i8),
+    Point(i64),
+    Exception(Span),
+    Doc,
+    /// Some of [`Heap::doc_values`].
+    Field(Span),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Part {
+    /// The keys of a map that nothing else has.
+    Set,
+    Keys,
+    Values,
+    Entries,
+}
+
+impl Value {
+    pub fn double(value: f64) -> Value {
+        Value::Double(value, 0)
+    }
+
+    /// `def` unless it is a number.
+    pub fn primitive_type(self) -> Type {
+        match self {
+            Value::Byte(_) => Type::byte,
+            Value::Short(_) => Type::short,
+            Value::Char(_) => Type::char,
+            Value::Int(_) => Type::int,
+            Value::Long(_) => Type::long,
+            Value::Float(_) => Type::float,
+            Value::Double(..) => Type::double,
+            _ => Type::def,
+        }
+    }
+
+    /// For messages.
+    pub fn type_name(self) -> String {
+        match self {
+            Value::Void | Value::Null => "null".into(),
+            Value::Text(..) => "String".into(),
+            Value::View(..) => "Set".into(),
+            other => format!("{other:?}").split('(').next().unwrap_or_default().into(),
+        }
+    }
+}
+
+/// Its entries stay in the order in which they came.
+#[derive(Default)]
+pub struct Map {
+    /// Each with the hash of its key.
+    pub entries: Vec<(u64, Value, Value)>,
+    pub len: usize,
+    index: BTreeSet<(u64, u32)>,
+}
+
+#[derive(Default)]
+pub struct Heap {
+    pub text: String,
+    pub lists: Vec<Vec<Value>>,
+    pub maps: Vec<Map>,
+    pub doc_values: Vec<Value>,
+    /// How much of the text, the lists and the maps is kept from one run to the next, and so cannot be changed.
+    kept: (usize, usize, usize),
+    pub spent: u64,
+    pub limit: u64,
+}
+
+impl Heap {
+    /// It begins with a program's strings, and has room for so many more bytes.
+    pub fn new(strings: &str, room: usize, limit: u64) -> Heap {
+        let mut text = String::with_capacity(strings.len() + room);
+        text.push_str(strings);
+        Heap { text, limit, ..Heap::default() }
+    }
+
+    pub fn keep(&mut self) {
+        self.kept = (self.text.len(), self.lists.len(), self.maps.len());
+    }
+
+    pub fn begin(&mut self, limit: u64) {
+        self.text.truncate(self.kept.0);
+        self.lists.truncate(self.kept.1);
+        self.maps.truncate(self.kept.2);
+        self.doc_values.clear();
+        (self.spent, self.limit) = (0, limit);
+    }
+
+    #[inline]
+    pub fn charge(&mut self, cost: usize) -> Outcome<()> {
+        self.spent += cost as u64;
+        if self.spent > self.limit {
+            Err(Fault::new("the script takes too many steps or too much memory"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn str(&self, span: Span) -> &str {
+        &self.text[span.range()]
+    }
+
+    pub fn span(&mut self, text: &str) -> Outcome<Span> {
+        self.charge(20 + 2 * text.len())?;
+        self.text.push_str(text);
+        Ok(Span { start: (self.text.len() - text.len()) as u32, len: text.len() as u32 })
+    }
+
+    pub fn string(&mut self, text: &str) -> Outcome<Value> {
+        self.span(text).map(|span| Value::Text(span, 0))
+    }
+
+    pub fn new_list(&mut self, values: Vec<Value>) -> Outcome<u32> {
+        self.charge(ELEMENT * (4 + values.len()))?;
+        self.lists.push(values);
+        Ok(self.lists.len() as u32 - 1)
+    }
+
+    pub fn new_map(&mut self) -> Outcome<u32> {
+        self.charge(2 * ENTRY)?;
+        self.maps.push(Map::default());
+        Ok(self.maps.len() as u32 - 1)
+    }
+
+    /// For adding so many values.
+    pub fn list_mut(&mut self, list: u32, added: usize) -> Outcome<&mut Vec<Value>> {
+        self.charge(ELEMENT * added)?;
+        if (list as usize) < self.kept.1 { Err(read_only()) } else { Ok(&mut self.lists[list as usize]) }
+    }
+
+    pub fn map_mut(&mut self, map: u32) -> Outcome<&mut Map> {
+        if (map as usize) < self.kept.2 { Err(read_only()) } else { Ok(&mut self.maps[map as usize]) }
+    }
+
+    fn hash(&mut self, key: Value, depth: u32) -> Outcome<u64> {
+        self.charge(8)?;
+        Ok(match key {
+            Value::Text(span, _) => self.charge(span.len as usize / 8).map(|()| xxh3_64(self.str(span).as_bytes()))?,
+            Value::List(_) if depth < 2 => {
+                let add = |heap: &mut Heap, sum: u64, it| Ok(sum.wrapping_mul(31) ^ heap.hash(it, depth + 1)?);
+                self.items(key)?.into_iter().try_fold(1, |sum, it| -> Outcome<u64> { add(self, sum, it) })?
+            }
+            Value::Date(millis) => millis as u64,
+            Value::Float(_) | Value::Double(..) => key.as_double().filter(|it| !it.is_nan()).map_or(0, f64::to_bits),
+            _ => key.as_long().unwrap_or(0) as u64,
+        })
+    }
+
+    /// The place of a key among a map's entries.
+    pub fn find(&mut self, map: u32, key: Value) -> Outcome<Option<usize>> {
+        let (hash, mut from) = (self.hash(key, 0)?, 0);
+        loop {
+            let Map { entries, index, .. } = &self.maps[map as usize];
+            let (cost, next) = match entries.len() {
+                len @ ..=MAX_SCANNED => (len, (from..len).find(|&place| entries[place].0 == hash)),
+                _ => (100, index.range((hash, from as u32)..=(hash, u32::MAX)).next().map(|it| it.1 as usize)),
+            };
+            let found = next.map(|place| (place, entries[place].1));
+            self.charge(cost)?;
+            match found {
+                Some((place, other)) if !self.equals(key, other, 0)? => from = place + 1,
+                _ => return Ok(next),
+            }
+        }
+    }
+
+    pub fn get(&mut self, map: u32, key: Value) -> Outcome<Option<Value>> {
+        Ok(self.find(map, key)?.map(|place| self.maps[map as usize].entries[place].2))
+    }
+
+    /// Gives the value that it replaces.
+    pub fn put(&mut self, map: u32, key: Value, value: Value) -> Outcome<Option<Value>> {
+        if let Some(place) = self.find(map, key)? {
+            return Ok(Some(std::mem::replace(&mut self.map_mut(map)?.entries[place].2, value)));
+        }
+        self.charge(ENTRY)?;
+        let hash = self.hash(key, 0)?;
+        let Map { entries, index, len } = self.map_mut(map)?;
+        entries.push((hash, key, value));
+        *len += 1;
+        if entries.len() > MAX_SCANNED {
+            let unindexed = if entries.len() == MAX_SCANNED + 1 { 0 } else { entries.len() - 1 };
+            index.extend((unindexed..entries.len()).map(|place| (entries[place].0, place as u32)));
+        }
+        Ok(None)
+    }
+
+    pub fn remove_entry(&mut self, map: u32, place: usize) -> Outcome<Value> {
+        let Map { entries, index, len } = self.map_mut(map)?;
+        let (hash, key, value) = &mut entries[place];
+        *len -= usize::from(std::mem::replace(key, Value::Void) != Value::Void);
+        index.remove(&(*hash, place as u32));
+        Ok(*value)
+    }
+
+    /// The elements of a list or of a document's field.
+    pub fn slice(&self, of: Value) -> Option<&[Value]> {
+        match of {
+            Value::List(list) | Value::Stream(list) => Some(&self.lists[list as usize]),
+            Value::Field(span) => Some(&self.doc_values[span.range()]),
+            _ => None,
+        }
+    }
+
+    pub fn len(&self, of: Value) -> Option<usize> {
+        match of {
+            Value::Map(map) | Value::View(map, _) => Some(self.maps[map as usize].len),
+            _ => self.slice(of).map(<[Value]>::len),
+        }
+    }
+
+    /// The places of a map's entries.
+    pub fn places(&mut self, map: u32) -> Outcome<Vec<usize>> {
+        self.charge(20 + ELEMENT * self.maps[map as usize].entries.len())?;
+        let entries = &self.maps[map as usize].entries;
+        Ok((0..entries.len()).filter(|&place| entries[place].1 != Value::Void).collect())
+    }
+
+    pub fn pairs(&mut self, map: u32) -> Outcome<Vec<(Value, Value)>> {
+        let places = self.places(map)?.into_iter();
+        Ok(places.map(|place| self.maps[map as usize].entries[place]).map(|(_, key, value)| (key, value)).collect())
+    }
+
+    /// A copy of a collection's elements.
+    pub fn items(&mut self, of: Value) -> Outcome<Vec<Value>> {
+        let Value::View(map, part) = of else {
+            self.charge(20 + size_of::<Value>() * self.len(of).unwrap_or(0))?;
+            return self.slice(of).map(<[Value]>::to_vec).ok_or_else(|| Fault::cast(of, "Collection"));
+        };
+        let places = self.places(map)?.into_iter();
+        let entries = &self.maps[map as usize].entries;
+        let item = |place: usize| match part {
+            Part::Set | Part::Keys => entries[place].1,
+            Part::Values => entries[place].2,
+            Part::Entries => Value::Entry(map, place as u32),
+        };
+        Ok(places.map(item).collect())
+    }
+
+    /// Java's `equals`, by which an `Integer` is no `Long`.
+    pub fn equals(&mut self, a: Value, b: Value, depth: u32) -> Outcome<bool> {
+        self.charge(4)?;
+        check_nesting(depth)?;
+        Ok(match (a, b) {
+            (Value::Text(a, _), Value::Text(b, _)) => {
+                a.len == b.len && self.charge(a.len as usize / 8).map(|()| self.str(a) == self.str(b))?
+            }
+            (Value::Double(x, _), Value::Double(y, _)) => match (self.big_integer(a), self.big_integer(b)) {
+                (Some(a), Some(b)) => self.str(a) == self.str(b),
+                _ => x.to_bits() == y.to_bits() || x.is_nan() && y.is_nan(),
+            },
+            _ if a == b => true,
+            _ if self.len(a).is_none() || self.len(a) != self.len(b) => false,
+            (Value::Map(x), Value::Map(y))
+            | (Value::View(x, Part::Set | Part::Keys), Value::View(y, Part::Set | Part::Keys)) => {
+                for (key, value) in self.pairs(x)? {
+                    let Some(other) = self.get_flat(y, key)? else { return Ok(false) };
+                    if matches!(a, Value::Map(_)) && !self.equals(value, other, depth + 1)? {
+                        return Ok(false);
+                    }
+                }
+                true
+            }
+            (Value::List(_) | Value::Field(_), Value::List(_) | Value::Field(_)) => {
+                for (a, b) in self.items(a)?.into_iter().zip(self.items(b)?) {
+                    if !self.equals(a, b, depth + 1)? {
+                        return Ok(false);
+                    }
+                }
+                true
+            }
+            _ => false,
+        })
+    }
+
+    /// A key that is a collection could lead back to its map without end.
+    fn get_flat(&mut self, map: u32, key: Value) -> Outcome<Option<Value>> {
+        if self.len(key).is_some() {
+            return Err(Fault::new("maps and sets whose keys are collections cannot be compared"));
+        }
+        self.get(map, key)
+    }
+
+    /// The digits of a whole number that no `long` can hold.
+    pub fn big_integer(&mut self, value: Value) -> Option<Span> {
+        let Value::Double(number, start @ 1..) = value else { return None };
+        let span = (number.abs() > 9e18).then(|| self.spelling(start))?;
+        self.spent += u64::from(span.len);
+        (!self.str(span).contains(['.', 'e', 'E'])).then_some(span)
+    }
+}
+
+pub fn check_nesting(depth: u32) -> Outcome<()> {
+    if depth > MAX_NESTING { Err(Fault::new("a value is nested too deeply, or holds itself")) } else { Ok(()) }
+}
+
+fn read_only() -> Box<Fault> {
+    Fault::new("[params] cannot be changed in a search; change a copy")
+}

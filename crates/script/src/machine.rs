@@ -1,0 +1,406 @@
+//! Walks a program's tree.
+
+use crate::heap::{Heap, Outcome, Part, Value};
+use crate::numbers::arithmetic;
+use crate::runner::Document;
+use crate::tree::{Expression, Function, Kind, Lambda, Method, Op, Statement, Type};
+use crate::{Fault, Program};
+use smallvec::SmallVec;
+
+/// The cost of a node of the tree.
+const STEP: u64 = 8;
+/// Of all loops together, as in OpenSearch.
+const MAX_ITERATIONS: u32 = 1_000_000;
+/// Of the trees of all the functions that are running. It bounds the stack.
+const MAX_HEIGHT: u32 = 1000;
+
+pub struct Machine<'a> {
+    pub program: &'a Program,
+    pub heap: &'a mut Heap,
+    pub document: Option<Document<'a>>,
+    /// The request's time.
+    pub now: i64,
+    slots: SmallVec<[Value; 24]>,
+    /// Where the slots of the running function begin.
+    frame: usize,
+    height: u32,
+    iterations: u32,
+}
+
+enum Flow {
+    Next,
+    Break,
+    Continue,
+    Return(Value),
+}
+
+impl<'a> Machine<'a> {
+    pub fn new(program: &'a Program, heap: &'a mut Heap, document: Option<Document<'a>>, now: i64) -> Machine<'a> {
+        Machine { program, heap, document, now, slots: SmallVec::new(), frame: 0, height: 0, iterations: 0 }
+    }
+
+    pub fn run(&mut self, globals: [Value; 4]) -> Outcome<Value> {
+        self.slots.extend_from_slice(&globals);
+        let result = self.enter(self.program.functions.last().expect("it is the script"), 0)?;
+        self.heap.charge(0).map(|()| result)
+    }
+
+    /// The arguments are in the slots from `frame` on.
+    fn enter(&mut self, function: &Function, frame: usize) -> Outcome<Value> {
+        self.heap.charge(20 + 2 * size_of::<Value>() * function.slots)?;
+        self.height += function.height;
+        if self.height > MAX_HEIGHT {
+            return Err(Fault::new("the script's functions call each other too deeply"));
+        }
+        self.slots.resize(frame + function.slots, Value::Null);
+        let outer = std::mem::replace(&mut self.frame, frame);
+        let result = if let Flow::Return(value) = self.execute(&function.body)? { value } else { Value::Void };
+        self.slots.truncate(frame);
+        (self.frame, self.height) = (outer, self.height - function.height);
+        result.assigned_to(function.result)
+    }
+
+    pub fn apply(&mut self, lambda: &Lambda, arguments: &[Value]) -> Outcome<Value> {
+        self.heap.charge(20)?;
+        if lambda.parameters.len() != arguments.len() {
+            return Err(Fault::new(format!("the lambda must have {} parameters", arguments.len())));
+        }
+        for (&(slot, ty), argument) in lambda.parameters.iter().zip(arguments) {
+            self.slots[self.frame + slot] = argument.assigned_to(ty)?;
+        }
+        Ok(if let Flow::Return(value) = self.execute(&lambda.body)? { value } else { Value::Null })
+    }
+
+    fn execute(&mut self, statement: &Statement) -> Outcome<Flow> {
+        self.heap.spent += STEP / 2;
+        match statement {
+            Statement::Evaluate(expression) => _ = self.evaluate(expression)?,
+            Statement::Block(statements) => {
+                for statement in statements {
+                    match self.execute(statement)? {
+                        Flow::Next => {}
+                        flow => return Ok(flow),
+                    }
+                }
+            }
+            Statement::If(branches, otherwise) => {
+                for (condition, body) in branches {
+                    if self.test(condition)? {
+                        return self.execute(body);
+                    }
+                }
+                return otherwise.as_ref().map_or(Ok(Flow::Next), |body| self.execute(body));
+            }
+            Statement::Loop { at, tests_first, condition, step, body } => {
+                let mut tests = *tests_first;
+                while condition.as_ref().filter(|_| tests).map_or(Ok(true), |it| self.test(it))? {
+                    if let Some(flow) = self.iterate(*at, body)? {
+                        return Ok(flow);
+                    }
+                    step.as_ref().map(|step| self.evaluate(step)).transpose()?;
+                    tests = true;
+                }
+            }
+            Statement::Each { slot, ty, over, body } => {
+                return self.each(*slot, *ty, over, body).map_err(|it| it.at(over.at));
+            }
+            Statement::Break => return Ok(Flow::Break),
+            Statement::Continue => return Ok(Flow::Continue),
+            Statement::Return(None) => return Ok(Flow::Return(Value::Null)),
+            Statement::Return(Some(value)) => return self.evaluate(value).map(Flow::Return),
+            Statement::Throw(thrown) => {
+                let fault = match self.evaluate(thrown)? {
+                    Value::Exception(message) => Fault::new(self.heap.str(message)),
+                    other => Fault::cast(other, "Exception"),
+                };
+                return Err(fault.at(thrown.at));
+            }
+        }
+        Ok(Flow::Next)
+    }
+
+    /// Runs a loop's body. If that ends the loop, it gives what comes of the whole.
+    fn iterate(&mut self, at: u32, body: &Statement) -> Outcome<Option<Flow>> {
+        self.iterations += 1;
+        if self.iterations > MAX_ITERATIONS {
+            return Err(Fault::new(format!("a script's loops are limited to {MAX_ITERATIONS} iterations")).at(at));
+        }
+        self.heap.charge(4).map_err(|fault| fault.at(at))?;
+        Ok(match self.execute(body)? {
+            Flow::Next | Flow::Continue => None,
+            Flow::Break => Some(Flow::Next),
+            flow => Some(flow),
+        })
+    }
+
+    #[inline(never)]
+    fn each(&mut self, slot: usize, ty: Type, over: &Expression, body: &Statement) -> Outcome<Flow> {
+        let collection = self.evaluate(over)?;
+        let copied = if self.heap.slice(collection).is_some() { Vec::new() } else { self.heap.items(collection)? };
+        let len = self.heap.len(collection).unwrap_or(0);
+        for place in 0.. {
+            // As in Java, a change goes unnoticed if it leaves nothing more to visit.
+            match self.heap.len(collection) {
+                _ if place == len && !copied.is_empty() => break,
+                Some(now) if now == place && (copied.is_empty()) => break,
+                Some(now) if now == len => {}
+                _ => return Err(Fault::new("the collection was changed inside the loop; use [removeIf]")),
+            }
+            self.slots[self.frame + slot] = self.heap.slice(collection).unwrap_or(&copied)[place].assigned_to(ty)?;
+            if let Some(flow) = self.iterate(over.at, body)? {
+                return Ok(flow);
+            }
+        }
+        Ok(Flow::Next)
+    }
+
+    fn test(&mut self, condition: &Expression) -> Outcome<bool> {
+        self.evaluate(condition)?.to_boolean().map_err(|fault| fault.at(condition.at))
+    }
+
+    #[inline]
+    fn evaluate(&mut self, expression: &Expression) -> Outcome<Value> {
+        self.heap.spent += STEP;
+        match expression.kind {
+            Kind::Constant(value) => Ok(value),
+            Kind::Variable(slot) => Ok(self.slots[self.frame + slot]),
+            _ => self.compute(&expression.kind).map_err(|fault| fault.at(expression.at)),
+        }
+    }
+
+    fn compute(&mut self, kind: &Kind) -> Outcome<Value> {
+        match kind {
+            Kind::Binary(op, a, b) => {
+                let (a, b) = (self.evaluate(a)?, self.evaluate(b)?);
+                self.operate(*op, a, b)
+            }
+            Kind::Logical(decisive, a, b) => {
+                Ok(Value::Boolean(if self.test(a)? == *decisive { *decisive } else { self.test(b)? }))
+            }
+            Kind::Not(inner) => self.test(inner).map(|it| Value::Boolean(!it)),
+            Kind::Conditional(condition, yes, no) => {
+                self.test(condition).and_then(|it| self.evaluate(if it { yes } else { no }))
+            }
+            Kind::Elvis(a, b) => self.evaluate(a).and_then(|a| if a == Value::Null { self.evaluate(b) } else { Ok(a) }),
+            Kind::Cast(ty, inner) => self.evaluate(inner).and_then(|value| self.cast(value, *ty)),
+            Kind::InstanceOf(ty, inner) => self.evaluate(inner).map(|it| Value::Boolean(it.is(*ty))),
+            Kind::Member { owner, key, getter, is_null_safe } => match self.evaluate(owner)? {
+                Value::Null if *is_null_safe => Ok(Value::Null),
+                owner => self.member(owner, *key, *getter),
+            },
+            Kind::Index(owner, key) => {
+                let (owner, key) = (self.evaluate(owner)?, self.evaluate(key)?);
+                self.index(owner, key)
+            }
+            Kind::Assign { target, ty, op, value, gives_old } => self.assign(target, *ty, *op, value, *gives_old),
+            _ => self.invoke(kind),
+        }
+    }
+
+    /// All that has a list of arguments.
+    #[inline(never)]
+    fn invoke(&mut self, kind: &Kind) -> Outcome<Value> {
+        let (owner, arguments) = match kind {
+            Kind::Call { owner, arguments, is_null_safe, .. } => match self.evaluate(owner)? {
+                Value::Null if *is_null_safe => return Ok(Value::Null),
+                owner => (owner, arguments),
+            },
+            Kind::List(all) | Kind::Map(all) | Kind::Static(.., all) | Kind::New(_, all) | Kind::Function(_, all) => {
+                (Value::Null, all)
+            }
+            _ => unreachable!("it has no arguments"),
+        };
+        self.heap.charge(20)?;
+        let mut values = SmallVec::<[Value; 4]>::new();
+        for argument in arguments {
+            values.push(self.evaluate(argument)?);
+        }
+        match kind {
+            Kind::Call { method, lambda: Some(lambda), .. } => self.with_lambda(owner, *method, &values, lambda),
+            Kind::Call { method, .. } => self.call(owner, *method, &values),
+            Kind::Static(class, method, _) => self.call_static(*class, *method, &values),
+            Kind::New(class, _) => self.construct(*class, &values),
+            Kind::Function(number, _) => {
+                let (function, frame) = (&self.program.functions[*number], self.slots.len());
+                for (value, &ty) in values.iter().zip(&function.parameters) {
+                    self.slots.push(value.assigned_to(ty)?);
+                }
+                self.enter(function, frame).map(|it| if it == Value::Void { Value::Null } else { it })
+            }
+            Kind::Map(_) => {
+                let map = self.heap.new_map()?;
+                values.chunks(2).try_for_each(|pair| self.heap.put(map, pair[0], pair[1]).map(drop))?;
+                Ok(Value::Map(map))
+            }
+            _ => self.heap.new_list(values.into_vec()).map(Value::List),
+        }
+    }
+
+    #[inline(never)]
+    fn assign(
+        &mut self,
+        target: &Expression,
+        ty: Type,
+        op: Option<Op>,
+        value: &Expression,
+        gives_old: bool,
+    ) -> Outcome<Value> {
+        let (owner, key) = match &target.kind {
+            Kind::Member { owner, key, .. } => (self.evaluate(owner)?, *key),
+            Kind::Index(owner, key) => (self.evaluate(owner)?, self.evaluate(key)?),
+            _ => (Value::Void, Value::Void),
+        };
+        let old = match target.kind {
+            _ if op.is_none() => Value::Null,
+            Kind::Variable(slot) => self.slots[self.frame + slot],
+            _ => self.index(owner, key)?,
+        };
+        let mut new = self.evaluate(value)?;
+        if let Some(op) = op {
+            // A compound assignment keeps the type of the old value, even in a `def`.
+            new = self.operate(op, old, new)?;
+            new = if new.as_double().is_some() { new.cast(old.primitive_type())? } else { new };
+        }
+        new = new.assigned_to(ty)?;
+        match (&target.kind, owner) {
+            (Kind::Variable(slot), _) => self.slots[self.frame + slot] = new,
+            (_, Value::Map(map)) => _ = self.heap.put(map, key, new)?,
+            (_, Value::List(list)) => {
+                let place = self.place(owner, key)?;
+                self.heap.list_mut(list, 0)?[place] = new;
+            }
+            _ => return Err(Fault::new(format!("cannot set a member of [{}]", owner.type_name()))),
+        }
+        Ok(if gives_old { old } else { new })
+    }
+
+    #[inline(never)]
+    fn operate(&mut self, op: Op, a: Value, b: Value) -> Outcome<Value> {
+        let is_equality = matches!(op, Op::Equal | Op::Unequal | Op::Same | Op::NotSame);
+        let are_spelled =
+            matches!((a, b), (Value::Double(x, 1..), Value::Double(_, 1..)) if is_equality && x.abs() > 9e18);
+        // That of two doubles takes as long as their exponents are apart.
+        self.heap.spent += if op == Op::Remainder && a.as_long().and(b.as_long()).is_none() { 1000 } else { 0 };
+        if let Some(result) = arithmetic(op, a, b).filter(|_| !are_spelled) {
+            return Ok(result);
+        }
+        Ok(Value::Boolean(match (op, a, b) {
+            (Op::Add, Value::Text(..), _) | (Op::Add, _, Value::Text(..)) => return self.heap.concat(a, b),
+            (Op::Same | Op::NotSame, ..) if self.heap.len(a).is_some() => (a == b) == (op == Op::Same),
+            _ if is_equality => self.heap.equals(a, b, 0)? == matches!(op, Op::Equal | Op::Same),
+            (Op::And, Value::Boolean(a), Value::Boolean(b)) => a & b,
+            (Op::Or, Value::Boolean(a), Value::Boolean(b)) => a | b,
+            (Op::Xor, Value::Boolean(a), Value::Boolean(b)) => a ^ b,
+            _ if a.as_long().and(b.as_long()).is_some() => return Err(Fault::new("/ by zero")),
+            _ => {
+                return Err(Fault::new(format!(
+                    "cannot apply [{op:?}] to [{}] and [{}]",
+                    a.type_name(),
+                    b.type_name()
+                )));
+            }
+        }))
+    }
+
+    #[inline(never)]
+    fn cast(&mut self, value: Value, ty: Type) -> Outcome<Value> {
+        match (value, ty) {
+            (Value::Char(_), Type::String) => self.call(value, Method::toString, &[]),
+            (Value::Text(span, _), Type::char) if span.len < 4 && self.heap.str(span).chars().count() == 1 => {
+                self.call(value, Method::charAt, &[Value::Int(0)])
+            }
+            _ => value.cast(ty),
+        }
+    }
+
+    #[inline(never)]
+    fn member(&mut self, owner: Value, key: Value, getter: Option<Method>) -> Outcome<Value> {
+        match (owner, getter) {
+            (Value::Map(map), Some(Method::isEmpty)) if self.heap.find(map, key)?.is_none() => {
+                self.call(owner, Method::isEmpty, &[])
+            }
+            (Value::Map(_) | Value::Doc, _) => self.index(owner, key),
+            (_, Some(getter)) if owner != Value::Null => self.call(owner, getter, &[]),
+            _ => Err(Fault::new(format!("cannot read [{}] of [{}]", self.heap.printed(key)?, owner.type_name()))),
+        }
+    }
+
+    #[inline(never)]
+    pub fn index(&mut self, owner: Value, key: Value) -> Outcome<Value> {
+        match owner {
+            Value::Map(map) => Ok(self.heap.get(map, key)?.unwrap_or(Value::Null)),
+            Value::Doc => self.field(key),
+            _ => self.place(owner, key).map(|place| self.heap.slice(owner).unwrap_or_default()[place]),
+        }
+    }
+
+    /// A negative index counts from the end.
+    fn place(&self, list: Value, index: Value) -> Outcome<usize> {
+        let len = self
+            .heap
+            .slice(list)
+            .ok_or_else(|| Fault::new(format!("cannot read a member of [{}]", list.type_name())))?
+            .len();
+        let index = index.to_int()?;
+        within(if index < 0 { index + len as i32 } else { index }, len)
+    }
+
+    #[inline(never)]
+    pub fn call(&mut self, owner: Value, method: Method, arguments: &[Value]) -> Outcome<Value> {
+        let found = match (owner, method, arguments) {
+            (Value::Null | Value::Void, ..) => return Err(Fault::new(format!("cannot call [{method:?}] on [null]"))),
+            (_, Method::toString, []) => Some(self.heap.printed(owner).and_then(|text| self.heap.string(&text))?),
+            (_, Method::equals, &[other]) => Some(Value::Boolean(self.heap.equals(owner, other, 0)?)),
+            (_, Method::compareTo, &[other]) => Some(Value::Int(self.heap.compare(owner, other)?)),
+            (Value::Field(_) | Value::Doc, ..) => self.of_document(owner, method, arguments)?,
+            (Value::Text(span, _), ..) => self.heap.of_string(span, method, arguments)?,
+            (Value::Date(millis), ..) => crate::dates::of_date(millis, method, arguments)?,
+            (Value::Unit(unit), Method::between, &[Value::Date(from), Value::Date(to)]) => {
+                Some(Value::Long(to.saturating_sub(from) / unit))
+            }
+            (Value::Weekday(day), Method::getValue, []) => Some(Value::Int(day.into())),
+            (Value::Point(point), Method::getLat, []) => {
+                Some(Value::double(epochal_model::GeoPoint::decode(point).lat))
+            }
+            (Value::Point(point), Method::getLon, []) => {
+                Some(Value::double(epochal_model::GeoPoint::decode(point).lon))
+            }
+            (Value::Boolean(_), Method::booleanValue, []) => Some(owner),
+            (_, Method::intValue, []) => Some(owner.cast(Type::int)?),
+            (_, Method::longValue, []) => Some(owner.cast(Type::long)?),
+            (_, Method::floatValue, []) => Some(owner.cast(Type::float)?),
+            (_, Method::doubleValue, []) => Some(owner.cast(Type::double)?),
+            (_, Method::isNaN, []) => Some(Value::Boolean(owner.to_double()?.is_nan())),
+            _ => self.heap.of_collection(owner, method, arguments)?,
+        };
+        found.ok_or_else(|| Fault::no_method(&owner.type_name(), method))
+    }
+
+    #[inline(never)]
+    fn construct(&mut self, class: Type, arguments: &[Value]) -> Outcome<Value> {
+        // A number is only a capacity.
+        let contents = if let [Value::Int(_)] = arguments { &[] } else { arguments };
+        let (made, method) = match (class, arguments) {
+            (Type::ArrayList, _) => (Value::List(self.heap.new_list(Vec::new())?), Method::addAll),
+            (Type::StringBuilder, _) => (Value::Builder(self.heap.new_list(Vec::new())?), Method::append),
+            (Type::HashSet, _) => (Value::View(self.heap.new_map()?, Part::Set), Method::addAll),
+            (Type::HashMap | Type::LinkedHashMap, _) => (Value::Map(self.heap.new_map()?), Method::putAll),
+            (Type::Date, []) => return Ok(Value::Date(self.now)),
+            (Type::Date, [millis]) => return millis.to_long().map(Value::Date),
+            (
+                Type::Exception | Type::RuntimeException | Type::IllegalArgumentException | Type::IllegalStateException,
+                [] | [_],
+            ) => {
+                let message = self.heap.printed(arguments.first().copied().unwrap_or(Value::Null))?;
+                return self.heap.span(&format!("{class:?}: {message}")).map(Value::Exception);
+            }
+            _ => return Err(Fault::new(format!("this [new {class:?}] is not supported"))),
+        };
+        if contents.is_empty() { Ok(made) } else { self.call(made, method, contents).map(|_| made) }
+    }
+}
+
+pub fn within(index: i32, len: usize) -> Outcome<usize> {
+    let place = usize::try_from(index).ok().filter(|&place| place < len);
+    place.ok_or_else(|| Fault::new(format!("index {index} is out of bounds")))
+}

@@ -1,0 +1,190 @@
+//! Java's numbers: their promotion, overflow, casts and printing.
+
+use crate::Fault;
+use crate::heap::{Outcome, Part, Value};
+use crate::tree::{Op, Type};
+
+impl Value {
+    /// Of a whole number.
+    #[inline]
+    pub fn as_long(self) -> Option<i64> {
+        match self {
+            Value::Int(it) => Some(it.into()),
+            Value::Long(it) => Some(it),
+            Value::Byte(it) => Some(it.into()),
+            Value::Short(it) => Some(it.into()),
+            Value::Char(it) => Some(it.into()),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn as_double(self) -> Option<f64> {
+        match self {
+            Value::Double(it, _) => Some(it),
+            Value::Float(it) => Some(it.into()),
+            _ => self.as_long().map(|it| it as f64),
+        }
+    }
+
+    pub fn to_double(self) -> Outcome<f64> {
+        self.as_double().ok_or_else(|| Fault::cast(self, "double"))
+    }
+
+    pub fn to_long(self) -> Outcome<i64> {
+        self.as_long().ok_or_else(|| Fault::cast(self, "long"))
+    }
+
+    pub fn to_int(self) -> Outcome<i32> {
+        self.as_long()
+            .filter(|_| !matches!(self, Value::Long(_)))
+            .map(|it| it as i32)
+            .ok_or_else(|| Fault::cast(self, "int"))
+    }
+
+    #[inline]
+    pub fn to_boolean(self) -> Outcome<bool> {
+        if let Value::Boolean(it) = self { Ok(it) } else { Err(Fault::cast(self, "boolean")) }
+    }
+
+    pub fn is(self, ty: Type) -> bool {
+        use Type as T;
+        match (ty, self) {
+            (_, Value::Null | Value::Void) => false,
+            (T::def | T::Object, _)
+            | (T::boolean | T::Boolean, Value::Boolean(_))
+            | (T::Integer, Value::Int(_))
+            | (T::Long, Value::Long(_))
+            | (T::Float, Value::Float(_))
+            | (T::Double, Value::Double(..))
+            | (T::String, Value::Text(..))
+            | (T::StringBuilder, Value::Builder(_))
+            | (T::Collection | T::List, Value::List(_) | Value::Field(_))
+            | (T::ArrayList, Value::List(_))
+            | (T::Collection, Value::View(..))
+            | (T::Set | T::HashSet, Value::View(_, Part::Set | Part::Keys | Part::Entries))
+            | (T::Map | T::HashMap | T::LinkedHashMap, Value::Map(_) | Value::Doc)
+            | (T::Entry, Value::Entry(..))
+            | (T::Date | T::Instant | T::ZonedDateTime, Value::Date(_))
+            | (T::Exception | T::RuntimeException, Value::Exception(_)) => true,
+            (T::Number, _) => self.as_double().is_some(),
+            _ => self.primitive_type() == ty,
+        }
+    }
+
+    /// What a variable of a type makes of it. Only a cast may lose digits.
+    #[inline]
+    pub fn assigned_to(self, ty: Type) -> Outcome<Value> {
+        match ty {
+            Type::def => Ok(self),
+            _ if ty.rank().is_some() && self.primitive_type().rank() > ty.rank() => {
+                Err(Fault::cast(self, &format!("{ty:?}")))
+            }
+            _ => self.cast(ty),
+        }
+    }
+
+    pub fn cast(self, ty: Type) -> Outcome<Value> {
+        let whole = self.as_long();
+        let int = |double: f64| whole.map_or(double as i32, |it| it as i32);
+        Ok(match (ty, self.as_double()) {
+            (Type::void, _) => Value::Null,
+            (Type::byte, Some(double)) => Value::Byte(int(double) as i8),
+            (Type::short, Some(double)) => Value::Short(int(double) as i16),
+            (Type::char, Some(double)) => Value::Char(int(double) as u16),
+            (Type::int, Some(double)) => Value::Int(int(double)),
+            (Type::long, Some(double)) => Value::Long(whole.unwrap_or(double as i64)),
+            (Type::float, Some(double)) => Value::Float(whole.map_or(double as f32, |it| it as f32)),
+            (Type::double, Some(double)) => Value::double(double),
+            _ if self.is(ty) || self == Value::Null && ty.rank().is_none() && ty != Type::boolean => self,
+            _ => return Err(Fault::cast(self, &format!("{ty:?}"))),
+        })
+    }
+}
+
+macro_rules! operate {
+    ($op:expr, $a:expr, $b:expr, $($other:tt)*) => {
+        match $op {
+            Op::Less => Value::Boolean($a < $b),
+            Op::AtMost => Value::Boolean($a <= $b),
+            Op::Greater => Value::Boolean($a > $b),
+            Op::AtLeast => Value::Boolean($a >= $b),
+            Op::Equal | Op::Same => Value::Boolean($a == $b),
+            Op::Unequal | Op::NotSame => Value::Boolean($a != $b),
+            $($other)*
+        }
+    };
+}
+
+macro_rules! whole {
+    ($op:expr, $a:ident, $b:ident, $make:path, $unsigned:ty) => {
+        operate!($op, $a, $b,
+            Op::Divide | Op::Remainder if $b == 0 => return None,
+            Op::Add => $make($a.wrapping_add($b)),
+            Op::Subtract => $make($a.wrapping_sub($b)),
+            Op::Multiply => $make($a.wrapping_mul($b)),
+            Op::Divide => $make($a.wrapping_div($b)),
+            Op::Remainder => $make($a.wrapping_rem($b)),
+            Op::And => $make($a & $b),
+            Op::Or => $make($a | $b),
+            Op::Xor => $make($a ^ $b),
+            Op::Left => $make($a.wrapping_shl($b as u32)),
+            Op::Right => $make($a.wrapping_shr($b as u32)),
+            Op::UnsignedRight => $make(($a as $unsigned).wrapping_shr($b as u32) as _),
+        )
+    };
+}
+
+macro_rules! fractional {
+    ($op:expr, $a:ident, $b:ident, $make:path, $remainder:path) => {
+        operate!($op, $a, $b,
+            Op::Add => $make($a + $b),
+            Op::Subtract => $make($a - $b),
+            Op::Multiply => $make($a * $b),
+            Op::Divide => $make($a / $b),
+            Op::Remainder => $make($remainder($a, $b)),
+            _ => return None,
+        )
+    };
+}
+
+/// `None` unless both are numbers that the operator takes.
+#[inline]
+pub fn arithmetic(op: Op, a: Value, b: Value) -> Option<Value> {
+    let is_shift = matches!(op, Op::Left | Op::Right | Op::UnsignedRight);
+    Some(match (a.as_long(), b.as_long()) {
+        (Some(x), Some(y)) if matches!(a, Value::Long(_)) || matches!(b, Value::Long(_)) && !is_shift => {
+            whole!(op, x, y, Value::Long, u64)
+        }
+        (Some(x), Some(y)) => {
+            let (x, y) = (x as i32, y as i32);
+            whole!(op, x, y, Value::Int, u32)
+        }
+        _ if matches!(a, Value::Double(..)) || matches!(b, Value::Double(..)) => {
+            let (x, y) = (a.as_double()?, b.as_double()?);
+            fractional!(op, x, y, Value::double, libm::fmod)
+        }
+        _ => {
+            let float = |it: Value| if let Value::Float(it) = it { Some(it) } else { it.as_long().map(|it| it as f32) };
+            let (x, y) = (float(a)?, float(b)?);
+            fractional!(op, x, y, Value::Float, libm::fmodf)
+        }
+    })
+}
+
+/// As Java prints a float or a double.
+pub fn decimal(number: impl Into<f64> + std::fmt::LowerExp + std::fmt::Display + Copy) -> String {
+    let (value, point) = (number.into(), |digits: &str| if digits.contains('.') { "" } else { ".0" });
+    if value.is_nan() {
+        "NaN".into()
+    } else if value.is_infinite() {
+        if value > 0.0 { "Infinity" } else { "-Infinity" }.into()
+    } else if value == 0.0 || (1e-3..1e7).contains(&value.abs()) {
+        let digits = number.to_string();
+        format!("{digits}{}", point(&digits))
+    } else {
+        let text = format!("{number:e}");
+        let (digits, power) = text.split_once('e').unwrap_or_default();
+        format!("{digits}{}E{power}", point(digits))
+    }
+}

@@ -1,0 +1,269 @@
+//! Scripts that read one document after another, by way of `doc`.
+
+use crate::heap::{Heap, Outcome, Span, Value};
+use crate::machine::Machine;
+use crate::tree::Method as M;
+use crate::{Fault, MAX_RUN_COST, Program, compile};
+use epochal_model::{
+    Error, ErrorKind, FieldId, FieldKind, GeoPoint, Schema, ScriptField, ScriptResult, SearchScript, WallTime, number,
+};
+use std::sync::Arc;
+
+/// What one document may cost on average, which is about 50 µs,
+const COST_OF_A_DOCUMENT: u64 = 50_000;
+/// and what some may cost beyond that.
+const MAX_CREDIT: u64 = 10_000_000;
+/// Thousands are held at once.
+const MAX_SORT_BYTES: usize = 4096;
+/// For each byte of a source that a script reads.
+const CREDIT_FOR_A_BYTE: u64 = 100;
+
+/// One document, as a script reads it.
+pub trait DocValues {
+    /// Gives a field's encoded numbers, which ascend.
+    fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64));
+
+    /// Gives a field's distinct keywords, in any order.
+    fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8]));
+
+    /// Its id and its source, if the script [reads those](SearchScript::reads_documents).
+    fn stored(&self) -> Option<(&str, &[u8])> {
+        None
+    }
+}
+
+/// Compiles the script of a search, and finds the fields that it can reach. `params` is the JSON of an object.
+pub fn bind(
+    source: &str,
+    params: String,
+    variables: &[&str],
+    schema: &Schema,
+    now: WallTime,
+) -> Result<SearchScript, Error> {
+    let program = compile(source)?;
+    program.check_variables(variables)?;
+    let names = program.names().map(std::collections::BTreeSet::from_iter);
+    let reachable = schema.iter().filter(|(_, field)| names.as_ref().is_none_or(|names| names.contains(&field.name)));
+    let mut fields = Vec::from_iter(reachable.map(|(id, field)| ScriptField {
+        name: field.name.clone(),
+        id,
+        kind: (field.doc_values && !field.flat).then_some(field.kind),
+        is_nested: schema.nested_around(&field.name).is_some(),
+    }));
+    fields.sort_by(|a, b| a.name.cmp(&b.name));
+    let reads_id =
+        program.first_uses[2].is_some() && (program.mentions_id || names.is_none() && params.contains(r#""_id""#));
+    Ok(SearchScript {
+        source: source.into(),
+        params,
+        now,
+        fields,
+        reads_score: program.first_uses[3].is_some(),
+        reads_documents: reads_id || program.mentions_source,
+        reads_source: program.mentions_source,
+    })
+}
+
+/// Runs a search's script on any number of documents.
+pub struct Runner {
+    program: Arc<Program>,
+    script: Arc<SearchScript>,
+    heap: Heap,
+    params: Value,
+    credit: u64,
+    is_exhausted: bool,
+}
+
+pub struct Document<'a> {
+    fields: &'a [ScriptField],
+    values: &'a mut dyn DocValues,
+    /// The field that was read last, which is as a rule the next one too.
+    last: Option<(Span, Value)>,
+}
+
+impl Runner {
+    /// Reads the parameters.
+    pub fn new(script: Arc<SearchScript>) -> Result<Runner, Error> {
+        let program = compile(&script.source)?;
+        let mut heap = Heap::new(&program.text, script.params.len(), MAX_RUN_COST);
+        let params = heap.read_json(script.params.as_bytes()).map_err(|fault| fault.into_error("runtime", ""))?;
+        heap.keep();
+        Ok(Runner { program, script, heap, params, credit: MAX_CREDIT, is_exhausted: false })
+    }
+
+    /// What the last run has cost, or else reading the parameters. It holds no more bytes than that.
+    pub fn cost(&self) -> u64 {
+        self.heap.spent
+    }
+
+    /// Whether the last run failed for its cost, which the earlier ones have a part in.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted
+    }
+
+    /// For a filter.
+    pub fn test(&mut self, of: &mut dyn DocValues) -> Result<bool, Error> {
+        self.run(of, 0.0, |_, value| if value == Value::Void { Ok(false) } else { value.to_boolean() })
+    }
+
+    /// For a score, or a sort by numbers.
+    pub fn number(&mut self, of: &mut dyn DocValues, score: f64) -> Result<f64, Error> {
+        self.run(of, score, |_, value| if value == Value::Void { Ok(0.0) } else { value.to_double() })
+    }
+
+    /// For a sort of either kind.
+    pub fn sort_value(
+        &mut self,
+        of: &mut dyn DocValues,
+        score: f64,
+        kind: ScriptResult,
+    ) -> Result<epochal_model::Value, Error> {
+        if kind == ScriptResult::Text {
+            return self.string(of, score).map(epochal_model::Value::Keyword);
+        }
+        // The sign of a NaN depends on the processor.
+        self.number(of, score)
+            .map(|it| epochal_model::Value::Number(number::from_f64(if it.is_nan() { f64::NAN } else { it })))
+    }
+
+    /// For a sort by strings.
+    pub fn string(&mut self, of: &mut dyn DocValues, score: f64) -> Result<String, Error> {
+        self.run(of, score, |heap, value| match value {
+            Value::Null | Value::Void => Err(Fault::cast(value, "String")),
+            _ => heap.printed(value).and_then(|text| match text.len() {
+                ..=MAX_SORT_BYTES => Ok(text),
+                _ => Err(Fault::new(format!("a string to sort by is limited to {MAX_SORT_BYTES} bytes"))),
+            }),
+        })
+    }
+
+    /// For a field of a hit: a JSON array of its values.
+    pub fn json(&mut self, of: &mut dyn DocValues) -> Result<Vec<u8>, Error> {
+        self.run(of, 0.0, |heap, value| {
+            let is_list = matches!(value, Value::List(_) | Value::View(..) | Value::Field(_));
+            let (list, mut out) = (if is_list { value } else { Value::List(heap.new_list(vec![value])?) }, Vec::new());
+            heap.write_json(list, &mut out, 0).map(|()| out)
+        })
+    }
+
+    fn run<T>(
+        &mut self,
+        values: &mut dyn DocValues,
+        score: f64,
+        finish: impl FnOnce(&mut Heap, Value) -> Outcome<T>,
+    ) -> Result<T, Error> {
+        let Runner { program, script, heap, credit, .. } = self;
+        let source = values.stored().map(|(_, source)| source).filter(|_| script.reads_source);
+        *credit = MAX_CREDIT.min(*credit + COST_OF_A_DOCUMENT);
+        heap.begin(MAX_RUN_COST.min(*credit + CREDIT_FOR_A_BYTE * source.map_or(0, |it| it.len() as u64)));
+        let params = source.map_or(Ok(self.params), |source| {
+            let (params, key, source) = (heap.new_map()?, heap.string("_source")?, heap.read_json(source)?);
+            heap.of_collection(Value::Map(params), M::putAll, &[self.params])?;
+            heap.put(params, key, source).map(|_| Value::Map(params))
+        });
+        let document = Document { fields: &script.fields, values, last: None };
+        let globals = |params| [params, Value::Null, Value::Doc, Value::double(score)];
+        let value =
+            params.and_then(|params| Machine::new(program, heap, Some(document), script.now.0).run(globals(params)));
+        let result = value.and_then(|value| finish(heap, value));
+        *credit = heap.limit.saturating_sub(heap.spent);
+        self.is_exhausted = heap.spent > heap.limit;
+        result.map_err(|fault| fault.into_error("runtime", &program.source))
+    }
+
+    /// For a score, which OpenSearch refuses unless it is a number that is not negative.
+    pub fn score(&mut self, of: &mut dyn DocValues, score: f64) -> Result<f64, Error> {
+        let score = self.number(of, score)?;
+        let reason = || format!("a script must not give a negative or undefined score, but gave [{score}]");
+        if score >= 0.0 { Ok(score) } else { Err(ErrorKind::Script.because(reason())) }
+    }
+}
+
+impl Machine<'_> {
+    /// `doc[name]`.
+    pub fn field(&mut self, name: Value) -> Outcome<Value> {
+        let (Value::Text(name, _), Some(document)) = (name, &mut self.document) else {
+            return Err(Fault::cast(name, "String"));
+        };
+        let heap = &mut *self.heap;
+        heap.charge(40 + name.len as usize)?;
+        if let Some((_, field)) = document.last.filter(|&(last, _)| heap.str(last) == heap.str(name)) {
+            return Ok(field);
+        }
+        let (start, text_before) = (heap.doc_values.len(), heap.text.len());
+        match document.find(heap.str(name)) {
+            Some(ScriptField { is_nested: true, .. }) => {}
+            Some(&ScriptField { id, kind: Some(FieldKind::Keyword), .. }) => {
+                document.values.keywords(id, &mut |keyword| push_keyword(heap, &String::from_utf8_lossy(keyword)));
+                let text = |it: &Value| if let Value::Text(span, _) = it { &heap.text[span.range()] } else { "" };
+                heap.doc_values[start..].sort_unstable_by(|a, b| text(a).cmp(text(b)));
+            }
+            Some(&ScriptField { id, kind: Some(kind), .. }) => {
+                document.values.numbers(id, &mut |it| heap.doc_values.push(decode(kind, it)))
+            }
+            Some(ScriptField { name, .. }) => {
+                return Err(Fault::new(format!("[{name}] has no doc_values; use a keyword or a number")));
+            }
+            None => match document.values.stored().filter(|_| heap.str(name) == "_id") {
+                Some((id, _)) => push_keyword(heap, id),
+                None => return Err(Fault::new(format!("No field found for [{}] in mapping", heap.str(name)))),
+            },
+        }
+        let len = heap.doc_values.len() - start;
+        heap.charge(60 + 40 * len + 2 * (heap.text.len() - text_before))?;
+        let field = Value::Field(Span { start: start as u32, len: len as u32 });
+        document.last = Some((name, field));
+        Ok(field)
+    }
+
+    pub fn of_document(&mut self, owner: Value, method: M, arguments: &[Value]) -> Outcome<Option<Value>> {
+        let missing = || {
+            Fault::new(
+                "A document doesn't have a value for a field! Use doc[<field>].size()==0 to check if a document is missing a field!",
+            )
+        };
+        let first = self.heap.slice(owner).and_then(|values| values.first().copied());
+        let first = || first.ok_or_else(missing);
+        Ok(Some(match (owner, method, arguments) {
+            (Value::Doc, M::get, &[name]) => self.field(name)?,
+            (Value::Doc, M::containsKey, &[Value::Text(name, _)]) => {
+                self.heap.charge(40 + name.len as usize)?;
+                let name = self.heap.str(name);
+                Value::Boolean(name == "_id" || self.document.as_ref().is_some_and(|it| it.find(name).is_some()))
+            }
+            (_, M::getValue, []) => first()?,
+            (_, M::getLat | M::getLon, []) => self.call(first()?, method, &[])?,
+            (_, M::arcDistance, [lat, lon]) => {
+                let Value::Point(point) = first()? else { return Ok(None) };
+                Value::double(
+                    GeoPoint::decode(point).distance_to(GeoPoint { lat: lat.to_double()?, lon: lon.to_double()? }),
+                )
+            }
+            _ => return self.heap.of_collection(owner, method, arguments),
+        }))
+    }
+}
+
+impl<'a> Document<'a> {
+    fn find(&self, name: &str) -> Option<&'a ScriptField> {
+        self.fields.binary_search_by(|field| field.name.as_str().cmp(name)).ok().map(|place| &self.fields[place])
+    }
+}
+
+fn push_keyword(heap: &mut Heap, keyword: &str) {
+    heap.doc_values.push(Value::Text(Span { start: heap.text.len() as u32, len: keyword.len() as u32 }, 0));
+    heap.text.push_str(keyword);
+}
+
+fn decode(kind: FieldKind, encoded: i64) -> Value {
+    match kind {
+        FieldKind::Float | FieldKind::Double => Value::double(number::to_f64(encoded)),
+        FieldKind::UnsignedLong => {
+            i64::try_from(number::to_u64(encoded)).map_or(Value::double(number::decode(kind, encoded)), Value::Long)
+        }
+        FieldKind::Date => Value::Date(encoded),
+        FieldKind::Boolean => Value::Boolean(encoded != 0),
+        FieldKind::GeoPoint => Value::Point(encoded),
+        _ => Value::Long(encoded),
+    }
+}

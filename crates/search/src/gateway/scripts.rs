@@ -1,0 +1,160 @@
+//! Answers a search that has scripts, and decides whether a script's failure is that of the search.
+//!
+//! A pass tests its clauses in any order, and on dead versions too. So a script may fail for a candidate that another
+//! clause rules out, as `exists` does for a script that reads that field. Such a failure must not count. After any failure,
+//! each script is therefore tried among just the documents that reach it. If none fails there, the search is run again,
+//! and passes over the failures.
+
+use super::rewrite::{bare_search, holds_throughout};
+use super::{Groups, Searcher, nested, two_phase};
+use epochal_model::{
+    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, OnFailure, Query, ScoreMode, Search, SortBy,
+    WeightedFunction,
+};
+use futures::future::{BoxFuture, FutureExt};
+
+/// Whether a query has a script at its top.
+pub fn is_scripted(query: &Query) -> bool {
+    match query {
+        Query::FunctionScore(scored) => scored.functions.iter().any(|it| matches!(it.function, Function::Script(_))),
+        _ => matches!(query, Query::Script(_)),
+    }
+}
+
+pub fn are_in(query: &Query) -> bool {
+    !holds_throughout(query, &|part| !is_scripted(part))
+}
+
+/// Boxed, lest every search's future be larger, and its type deeper.
+pub(super) fn search<'a>(
+    searcher: &'a Searcher<'_, impl Groups>,
+    search: &'a Search,
+) -> BoxFuture<'a, Result<Found, Error>> {
+    answer(searcher, search).boxed()
+}
+
+async fn run(searcher: &Searcher<'_, impl Groups>, search: &Search, on_failure: OnFailure) -> Result<Found, Error> {
+    let mut search = Search { query: afresh(&search.query, on_failure), ..search.clone() };
+    for key in &mut search.sort {
+        if let SortBy::Script(script) = &mut key.by {
+            *script = script.again(on_failure);
+        }
+    }
+    match nested::has_levels(&search) {
+        true => searcher.search_with_levels(&search).await,
+        false => two_phase::search(searcher, &search).await,
+    }
+}
+
+async fn answer(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
+    let failure = match run(searcher, search, OnFailure::Stop).await {
+        Err(error) if error.kind == ErrorKind::Script => error,
+        outcome => return outcome,
+    };
+    let mut suspects = Vec::new();
+    let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
+    find_failing(&search.query, is_scored, &mut Vec::new(), &mut suspects);
+    for key in search.sort.iter().filter(|_| search.size > 0) {
+        if let SortBy::Script(script) = &key.by {
+            suspects.push(all_of(vec![search.query.clone(), Query::Script(script.again(OnFailure::Match))]));
+        }
+    }
+    for failing in suspects {
+        if !run(searcher, &bare_search(failing, SortBy::Seq, 1), OnFailure::PassOver).await?.hits.is_empty() {
+            return Err(failure);
+        }
+    }
+    run(searcher, search, OnFailure::PassOver).await
+}
+
+fn all_of(filter: Vec<Query>) -> Query {
+    Query::Bool(Bool { filter, ..Bool::default() })
+}
+
+/// A copy whose scripts have not run yet. One that looks for failures stays so.
+fn afresh(query: &Query, on_failure: OnFailure) -> Query {
+    let each = |queries: &[Query]| queries.iter().map(|query| afresh(query, on_failure)).collect();
+    let again = |it: &epochal_model::ScriptUse| {
+        it.again(if it.on_failure == OnFailure::Match { it.on_failure } else { on_failure })
+    };
+    match query {
+        Query::Script(script) => Query::Script(again(script)),
+        Query::Constant(inner) => Query::Constant(afresh(inner, on_failure).into()),
+        Query::Boost(inner, factor) => Query::Boost(afresh(inner, on_failure).into(), *factor),
+        Query::Best(options, others) => Query::Best(each(options), *others),
+        Query::Bool(it) => Query::Bool(Bool {
+            must: each(&it.must),
+            filter: each(&it.filter),
+            should: each(&it.should),
+            must_not: each(&it.must_not),
+            ..*it
+        }),
+        Query::FunctionScore(scored) => {
+            let mut scored = scored.with_query(afresh(&scored.query, on_failure));
+            for WeightedFunction { filter, function, .. } in &mut scored.functions {
+                *filter = afresh(filter, on_failure);
+                if let Function::Script(script) = function {
+                    *script = again(script);
+                }
+            }
+            scored.into()
+        }
+        other => other.clone(),
+    }
+}
+
+/// Adds, for each script, a query of the documents that it fails for, among those that match the `context`.
+fn find_failing(query: &Query, is_scored: bool, context: &mut Vec<Query>, out: &mut Vec<Query>) {
+    let depth = context.len();
+    match query {
+        _ if !are_in(query) => {}
+        Query::Script(script) => {
+            out.push(all_of([context, &[Query::Script(script.again(OnFailure::Match))][..]].concat()))
+        }
+        Query::Constant(inner) => find_failing(inner, false, context, out),
+        Query::Boost(inner, _) => find_failing(inner, is_scored, context, out),
+        Query::Best(options, _) => options.iter().for_each(|option| find_failing(option, is_scored, context, out)),
+        Query::Bool(Bool { must, filter, should, must_not, minimum_should_match }) => {
+            let without = |query: &Query| Query::Bool(Bool { must_not: vec![query.clone()], ..Bool::default() });
+            let any = Bool { should: should.clone(), minimum_should_match: *minimum_should_match, ..Bool::default() };
+            let required = must.iter().chain(filter).cloned().chain(must_not.iter().map(without));
+            context.extend(required.chain([Query::Bool(any)]).filter(|clause| !are_in(clause)));
+            // A script guards only the later ones, or two that fail for the same documents would excuse each other.
+            let scored = must.iter().map(|clause| (clause, is_scored));
+            for (clause, is_scored) in
+                filter.iter().map(|clause| (clause, false)).chain(scored).filter(|it| are_in(it.0))
+            {
+                find_failing(clause, is_scored, context, out);
+                context.push(clause.clone());
+            }
+            for clause in must_not.iter().filter(|clause| are_in(clause)) {
+                find_failing(clause, false, context, out);
+                context.push(without(clause));
+            }
+            should
+                .iter()
+                .filter(|_| is_scored || *minimum_should_match > 0)
+                .for_each(|it| find_failing(it, is_scored, context, out));
+        }
+        Query::FunctionScore(scored) => {
+            let is_scored = is_scored || scored.min_score.is_some();
+            find_failing(&scored.query, is_scored, context, out);
+            context.push(scored.query.clone());
+            for WeightedFunction { filter, function, .. } in scored.functions.iter().filter(|_| is_scored) {
+                find_failing(filter, false, context, out);
+                let Function::Script(script) = function else { continue };
+                let function = Function::Script(script.again(OnFailure::Match));
+                let failing = FunctionScore {
+                    functions: vec![WeightedFunction { filter: Query::All, function, weight: 1.0 }],
+                    score_mode: ScoreMode::First,
+                    boost_mode: BoostMode::Replace,
+                    min_score: Some(1.0),
+                    ..FunctionScore::of(scored.query.clone())
+                };
+                out.push(all_of([context, &[filter.clone(), failing.into()][..]].concat()));
+            }
+        }
+        _ => {}
+    }
+    context.truncate(depth);
+}

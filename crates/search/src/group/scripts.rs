@@ -1,0 +1,115 @@
+//! Runs scripts on candidates' rows.
+//!
+//! Evaluating cannot fail in the middle of a scan, so a failure is kept with its script, and the pass ends with it. The
+//! candidate may not even have been a match, which is for the [gateway](crate::gateway) to find out.
+
+use super::candidates::{Candidates, Values};
+use crate::functions::usable;
+use crate::step::Pass;
+use epochal_model::{Error, FieldId, OnFailure, ScriptResult, ScriptUse, Value};
+use epochal_script::{DocValues, Runner};
+use epochal_store::{Part, RowId};
+use std::cell::Cell;
+
+/// Of scripts, for the work of reading one row.
+const COST_OF_A_ROW: u64 = 50;
+
+thread_local!(static SPENT: Cell<u64> = const { Cell::new(0) });
+
+/// The work that scripts have done on this thread since it was last asked, in rows.
+#[inline]
+pub fn take_work() -> u64 {
+    SPENT.take() / COST_OF_A_ROW
+}
+
+/// Fails if a script of the pass has.
+pub fn check(pass: &Pass) -> Result<(), Error> {
+    let mut failure = None;
+    crate::scripts::any(&pass.condition, &pass.score, &pass.goal.sort, &mut |script| {
+        failure = script.failure.get();
+        failure.is_some()
+    });
+    failure.cloned().map_or(Ok(()), Err)
+}
+
+/// Whether each candidate matches.
+pub fn test(script: &ScriptUse, of: &Candidates) -> Vec<bool> {
+    let results = map(script, of, |runner, row, _| match script.result {
+        ScriptResult::Match => runner.test(row),
+        ScriptResult::Text => runner.string(row, 0.0).map(|_| true),
+        ScriptResult::Score | ScriptResult::Number => runner.number(row, 0.0).map(|_| true),
+    });
+    results
+        .into_iter()
+        .map(|it| if script.on_failure == OnFailure::Match { it.is_none() } else { it == Some(true) })
+        .collect()
+}
+
+/// A script need not rise with the score, so while that is open, nothing bounds its value.
+pub fn scores(script: &ScriptUse, of: &Candidates, scores: &Values<f64>, are_open: &Values<bool>) -> Vec<f64> {
+    let results = map(script, of, |runner, row, place| match are_open.get(place) {
+        true => Ok(f64::INFINITY),
+        false => runner.score(row, (scores.get(place) as f32).into()),
+    });
+    let value = |(place, result): (usize, Option<f64>)| match script.on_failure {
+        OnFailure::Match => f64::from(result.is_none() || are_open.get(place)),
+        _ => usable(result.unwrap_or(0.0)),
+    };
+    results.into_iter().enumerate().map(value).collect()
+}
+
+/// Each candidate's sort value.
+pub fn values(script: &ScriptUse, of: &Candidates) -> Vec<Option<Value>> {
+    map(script, of, |runner, row, _| runner.sort_value(row, 0.0, script.result))
+}
+
+/// `None` where the script fails.
+fn map<T>(
+    script: &ScriptUse,
+    of: &Candidates,
+    mut run: impl FnMut(&mut Runner, &mut Row, usize) -> Result<T, Error>,
+) -> Vec<Option<T>> {
+    let idle = script.idle.lock().ok().and_then(|mut idle| idle.pop()?.downcast::<Runner>().ok());
+    let runner = idle.map_or_else(|| Runner::new(script.script.clone()).map(Box::new), Ok);
+    let mut runner = runner.map_err(|error| script.failure.set(error)).ok();
+    let (mut row, mut spent) = (Row { part: of.part, row: 0, keyword: Vec::new() }, 0);
+    let results = of.rows().iter().enumerate().map(|(place, &id)| {
+        let runner = runner.as_mut().filter(|_| script.failure.get().is_none())?;
+        row.row = id;
+        let result = run(runner, &mut row, place);
+        spent += runner.cost();
+        let ends_pass = script.on_failure == OnFailure::Stop || runner.is_exhausted();
+        result.map_err(|error| ends_pass.then(|| script.failure.set(error))).ok()
+    });
+    let results = results.collect();
+    SPENT.set(SPENT.get() + spent);
+    if let (Ok(mut idle), Some(runner)) = (script.idle.lock(), runner) {
+        idle.push(runner);
+    }
+    results
+}
+
+struct Row<'a> {
+    part: Part<'a>,
+    row: RowId,
+    keyword: Vec<u8>,
+}
+
+impl DocValues for Row<'_> {
+    fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
+        if let Some(numbers) = self.part.numbers(field.column()) {
+            numbers.each(&[self.row], |_, number| each(number));
+        }
+    }
+
+    fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8])) {
+        let Some(keywords) = self.part.keywords(field.column()) else { return };
+        let mut ordinals = smallvec::SmallVec::<[u32; 8]>::new();
+        keywords.ordinals().each(&[self.row], |_, ordinal| ordinals.push(ordinal as u32));
+        for ordinal in ordinals {
+            self.keyword.clear();
+            keywords.keyword(ordinal, &mut self.keyword);
+            each(&self.keyword);
+        }
+    }
+}
