@@ -47,6 +47,7 @@ struct Counts {
     deleted: u64,
     batches: u64,
     conflicts: u64,
+    #[serde(default)]
     noops: u64,
     retries: u64,
     /// The indexes, ids and errors of the batch that ended it.

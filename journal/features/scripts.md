@@ -1,0 +1,47 @@
+# Scripts
+
+**The problem.** Eight of eleven shop programs send Painless. And with 32 buyers of one item, `if_seq_no` sold 16 a second, since all but one try in each epoch conflict.
+The figures below are from a debug build (`opt-level = 1`) on a 32-core machine with a load of 50 to 110, beside one node of OpenSearch 3.9. They show little more than the order of size.
+Options that have no figure were weighed and not built.
+
+## The interpreter
+
+A tree whose variables are slots, over an arena that frees nothing before the run ends. Counted references were the other choice: a list that holds itself would leak, and dropping a deep one would recurse.
+In an arena a value is a copy of 16 bytes, and the cost of a run bounds its memory. Types are checked as the script runs. Only `?:` needed static ones, since `c ? 1 : 2.0` is a double.
+
+Three things would have let replicas differ, and are avoided: the library's sort, whose comparisons are charged for; a hash table's probes, whose number depends on the vector width; and a cache of programs, so compiling is always charged.
+Numbers and strings remember where in the JSON they were read. The release before kept `1.10` and 22-digit numbers as they were written, in parameters and in literals. I had missed the literals, and its test said so.
+
+## Updates
+
+The script runs in the partition. Running it at the gateway and writing with `if_seq_no` is the 16 a second above.
+
+A partition cannot map a field. It could have handed the new source back, for the gateway to map and write again, but then a bulk would not be one epoch. So the gateway tries the script first, which costs a read,
+and is spared if the script names only mapped fields. The partition still checks, and fails the item if the document changed so that another field came.
+
+| `bench/scenarios/buyers.py`, 32 buyers | Three nodes | OpenSearch, one node and one copy |
+| --- | --: | --: |
+| Load 50 | 1,573 a second, p50 18 ms | 1,209, p50 16 ms |
+| Load 107, three runs | 379 to 428, p50 68 to 77 ms | 711 to 936, p50 25 to 35 ms |
+| With `--keyed`, each node killed in turn | 341; 8,000 of 8,000 sold, after 65 retries | |
+
+All 32 sales fit in one epoch, so the rate is 32 over the time of a write, and the script has no part in it. Twice OpenSearch with three copies has not been shown. Its earlier figure with three copies was 279.
+
+## Searches
+
+Running scripts at the gateway, on fetched documents, needs no new step. Running them in the pass, on rows, is three times as fast for each match, even against a fetch without sources, and has no limit on matches. Both are there, since groups have no ids, and Magento sorts by one.
+
+| Median of 15 | Where | Epochal, ms | OpenSearch, ms |
+| --- | --- | --: | --: |
+| A sort by a function of prices like Shopware's, 100,000 matches | Pass | 66 | 20 |
+| `script_score` with `_score`, 10,000 matches | Pass | 7.7 | 6.5 |
+| A sort by `Long.parseLong(doc['_id'].value)`, 10,000 matches | Gateway | 24 | 14 |
+
+A pass evaluates clauses on candidates that others rule out, so failing at the first error would break `exists` as a guard. Carrying errors through the three-valued logic would have touched every clause.
+Instead the pass fails, and the gateway searches for a document that really reaches the script and fails it. If there is none, it searches again. That costs three searches, but only after a failure.
+
+Pruning assumes that a score rises with each word's. `1 / _score` does not. So a script that reads `_score` has no bound while a frequency is open, its passes exclude each other, and phrases inside it are not put off.
+
+## What is next
+
+Reading a column for a whole batch, and finding `doc['name']` once for each place in the script, should close much of the gap in the first row.
