@@ -33,7 +33,7 @@ pub use proposal::{
 };
 pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;
-pub use server::Coordinator;
+pub use server::{Coordinator, MAX_EPOCHS_UNDER_WAY};
 pub use state::{KEY_SLACK, KEY_TTL, LONGEST_KEY_TTL, PIN_GRACE, PIN_REFUSAL, RETRY_TIME};
 
 /// How many of `replicas` make a majority.

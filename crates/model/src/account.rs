@@ -33,13 +33,16 @@ pub struct Pool {
     drawn: Drawn,
     /// How far large requests may fill it just now.
     ceiling: AtomicUsize,
+    /// What the process really has, once it has been measured.
+    resident_bytes: AtomicUsize,
 }
 
 impl Pool {
     /// For a node with a budget of so many bytes.
     pub fn new(budget: usize) -> Arc<Pool> {
         let capacity = Quota::Accounts.of(budget);
-        let pool = Pool { budget, capacity, drawn: Drawn::default(), ceiling: AtomicUsize::new(0) };
+        let pool =
+            Pool { budget, capacity, drawn: Drawn::default(), ceiling: 0.into(), resident_bytes: usize::MAX.into() };
         pool.ceiling.store(pool.max_for_one(), Relaxed);
         Arc::new(pool)
     }
@@ -71,6 +74,12 @@ impl Pool {
         let room = (self.drawn() + self.budget).saturating_sub(resident_bytes);
         // A node that has outgrown its budget for other reasons must still take a modest bulk.
         self.ceiling.store(room.clamp(self.capacity / 4, self.max_for_one()), Relaxed);
+        self.resident_bytes.store(resident_bytes, Relaxed);
+    }
+
+    /// Whether the process has been measured, and is far from its budget.
+    pub fn has_memory_to_spare(&self) -> bool {
+        self.resident_bytes.load(Relaxed) < crate::memory::mark_of_plenty(self.budget)
     }
 
     fn max_for_one(&self) -> usize {

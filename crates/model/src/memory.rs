@@ -5,6 +5,12 @@ const FIXED_BYTES: usize = 512 << 20;
 /// A larger node has more to spare for writes, since several other shares stop growing. See `journal/writes/parallel-applying.md`.
 const SMALL_NODE_BYTES: usize = 4 << 30;
 
+/// A node that takes less than this has memory to spare. Up to half of its budget may be pages that it has freed, so the mark is
+/// above that. A small node is never sure of enough room for what comes between two measurements.
+pub(crate) fn mark_of_plenty(budget: usize) -> usize {
+    if budget > SMALL_NODE_BYTES { budget / 8 * 5 } else { 0 }
+}
+
 /// Something that would grow with the load, if it were not held to a share of the budget.
 #[derive(Clone, Copy, Debug)]
 pub enum Quota {

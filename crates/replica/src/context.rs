@@ -6,7 +6,7 @@ use crate::keeper::poison::Blame;
 use crate::messages::Refusal;
 use crate::routes::Routes;
 use epochal_coordinator::Client;
-use epochal_model::{Epoch, NodeId, ReplicaSet};
+use epochal_model::{Epoch, NodeId, Pool, ReplicaSet};
 use epochal_platform::rpc::{Peer, Request, Rpc};
 use epochal_platform::{DiskClaims, Host};
 use epochal_store::Commons;
@@ -26,6 +26,7 @@ pub(crate) struct Context {
     pub rpc: Rpc,
     pub coordinator: Arc<Client>,
     pub routes: Arc<Routes>,
+    pub pool: Arc<Pool>,
     /// Is notified when some replica has news for the coordinator.
     pub progressed: tokio::sync::Notify,
     pub catch_up_throttle: CatchUpThrottle,
@@ -46,6 +47,11 @@ impl Context {
         let roster = self.coordinator.roster();
         let peers = self.routes.best_first(&roster, set).into_iter().filter(|&node| node != me);
         peers.map(|node| roster.peer(node).clone()).collect()
+    }
+
+    /// Only a node that holds groups too can tell by its own memory how much writes take of theirs.
+    pub fn has_memory_to_spare(&self, me: NodeId) -> bool {
+        self.pool.has_memory_to_spare() && self.coordinator.roster().present(me).is_some_and(|me| me.roles.terms)
     }
 
     /// Waits until an epoch is known to exist.

@@ -2,7 +2,8 @@
 //!
 //! A write waits for all that was sealed before it, and a batch may spend the whole of its allowance, however cheap others
 //! like it have been. So batches of *heavy* requests wait here, oldest first, while light proposals pass them. While light
-//! writes are arriving, only as many are let in as delay an epoch by [`MAX_DELAY`], which their latest epochs tell. If an epoch
+//! writes are arriving, only as many are let in as delay an epoch by [`MAX_DELAY`], which their latest epochs tell. Otherwise
+//! as many as take [`MAX_TRANSIT_OF_A_LOAD`], up to a bound that grows with the partitions. If an epoch
 //! of them has kept others waiting for long, the next waits about as long again, which lets requests of many steps get on.
 //!
 //! A [second try](crate::Batch::second_try) can be a patch of ten bytes that takes many seconds. That time is owed afterwards, and
@@ -16,6 +17,10 @@ use std::time::Duration;
 
 /// What one request may have at one partition. A batch with more goes by itself.
 const MAX_UNDER_WAY: u64 = 1_200_000_000;
+/// A cluster with more partitions than this may have that much for each so many, if it gets through them soon.
+const USUAL_PARTITIONS: u64 = 4;
+/// The first light write after a load's quiet spell may wait so long.
+const MAX_TRANSIT_OF_A_LOAD: Duration = Duration::from_millis(500);
 /// One batch of up to this may always be under way, so an ordinary bulk does not queue behind another client's great ones.
 const MIDDLING: u64 = 128_000_000;
 /// What heavy batches may add to the time that a light write takes.
@@ -41,6 +46,9 @@ pub(super) struct Backlog {
     usual_transit: Duration,
     /// The allowance that may be under way during a spell of light writes, once that has been measured.
     budget: Option<u64>,
+    /// The same at other times, if that is more than [`MAX_UNDER_WAY`].
+    budget_of_a_load: u64,
+    pub partitions: u32,
     rest_ends: Duration,
     /// The one that is under way.
     second_try: Option<SecondTry>,
@@ -96,7 +104,8 @@ impl Backlog {
             BTreeMap::from_iter(new.into_iter().filter_map(|it| Some(((it.deadline, it.id), heavy_allowance(it)?))));
         let mut total: u64 = self.under_way.values().sum();
         let mut has_middling = self.under_way.values().any(|&allowance| allowance <= MIDDLING);
-        let budget = self.budget.filter(|_| now < self.light_spell_ends).unwrap_or(MAX_UNDER_WAY);
+        let of_a_load = MAX_UNDER_WAY.max(self.budget_of_a_load);
+        let budget = self.budget.filter(|_| now < self.light_spell_ends).unwrap_or(of_a_load);
         let mut held = BTreeSet::new();
         for ((_, id), allowance) in by_age {
             let is_next = held.is_empty() && now >= self.rest_ends;
@@ -132,9 +141,11 @@ impl Backlog {
             return;
         }
         // By Little's law, so much would have taken just the time that is allowed.
-        let of_allowed = transit.div_duration_f64(self.usual_transit + MAX_DELAY);
-        let fitting = (self.under_way.values().sum::<u64>() as f64 / of_allowed) as u64;
-        self.budget = Some(fitting.min(MAX_UNDER_WAY));
+        let under_way = self.under_way.values().sum::<u64>() as f64;
+        let most = MAX_UNDER_WAY * u64::from(self.partitions).max(USUAL_PARTITIONS) / USUAL_PARTITIONS;
+        let fitting = |allowed| most.min((under_way / transit.div_duration_f64(allowed)) as u64);
+        self.budget = Some(fitting(self.usual_transit + MAX_DELAY));
+        self.budget_of_a_load = fitting(MAX_TRANSIT_OF_A_LOAD);
 
         self.under_way.retain(|id, _| !batches.contains(id));
         let took = now - sealed_at.max(std::mem::replace(&mut self.last_finished, now));
@@ -193,6 +204,17 @@ mod tests {
             backlog.note_arrival(&batch(99, 1), 3 * SECOND);
             let let_in = |now| 6 - held(&backlog, &bulks(10), now).len();
             assert_eq!([let_in(3 * SECOND), let_in(3 * SECOND + LIGHT_SPELL)], [expected, 6]);
+        }
+    }
+
+    #[test]
+    fn a_load_has_more_under_way_where_there_are_more_partitions_and_they_keep_up() {
+        let bulks = |first| Vec::from_iter((first..first + 40).map(|number| batch(number, MAX_UNDER_WAY / 6)));
+        for (partitions, millis, expected) in [(4, 50, 6), (16, 50, 24), (16, 250, 12), (16, 2000, 6)] {
+            let mut backlog = Backlog { partitions, ..Backlog::default() };
+            let first = backlog.begin(&bulks(0)[..6]);
+            backlog.finish(&first, SECOND, SECOND + Duration::from_millis(millis));
+            assert_eq!(40 - held(&backlog, &bulks(50), 9 * SECOND).len(), expected);
         }
     }
 

@@ -23,6 +23,8 @@ mod standstill;
 mod time_of_day;
 mod watchdog;
 
+pub use sealer::MAX_EPOCHS_UNDER_WAY;
+
 use crate::catalog::Abridger;
 use crate::messages::*;
 use crate::proposal::{Admission, Registration};

@@ -21,6 +21,7 @@ const MIN_EPOCH_ALLOWANCE: u64 = MAX_EPOCH_ALLOWANCE / 32;
 #[derive(Clone, Copy)]
 pub(crate) struct ClusterSize {
     pub data_nodes: u32,
+    pub partitions: u32,
     /// Those of an epoch in which every gateway writes to every partition.
     slices: u32,
 }
@@ -31,6 +32,7 @@ impl ClusterSize {
         let partitions = roster.layout.as_ref().map_or(0, |layout| layout.partitions().count.into());
         ClusterSize {
             data_nodes: count(|roles| roles.documents || roles.terms),
+            partitions,
             slices: count(|roles| roles.gateway) * partitions,
         }
     }
@@ -67,7 +69,7 @@ impl Load {
 
     /// `transit` is how long epochs take to reach the watermark. If that is long then cores or disks are short, and
     /// fewer epochs are better.
-    pub fn pause(&self, transit: Duration, ClusterSize { data_nodes, slices }: ClusterSize) -> Duration {
+    pub fn pause(&self, transit: Duration, ClusterSize { data_nodes, slices, .. }: ClusterSize) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
         let for_a_node = PAUSE_PER_SLICE_OF_A_NODE * REPLICAS * slices / data_nodes.max(1);
         let for_slices = (PAUSE_PER_SLICE * slices).max(for_a_node).min(MAX_PAUSE);
@@ -82,7 +84,7 @@ impl Load {
 mod tests {
     use super::*;
 
-    const TWELVE_NODES: ClusterSize = ClusterSize { data_nodes: 12, slices: 12 * 4 };
+    const TWELVE_NODES: ClusterSize = ClusterSize { data_nodes: 12, partitions: 4, slices: 12 * 4 };
 
     fn pause(rate: f64, transit: u64, cluster_size: ClusterSize) -> u128 {
         Load { requests: rate, allowance: 0.0 }.pause(Duration::from_millis(transit), cluster_size).as_millis()
@@ -130,7 +132,7 @@ mod tests {
     #[test]
     fn broader_clusters_pause_for_longer_up_to_a_bound() {
         let clusters = [(3, 3 * 4), (24, 24 * 8), (51, 18 * 6), (51, 51 * 17), (1 << 16, 1 << 24)];
-        let clusters = clusters.map(|(data_nodes, slices)| ClusterSize { data_nodes, slices });
+        let clusters = clusters.map(|(data_nodes, slices)| ClusterSize { data_nodes, partitions: 4, slices });
         assert_eq!(clusters.map(|cluster_size| pause(1.0, 2, cluster_size)), [3, 11, 50, 50, 50]);
         assert_eq!(clusters.map(|cluster_size| pause(6000.0, 2, cluster_size)), [20, 40, 50, 70, 70]);
     }

@@ -28,6 +28,8 @@ const MAX_EPOCHS_AHEAD: u64 = 3;
 const MAX_EPOCHS_AHEAD_IF_LARGE: u64 = 2;
 const LARGE_CLUSTER: u32 = 250;
 const MAX_SEALS_UNCOMMITTED: usize = 2;
+/// When an epoch is sealed, a majority of every replica set has logged the one that is so many before it.
+pub const MAX_EPOCHS_UNDER_WAY: u64 = MAX_EPOCHS_AHEAD + MAX_SEALS_UNCOMMITTED as u64;
 /// Empty epochs keep log time moving, so that pins expire and old versions are collected.
 const MAX_EPOCH_TIME: Duration = Duration::from_secs(1);
 /// How long an epoch stays readable after the watermark has passed it: a stale read's 5 s, and some slack.
@@ -175,6 +177,7 @@ impl Sealer {
             load.observe(elapsed, &proposals);
             regulars.observe_epoch(&proposals);
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
+            self.backlog.lock().partitions = cluster_size.partitions;
             let heavy = self.backlog.lock().begin(&proposals);
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;

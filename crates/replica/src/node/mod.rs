@@ -51,6 +51,7 @@ impl Replicas {
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             routes: routes.clone(),
+            pool: pool.clone(),
             progressed: Default::default(),
             catch_up_throttle: Default::default(),
             suspect_turn: Default::default(),

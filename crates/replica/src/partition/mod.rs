@@ -18,6 +18,7 @@ mod histories;
 mod kept;
 mod numbering;
 mod prices;
+mod recent;
 mod records;
 mod salvage;
 mod sampling;
@@ -51,13 +52,13 @@ use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Partitioning, ReplicaSet, Seq, Written,
-    cost,
+    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, ReplicaSet, Seq, Written, cost,
 };
 use epochal_store::{ChangeWriter, Snapshot};
 use footprint::Footprints;
 use kept::KeptResults;
 use parking_lot::Mutex;
+use recent::{Output, Recent};
 use records::Record;
 use second_look::SecondLook;
 use staging::Staging;
@@ -72,6 +73,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const MAX_FOUND_COSTLY: usize = 1024;
 /// When a relay's slice is put off, its gateway sends it again at once, before it has stood in line. From the line it asks later.
 const NEWCOMER_FOR: Duration = Duration::from_millis(20);
+/// Feeds and slices that only a lagging replica would ask for may take one part in so many of the share for recent writes.
+const PARTS_KEPT_FOR_LAGGARDS: usize = 8;
 const FEED_WAIT: Duration = Duration::from_secs(2);
 const FEED_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 1 << 20;
@@ -88,8 +91,7 @@ pub(crate) struct Partition {
     pub digests: Digests,
     staging: Arc<Staging>,
     incarnation: Incarnation,
-    /// What came of the epochs above the horizon. A restart makes it again, by replaying the log.
-    recent: Mutex<VecDeque<Output>>,
+    recent: Mutex<Recent>,
     editor: Mutex<Editor>,
     suspects: Mutex<Suspects>,
     /// The latest batches that were found costly, and their excess. They ask often for their turn, and are not examined each time.
@@ -107,24 +109,6 @@ struct Derived<'a> {
     results: Vec<(ProposalId, Vec<ItemResult>)>,
     items: Writes<'a>,
     budget: Budget,
-}
-
-/// What applying one epoch made for others: feeds for the groups, and results for the gateways.
-struct Output {
-    head: EpochHead,
-    /// Those that own the epoch.
-    partitions: Partitioning,
-    /// Of the groups that have changes.
-    feeds: BTreeMap<GroupId, GroupChanges>,
-    results: Vec<(ProposalId, Vec<ItemResult>)>,
-    /// One for each new partition, while there are any to fill.
-    parcels: BTreeMap<PartitionId, Parcel>,
-}
-
-impl Output {
-    fn changes_of(&self, group: GroupId) -> GroupChanges {
-        self.feeds.get(&group).cloned().unwrap_or_default()
-    }
 }
 
 impl Partition {
@@ -227,7 +211,9 @@ impl Partition {
         // The output is in place before the digest, whose confirmation lets others read it.
         let feeds = self.sort_by_group(feeds);
         let digest = digest_of(&changes, &feeds, &parcels);
-        self.remember(Output { head: head.clone(), partitions: sealed.partitions, feeds, results, parcels });
+        let bytes = record.len() + feeds.values().map(GroupChanges::bytes).sum::<usize>();
+        let (partitions, feeds) = (sealed.partitions, Some(feeds));
+        self.remember(Output { head: head.clone(), partitions, feeds, bytes, results, parcels });
         self.second_look.note(head, &changes, is_spoilt, self.digests.confirmed());
         self.digests.record(head.epoch, xxh3_64(record), digest);
         Ok(true)
@@ -327,16 +313,12 @@ impl Partition {
         allotment.map(|allotment| allotment.first)
     }
 
-    /// Keeps an epoch's output, and lets go of those that its horizon has passed, with their slices.
+    /// Keeps an epoch's output, and lets go of what is no longer needed of earlier ones, with their slices.
     fn remember(&self, output: Output) {
-        let mut recent = self.recent.lock();
-        let is_next = recent.back().is_none_or(|last| last.head.epoch.next() == output.head.epoch);
-        assert!(is_next, "outputs are found by their distance from the oldest");
-        let passed = recent.iter().take_while(|old| old.head.epoch <= output.head.horizon).count();
-        let passed = Vec::from_iter(recent.drain(..passed));
-        recent.push_back(output);
-        drop(recent);
-        for old in passed {
+        let max_bytes = self.replica.host.limit(self.staging.max_bytes / PARTS_KEPT_FOR_LAGGARDS);
+        let logged = self.replica.progress.borrow().logged;
+        let gone = self.recent.lock().push(output, max_bytes, logged);
+        for old in gone {
             self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
         }
     }
@@ -362,12 +344,11 @@ impl Partition {
     /// Looks at the outputs from an applied epoch on.
     fn recall<T>(&self, first: Epoch, look: impl FnOnce(&mut dyn Iterator<Item = &Output>) -> T) -> Result<T, Refusal> {
         let recent = self.recent.lock();
-        let oldest = recent.front().ok_or(Refusal::Collected)?.head.epoch;
-        let skipped = first.0.checked_sub(oldest.0).ok_or(Refusal::Collected)?;
-        Ok(look(&mut recent.iter().skip(skipped as usize)))
+        Ok(look(&mut recent.since(first).ok_or(Refusal::Collected)?))
     }
 
     pub async fn stage(&self, context: &Context, stage: Stage) -> Result<Incarnation, Refusal> {
+        self.staging.throttle.hurry(context.has_memory_to_spare(self.incarnation.node));
         let is_vouched = self.screen(&stage).await?;
         let batch = stage.batch;
         let room = match self.staging.slice(batch) {
@@ -432,9 +413,12 @@ impl Partition {
         self.replica.reach(first, FEED_WAIT).await?;
         let unconfirmed = self.digests.await_confirmed(first, FEED_WAIT).await?;
         self.recall(first, |outputs| {
+            let mut outputs = outputs.peekable();
+            outputs.peek().and_then(|first| first.feeds.as_ref()).ok_or(Refusal::Collected)?;
             let mut bytes = 0;
             let feeds = outputs.take_while(|output| output.head.epoch < unconfirmed).map_while(|output| {
-                let by_group = || groups.iter().map(|&group| output.changes_of(group)).collect();
+                let feeds = output.feeds.as_ref()?;
+                let by_group = || groups.iter().map(|group| feeds.get(group).cloned().unwrap_or_default()).collect();
                 let feed = (bytes < self.replica.host.limit(FEED_BYTES)).then(|| Feed {
                     head: output.head.clone(),
                     partitions: output.partitions,
@@ -444,8 +428,8 @@ impl Partition {
                 bytes += sizes.clone().sum::<usize>();
                 (sizes.max() <= Some(max_usual) || has_turn && feed.head.epoch == first).then_some(feed)
             });
-            feeds.collect()
-        })
+            Ok(feeds.collect())
+        })?
     }
 
     pub async fn read_parcels(&self, ReadParcels { to, first, .. }: ReadParcels) -> Result<Vec<Parcel>, Refusal> {

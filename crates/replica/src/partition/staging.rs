@@ -1,7 +1,7 @@
 //! Holds the slices that gateways have sent ahead of their batches' proposals.
 //!
-//! A slice is synced here, but has no effect unless its batch is sealed. It is kept until the horizon passes that
-//! epoch, or if it is never sealed, its deadline.
+//! A slice is synced here, but has no effect unless its batch is sealed. It is kept until its partition [lets go](super::recent)
+//! of that epoch, or if it is never sealed, until its deadline.
 
 use crate::jobs::Jobs;
 use crate::messages::{LARGE_SLICE_BYTES, Refusal, Stage};
@@ -189,7 +189,7 @@ impl Staging {
         checksum.is_some_and(|checksum| checksum != xxh3_64(slice))
     }
 
-    /// Frees the memory of these batches, of an epoch that the horizon has passed and that was sealed at `settled`,
+    /// Frees the memory of these batches, of an epoch that the watermark has passed and that was sealed at `settled`,
     /// and of slices whose deadline was earlier. The disk lets go of them soon after.
     pub fn release(&self, batches: impl Iterator<Item = ProposalId>, settled: LogTime) {
         let mut held = self.held.lock();

@@ -4,17 +4,23 @@
 //! applying what is sealed, since the horizon moves only with new epochs. So the one way to bound that memory is to
 //! bound the rate at which slices are staged.
 //!
+//! The rate is safe whatever is written. Most writes take far less memory than it allows for, so while the node measures that
+//! it has memory to spare, ordinary slices may *hurry*. Memory stops growing as soon as they stop doing so.
+//!
 //! There are three accounts, so that whoever makes the bytes is the one who waits: for small slices, for large ones, and
 //! for [`costly`](super::costly) ones of any size.
 
 use crate::messages::LARGE_SLICE_BYTES;
 use epochal_coordinator::ProposalId;
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
 /// A little more than the time from a write's arrival until the horizon passes it.
 pub(super) const HELD_FOR: Duration = Duration::from_secs(7);
+/// How many times the rate slices get while they hurry.
+const HURRY: u32 = 4;
 /// How far ahead of the rate slices may get. Small ones may go further, so a bulk load does not hold them up.
 const LEAD_OF_LARGE: Duration = Duration::from_millis(500);
 const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
@@ -40,6 +46,7 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 pub(crate) struct WriteThrottle {
     /// What may be held at once.
     max_bytes: usize,
+    is_hurrying: AtomicBool,
     paid_until: Mutex<PaidUntil>,
     /// The costly slices that have come in together and are not yet applied: what each is expected to owe, and when it came.
     sharing: Mutex<BTreeMap<ProposalId, (Duration, Instant)>>,
@@ -59,9 +66,15 @@ impl WriteThrottle {
         let now = Instant::now();
         WriteThrottle {
             max_bytes,
+            is_hurrying: AtomicBool::new(false),
             paid_until: Mutex::new(PaidUntil { large: now, small: now, costly: now, turn: now }),
             sharing: Mutex::default(),
         }
+    }
+
+    /// Says whether ordinary slices may hurry from now on.
+    pub fn hurry(&self, may_hurry: bool) {
+        self.is_hurrying.store(may_hurry, Relaxed);
     }
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
@@ -164,7 +177,7 @@ impl WriteThrottle {
     pub fn charge(&self, bytes: usize, slice_bytes: usize) {
         let mut paid_until = self.paid_until.lock();
         let now = Instant::now();
-        let time = self.time_for(bytes);
+        let time = self.time_for(bytes) / if self.is_hurrying.load(Relaxed) { HURRY } else { 1 };
         let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
         paid_until.large = after(paid_until.large, time);
         // No one request, however much it makes, is to keep other clients' small writes waiting.
@@ -193,6 +206,21 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
         assert!(throttle.admit(100).await);
         throttle.charge(100 << 20, 100);
         assert!(!throttle.admit(100).await);
+    });
+}
+
+#[test]
+fn a_load_hurries_only_for_as_long_as_it_may() {
+    epochal_platform::sim::World::run(0, |_| async {
+        let throttle = WriteThrottle::new(70 << 20);
+        for (may_hurry, expected) in [(false, 1000), (true, 4000), (false, 1000)] {
+            throttle.hurry(may_hurry);
+            let (began, mut megabytes) = (Instant::now(), 0_u32);
+            while began.elapsed() < Duration::from_secs(100) {
+                megabytes += u32::from(throttle.admit(1 << 20).await);
+            }
+            assert!(megabytes.abs_diff(expected) < 30, "{megabytes}");
+        }
     });
 }
 
