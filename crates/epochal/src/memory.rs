@@ -103,8 +103,10 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
         }
         if looked_at_machine.elapsed() >= LOOK_AT_MACHINE_EVERY {
             looked_at_machine = Instant::now();
-            let is_crowded = std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| is_crowded(&it));
-            if is_crowded == Some(true) || paging::is_memory_short() {
+            let share = std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| share_in_use(&it)).unwrap_or(0.0);
+            paging::note_share_in_use(share);
+            // A freed page that is kept would push out one that searches read, which costs far more than it saves.
+            if share > MAX_SHARE_IN_USE || paging::is_memory_short() {
                 collect();
             }
         }
@@ -119,11 +121,10 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
     }
 }
 
-/// Whether heaps and mapped segments nearly fill a machine, by Linux's account. A freed page that is kept then pushes out
-/// one that searches read, which costs far more than it saves.
-fn is_crowded(meminfo: &str) -> Option<bool> {
+/// The share of a machine's memory that heaps and mapped segments take, by Linux's account.
+fn share_in_use(meminfo: &str) -> Option<f64> {
     let in_use = bytes_of(meminfo, "AnonPages:")? + bytes_of(meminfo, "Mapped:")?;
-    Some(in_use as f64 > MAX_SHARE_IN_USE * bytes_of(meminfo, "MemTotal:")? as f64)
+    Some(in_use as f64 / bytes_of(meminfo, "MemTotal:")? as f64)
 }
 
 /// Gives back every page that is free.
@@ -309,5 +310,5 @@ fn pages_are_given_back_at_the_end_of_a_load_that_lasted_long_enough_to_seem_usu
 #[test]
 fn a_machine_is_crowded_by_what_is_mapped_and_not_by_what_is_merely_cached() {
     let meminfo = |mapped| format!("MemTotal: 1000 kB\nCached: 880 kB\nAnonPages:   100 kB\nMapped:  {mapped} kB\n");
-    assert_eq!([600, 750].map(|mapped| is_crowded(&meminfo(mapped))), [Some(false), Some(true)]);
+    assert_eq!([600, 750].map(|mapped| share_in_use(&meminfo(mapped))), [Some(0.7), Some(0.85)]);
 }

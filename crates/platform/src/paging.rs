@@ -14,14 +14,27 @@ const MIN_FAULTS: u64 = 20;
 const MIN_REFAULTS: u64 = 256;
 /// It is then taken to stay so for so many looks, since reading ahead hides most waits.
 const SHORT_FOR_LOOKS: u32 = 30;
+/// Of a machine's memory. That leaves room for a merge, and for the data to grow while it is being rewritten.
+const MAX_AMPLE_SHARE: f64 = 0.7;
 
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
+static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 static READERS_ASIDE: AtomicUsize = AtomicUsize::new(0);
 
 /// Whether the process has lately had to read back pages that were evicted.
 #[inline]
 pub fn is_memory_short() -> bool {
     IS_SHORT.load(Relaxed)
+}
+
+/// Whether that is so, or the machine is nearly full. Files should then be small, even if that makes them slower to read.
+pub fn is_memory_tight() -> bool {
+    IS_TIGHT.load(Relaxed) || is_memory_short()
+}
+
+/// Is told what share of the machine's memory is taken by heaps and mapped files.
+pub fn note_share_in_use(share: f64) {
+    IS_TIGHT.store(share > MAX_AMPLE_SHARE, Relaxed);
 }
 
 /// Runs work that reads mapped files. If it may have to wait for them, it is done [`off_the_workers`], as far as there are

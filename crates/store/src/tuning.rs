@@ -25,6 +25,14 @@ pub mod merging {
     pub const YOUNG_SEGMENTS: usize = 4;
     /// Merges rest less for each segment beyond so many more than are wanted.
     pub const SPARE_SEGMENTS: usize = 2;
+    /// To rewrite a segment that a pin keeps frees nothing, and takes as much disk again. So under a pin of this age, its
+    /// dead rows count for so much.
+    pub const LONG_PIN: std::time::Duration = std::time::Duration::from_secs(60);
+    pub const WEIGHT_OF_PINNED_GARBAGE: f64 = 0.7;
+    /// A merge of over so many bytes leaves values to the rows if memory is tight, or the disk has less than so many bytes
+    /// free for each of the store's. See `journal/storage/values-in-rows.md`.
+    pub const MIN_LEAN_BYTES: usize = 128 << 20;
+    pub const MIN_FREE_FOR_A_BYTE: u64 = 2;
 }
 
 /// Where one way of counting postings becomes quicker than another.

@@ -46,7 +46,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// In each group, one replica flushes at every chance and the other when it has `memtable_bytes`.
+    /// In each group, one replica flushes at every chance and the other when it has `memtable_bytes`. In every other
+    /// group, the first one's merges leave values to the rows.
     pub async fn start(world: &World, schema: Schema, groups: u16, shards: u32, memtable_bytes: usize) -> Cluster {
         let host = world.machine("node").boot();
         let mut replicas = Vec::new();
@@ -60,7 +61,11 @@ impl Cluster {
                 maintenance.push(host.spawn(async move { panic!("{}", maintained.maintain().await) }));
                 store
             };
-            replicas.push([open(1).await, open(memtable_bytes).await]);
+            let both = [open(1).await, open(memtable_bytes).await];
+            if group % 2 == 1 {
+                epochal_store::ByHand::new(both[0].clone(), 0).spare_bytes();
+            }
+            replicas.push(both);
         }
         let index = Index {
             id: IndexId(3),

@@ -25,6 +25,11 @@ impl ByHand {
         &self.0
     }
 
+    /// Has all merges write what large ones do when memory or disk is running out.
+    pub fn spare_bytes(&self) {
+        self.0.0.maintenance.spares_bytes.store(true, Relaxed);
+    }
+
     /// Flushes one generation, if the horizon has passed any. Tells whether it had.
     pub fn flush(&self) -> io::Result<bool> {
         let store = &self.0.0;

@@ -4,11 +4,12 @@ use super::Breaks;
 use super::policy::{Candidate, most_written};
 use crate::checkpoint::Settled;
 use crate::deletes::{Handover, RowSet};
-use crate::segment::{self, Input, Segment};
+use crate::segment::{self, Input, Segment, Values};
 use crate::store::Shared;
+use crate::tuning::merging::{LONG_PIN, MIN_FREE_FOR_A_BYTE, MIN_LEAN_BYTES, WEIGHT_OF_PINNED_GARBAGE};
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
-use epochal_platform::DiskClaim;
+use epochal_platform::{DiskClaim, paging::is_memory_tight};
 use std::io;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -38,11 +39,24 @@ impl Claim {
 
     fn within(store: &Arc<Shared>, room: f64) -> Option<Vec<Claim>> {
         let mut claimed = store.maintenance.claimed.lock();
-        let checkpoint = store.state.read().checkpoint.clone();
+        let (checkpoint, pinned) = {
+            let state = store.state.read();
+            let bases = state.pinned_snapshots.values().map(|pinned| pinned.base.clone());
+            (
+                state.checkpoint.clone(),
+                Vec::from_iter(bases.filter(|base| base.time + LONG_PIN < state.checkpoint.time)),
+            )
+        };
         let mut batch = Vec::new();
         let mut bytes = 0;
         for (&index, segments) in &checkpoint.tables {
-            let candidate = |it: &Settled| Candidate { claimed: claimed.contains(&it.segment.id), ..Candidate::of(it) };
+            let is_pinned =
+                |id| pinned.iter().filter_map(|base| base.tables.get(&index)).flatten().any(|it| it.segment.id == id);
+            let candidate = |it: &Settled| {
+                let mut candidate = Candidate { claimed: claimed.contains(&it.segment.id), ..Candidate::of(it) };
+                candidate.dead_share *= if is_pinned(it.segment.id) { WEIGHT_OF_PINNED_GARBAGE } else { 1.0 };
+                candidate
+            };
             let table: Vec<Candidate> = segments.iter().map(candidate).collect();
             let Some(chosen) = store.policy().choose(&table, room) else { continue };
             let sources = segments[chosen].to_vec();
@@ -71,6 +85,17 @@ impl Claim {
     pub(super) fn memory(&self) -> usize {
         let of_source = |Settled { segment, .. }: &Settled| segment.rows.memory_to_rewrite();
         self.sources.iter().map(of_source).sum()
+    }
+
+    /// Lists keep their own copies of values for as long as the machine has room for them. As it fills, merges leave those
+    /// out, and bring them back once it has room again.
+    fn values(&self) -> io::Result<Values> {
+        let store = &self.store;
+        let is_large =
+            self.sources.iter().map(|it| it.segment.bytes()).sum::<u64>() > store.dir.limit(MIN_LEAN_BYTES) as u64;
+        let own_bytes = store.state.read().export.space().current_bytes;
+        let is_tight = is_large && (is_memory_tight() || store.dir.free_bytes()? / MIN_FREE_FOR_A_BYTE < own_bytes);
+        Ok(if is_tight || store.maintenance.spares_bytes.load(Relaxed) { Values::InRows } else { Values::InLists })
     }
 
     /// Room for the result, if the disk has it. A merge can wait, but a log that finds no room
@@ -119,7 +144,7 @@ impl Shared {
         });
         claim.sources.iter().for_each(|source| source.segment.rows.will_need_columns());
         let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
-        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, &breaks)?;
+        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, claim.values()?, &breaks)?;
         if let Some(vocabulary) = claim.sources.last().and_then(|newest| newest.segment.vocabulary.get()) {
             merged.vocabulary.get_or_init(|| vocabulary.clone());
         }

@@ -23,7 +23,7 @@ pub use policy::{Candidate, Policy};
 use crate::checkpoint::{self, Checkpoint};
 use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
-use crate::segment::{self, Input, Segment, Source};
+use crate::segment::{self, Input, Segment, Source, Values};
 use crate::store::{Generation, Shared, Store, Table};
 use crate::vocabulary::Vocabulary;
 use breaks::check_open;
@@ -62,6 +62,8 @@ pub struct Maintenance {
     spare_bytes: AtomicU64,
     /// See [`ByHand`].
     pub is_by_hand: AtomicBool,
+    /// See [`ByHand::spare_bytes`].
+    spares_bytes: AtomicBool,
     pub traffic: Traffic,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
     next_segment: AtomicU64,
@@ -76,6 +78,7 @@ impl Maintenance {
             claimed: Default::default(),
             spare_bytes: u64::MAX.into(),
             is_by_hand: Default::default(),
+            spares_bytes: Default::default(),
             traffic: Default::default(),
             borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),
@@ -190,10 +193,11 @@ impl Shared {
         &self,
         inputs: &[Input<'_, S>],
         relative: Option<&Segment>,
+        values: Values,
         breaks: &Breaks,
     ) -> io::Result<Arc<Segment>> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
-        segment::build(&self.dir, id, inputs, relative, breaks).map(Arc::new)
+        segment::build(&self.dir, id, inputs, relative, values, breaks).map(Arc::new)
     }
 
     /// Lets go of the files of pins that have ended.

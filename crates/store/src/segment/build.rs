@@ -72,6 +72,15 @@ impl<S> Input<'_, S> {
     }
 }
 
+/// Where a segment's covering lists have the exact values of their postings.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Values {
+    /// In [records](super::covered) of their own, so that a search reads no row.
+    InLists,
+    /// Only in the rows. The segment is a fifth smaller, and its searches are a little slower.
+    InRows,
+}
+
 /// Writes and syncs a segment's files, but not their directory. There is at least one input. Blobs are likely
 /// to resemble those of the `relative`.
 pub fn build<S: Source>(
@@ -79,6 +88,7 @@ pub fn build<S: Source>(
     id: u64,
     inputs: &[Input<'_, S>],
     relative: Option<&Segment>,
+    values: Values,
     breaks: &Breaks,
 ) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
@@ -91,6 +101,7 @@ pub fn build<S: Source>(
         Output::create(dir, &rows_name, format, breaks)?,
         inputs,
         usual_codebook,
+        values,
         &vocabulary_changes,
     )?;
     let mut rows = Rows::open(dir, &rows_name, soundness())?;

@@ -36,7 +36,7 @@ mod rows_writer;
 mod stream;
 
 pub use block::{Decoded, Finder};
-pub use build::{Input, Source, SourceColumn, SourceTerms, build};
+pub use build::{Input, Source, SourceColumn, SourceTerms, Values, build};
 pub use codes::{CodeRanges, Encoding};
 pub use covered::ListValues;
 pub use dictionary::{Cursor as DictionaryCursor, Entry as Located};

@@ -7,7 +7,7 @@ use super::file::{Array, Format, Output};
 use super::outliers::{OutliersWriter, Widths, choose_widths};
 use super::ranks::Ranks;
 use super::rows::{Covering, Field, Footer, Layout, Overflow};
-use super::{Input, Source, SourceColumn};
+use super::{Input, Source, SourceColumn, Values};
 use crate::codec::put_fixed;
 use crate::column::{Bounds, ColumnKey};
 use crate::tuning::covering::MIN_LONG_POSTINGS;
@@ -38,6 +38,7 @@ pub fn write<S: Source>(
     mut out: Output<'_>,
     inputs: &[Input<'_, S>],
     usual_codebook: Option<&Arc<Codebook>>,
+    exact_values: Values,
     vocabulary_changes: &[u8],
 ) -> io::Result<()> {
     let rows: u32 = inputs.iter().map(Input::kept_len).sum();
@@ -103,7 +104,9 @@ pub fn write<S: Source>(
     }
 
     let covering = Covering {
-        columns: covered::choose(columns.iter().map(|column| &column.layout)),
+        columns: covered::choose(
+            columns.iter().filter(|_| exact_values == Values::InLists).map(|column| &column.layout),
+        ),
         min_bounded_postings: dir.limit(MIN_LONG_POSTINGS),
         vocabulary: out.position()..out.position() + vocabulary_changes.len(),
     };

@@ -4,6 +4,7 @@ mod damage;
 mod faults;
 mod formats;
 mod liveness;
+mod merging;
 mod model;
 mod rules;
 mod threads;

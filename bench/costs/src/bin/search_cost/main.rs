@@ -85,6 +85,9 @@ struct Options {
     /// Print where the bytes of the files go.
     #[arg(long)]
     bytes: bool,
+    /// Merge as on a machine that is nearly full, whose lists leave exact values to the rows.
+    #[arg(long)]
+    tight: bool,
 }
 
 fn main() -> Result<()> {
@@ -93,6 +96,7 @@ fn main() -> Result<()> {
 
 fn measure(options: &Options) -> Result<()> {
     progress("began");
+    stores::IS_TIGHT.store(options.tight, std::sync::atomic::Ordering::Relaxed);
     let workload = Workload::read(&options.workload)?;
     let seed = options.seed.unwrap_or(workload.seed);
     let market = &Market { workload: Workload { listings: options.listings, seed, ..workload } };

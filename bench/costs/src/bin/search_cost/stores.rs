@@ -9,6 +9,7 @@ use epochal_model::{Epoch, EpochHead, IndexId};
 use epochal_platform::Host;
 use epochal_store::{ByHand, Options, Store};
 use rayon::prelude::*;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::mpsc, thread, time::Duration};
 use tokio::runtime::Handle;
 
@@ -16,6 +17,9 @@ use tokio::runtime::Handle;
 pub const NODE_MEMORY: usize = 16 << 30;
 /// As on a node.
 const MEMTABLE_AGE: Duration = Duration::from_secs(20);
+
+/// Whether all stores merge as on a machine that is nearly full.
+pub static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 
 /// How log time and the horizon go on with each epoch.
 #[derive(Clone, Copy)]
@@ -75,7 +79,11 @@ impl Kept {
     ) -> Result<Kept> {
         let options = Options { searched: true, memtable_bytes, memtable_age: MEMTABLE_AGE };
         let store = runtime.block_on(Store::open(host, host.dir().subdir(&place.to_string())?, options))?;
-        Ok(Kept { jobs: ByHand::new(store, first_segment), upkeep: Upkeep::default(), merges: false, place })
+        let jobs = ByHand::new(store, first_segment);
+        if IS_TIGHT.load(Relaxed) {
+            jobs.spare_bytes();
+        }
+        Ok(Kept { jobs, upkeep: Upkeep::default(), merges: false, place })
     }
 
     /// Applies an epoch, and then does all the jobs that are due. So each run has the same segments at the same epochs.

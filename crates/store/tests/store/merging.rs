@@ -1,0 +1,112 @@
+//! What merges make of a load, a long pin and a disk that is filling.
+
+use super::maintain;
+use epochal_compat::{ClusterVersion, Since};
+use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq, Term};
+use epochal_platform::sim::World;
+use epochal_store::{ByHand, ChangeWriter, Options, Store};
+use std::{ops::Range, time::Duration};
+
+const INDEX: IndexId = IndexId(0);
+const PRICE: ColumnId = ColumnId(9);
+/// Each epoch is flushed by itself.
+const OPTIONS: Options = Options { searched: true, memtable_bytes: 1, memtable_age: Duration::from_secs(20) };
+
+fn apply(store: &Store, seconds: u64, pinned: bool, changes: ChangeWriter) {
+    let (last, time) = store.applied();
+    let (epoch, time) = (last.next(), LogTime(time.0 + 1000 * seconds));
+    let cluster_version = Since(ClusterVersion::NEWEST);
+    let head = EpochHead { epoch, horizon: epoch, time, pinned, cluster_version, ..EpochHead::default() };
+    store.apply(&head, &[(INDEX, changes.finish())]).unwrap();
+}
+
+fn rows(seqs: Range<Seq>, blob_bytes: usize) -> ChangeWriter {
+    let mut changes = ChangeWriter::default();
+    for seq in seqs {
+        let mut rng = fastrand::Rng::with_seed(seq);
+        changes.row(seq);
+        changes.term(Term::every_document().as_bytes(), 1);
+        changes.number(PRICE, rng.i64(0..1 << 30));
+        let mut blob = vec![0; blob_bytes];
+        rng.fill(&mut blob);
+        changes.blob(&blob);
+    }
+    changes
+}
+
+fn segments(store: &Store) -> u64 {
+    store.usage().tables[0].segments
+}
+
+#[test]
+fn a_table_has_many_segments_only_while_it_is_loaded_and_not_searched() {
+    for reads in [0, 100] {
+        World::run(1, async move |world| {
+            let host = world.machine("a").boot();
+            let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+            let _task = maintain(&host, &store);
+            for seq in 0..8 {
+                apply(&store, 1, false, rows(seq..seq + 1, 9 << 20));
+                (0..reads).for_each(|_| _ = store.snapshot(INDEX, Epoch(seq + 1)));
+                tokio::time::sleep(Duration::from_millis(900)).await;
+            }
+            assert_eq!(segments(&store) == 8, reads == 0, "{} segments", segments(&store));
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            assert!(segments(&store) <= 5);
+        });
+    }
+}
+
+#[test]
+fn a_segment_that_a_long_pin_keeps_is_rewritten_later() {
+    let is_rewritten = |pinned: bool, dead: u64| {
+        World::run(1, async move |world| {
+            let host = world.machine("a").boot();
+            let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+            let jobs = ByHand::new(store.clone(), 0);
+            let mut kills = ChangeWriter::default();
+            (0..dead).for_each(|seq| kills.kill(seq));
+            for (seconds, pinned, changes) in
+                [(1, false, rows(0..1000, 99)), (30, pinned, Default::default()), (99, false, kills)]
+            {
+                apply(&store, seconds, pinned, changes);
+                while jobs.flush().unwrap() {}
+            }
+            jobs.merge().unwrap()
+        })
+    };
+    assert_eq!([is_rewritten(false, 320), is_rewritten(true, 320), is_rewritten(true, 500)], [true, false, true]);
+}
+
+#[test]
+fn lists_leave_values_to_the_rows_once_the_disk_is_filling() {
+    let merge = |room_for_a_byte: u64| {
+        World::run(1, async move |world| {
+            world.shrink_limits(10_000);
+            let machine = world.machine("a");
+            let host = machine.boot();
+            let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+            let jobs = ByHand::new(store.clone(), 0);
+            for first in (0..30_000).step_by(5000) {
+                apply(&store, 1, false, rows(first..first + 5000, 0));
+                assert!(jobs.flush().unwrap());
+            }
+            machine.set_disk_room(Some(room_for_a_byte * store.export().space().current_bytes));
+            assert!(jobs.merge().unwrap());
+
+            let snapshot = store.snapshot(INDEX, store.checkpoint()).unwrap();
+            let mut are_all_covering = true;
+            for (part, postings) in snapshot.postings(Term::every_document().as_bytes()) {
+                let (postings, prices, mut values) = (postings.unwrap(), part.numbers(PRICE).unwrap(), Vec::new());
+                part.append_values(&postings, prices, &Vec::from_iter(0..postings.len() as u32), &mut values);
+                assert!(
+                    values.into_iter().eq(part.seqs().map(|seq| Some(fastrand::Rng::with_seed(seq).i64(0..1 << 30))))
+                );
+                are_all_covering &= postings.covers(prices);
+            }
+            (are_all_covering, store.usage().tables[0].bytes)
+        })
+    };
+    let (ample, tight) = (merge(10), merge(1));
+    assert!(ample.0 && !tight.0 && tight.1 < ample.1, "{ample:?}, {tight:?}");
+}
