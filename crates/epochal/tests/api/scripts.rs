@@ -126,6 +126,12 @@ fn a_script_fails_a_search_only_for_a_document_that_reaches_it() {
     refused(search(json!({"match_all": {}}), by_stock_and_id), 400, "script_exception", "doesn't have a value");
     refused(search(stocked.clone(), by("while (true) {}")), 400, "script_exception", "too many steps");
 
+    let functions = json!([{"filter": stocked, "script_score": {"script": "doc['stock'].value"}}]);
+    assert_eq!(
+        ids(&search(json!({"function_score": {"functions": functions}}), json!(["_score", "n"])).ok()),
+        ["6", "13", "27"]
+    );
+
     let scored = json!({"script_score": {"query": stocked, "script": "_score / (1 + doc['n'].value)"}});
     let fields = json!({"twice": {"script": "2 * doc['n'].value + params._source.stock"}});
     let answer = client.post("/goods/_search", json!({"query": scored, "script_fields": fields, "size": 1})).ok();

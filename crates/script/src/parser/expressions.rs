@@ -117,8 +117,16 @@ impl Parser<'_> {
         let (at, symbol) = (self.at(), self.word(0));
         if let Some((ty, len)) = self.type_at(1).filter(|&(_, len)| symbol == "(" && self.word(1 + len) == ")") {
             self.next += len + 2;
-            let kind = Kind::Cast(ty, self.deeper(Self::unary)?.into());
-            return self.node(at, ty, kind);
+            let mut operand = self.deeper(Self::unary)?;
+            // In Painless a cast of a `?:` applies to each branch, in place of their promotion.
+            if let (Kind::Conditional(_, yes, no), Some(_)) = (&mut operand.kind, ty.rank()) {
+                for branch in [yes, no].into_iter().filter(|branch| branch.at == operand.at) {
+                    if let Kind::Cast(promoted, _) = &mut branch.kind {
+                        *promoted = ty;
+                    }
+                }
+            }
+            return self.node(at, ty, Kind::Cast(ty, operand.into()));
         }
         let is_literal = symbol == "-" && matches!(self.peek(1), Token::Number(_));
         if is_literal || !matches!(symbol, "!" | "-" | "+" | "~" | "++" | "--") {

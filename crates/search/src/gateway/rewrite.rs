@@ -26,12 +26,13 @@ const FEW_MATCHES: u64 = 100;
 /// Whether a query can be compiled as it is.
 pub fn is_plain(index: &Index, query: &Query) -> bool {
     holds_throughout(query, &|part| match part {
+        _ if super::scripts::is_scripted(part) => false,
         Query::Synonyms(..) | Query::Phrase(..) => false,
         Query::Fuzzy(fuzzy) => has_only_a_column(index, fuzzy.field),
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
         Query::FunctionScore(scored) => !scored.functions.iter().any(|it| lacks_pivot(&it.function)),
         Query::TermRange(id, ..) => !is_text(index, *id),
-        _ => !super::scripts::is_scripted(part),
+        _ => true,
     })
 }
 
