@@ -104,6 +104,11 @@ pub fn take_newest_written() -> ClusterVersion {
     NEWEST_WRITTEN.take()
 }
 
+/// About how many bytes [`encode`] would make of a value, without making them.
+pub fn encoded_size(value: &impl Serialize) -> usize {
+    using(ClusterVersion::NEWEST, || postcard::experimental::serialized_size(value)).expect("it is plain data")
+}
+
 fn tag(version: ClusterVersion) -> impl Iterator<Item = u8> {
     TAG_START.into_iter().chain(version.0.to_le_bytes())
 }

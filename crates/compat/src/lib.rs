@@ -19,6 +19,8 @@ mod encoding;
 mod since;
 mod version;
 
-pub use encoding::{DecodeError, decode, decode_with, encode, encode_from, encode_with, take_newest_written};
+pub use encoding::{
+    DecodeError, decode, decode_with, encode, encode_from, encode_with, encoded_size, take_newest_written,
+};
 pub use since::Since;
 pub use version::{ClusterVersion, Supported};

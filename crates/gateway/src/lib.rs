@@ -30,7 +30,9 @@ pub use epochal_coordinator::{
     JOB_LEASE, JobAnswer, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
 };
 pub use epochal_replica::{Phase, Timing};
-pub use epochal_search::{Profile, Speller, Spelling, matches_object, occurrences, rank_objects, windows};
+pub use epochal_search::{
+    Profile, Speller, Spelling, is_decided_by_rows, matches_object, occurrences, rank_objects, windows,
+};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;

@@ -7,6 +7,9 @@
 //!
 //! All time, randomness and tasks come from the gateway's host, so this crate runs in the simulator.
 
+// To show that a job's future is `Send`, the compiler follows it down through a whole search.
+#![recursion_limit = "256"]
+
 mod by_query;
 mod job;
 mod route;

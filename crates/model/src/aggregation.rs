@@ -1,6 +1,6 @@
 //! What a search can work out over all of its matches.
 
-use crate::{FieldId, NestedLevel, Precision, TermsAggregation, TermsResult, recursive};
+use crate::{FieldId, NestedId, NestedLevel, Precision, Query, TermsAggregation, TermsResult, Value, recursive};
 use serde::{Deserialize, Serialize};
 
 /// A question about a field with `doc_values`. A match counts once in a bucket, however many of its values are in it.
@@ -15,16 +15,62 @@ pub enum Aggregation {
     /// One of the others, over the nested objects that this way leads to, as if they were the matches. With no other, it
     /// counts them, in one bucket of [`Aggregated::Counts`].
     Objects(Vec<NestedLevel>, #[serde(deserialize_with = "recursive")] Option<Box<Aggregation>>),
+    /// Buckets with aggregations inside them. From cluster version 8.
+    Tree(#[serde(deserialize_with = "recursive")] Box<Branch>),
+}
+
+/// Some buckets, and what to work out in each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Branch {
+    /// Which buckets a match is in.
+    pub fork: Fork,
+    /// None is an [`Aggregation::Objects`].
+    pub inner: Vec<Aggregation>,
+}
+
+/// A way to put documents or nested objects in buckets. Keys that are not values are encoded as doubles.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fork {
+    /// A bucket for each value of a field, or for each of these, which ascend.
+    Values(FieldId, Option<Vec<Value>>),
+    /// The buckets of some ranges, intervals or a histogram.
+    Numbers(FieldId, Arithmetic),
+    /// A bucket for each query, whose key is its place here. Columns or records must be enough to decide them.
+    Filters(Vec<Query>),
+    /// One bucket, with the key 0. It has the objects with this path that are inside them or around them, or the documents.
+    Move(Option<NestedId>),
+}
+
+/// One bucket of a [`Branch`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subtree {
+    /// See [`Fork`].
+    pub key: Value,
+    /// How many documents or objects are in it.
+    pub count: u64,
+    /// One for each of the aggregations inside it.
+    #[serde(deserialize_with = "recursive")]
+    pub inner: Vec<Aggregated>,
 }
 
 impl Aggregation {
-    /// The field that it is about, unless it only counts objects.
+    /// If it is a tree, the way to the objects that it is of, and its root.
+    pub fn branch(&self) -> Option<(&[NestedLevel], &Branch)> {
+        match self {
+            Aggregation::Tree(branch) => Some((&[], branch)),
+            Aggregation::Objects(levels, Some(inner)) => Some((levels, inner.branch()?.1)),
+            _ => None,
+        }
+    }
+
+    /// The field that it is about, unless it only counts objects, or is a tree.
     pub fn field(&self) -> Option<FieldId> {
         match self {
             Aggregation::Terms(TermsAggregation { field, .. })
             | Aggregation::Numbers(field, _)
             | Aggregation::Distinct(field) => Some(*field),
             Aggregation::Objects(_, inner) => inner.as_ref()?.field(),
+            Aggregation::Tree(_) => None,
         }
     }
 }
@@ -69,6 +115,9 @@ pub enum Aggregated {
     Stats(Option<Stats>),
     /// To [`Aggregation::Distinct`].
     Distinct(u64),
+    /// To [`Aggregation::Tree`]: the buckets that are not empty, by ascending key. `None` if all of them together would be
+    /// too large, which may differ from one replica to another.
+    Tree(Option<Vec<Subtree>>),
 }
 
 impl Aggregated {
@@ -78,6 +127,12 @@ impl Aggregated {
             Aggregated::Terms(terms) => terms.buckets.iter().map(|it| it.value.bytes() + size_of_val(&it.count)).sum(),
             Aggregated::Counts(counts) => size_of_val(&counts[..]),
             Aggregated::Stats(_) | Aggregated::Distinct(_) => 0,
+            Aggregated::Tree(subtrees) => {
+                let of_inner = |inner: &Aggregated| size_of::<Aggregated>() + inner.bytes();
+                let of_subtree =
+                    |it: &Subtree| size_of::<Subtree>() + it.key.bytes() + it.inner.iter().map(of_inner).sum::<usize>();
+                subtrees.iter().flatten().map(of_subtree).sum()
+            }
         }
     }
 }

@@ -1,14 +1,57 @@
-//! Sums of the numbers in columns.
+//! Sums of the numbers in columns, and the buckets that they fall in.
 
-use epochal_model::{FieldKind, Stats, number};
+use epochal_model::{Arithmetic, FieldKind, Stats, histogram_bucket, number};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// The key of a range's or a histogram's bucket.
+pub fn key_of(place: f64) -> i64 {
+    // Adding zero makes a negative zero positive.
+    number::from_f64(place + 0.0)
+}
+
+/// Whether one of a row's numbers, which ascend, is from one value up to another.
+#[inline]
+pub fn has_value_in(kind: FieldKind, row: &[i64], (from, to): (f64, f64)) -> bool {
+    let value = |encoded: &i64| number::decode(kind, *encoded);
+    row.get(row.partition_point(|it| value(it) < from)).is_some_and(|first| from <= value(first) && value(first) < to)
+}
+
+/// Visits the key of each bucket that a row with these ascending numbers counts in. Statistics have none.
+#[inline]
+pub fn each_key(kind: FieldKind, arithmetic: &Arithmetic, row: &[i64], mut each: impl FnMut(i64)) {
+    let values = row.iter().map(|&encoded| number::decode(kind, encoded));
+    let mut last = None;
+    let mut once = |place: f64| {
+        if last.replace(key_of(place)) != Some(key_of(place)) {
+            each(key_of(place));
+        }
+    };
+    match *arithmetic {
+        Arithmetic::Ranges(ref ranges) => (0_u32..)
+            .zip(ranges)
+            .filter(|(_, it)| has_value_in(kind, row, **it))
+            .for_each(|(place, _)| once(place.into())),
+        Arithmetic::Histogram { width, offset } => {
+            values.for_each(|it| once(histogram_bucket(width, offset, None, it)))
+        }
+        Arithmetic::RoundedHistogram { width, offset, precision } => {
+            values.for_each(|it| once(histogram_bucket(width, offset, Some(precision), it)))
+        }
+        Arithmetic::Intervals(ref starts) => {
+            let places = values.filter_map(|it| starts.partition_point(|&start| start <= it).checked_sub(1));
+            places.for_each(|place| once(place as f64))
+        }
+        Arithmetic::Frequencies => values.for_each(|it| each(key_of(it))),
+        Arithmetic::Stats => {}
+    }
+}
 
 /// The makings of [`Stats`].
 ///
 /// Which step finds which match depends on the plan and on the replicas that answer, and floating-point addition
 /// depends on its order. So that equal requests get equal answers, nothing is rounded until all is added.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     count: u64,
     min: f64,

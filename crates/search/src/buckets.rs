@@ -4,8 +4,10 @@
 //! bytes in one sorted buffer, which merges without hashing or allocating, and only those few become [`Value`]s.
 
 use crate::arithmetic::Summary;
+use crate::tree::Tally;
+use epochal_compat::Since;
 use epochal_model::{
-    Aggregated, Aggregation, Arithmetic, Bucket, BucketOrder, TermsAggregation, TermsResult, Value, number,
+    Aggregated, Aggregation, Arithmetic, Branch, Bucket, BucketOrder, TermsAggregation, TermsResult, Value, number,
 };
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
@@ -22,6 +24,8 @@ pub struct Buckets {
     counts: Vec<(usize, u64)>,
     /// What statistics have in place of those.
     pub summary: Option<Box<Summary>>,
+    /// And what a tree has.
+    pub tally: Since<8, Option<Box<Tally>>>,
 }
 
 impl Buckets {
@@ -58,10 +62,13 @@ impl Buckets {
 
     /// About how much memory they take.
     pub fn bytes(&self) -> usize {
-        self.keys.len() + size_of_val(&self.counts[..])
+        self.keys.len() + size_of_val(&self.counts[..]) + self.tally.0.as_deref().map_or(0, Tally::bytes)
     }
 
     pub fn merge(&mut self, other: Buckets) {
+        if let Some(theirs) = other.tally.0 {
+            return self.tally.0.get_or_insert_with(|| theirs.emptied().into()).merge(*theirs);
+        }
         if let Some(theirs) = other.summary {
             return self.summary.get_or_insert_default().merge(*theirs);
         }
@@ -76,6 +83,7 @@ impl Buckets {
             keys: Vec::with_capacity(self.keys.len()),
             counts: Vec::with_capacity(self.counts.len()),
             summary: self.summary.take(),
+            tally: Since(None),
         };
         let mut theirs = other.iter().peekable();
         for (key, mut count) in self.iter() {
@@ -108,11 +116,19 @@ impl Buckets {
             Aggregation::Numbers(_, Arithmetic::Stats) => {
                 Aggregated::Stats(self.summary.as_deref().and_then(Summary::stats))
             }
-            Aggregation::Objects(_, Some(inner)) => self.result(inner),
+            Aggregation::Tree(branch) => self.of_tree(0, branch),
+            Aggregation::Objects(levels, Some(inner)) => match &**inner {
+                Aggregation::Tree(branch) => self.of_tree(2 * levels.len(), branch),
+                inner => self.result(inner),
+            },
             Aggregation::Numbers(..) | Aggregation::Objects(_, None) => {
                 Aggregated::Counts(self.iter().filter_map(keyed).collect())
             }
         }
+    }
+
+    fn of_tree(&self, first: usize, branch: &Branch) -> Aggregated {
+        self.tally.0.as_ref().map_or(Aggregated::Tree(Some(Vec::new())), |tally| tally.result(first, branch))
     }
 
     /// The buckets that the aggregation asks for.

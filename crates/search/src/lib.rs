@@ -61,6 +61,7 @@ mod spelling;
 mod step;
 #[cfg(test)]
 mod tests;
+mod tree;
 mod tuning;
 
 pub use functions::of_value;
@@ -75,3 +76,4 @@ pub use order::{TopHits, compare_values};
 pub use slop::windows;
 pub use spelling::Speller;
 pub use step::{Answer, Step};
+pub use tree::is_decided_by_rows;

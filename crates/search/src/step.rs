@@ -8,6 +8,7 @@ use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::phrase::PhraseList;
 use crate::place::Place;
 use crate::score::{FieldStatistics, Score};
+use crate::tree::Tree;
 use epochal_compat::Since;
 use epochal_model::{
     Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, NestedLevel,
@@ -315,6 +316,8 @@ pub struct Counted {
     pub required: Option<String>,
     /// If set, these are counted in place of the matches, and `column` means nothing.
     pub objects: Option<Box<CountedObjects>>,
+    /// If set, this is all that there is to count.
+    pub tree: Since<8, Option<Box<Tree>>>,
 }
 
 /// Some of each match's nested objects.
@@ -327,14 +330,19 @@ pub struct CountedObjects {
 
 impl Counted {
     pub fn new(schema: &Schema, aggregation: &Aggregation, condition: &Condition) -> Counted {
+        if let Some((levels, branch)) = aggregation.branch() {
+            let tree = Since(Some(Tree::new(schema, levels, branch).expect("the search has been checked").into()));
+            return Counted { column: ColumnId::EMPTY, arithmetic: None, required: None, objects: None, tree };
+        }
         let (field, arithmetic) = match aggregation {
+            Aggregation::Tree(_) => unreachable!("it has a branch"),
             Aggregation::Terms(TermsAggregation { field, .. }) | Aggregation::Distinct(field) => (field, None),
             Aggregation::Numbers(field, arithmetic) => (field, Some((schema.field(*field).kind, arithmetic.clone()))),
             Aggregation::Objects(levels, inner) => {
                 let objects = Some(Box::new(CountedObjects { levels: levels.clone(), field: aggregation.field() }));
                 let arithmetic = inner.as_ref().and_then(|inner| Counted::new(schema, inner, condition).arithmetic);
                 // With no codes to count by, no shortcut spares the rows.
-                return Counted { column: ColumnId::EMPTY, arithmetic, required: None, objects };
+                return Counted { column: ColumnId::EMPTY, arithmetic, required: None, objects, tree: Since(None) };
             }
         };
         let column = field.column();
@@ -345,11 +353,14 @@ impl Counted {
             },
             _ => None,
         });
-        Counted { column, arithmetic, required, objects: None }
+        Counted { column, arithmetic, required, objects: None, tree: Since(None) }
     }
 
     /// Counting a match takes about as long as reading so many of its values.
     fn column_reads(&self) -> usize {
+        if let Some(tree) = &self.tree.0 {
+            return tree.column_reads();
+        }
         match &self.arithmetic {
             _ if self.objects.is_some() => 2 + READS_FOR_A_RECORD,
             Some((_, Arithmetic::Ranges(ranges))) => 2 + ranges.len() / 4,

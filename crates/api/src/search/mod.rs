@@ -296,8 +296,12 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let total_as_number = body.total_as_number;
     let searcher = Searcher { reader, index: &index, profile: body.profile.then(Default::default), total_as_number };
 
+    // The hits and the aggregations then take a search each, and its typos and phrases need be looked up only once.
+    let is_searched_twice = post_filter.is_some() && !search.aggregations.is_empty();
+    let rewritten = if is_searched_twice { Some(Box::pin(searcher.rewrite(&search.query)).await?) } else { None };
+    let query = rewritten.as_ref().unwrap_or(&search.query);
     let filtered = post_filter.map(|filter| {
-        let query = Query::Bool(Bool { must: vec![search.query.clone()], filter: vec![filter], ..Bool::default() });
+        let query = Query::Bool(Bool { must: vec![query.clone()], filter: vec![filter], ..Bool::default() });
         Search { query, aggregations: Vec::new(), ..search.clone() }
     });
     let for_hits = filtered.as_ref().unwrap_or(&search);
@@ -321,21 +325,19 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         None => searcher.search(for_hits).await?,
         Some(collapse) => {
             let search = async {
-                collapse
-                    .search(&Narrower::new(&searcher, &index, body, &for_hits.query, outer()).await?, for_hits)
-                    .await
+                collapse.search(&Narrower::new(&searcher, &index, body, &for_hits.query, outer())?, for_hits).await
             };
             Box::pin(search).await?
         }
     };
-    if filtered.is_some() && !search.aggregations.is_empty() {
-        let counts = Search { size: 0, count_up_to: 0, ..search.clone() };
+    if is_searched_twice {
+        let counts = Search { query: query.clone(), size: 0, count_up_to: 0, ..search.clone() };
         found.aggregations = searcher.search(&counts).await?.aggregations;
     }
     let results = std::mem::take(&mut found.aggregations);
     if aggregations.need_more_searches() {
         let finish = async {
-            let narrower = Narrower::new(&searcher, &index, body, &search.query, outer()).await?;
+            let narrower = Narrower::new(&searcher, &index, body, query, outer())?;
             aggregations.finish_with(results, &narrower).await
         };
         Box::pin(finish).await?;

@@ -14,7 +14,7 @@ use epochal_model::{
 use futures::future::{BoxFuture, FutureExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 const MAX_SEARCHES: usize = 1024;
 pub const CONCURRENT_SEARCHES: usize = 8;
@@ -110,26 +110,34 @@ fn having(levels: Vec<NestedLevel>) -> Option<Query> {
 pub struct Narrower<'a> {
     searcher: &'a Searcher<'a>,
     index: &'a Arc<Index>,
+    query: &'a Query,
     /// The query with its phrases found and its fuzzy words looked up, so that this is done once.
-    rewritten: Query,
+    rewritten: OnceCell<Query>,
     outer: Outer,
     turns: Semaphore,
     searches: AtomicUsize,
 }
 
 impl<'a> Narrower<'a> {
-    pub async fn new(
+    pub fn new(
         searcher: &'a Searcher<'a>,
         index: &'a Arc<Index>,
         body: &SearchBody,
-        query: &Query,
+        query: &'a Query,
         outer: Outer,
     ) -> Result<Narrower<'a>> {
         // Each search that is under way has a copy of the query and of some filters.
         searcher.reader.account().charge(CONCURRENT_SEARCHES * body.bytes)?;
-        let rewritten = searcher.rewrite(query).await?;
         let turns = Semaphore::new(CONCURRENT_SEARCHES);
-        Ok(Narrower { searcher, index, rewritten, outer, turns, searches: AtomicUsize::new(0) })
+        Ok(Narrower { searcher, index, query, rewritten: OnceCell::new(), outer, turns, searches: AtomicUsize::new(0) })
+    }
+
+    async fn narrow(&self, scope: &Scope<'_>) -> Result<Query> {
+        let query = match scope.is_empty() || scope.is_global {
+            true => &Query::All,
+            false => self.rewritten.get_or_try_init(|| self.searcher.rewrite(self.query)).await?,
+        };
+        Ok(scope.narrow(&self.index.schema, query))
     }
 
     pub fn meter(&self) -> Meter<'a> {
@@ -160,7 +168,7 @@ impl<'a> Narrower<'a> {
     /// Runs a search with the scope in place of its query.
     pub async fn search(&self, scope: &Scope<'_>, search: Search) -> Result<Found> {
         let _turn = self.turn().await?;
-        Ok(self.searcher.search(&Search { query: scope.narrow(&self.index.schema, &self.rewritten), ..search }).await?)
+        Ok(self.searcher.search(&Search { query: self.narrow(scope).await?, ..search }).await?)
     }
 
     /// Likewise for a whole body, which may ask for sources and highlights. Those are of the search's own words, and of
@@ -177,7 +185,7 @@ impl<'a> Narrower<'a> {
             if let Some(other) = also_marked {
                 outer.query = Query::Bool(Bool { should: vec![outer.query, other.clone()], ..Bool::default() });
             }
-            let mut narrowed = body.inside(outer, scope.narrow(&self.index.schema, &self.rewritten));
+            let mut narrowed = body.inside(outer, self.narrow(scope).await?);
             narrowed.total_as_number = self.searcher.total_as_number;
             run_on(self.searcher.reader, &narrowed, self.index.clone()).await
         };
@@ -188,8 +196,8 @@ impl<'a> Narrower<'a> {
     pub fn check_room_for(&self, searches: usize) -> Result<()> {
         if self.searches.load(Relaxed) + searches > MAX_SEARCHES {
             let reason = format!(
-                "a search is limited to {MAX_SEARCHES} further searches, of which each filter, each bucket with \
-                 aggregations inside it and each list of inner hits takes one; lower a [size] or widen an [interval]"
+                "a search is limited to {MAX_SEARCHES} further searches, of which each filter on words, each \
+                 [top_hits] and each list of inner hits takes one; lower a [size] or widen an [interval]"
             );
             return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
         }

@@ -238,6 +238,10 @@ fn further_searches_are_limited_and_a_value_with_many_hits_takes_few() {
     refused(by_sizes, 400, "illegal_argument_exception", "several values");
 
     let each = json!({"terms": {"field": "n", "size": 1200}, "aggs": {"b": {"max": {"field": "product"}}}});
+    let answer = client.post("/shop/_search", json!({"aggs": {"a": each}, "profile": true})).ok();
+    assert_eq!(answer["aggregations"]["a"]["buckets"][1199]["b"]["value"], 49.0);
+    assert_eq!(answer["profile"]["plans"].as_array().unwrap().len(), 1);
+    let each = json!({"terms": {"field": "n", "size": 1200}, "aggs": {"b": {"top_hits": {}}}});
     let too_many = client.post("/shop/_search", json!({"aggs": {"a": each}}));
     refused(too_many, 400, "too_many_buckets_exception", "1024 further searches");
 

@@ -19,7 +19,7 @@ impl Replies {
     }
 
     pub fn admit<T: Serialize>(&self, reply: T) -> Result<T, Error> {
-        let bytes = postcard::experimental::serialized_size(&reply).expect("it came over the wire");
+        let bytes = epochal_compat::encoded_size(&reply);
         let growth = bytes.saturating_sub(self.largest.fetch_max(bytes, Relaxed));
         if growth > 0 {
             self.account.charge(growth * MEMORY_FOR_EACH_BYTE_OF_A_REPLY)?;

@@ -11,6 +11,7 @@ use crate::phrase::{NumberedPhrase, PhraseList};
 use crate::place::Place;
 use crate::score::{Bm25, PhraseScore, Score, times};
 use crate::step::Terms;
+use crate::tree::Tree;
 use epochal_compat::Since;
 use epochal_model::{
     Bool, BoostMode, ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, FunctionScore, Index, Mark, Nested,
@@ -533,6 +534,10 @@ pub fn similarity(index: &Index, id: FieldId) -> epochal_model::Similarity {
 fn check(index: &Index, search: &Search) -> Result<(), Error> {
     if search.sort.is_empty() || search.after.as_ref().is_some_and(|after| after.len() != search.sort.len()) {
         return Err(ErrorKind::IllegalArgument.because("a search needs a sort key, and search_after a value for each"));
+    }
+    let mut trees = search.aggregations.iter().filter_map(|aggregation| aggregation.branch());
+    if trees.any(|(levels, branch)| Tree::new(&index.schema, levels, branch).is_none()) {
+        return Err(ErrorKind::IllegalArgument.because("a tree of aggregations has a filter that rows cannot decide"));
     }
     let sorted = search.sort.iter().filter_map(|key| match &key.by {
         SortBy::Field(id, _) => Some(*id),

@@ -78,6 +78,10 @@ pub fn values_of(object: NestedObject, field: FieldId) -> Option<Values> {
     object.values(field)
 }
 
+pub fn matches_prepared(query: &Query, object: NestedObject) -> bool {
+    score(query, object).is_some()
+}
+
 /// `None` if the object does not match.
 pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
     count_values(2);

@@ -8,7 +8,7 @@ mod flatten;
 mod prepare;
 mod rank;
 
-pub use evaluate::{each_selected, score_of_parent, sort_value, values_of};
+pub use evaluate::{each_selected, matches_prepared, score_of_parent, sort_value, values_of};
 pub use flatten::{flatten, highest_score, uniform_score};
 pub use prepare::prepare;
 pub use rank::{matches_object, rank_objects};

@@ -14,3 +14,4 @@ mod random;
 mod robustness;
 mod threads;
 mod thrift;
+mod trees;

@@ -86,6 +86,7 @@ fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fi
             return Aggregated::Distinct(values.len() as u64);
         }
         Aggregation::Numbers(field, arithmetic) => (*field, arithmetic),
+        Aggregation::Tree(_) => unreachable!("each bucket is a search of its own"),
         Aggregation::Objects(..) => unreachable!("these documents have no nested objects"),
     };
     let documents: Vec<Vec<i64>> = matches.map(|fields| numbers_of(fields, field)).collect();

@@ -146,7 +146,7 @@ impl Random {
         Search { query, sort, ..self.search() }
     }
 
-    fn query(&mut self, depth: usize) -> Query {
+    pub fn query(&mut self, depth: usize) -> Query {
         let words = self.field(|field| field.kind != FieldKind::Long);
         let numbers = self.field(|field| field.kind == FieldKind::Long);
         if self.rng.usize(..6) == 0 {
@@ -308,7 +308,7 @@ impl Random {
         SortKey { by, descending, missing_first, stand_in: Since((is_number && self.has_stand_ins).then_some(end)) }
     }
 
-    fn aggregation(&mut self) -> Aggregation {
+    pub fn aggregation(&mut self) -> Aggregation {
         let arithmetic = match self.rng.usize(..8) {
             0 => Arithmetic::Ranges((0..4).map(|_| (self.number() as f64 / 2.0, self.number() as f64)).collect()),
             1 => Arithmetic::Histogram { width: self.pick(&[0.5, 7.0, 1e4]), offset: self.pick(&[0.0, 2.5]) },
@@ -331,7 +331,7 @@ impl Random {
         }
     }
 
-    fn field(&mut self, fits: impl Fn(&Field) -> bool) -> FieldId {
+    pub fn field(&mut self, fits: impl Fn(&Field) -> bool) -> FieldId {
         let fitting: Vec<FieldId> = self.schema.iter().filter(|(_, field)| fits(field)).map(|(id, _)| id).collect();
         self.pick(&fitting)
     }

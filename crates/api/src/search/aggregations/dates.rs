@@ -12,7 +12,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::sort::kind_with_doc_values;
-use epochal_model::{Aggregated, Aggregation, Arithmetic, Bool, Field, FieldId, FieldKind, Query};
+use epochal_model::{Aggregated, Aggregation, Arithmetic, Bool, Field, FieldId, FieldKind, Fork, Query};
 use epochal_platform::in_proportion_to;
 
 /// Finding where an interval starts is like scanning so many bytes.
@@ -144,6 +144,14 @@ impl Dates {
         }
         starts.reverse();
         Ok(starts)
+    }
+
+    /// The same buckets, keyed by their places, unless one is in two pieces.
+    pub fn fork(&self, buckets: &[(f64, u64)]) -> Option<Fork> {
+        let starts = Vec::from_iter(buckets.iter().map(|&(start, _)| start));
+        let is_whole = |start: &f64| self.calendar.relapse(*start as i64).is_none();
+        in_proportion_to(WORK_FOR_AN_INTERVAL * starts.len(), || starts.iter().all(is_whole))
+            .then_some(Fork::Numbers(self.field?, Arithmetic::Intervals(starts)))
     }
 
     /// What each bucket stands for.

@@ -1,16 +1,17 @@
 //! Works out a tree of aggregations, a level at a time.
 //!
-//! One search gives the buckets of a whole level. Then each bucket that has aggregations inside it is a search of its
-//! own, filtered by what the bucket stands for. So groups never hold a product of buckets, and only the buckets that
-//! are shown cost anything.
+//! One search gives the buckets of a whole level, and as a rule all that is [inside them](super::branches). If that would
+//! be too large, a second fills just the buckets that are shown. A bucket that neither can fill, such as that of a filter
+//! on words, is a search of its own, filtered by what the bucket stands for.
 
 use super::filters::Within;
 use super::{Aggregation, BUCKET_BYTES, Kind, MAX_BUCKETS, Outcome};
 use crate::search::narrowing::{CONCURRENT_SEARCHES, Narrower, Scope};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::escaped_len;
-use epochal_model::{Aggregated, Query, Value};
+use epochal_model::{Aggregated, Query, Subtree, Value};
 use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::borrow::Cow;
@@ -35,6 +36,8 @@ struct Selection<'a> {
     destination: Option<Within>,
     /// The places of their aggregations, and their own places in those.
     buckets: Vec<(usize, usize)>,
+    /// Its count and its inner results, if they take no search.
+    known: Option<(u64, Vec<Aggregated>)>,
 }
 
 impl<'a> Evaluation<'a> {
@@ -57,9 +60,10 @@ impl<'a> Evaluation<'a> {
             }
             self.meter.spend(aggregation.label_bytes)?;
             let mut result = aggregation.request().and_then(|_| results.next());
+            let subtrees = aggregation.fork.as_ref().and_then(|_| subtrees_of(results.next()));
             let buckets = match &aggregation.kind {
                 Kind::Terms(terms) if terms.needs_more_searches() => {
-                    return Ok(Outcome { result, ..Outcome::default() });
+                    return Ok(Outcome { result, subtrees, ..Outcome::default() });
                 }
                 Kind::Distribution(_) => {
                     // Its numbers are no buckets, and are not shown.
@@ -74,7 +78,7 @@ impl<'a> Evaluation<'a> {
             };
             self.meter.spend(result.as_ref().map_or(0, room_for))?;
             self.add_buckets(buckets)?;
-            Ok(Outcome { result, ..Outcome::default() })
+            Ok(Outcome { result, subtrees, ..Outcome::default() })
         };
         level.into_iter().map(begin).collect()
     }
@@ -120,15 +124,37 @@ impl<'a> Evaluation<'a> {
                     missing.add_to(&mut outcome.result, narrower, scope).await?;
                 }
             }
+            self.fill_chosen(narrower, scope, level, outcomes).await?;
+            let choose = |(aggregation, outcome): (&&Aggregation, &mut Outcome)| matches!(&aggregation.kind, Kind::Terms(terms) if terms.choose_by_metric(&aggregation.inner, outcome));
+            let are_in_order = Vec::from_iter(level.iter().zip(outcomes.iter_mut()).map(choose));
             self.descend(narrower, scope, level, outcomes).await?;
-            for (aggregation, outcome) in level.iter().zip(outcomes) {
-                if let Kind::Terms(terms) = &aggregation.kind {
+            for ((aggregation, outcome), is_in_order) in level.iter().zip(outcomes).zip(are_in_order) {
+                outcome.subtrees = None;
+                if let (Kind::Terms(terms), false) = (&aggregation.kind, is_in_order) {
                     terms.order_by_metric(&aggregation.inner, outcome);
                 }
             }
             Ok(())
         };
         complete.boxed()
+    }
+
+    /// Makes one search for the buckets of a level that had to be chosen first.
+    async fn fill_chosen(
+        &self,
+        narrower: &Narrower<'_>,
+        scope: &Scope<'_>,
+        level: &[&Aggregation],
+        outcomes: &mut [Outcome],
+    ) -> Result<()> {
+        let all = level.iter().zip(outcomes).filter(|_| self.meter.cluster_version >= ClusterVersion::V8);
+        let (trees, outcomes): (Vec<_>, Vec<_>) =
+            all.filter_map(|(aggregation, outcome)| Some((aggregation.tree_of_chosen(outcome)?, outcome))).unzip();
+        if !trees.is_empty() {
+            let mut results = narrower.count(scope, trees).await?.1.into_iter();
+            outcomes.into_iter().for_each(|outcome| outcome.subtrees = subtrees_of(results.next()));
+        }
+        Ok(())
     }
 
     async fn descend(
@@ -138,24 +164,30 @@ impl<'a> Evaluation<'a> {
         level: &[&Aggregation],
         outcomes: &mut [Outcome],
     ) -> Result<()> {
-        let selections = select(level, outcomes);
+        let mut selections = select(level, outcomes);
+        let known = Vec::from_iter(selections.iter_mut().map(|selection| selection.known.take()));
         if selections.len() > 1 {
-            narrower.check_room_for(selections.iter().filter(|it| *it.filter != Query::None).count())?;
+            let searched =
+                selections.iter().zip(&known).filter(|(it, known)| *it.filter != Query::None && known.is_none());
+            narrower.check_room_for(searched.count())?;
         }
-        let search = async |selection: &Selection<'_>| {
+        let search = async |selection: &Selection<'_>, known: Option<(u64, Vec<Aggregated>)>| {
             let mut scope = selection.destination.map_or_else(|| scope.and(&selection.filter), |to| scope.moved_to(to));
             scope.is_global |= selection.is_global;
             scope.is_filler |= selection.is_filler;
             let below: Vec<&Aggregation> = selection.buckets.iter().flat_map(|&(at, _)| &level[at].inner).collect();
-            let requests = below.iter().filter_map(|aggregation| aggregation.request()).collect();
+            let requests = || below.iter().flat_map(|aggregation| aggregation.requests()).collect();
             let needs_search = selection.buckets.iter().any(|&(at, _)| matches!(level[at].kind, Kind::Filters(_)))
-                || below.iter().any(|aggregation| aggregation.request().is_some());
-            let (count, results) = if needs_search { narrower.count(&scope, requests).await? } else { (0, Vec::new()) };
+                || below.iter().any(|aggregation| aggregation.request_count() > 0);
+            let (count, results) = match known {
+                None if needs_search => narrower.count(&scope, requests()).await?,
+                known => known.unwrap_or_default(),
+            };
             let mut inner = self.begin(below.iter().copied(), results)?;
             self.complete(narrower, &scope, &below, &mut inner).await?;
             Ok::<_, Failure>((count, inner))
         };
-        let searches = (0..selections.len()).map(|place| search(&selections[place]).boxed());
+        let searches = known.into_iter().enumerate().map(|(place, known)| search(&selections[place], known).boxed());
         let answers: Vec<_> = stream::iter(searches).buffered(CONCURRENT_SEARCHES).try_collect().await?;
 
         for (selection, (count, inner)) in selections.iter().zip(answers) {
@@ -173,8 +205,13 @@ impl<'a> Evaluation<'a> {
     }
 }
 
-/// The buckets that need a search. Facets that are not chosen all have the same filter, so they take just one.
-fn select<'a>(level: &[&'a Aggregation], outcomes: &[Outcome]) -> Vec<Selection<'a>> {
+/// Nothing matches where there is no result at all.
+fn subtrees_of(result: Option<Aggregated>) -> Option<Vec<Subtree>> {
+    if let Some(Aggregated::Tree(subtrees)) = result { subtrees } else { Some(Vec::new()) }
+}
+
+/// The buckets that have anything to work out. Facets that are not chosen all have the same filter, so they take just one.
+fn select<'a>(level: &[&'a Aggregation], outcomes: &mut [Outcome]) -> Vec<Selection<'a>> {
     let mut selections: Vec<Selection> = Vec::new();
     let mut shared: Vec<usize> = Vec::new();
     for (at, (aggregation, outcome)) in level.iter().zip(outcomes).enumerate() {
@@ -195,7 +232,7 @@ fn select<'a>(level: &[&'a Aggregation], outcomes: &[Outcome]) -> Vec<Selection<
             "range" | "date_range" => aggregation.request().is_none(),
             _ => false,
         };
-        if let [filter] = &filters[..] {
+        if let ([filter], None) = (&filters[..], &outcome.subtrees) {
             let is_same = |place: &&usize| {
                 let other = &selections[**place];
                 (&other.filter, other.is_global, other.destination) == (filter, is_global, destination)
@@ -209,6 +246,7 @@ fn select<'a>(level: &[&'a Aggregation], outcomes: &[Outcome]) -> Vec<Selection<
         }
         let selection = |(bucket, filter): (_, Cow<'a, Query>)| Selection {
             is_filler: is_filler(&filter),
+            known: aggregation.take_subtree(outcome, bucket, &filter),
             filter,
             is_global,
             destination,
@@ -224,6 +262,6 @@ fn room_for(result: &Aggregated) -> usize {
     match result {
         Aggregated::Terms(terms) => terms.buckets.iter().map(|bucket| BUCKET_BYTES + of_key(&bucket.value)).sum(),
         Aggregated::Counts(counts) => BUCKET_BYTES * counts.len(),
-        Aggregated::Stats(_) | Aggregated::Distinct(_) => BUCKET_BYTES,
+        Aggregated::Stats(_) | Aggregated::Distinct(_) | Aggregated::Tree(_) => BUCKET_BYTES,
     }
 }

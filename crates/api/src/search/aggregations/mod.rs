@@ -1,5 +1,6 @@
 //! Aggregations: their tree, as it is read and written. [`evaluate`] works it out.
 
+mod branches;
 mod calendar;
 mod composite;
 mod count;
@@ -19,11 +20,12 @@ use composite::Composite;
 use count::Count;
 use dates::Dates;
 use distribution::Distribution;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
-use epochal_model::{Aggregated, Field, FieldId, Schema};
+use epochal_model::{Aggregated, Field, FieldId, Fork, Schema, Subtree};
 use evaluate::Evaluation;
 use filters::{Filters, Within};
 use missing::Missing;
@@ -58,6 +60,8 @@ struct Aggregation {
     label_bytes: usize,
     /// Those that are worked out for each of its buckets.
     inner: Vec<Aggregation>,
+    /// Set if the search for its level is to work out those too.
+    fork: Option<Fork>,
 }
 
 enum Kind {
@@ -78,6 +82,8 @@ struct Outcome {
     result: Option<Aggregated>,
     /// For each of its buckets, those of the aggregations inside it.
     inner: Vec<Vec<Outcome>>,
+    /// What the engine has found in its buckets, until that is taken. Without this, each takes a search.
+    subtrees: Option<Vec<Subtree>>,
     hits: Option<Box<Answer>>,
     /// The buckets of a `composite`.
     combinations: Vec<(composite::Key, u64)>,
@@ -96,7 +102,7 @@ impl Aggregations {
 
     /// What the search itself is to count.
     pub fn requests(&self) -> Vec<epochal_model::Aggregation> {
-        self.asked.iter().filter_map(Aggregation::request).collect()
+        self.asked.iter().flat_map(Aggregation::requests).collect()
     }
 
     pub fn need_more_searches(&self) -> bool {
@@ -132,7 +138,7 @@ impl Aggregations {
 }
 
 impl Aggregation {
-    /// What to ask of the search for its level.
+    /// What to ask of the search for its level, for its own buckets or its number.
     fn request(&self) -> Option<epochal_model::Aggregation> {
         match &self.kind {
             Kind::Terms(terms) => terms.request(),
@@ -278,7 +284,9 @@ impl Parser<'_> {
         }
         let meta_bytes = meta.as_ref().map_or(0, |meta| meta.to_string().len());
         let label_bytes = BUCKET_BYTES + escaped_len(&name) + name_bytes + meta_bytes;
-        Ok(Aggregation { name, type_name, kind, missing, meta, label_bytes, inner })
+        let fork = branches::fork(schema, within, type_name, &kind, &inner);
+        let fork = fork.filter(|_| meter.cluster_version >= ClusterVersion::V8);
+        Ok(Aggregation { name, type_name, kind, missing, meta, label_bytes, inner, fork })
     }
 
     fn on_field(

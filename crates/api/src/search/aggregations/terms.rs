@@ -46,6 +46,18 @@ struct MetricOrder {
     descending: bool,
 }
 
+impl MetricOrder {
+    /// The lowest comes first.
+    fn rank(&self, aggregation: &super::Aggregation, result: &Option<Aggregated>) -> (bool, f64) {
+        let metric = match (&aggregation.kind, result) {
+            (Kind::Numbers(numbers), _) => numbers.metric(&self.metric, result),
+            (Kind::Filters(_), Some(Aggregated::Counts(counts))) => counts[0].1 as f64,
+            _ => count::value(result) as f64,
+        };
+        (metric.is_nan(), if self.descending { -metric } else { metric })
+    }
+}
+
 impl Terms {
     pub fn parse(
         name: &str,
@@ -185,7 +197,7 @@ impl Terms {
                 (Some(field), Value::Number(number)) => Query::Numbers(field, vec![*number]),
                 (None, _) => Query::None,
             };
-            if self.missing.as_ref() != Some(value) {
+            if !self.stands_for_missing(value) {
                 return having;
             }
             Query::Bool(Bool { should: vec![having, lacking(self.field)], minimum_should_match: 1, ..Bool::default() })
@@ -193,20 +205,45 @@ impl Terms {
         result.buckets.iter().map(filter).collect()
     }
 
-    /// Keeps the best buckets, once the aggregations inside all of them are known.
+    pub fn stands_for_missing(&self, value: &Value) -> bool {
+        self.missing.as_ref() == Some(value)
+    }
+
+    /// Keeps the best buckets before anything is worked out inside them, if the engine has given every one's metric.
+    pub fn choose_by_metric(&self, inner: &[super::Aggregation], outcome: &mut Outcome) -> bool {
+        let (Some(order), Some(Aggregated::Terms(result)), Some(subtrees)) =
+            (&self.by_metric, &mut outcome.result, &outcome.subtrees)
+        else {
+            return false;
+        };
+        let metric = &inner[order.place];
+        if self.missing.is_some() || metric.missing.is_some() || metric.request_count() != 1 {
+            return false;
+        }
+        let place: usize = inner[..order.place].iter().map(super::Aggregation::request_count).sum();
+        let rank = |bucket: &Bucket| {
+            let subtree = subtrees.binary_search_by(|it| it.key.cmp(&bucket.value)).ok().map(|at| &subtrees[at]);
+            match subtree.and_then(|subtree| subtree.inner.get(place)) {
+                Some(Aggregated::Tree(found)) => {
+                    let count = found.as_ref().and_then(|found| found.first()).map_or(0, |it| it.count);
+                    order.rank(metric, &Some(Aggregated::Counts(vec![(0.0, count)])))
+                }
+                found => order.rank(metric, &found.cloned()),
+            }
+        };
+        let mut ranked = Vec::from_iter(result.buckets.drain(..).map(|bucket| (rank(&bucket), bucket)));
+        ranked.sort_by(|a, b| a.0.partial_cmp(&b.0).unwrap_or(std::cmp::Ordering::Equal));
+        result.buckets.extend(ranked.into_iter().map(|(_, bucket)| bucket));
+        cut(result, self.size);
+        true
+    }
+
+    /// Otherwise it keeps them once the aggregations inside all of them are known.
     pub fn order_by_metric(&self, inner: &[super::Aggregation], outcome: &mut Outcome) {
         let (Some(order), Some(Aggregated::Terms(result))) = (&self.by_metric, &mut outcome.result) else {
             return;
         };
-        let rank = |outcomes: &[Outcome]| {
-            let result = &outcomes[order.place].result;
-            let metric = match (&inner[order.place].kind, result) {
-                (Kind::Numbers(numbers), _) => numbers.metric(&order.metric, result),
-                (Kind::Filters(_), Some(Aggregated::Counts(counts))) => counts[0].1 as f64,
-                _ => count::value(result) as f64,
-            };
-            (metric.is_nan(), if order.descending { -metric } else { metric })
-        };
+        let rank = |outcomes: &[Outcome]| order.rank(&inner[order.place], &outcomes[order.place].result);
         let mut buckets: Vec<_> = result.buckets.drain(..).zip(outcome.inner.drain(..)).collect();
         buckets.sort_by(|a, b| rank(&a.1).partial_cmp(&rank(&b.1)).unwrap_or(std::cmp::Ordering::Equal));
         (result.buckets, outcome.inner) = buckets.into_iter().unzip();

@@ -2,13 +2,13 @@
 
 use super::Collector;
 use super::meter::{Memory, Meter};
-use crate::arithmetic::Summary;
+use crate::arithmetic::{Summary, each_key, has_value_in, key_of};
 use crate::buckets::Buckets;
 use crate::group::candidates::Candidates;
 use crate::group::columns::{self, rows_at_once};
 use crate::nested::{each_selected, map_records, values_of};
 use crate::step::{Counted, CountedObjects, PassResults};
-use epochal_model::{Arithmetic, FieldKind, SortMode, histogram_bucket, number};
+use epochal_model::{Arithmetic, FieldKind, SortMode, number};
 use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Sieve, Snapshot};
 use foldhash::HashMap;
 use std::ops::RangeInclusive;
@@ -188,37 +188,17 @@ impl<'a> Aggregator<'a> {
 
     /// Takes the numbers of one row, which ascend.
     fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, row: &[i64]) {
-        let value = |encoded: &i64| number::decode(kind, *encoded);
-        let mut count_buckets = |width, offset, precision| {
-            let mut last = None;
-            let keys = row.iter().map(|it| key_of(histogram_bucket(width, offset, precision, value(it))));
-            self.numbers.extend(keys.filter(|&key| last.replace(key) != Some(key)));
-        };
         match arithmetic {
             Arithmetic::Ranges(ranges) => {
-                let [lowest, highest] = [row.first(), row.last()].map(|end| end.map_or(f64::NAN, value));
-                let holds_one = |from: f64, to: f64| {
-                    let first_from = || value(&row[row.partition_point(|it| value(it) < from)]);
-                    from <= highest && lowest < to && (from <= lowest || first_from() < to)
-                };
                 self.in_ranges.resize(ranges.len(), 0);
-                for (count, &(from, to)) in self.in_ranges.iter_mut().zip(ranges) {
-                    *count += u64::from(holds_one(from, to));
+                for (count, &range) in self.in_ranges.iter_mut().zip(ranges) {
+                    *count += u64::from(has_value_in(kind, row, range));
                 }
             }
-            &Arithmetic::Histogram { width, offset } => count_buckets(width, offset, None),
-            &Arithmetic::RoundedHistogram { width, offset, precision } => count_buckets(width, offset, Some(precision)),
-            Arithmetic::Intervals(starts) => {
-                let mut last = None;
-                let places =
-                    row.iter().filter_map(|it| starts.partition_point(|&start| start <= value(it)).checked_sub(1));
-                self.numbers
-                    .extend(places.filter(|&place| last.replace(place) != Some(place)).map(|it| key_of(it as f64)));
-            }
-            Arithmetic::Frequencies => self.numbers.extend(row.iter().map(|it| key_of(value(it)))),
             Arithmetic::Stats => row
                 .iter()
                 .for_each(|&it| self.buckets.summary.get_or_insert_with(Box::<Summary>::default).add(kind, it)),
+            _ => each_key(kind, arithmetic, row, |key| self.numbers.push(key)),
         }
     }
 
@@ -318,12 +298,6 @@ fn encoded_range(kind: FieldKind, bounds: Bounds, (from, to): ValueRange) -> Opt
     let first = first_not_below(from);
     let end = first_not_below(to);
     (first < end).then(|| first as i64..=(end - 1) as i64)
-}
-
-/// The key of a range's or a histogram's bucket.
-fn key_of(place: f64) -> i64 {
-    // Adding zero makes a negative zero positive.
-    number::from_f64(place + 0.0)
 }
 
 /// The buckets of some counts by ordinal, as far as there is memory for them.

@@ -4,6 +4,7 @@ mod aggregate;
 mod meter;
 mod top_k;
 mod total;
+mod tree;
 
 pub use aggregate::is_foregone;
 pub use meter::Memory;
@@ -14,6 +15,7 @@ use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
 use epochal_store::{Masks, Sieve, Snapshot};
 use total::TotalCount;
+use tree::TreeCounter;
 
 /// Takes matches a batch at a time, in any order.
 pub trait Collector<'a> {
@@ -27,12 +29,16 @@ pub trait Collector<'a> {
 pub struct Counters<'a> {
     pub total: TotalCount<'a>,
     aggregators: Vec<Aggregator<'a>>,
+    /// Each after the place of its aggregation, whose aggregator counts nothing.
+    trees: Vec<(usize, TreeCounter<'a>)>,
 }
 
 impl<'a> Counters<'a> {
     /// `has_duplicates` says that the driver may give a version more than once.
     pub fn new(snapshot: &'a Snapshot, pass: &'a Pass, has_duplicates: bool, memory: &'a Memory) -> Counters<'a> {
+        let trees = pass.goal.aggregations.iter().enumerate().filter_map(|(at, it)| Some((at, it.tree.0.as_ref()?)));
         Counters {
+            trees: trees.map(|(place, tree)| (place, TreeCounter::new(tree, pass, memory))).collect(),
             total: TotalCount::new(pass, has_duplicates, memory),
             aggregators: pass
                 .goal
@@ -49,6 +55,7 @@ impl<'a> Counters<'a> {
         if !matches.is_empty() && !self.total.is_known {
             self.total.collect(matches);
             self.aggregators.iter_mut().for_each(|aggregator| aggregator.collect(matches));
+            self.trees.iter_mut().for_each(|(_, tree)| tree.collect(matches));
         }
     }
 
@@ -71,5 +78,6 @@ impl<'a> Counters<'a> {
     pub fn finish(self, results: &mut PassResults) {
         self.total.finish(results);
         self.aggregators.into_iter().for_each(|aggregator| aggregator.finish(results));
+        self.trees.into_iter().for_each(|(place, tree)| results.buckets[place].tally.0 = Some(tree.finish().into()));
     }
 }

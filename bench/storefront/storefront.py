@@ -1,0 +1,155 @@
+#!/usr/bin/env python3
+"""Times what shops send on Epochal and on OpenSearch, by each one's CPU, and compares the answers. See README.md."""
+
+import argparse
+import collections
+import json
+import random
+import re
+import statistics
+import sys
+import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "testing/differential"))
+from catalogue import ANALYSIS, MAPPING, Catalogue, Shopper
+from kinds import OTHER_READS, SEARCHES, WRITES
+from main import Server, compare_search, difference
+
+# A server that takes less than this share of a core has finished what writes left it to do.
+IDLE_CORES = 0.1
+TURN_SECONDS = 0.25
+
+
+class Timed(Server):
+    def __init__(self, url, pid):
+        super().__init__(url)
+        # The clock of another process's CPU time, as `clock_getcpuclockid` names it.
+        self.clock = ~pid << 3 | 2
+
+    def cpu(self):
+        return time.clock_gettime(self.clock)
+
+    def wait_until_idle(self, seconds):
+        """Returns the CPU time that it took while it had nothing to do."""
+        wasted = 0
+        for _ in range(600 // seconds):
+            before = self.cpu()
+            time.sleep(seconds)
+            if (taken := self.cpu() - before) < IDLE_CORES * seconds:
+                return wasted + taken
+        return wasted
+
+
+def load(servers, catalogue):
+    for server, shards in zip(servers, [{}, {"number_of_shards": 1, "number_of_replicas": 0, "requests.cache.enable": False}]):
+        if server.send("GET", "/listings/_count").get("count") == catalogue.size:
+            continue
+        server.send("DELETE", "/listings")
+        answer = server.send("PUT", "/listings", {"settings": {"analysis": ANALYSIS, **shards}, "mappings": {"properties": MAPPING}})
+        assert answer.get("acknowledged"), answer
+        before = server.cpu()
+        for first in range(0, catalogue.size, 1000):
+            numbers = range(first, min(catalogue.size, first + 1000))
+            lines = [line for it in numbers for line in ({"index": {"_id": it}}, catalogue.product(it))]
+            while (answer := server.send("POST", "/listings/_bulk?timeout=60s", lines)).get("status") == 429:
+                time.sleep(1)
+            assert answer.get("errors") is False, str(answer)[:1000]
+        if shards:
+            # It completes a phrase's prefix segment by segment. One segment is also its quickest.
+            server.connection.timeout = None
+            server.connection.close()
+            server.send("POST", "/listings/_forcemerge?max_num_segments=1")
+        server.send("POST", "/listings/_refresh")
+        server.wait_until_idle(15)
+        print(f"loaded {catalogue.size} products with {server.cpu() - before:.0f} s of CPU", file=sys.stderr)
+
+
+def requests_of(name, catalogue, seed):
+    """Endless requests of a kind. Each is a search or None, and a function that sends it to a server."""
+    rng = random.Random(f"{seed} {name}")
+    while True:
+        made = (SEARCHES | OTHER_READS | WRITES)[name](Shopper(catalogue, rng))
+        yield (made, lambda server, it=made: server.search("listings", it)) if name in SEARCHES else (None, made)
+
+
+def measure(servers, requests, options, is_write):
+    """Sends both the same requests, in turns. Gives those, and for each server its CPU time, latencies and answers."""
+    sent, results = [], [{"cpu": 0, "latencies": [], "answers": []} for _ in servers]
+    while len(sent) < options.requests and max(sum(it["latencies"]) for it in results) < options.seconds:
+        slowest = max(statistics.fmean(it["latencies"] or [1]) for it in results)
+        turn = [next(requests) for _ in range(max(2, min(options.requests - len(sent), int(TURN_SECONDS / slowest))))]
+        sent += turn
+        for server, result in zip(servers, results):
+            before = server.cpu()
+            for _, send in turn:
+                began = time.monotonic()
+                result["answers"].append(send(server))
+                result["latencies"].append(time.monotonic() - began)
+            result["cpu"] += server.cpu() - before
+    if is_write:
+        # Flushes and merges come later.
+        before = [server.cpu() for server in servers]
+        for server, result, before in zip(servers, results, before):
+            result["cpu"] -= server.wait_until_idle(options.settle)
+            result["cpu"] += server.cpu() - before
+    return sent, results
+
+
+def disagreements(servers, sent, results):
+    for (search, _), ours, theirs in zip(sent, *(it["answers"] for it in results)):
+        if search is None:
+            unlike = difference(ours, theirs)
+        elif "error" in ours or "error" in theirs:
+            unlike = f"refused: {ours.get('error') or theirs.get('error')}"
+        else:
+            unlike = compare_search(*servers, search, collections.Counter())
+        if unlike:
+            yield f"{unlike[:400]}\n    {json.dumps(search)[:1000]}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--epochal", required=True, nargs=2, metavar=("URL", "PID"), help="its index `listings` is replaced")
+    parser.add_argument("--opensearch", required=True, nargs=2, metavar=("URL", "PID"), help="likewise")
+    parser.add_argument("--products", type=int, default=100_000)
+    parser.add_argument("--catalogue", type=int, default=1, help="its seed")
+    parser.add_argument("--seed", type=int, default=1, help="that of the requests")
+    parser.add_argument("--kinds", default="", help="a regular expression for their names")
+    parser.add_argument("--requests", type=int, default=200, help="the most of each kind")
+    parser.add_argument("--seconds", type=float, default=2, help="about the most for each kind and server")
+    parser.add_argument("--warm-ups", type=int, default=1, help="untimed rounds of all the reads, with other requests")
+    parser.add_argument("--settle", type=int, default=10, help="writes are done after so many seconds of idleness")
+    parser.add_argument("--no-writes", action="store_true", help="leave the indexes fit for another run")
+    parser.add_argument("--no-comparison", action="store_true", help="of the answers")
+    options = parser.parse_args()
+    servers = [Timed(url, int(pid)) for url, pid in [options.epochal, options.opensearch]]
+    catalogue = Catalogue(options.products, options.catalogue)
+    names = [name for name in SEARCHES | OTHER_READS | ({} if options.no_writes else WRITES) if re.search(options.kinds, name)]
+    load(servers, catalogue)
+    for round in range(options.warm_ups):
+        for name in filter(lambda name: name not in WRITES, names):
+            measure(servers, requests_of(name, catalogue, f"warm-up {options.seed} {round}"), options, False)
+
+    rows, differences = [], 0
+    for name in names:
+        sent, results = measure(servers, requests_of(name, catalogue, options.seed), options, name in WRITES)
+        unlike = [] if options.no_comparison else list(disagreements(servers, sent, results))
+        differences += len(unlike)
+        if unlike:
+            print(f"{name}: {unlike[0]}", file=sys.stderr)
+        ours, theirs = (1000 * it["cpu"] / len(sent) for it in results)
+        p50s = [f"{1000 * statistics.median(it['latencies']):.1f}" for it in results]
+        rows.append((ours / theirs, name, len(sent), *p50s, f"{ours:.1f}", f"{theirs:.1f}", f"{ours / theirs:.2f}", len(unlike)))
+
+    print("| Kind | Requests | Epochal p50, ms | OpenSearch p50, ms | Epochal CPU, ms | OpenSearch CPU, ms | CPU ratio | Differences |")
+    print("| --- |" + " --: |" * 7)
+    for _, *cells in sorted(rows, reverse=True):
+        print("| " + " | ".join(map(str, cells)) + " |")
+    mean, (worst, name, *_) = statistics.geometric_mean(row[0] for row in rows), max(rows)
+    print(f"\n{len(rows)} kinds: geometric mean {mean:.2f}; the worst {worst:.2f} ({name}); {differences} differences")
+    return 1 if differences else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,388 @@
+//! Counts matches into the cells of a [`Tree`].
+//!
+//! A batch goes down the tree as *items*: each a document or a nested object, with the cell of the parent that it is in. A
+//! node reads its column once for the whole batch, and makes an item for its children of each key of each item.
+
+use super::meter::{Memory, Meter};
+use crate::arithmetic::{each_key, key_of};
+use crate::condition::Truth;
+use crate::group::candidates::{Candidates, Values};
+use crate::group::{columns, evaluate};
+use crate::nested::{matches_prepared, values_of};
+use crate::step::Pass;
+use crate::tree::{Rule, Table, Tally, Tree};
+use epochal_model::{Arithmetic, FieldId, NestedId, Seq, SortMode, Value};
+use epochal_source::{NestedObject, Objects};
+use epochal_store::{Keywords, count_values};
+use foldhash::HashMap;
+use std::ops::Range;
+
+/// A cell takes as much memory as so many candidates.
+const CANDIDATES_PER_CELL: usize = 8;
+/// For each bucket that has been chosen, there may be so many cells more.
+const CELLS_PER_CHOSEN: usize = 16;
+/// Arrays multiply a batch's items. So many are passed down at a time.
+const ITEMS_AT_ONCE: usize = 4096;
+/// The most values, bytes of records or items that one batch may come to. No account is charged for them, nor is there a
+/// pause among them.
+const MAX_VALUES: usize = 1 << 20;
+const MAX_RECORD_BYTES: usize = 4 << 20;
+const MAX_ITEMS: usize = 8 << 20;
+/// A part's keys are kept in an array for its first so many ordinals.
+const FEW_ORDINALS: usize = 4096;
+/// The key of a keyword that has not been chosen.
+const UNWANTED: i64 = -1;
+
+/// A document, by its place in the batch. The objects of all are numbered on from there.
+type Unit = u32;
+/// With its cell in the parent's table.
+type Item = (Unit, u32);
+
+pub struct TreeCounter<'a> {
+    tree: &'a Tree,
+    /// By node.
+    children: Vec<Vec<usize>>,
+    tally: Tally,
+    /// By node and the first seq of a part.
+    keys: HashMap<(usize, Seq), KeysOfOrdinals>,
+    /// By node that moves up and cell of its parent, the batch and the unit that it came to last.
+    last_reached: HashMap<(usize, u32), (u32, Unit)>,
+    batches: u32,
+    max_cells: usize,
+    meter: Meter<'a>,
+}
+
+#[derive(Default)]
+struct KeysOfOrdinals {
+    few: Vec<Option<i64>>,
+    others: HashMap<i64, Option<i64>>,
+}
+
+/// The tree is not worth going on with.
+struct TooMuch;
+
+/// What has been read of some matches.
+struct Batch<'b, 'a> {
+    matches: &'b Candidates<'a>,
+    /// In the order of their records.
+    objects: Vec<Object<'b>>,
+    /// For each document, its objects.
+    objects_of: Vec<Range<Unit>>,
+    /// By node, once it has been reached.
+    values: Vec<Option<ValuesOfDocuments>>,
+    /// Likewise, by condition.
+    truths: Vec<Option<Values<Truth>>>,
+    items: usize,
+}
+
+struct Object<'b> {
+    object: NestedObject<'b>,
+    parent: Unit,
+    /// Those inside it follow it, up to here.
+    end: Unit,
+}
+
+/// The numbers, or the keys of the keywords.
+#[derive(Default)]
+struct ValuesOfDocuments {
+    values: Vec<i64>,
+    /// Where each document's begin, and where the last one's end.
+    starts: Vec<u32>,
+}
+
+impl<'a> TreeCounter<'a> {
+    pub fn new(tree: &'a Tree, pass: &Pass, memory: &'a Memory) -> TreeCounter<'a> {
+        let mut children = vec![Vec::new(); tree.nodes.len()];
+        let mut max_cells = pass.limits.round_candidates as usize / CANDIDATES_PER_CELL;
+        for (place, node) in tree.nodes.iter().enumerate() {
+            children[..place].get_mut(node.parent).into_iter().for_each(|children| children.push(place));
+            if let Rule::Values(_, Some(chosen)) = &node.rule {
+                max_cells += CELLS_PER_CHOSEN * chosen.len();
+            }
+        }
+        TreeCounter {
+            tree,
+            children,
+            tally: Tally { tables: tree.nodes.iter().map(|node| Table::new(node.parent)).collect() },
+            keys: HashMap::default(),
+            last_reached: HashMap::default(),
+            batches: 0,
+            max_cells,
+            meter: memory.meter(),
+        }
+    }
+
+    pub fn collect(&mut self, matches: &Candidates<'a>) {
+        if !self.tally.tables.is_empty() && self.count(matches).is_err() {
+            (self.tally, self.keys, self.last_reached) = Default::default();
+        }
+        self.meter.set(self.tally.bytes());
+    }
+
+    pub fn finish(self) -> Tally {
+        self.tally
+    }
+
+    fn count(&mut self, matches: &Candidates<'a>) -> Result<(), TooMuch> {
+        self.batches += 1;
+        let (mut records, mut ends) = (Vec::new(), Vec::new());
+        if self.tree.nodes.iter().any(|node| matches!(node.rule, Rule::Move(_))) {
+            for &row in matches.rows() {
+                matches.part.blob(row, &mut records);
+                ends.push(records.len());
+                (records.len() <= MAX_RECORD_BYTES).then_some(()).ok_or(TooMuch)?;
+            }
+        }
+        let mut batch = Batch {
+            matches,
+            objects: Vec::new(),
+            objects_of: Vec::with_capacity(ends.len()),
+            values: self.tree.nodes.iter().map(|_| None).collect(),
+            truths: vec![None; self.tree.conditions.len()],
+            items: 0,
+        };
+        for (document, (start, &end)) in (0..).zip([0].into_iter().chain(ends.iter().copied()).zip(&ends)) {
+            let first = batch.next_unit();
+            batch.add_objects(document, Objects(&records[start..end]));
+            batch.objects_of.push(first..batch.next_unit());
+        }
+        self.descend(0, &mut batch, &Vec::from_iter((0..matches.len() as Unit).map(|document| (document, 0))))
+    }
+
+    fn descend(&mut self, node: usize, batch: &mut Batch<'_, 'a>, items: &[Item]) -> Result<(), TooMuch> {
+        let rule = &self.tree.nodes[node].rule;
+        // A node is only ever given documents, or only objects.
+        let of_documents = match (rule, items.first()) {
+            (Rule::Values(field, _) | Rule::Numbers(field, ..), Some(&(unit, _))) if batch.object(unit).is_none() => {
+                batch.values[node].take().map_or_else(|| self.read(node, *field, batch.matches), Ok)?
+            }
+            _ => ValuesOfDocuments::default(),
+        };
+        let has_children = !self.children[node].is_empty();
+        let (mut below, mut of_object) = (Vec::new(), Vec::new());
+        let mut work = items.len();
+        for &(unit, parent) in items {
+            let table = &mut self.tally.tables[node];
+            let values = match (rule, batch.object(unit)) {
+                (Rule::Values(field, _) | Rule::Numbers(field, ..), Some(object)) => {
+                    of_object.clear();
+                    append_values(object, *field, rule, table, &mut of_object);
+                    &of_object[..]
+                }
+                _ => of_documents.of(unit),
+            };
+            if let Rule::Numbers(_, kind, Arithmetic::Stats) = rule {
+                values.iter().for_each(|&value| table.summary(parent).add(*kind, value));
+                work += values.len();
+                continue;
+            }
+            let mut add = |unit: Unit, key: i64| {
+                let cell = table.add(parent, key, 1);
+                work += 1;
+                if has_children {
+                    below.push((unit, cell));
+                }
+            };
+            match rule {
+                Rule::Values(..) => values.iter().for_each(|&key| add(unit, key)),
+                Rule::Numbers(_, kind, arithmetic) => each_key(*kind, arithmetic, values, |key| add(unit, key)),
+                Rule::Conditions(conditions) => {
+                    let met = (0..).zip(conditions).filter(|&(_, &it)| batch.meets(self.tree, it, unit));
+                    met.for_each(|(place, _): (u32, _)| add(unit, key_of(place.into())));
+                }
+                Rule::Queries(queries) => {
+                    let matches = |query| batch.object(unit).is_some_and(|object| matches_prepared(query, object));
+                    let matched = (0..).zip(queries).filter(|(_, query)| matches(query));
+                    matched.for_each(|(place, _): (u32, _)| add(unit, key_of(place.into())));
+                }
+                &Rule::Move(to) => match batch.around(unit, to) {
+                    Some(around) => {
+                        let reached = (self.batches, around);
+                        if around == unit || self.last_reached.insert((node, parent), reached) != Some(reached) {
+                            add(around, key_of(0.0));
+                        }
+                    }
+                    None => batch.inside(unit).filter(|&it| batch.path(it) == to).for_each(|it| add(it, key_of(0.0))),
+                },
+            }
+            if below.len() >= ITEMS_AT_ONCE || work >= ITEMS_AT_ONCE + items.len() {
+                self.pass_down(node, batch, &mut below, std::mem::take(&mut work))?;
+            }
+        }
+        batch.values[node] = Some(of_documents).filter(|values| !values.starts.is_empty());
+        self.pass_down(node, batch, &mut below, work)
+    }
+
+    fn pass_down(
+        &mut self,
+        node: usize,
+        batch: &mut Batch<'_, 'a>,
+        items: &mut Vec<Item>,
+        work: usize,
+    ) -> Result<(), TooMuch> {
+        count_values(work);
+        batch.items += work;
+        if batch.items > MAX_ITEMS || self.tally.tables.iter().map(Table::len).sum::<usize>() > self.max_cells {
+            return Err(TooMuch);
+        }
+        for child in (0..self.children[node].len()).take_while(|_| !items.is_empty()) {
+            self.descend(self.children[node][child], batch, items)?;
+        }
+        items.clear();
+        Ok(())
+    }
+
+    fn read(&mut self, node: usize, field: FieldId, matches: &Candidates<'a>) -> Result<ValuesOfDocuments, TooMuch> {
+        let keywords = matches.part.keywords(field.column());
+        let mut read =
+            ValuesOfDocuments { values: Vec::with_capacity(matches.len()), starts: vec![0; matches.len() + 1] };
+        let rule = &self.tree.nodes[node].rule;
+        let mut add = |place: usize, value: i64| {
+            if read.values.len() <= MAX_VALUES {
+                read.values.push(value);
+                read.starts[place + 1] += 1;
+            }
+        };
+        match keywords.map(|it| it.ordinals()).or_else(|| matches.part.numbers(field.column())) {
+            None => {}
+            Some(numbers) if numbers.is_multi_valued() => numbers.each(matches.rows(), add),
+            Some(numbers) => {
+                let values = columns::pick(numbers, SortMode::Min, matches).into_iter().enumerate();
+                values.for_each(|(place, value)| value.into_iter().for_each(|value| add(place, value)));
+            }
+        }
+        (read.values.len() <= MAX_VALUES).then_some(()).ok_or(TooMuch)?;
+        (1..read.starts.len()).for_each(|place| read.starts[place] += read.starts[place - 1]);
+
+        let Rule::Values(_, chosen) = rule else { return Ok(read) };
+        match keywords {
+            Some(keywords) => {
+                let keys = self.keys.entry((node, matches.part.seqs().start)).or_default();
+                let table = &mut self.tally.tables[node];
+                for value in &mut read.values {
+                    *value = keys.get(keywords, *value, |keyword| key_of_keyword(keyword, chosen, table));
+                }
+                (table.keywords() <= self.max_cells).then_some(()).ok_or(TooMuch)?;
+                if chosen.is_some() {
+                    keys.others.clear();
+                    read.retain(|_, key| key != UNWANTED);
+                }
+            }
+            None => read.retain(|previous, number| previous != Some(number) && is_chosen(chosen, number)),
+        }
+        Ok(read)
+    }
+}
+
+fn is_chosen(chosen: &Option<Vec<Value>>, number: i64) -> bool {
+    chosen.as_ref().is_none_or(|chosen| chosen.binary_search(&Value::Number(number)).is_ok())
+}
+
+fn key_of_keyword(keyword: &[u8], chosen: &Option<Vec<Value>>, table: &mut Table) -> i64 {
+    let compare = |value: &Value| match value {
+        Value::Number(_) => std::cmp::Ordering::Less,
+        Value::Keyword(other) => other.as_bytes().cmp(keyword),
+    };
+    match chosen.as_ref().is_none_or(|chosen| chosen.binary_search_by(compare).is_ok()) {
+        true => table.key_of(&String::from_utf8_lossy(keyword)).into(),
+        false => UNWANTED,
+    }
+}
+
+/// An object's numbers, or the keys of its keywords, as a rule wants them.
+fn append_values(object: NestedObject, field: FieldId, rule: &Rule, table: &mut Table, out: &mut Vec<i64>) {
+    let Some(values) = values_of(object, field) else { return };
+    out.extend(values.numbers());
+    if let Rule::Values(_, chosen) = rule {
+        out.dedup();
+        out.retain(|&number| is_chosen(chosen, number));
+        out.extend(values.keywords().map(|it| key_of_keyword(it, chosen, table)).filter(|&key| key != UNWANTED));
+    }
+}
+
+impl KeysOfOrdinals {
+    #[inline]
+    fn get(&mut self, keywords: Keywords, ordinal: i64, key_of: impl FnOnce(&[u8]) -> i64) -> i64 {
+        if self.few.is_empty() {
+            self.few.resize(keywords.distinct().min(FEW_ORDINALS), None);
+        }
+        let known = self.few.get_mut(ordinal as usize).unwrap_or_else(|| self.others.entry(ordinal).or_default());
+        *known.get_or_insert_with(|| {
+            let mut keyword = Vec::new();
+            keywords.keyword(ordinal as u32, &mut keyword);
+            key_of(&keyword)
+        })
+    }
+}
+
+impl ValuesOfDocuments {
+    #[inline]
+    fn of(&self, unit: Unit) -> &[i64] {
+        match self.starts.get(unit as usize..unit as usize + 2) {
+            Some(&[start, end]) => &self.values[start as usize..end as usize],
+            _ => &[],
+        }
+    }
+
+    /// `is_kept` is also told the document's previous value.
+    fn retain(&mut self, is_kept: impl Fn(Option<i64>, i64) -> bool) {
+        let (mut kept, mut start) = (0, 0);
+        for end in self.starts.iter_mut().skip(1) {
+            let mut previous = None;
+            for place in std::mem::replace(&mut start, *end as usize)..*end as usize {
+                let value = self.values[place];
+                self.values[kept] = value;
+                kept += usize::from(is_kept(previous.replace(value), value));
+            }
+            *end = kept as u32;
+        }
+    }
+}
+
+impl<'b> Batch<'b, '_> {
+    fn next_unit(&self) -> Unit {
+        (self.matches.len() + self.objects.len()) as Unit
+    }
+
+    fn add_objects(&mut self, parent: Unit, objects: Objects<'b>) {
+        for object in objects.iter() {
+            let (unit, place) = (self.next_unit(), self.objects.len());
+            self.objects.push(Object { object, parent, end: 0 });
+            self.add_objects(unit, object.children);
+            self.objects[place].end = self.next_unit();
+        }
+    }
+
+    #[inline]
+    fn entry(&self, unit: Unit) -> Option<&Object<'b>> {
+        self.objects.get((unit as usize).checked_sub(self.matches.len())?)
+    }
+
+    #[inline]
+    fn object(&self, unit: Unit) -> Option<NestedObject<'b>> {
+        self.entry(unit).map(|entry| entry.object)
+    }
+
+    fn path(&self, unit: Unit) -> Option<NestedId> {
+        self.object(unit).map(|object| object.path)
+    }
+
+    /// The unit itself or the one around it that has a path, if any does.
+    fn around(&self, unit: Unit, path: Option<NestedId>) -> Option<Unit> {
+        std::iter::successors(Some(unit), |&unit| Some(self.entry(unit)?.parent)).find(|&it| self.path(it) == path)
+    }
+
+    /// The objects inside a unit, at any depth.
+    fn inside(&self, unit: Unit) -> Range<Unit> {
+        self.entry(unit).map_or_else(|| self.objects_of[unit as usize].clone(), |entry| unit + 1..entry.end)
+    }
+
+    #[inline]
+    fn meets(&mut self, tree: &Tree, condition: usize, unit: Unit) -> bool {
+        let Some(truths) = self.truths.get_mut(condition).filter(|_| (unit as usize) < self.matches.len()) else {
+            return false;
+        };
+        let truths = truths.get_or_insert_with(|| evaluate::all([&tree.conditions[condition]], self.matches));
+        truths.get(unit as usize) == Truth::Yes
+    }
+}

@@ -1,0 +1,229 @@
+//! What a [tree](super::Tree) has counted.
+
+use crate::arithmetic::Summary;
+use crate::buckets::Buckets;
+use epochal_model::{Aggregated, Aggregation, Arithmetic, Branch, Subtree, Value};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+/// The cells of the first so many parents and keywords are found without hashing.
+const FEW_PARENTS: u32 = 32;
+const FEW_KEYWORDS: i64 = 2048;
+/// With its place in the index.
+const CELL_BYTES: usize = 48;
+const KEYWORD_BYTES: usize = 64;
+const SUMMARY_BYTES: usize = 384;
+
+/// A table for each node, or none if the tree was abandoned.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    pub tables: Vec<Table>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    /// As in its node.
+    parent: usize,
+    cells: Vec<Cell>,
+    /// If there are any, keys are places among these.
+    keywords: Vec<String>,
+    /// For statistics, that of each cell.
+    summaries: Vec<Summary>,
+    #[serde(skip)]
+    index: Index,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Cell {
+    /// Its place in the parent's table, or 0 at the root.
+    parent: u32,
+    key: i64,
+    count: u64,
+}
+
+/// Finds the cells and keywords of a table that was begun empty.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Index {
+    /// By parent and key, one more than the place of the cell.
+    few: Vec<Vec<u32>>,
+    others: HashMap<(u32, i64), u32>,
+    keywords: HashMap<String, u32>,
+    keyword_bytes: usize,
+}
+
+impl Table {
+    pub fn new(parent: usize) -> Table {
+        Table { parent, ..Table::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.cells.len()
+    }
+
+    /// How many have keys.
+    pub fn keywords(&self) -> usize {
+        self.keywords.len()
+    }
+
+    /// The key that stands for a keyword.
+    pub fn key_of(&mut self, keyword: &str) -> u32 {
+        self.index.keywords.get(keyword).copied().unwrap_or_else(|| {
+            let key = self.keywords.len() as u32;
+            self.keywords.push(keyword.into());
+            self.index.keywords.insert(keyword.into(), key);
+            self.index.keyword_bytes += keyword.len();
+            key
+        })
+    }
+
+    /// Adds to the count of a cell, and gives its place.
+    #[inline]
+    pub fn add(&mut self, parent: u32, key: i64, count: u64) -> u32 {
+        let next = self.cells.len() as u32;
+        let place = if parent < FEW_PARENTS && (0..FEW_KEYWORDS).contains(&key) {
+            let slot = grown(grown(&mut self.index.few, parent as usize), key as usize);
+            *slot = if *slot == 0 { next + 1 } else { *slot };
+            *slot - 1
+        } else {
+            *self.index.others.entry((parent, key)).or_insert(next)
+        };
+        match self.cells.get_mut(place as usize) {
+            Some(cell) => cell.count = cell.count.saturating_add(count),
+            None => self.cells.push(Cell { parent, key, count }),
+        }
+        place
+    }
+
+    /// The statistics in one of the parent's cells.
+    #[inline]
+    pub fn summary(&mut self, parent: u32) -> &mut Summary {
+        let place = self.add(parent, 0, 0);
+        grown(&mut self.summaries, place as usize)
+    }
+
+    fn bytes(&self) -> usize {
+        let of_keywords = match self.index.keywords.len() {
+            0 => self.keywords.iter().map(String::len).sum(),
+            _ => 2 * self.index.keyword_bytes,
+        };
+        let of_cells = CELL_BYTES * self.cells.len() + SUMMARY_BYTES * self.summaries.len();
+        of_cells + of_keywords + KEYWORD_BYTES * self.keywords.len()
+    }
+
+    fn value(&self, key: i64) -> Value {
+        self.keywords.get(key as usize).map_or(Value::Number(key), |keyword| Value::Keyword(keyword.clone()))
+    }
+}
+
+#[inline]
+fn grown<T: Default>(items: &mut Vec<T>, place: usize) -> &mut T {
+    if place >= items.len() {
+        items.resize_with(place + 1, T::default);
+    }
+    &mut items[place]
+}
+
+impl Tally {
+    /// One to which such as this can be [added](Tally::merge).
+    pub fn emptied(&self) -> Tally {
+        Tally { tables: self.tables.iter().map(|table| Table::new(table.parent)).collect() }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.tables.iter().map(Table::bytes).sum()
+    }
+
+    /// Adds another of the same tree to one that was begun empty.
+    pub fn merge(&mut self, other: Tally) {
+        if self.tables.len() != other.tables.len() {
+            return self.tables.clear();
+        }
+        // For each of the other's tables, our place for each of its cells.
+        let mut places: Vec<Vec<u32>> = Vec::new();
+        for (ours, theirs) in self.tables.iter_mut().zip(other.tables) {
+            let keys = Vec::from_iter(theirs.keywords.iter().map(|keyword| ours.key_of(keyword)));
+            let parents = places.get(theirs.parent).map_or(&[0][..], |places| places);
+            let mut summaries = theirs.summaries.into_iter();
+            let add = |cell: &Cell| {
+                let parent = parents.get(cell.parent as usize).copied().unwrap_or(0);
+                summaries.next().into_iter().for_each(|summary| ours.summary(parent).merge(summary));
+                ours.add(parent, keys.get(cell.key as usize).map_or(cell.key, |&key| key.into()), cell.count)
+            };
+            places.push(theirs.cells.iter().map(add).collect());
+        }
+    }
+
+    /// The answer to the branch that follows so many nodes of one key each.
+    pub fn result(&self, first: usize, branch: &Branch) -> Aggregated {
+        if self.tables.len() != first + nodes_in(branch) {
+            return Aggregated::Tree(None);
+        }
+        let by_parent = |table: &Table| {
+            let mut places = Vec::from_iter(0..table.len() as u32);
+            places.sort_by_key(|&place| table.cells[place as usize].parent);
+            places
+        };
+        Results { tables: &self.tables, by_parent: self.tables.iter().map(by_parent).collect() }
+            .of_branch(first, 0, branch)
+    }
+}
+
+fn nodes_in(branch: &Branch) -> usize {
+    1 + branch.inner.iter().map(|it| if let Aggregation::Tree(inner) = it { nodes_in(inner) } else { 1 }).sum::<usize>()
+}
+
+struct Results<'a> {
+    tables: &'a [Table],
+    /// For each table, the places of its cells.
+    by_parent: Vec<Vec<u32>>,
+}
+
+impl Results<'_> {
+    /// The places of a node's cells in one of its parent's.
+    fn cells(&self, node: usize, parent: u32) -> &[u32] {
+        let (cells, places) = (&self.tables[node].cells, &self.by_parent[node]);
+        let start = places.partition_point(|&place| cells[place as usize].parent < parent);
+        let len = places[start..].partition_point(|&place| cells[place as usize].parent == parent);
+        &places[start..start + len]
+    }
+
+    fn of_branch(&self, node: usize, parent: u32, branch: &Branch) -> Aggregated {
+        let table = &self.tables[node];
+        let subtree = |&place: &u32| {
+            let mut next = node + 1;
+            let of_inner = |inner: &Aggregation| match inner {
+                Aggregation::Tree(branch) => {
+                    next += nodes_in(branch);
+                    self.of_branch(next - nodes_in(branch), place, branch)
+                }
+                _ => {
+                    next += 1;
+                    self.of_leaf(next - 1, place, inner)
+                }
+            };
+            let Cell { key, count, .. } = table.cells[place as usize];
+            Subtree { key: table.value(key), count, inner: branch.inner.iter().map(of_inner).collect() }
+        };
+        let mut subtrees = Vec::from_iter(self.cells(node, parent).iter().map(subtree));
+        subtrees.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+        Aggregated::Tree(Some(subtrees))
+    }
+
+    fn of_leaf(&self, node: usize, parent: u32, aggregation: &Aggregation) -> Aggregated {
+        let (table, places) = (&self.tables[node], self.cells(node, parent));
+        if let Aggregation::Numbers(_, Arithmetic::Stats) = aggregation {
+            return Aggregated::Stats(places.first().and_then(|&place| table.summaries.get(place as usize)?.stats()));
+        }
+        let cells = places.iter().map(|&place| table.cells[place as usize]);
+        let mut counts = Vec::from_iter(cells.map(|cell| (cell.key, cell.count)));
+        counts.sort_unstable();
+        let spell = |key: i64, out: &mut Vec<u8>| {
+            out.extend(table.keywords.get(key as usize).into_iter().flat_map(|it| it.bytes()))
+        };
+        match table.keywords.is_empty() {
+            true => Buckets::of_numbers(counts).result(aggregation),
+            false => Buckets::of_keywords(counts, spell).result(aggregation),
+        }
+    }
+}
