@@ -77,7 +77,7 @@ pub use positions::{Position, PositionCode, TaggedWord};
 pub use precision::{Precision, histogram_bucket};
 pub use query::{
     Bool, Bucket, BucketOrder, Found, Fuzzy, Hit, LoosePhrase, PhraseBound, Query, Search, SortBy, SortKey, SortMode,
-    SourceFilter, TermsAggregation, TermsResult, Total, Value, WeighedPhrase, Weight,
+    SourceFilter, Surveyed, TermsAggregation, TermsResult, Total, Value, WeighedPhrase, Weight,
 };
 pub use recursion::recursive;
 pub use schema::{

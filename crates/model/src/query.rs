@@ -1,8 +1,8 @@
 //! Searches and their answers. Field names are already resolved, and text is already cut into words.
 
 use crate::{
-    Aggregated, Aggregation, Area, DistanceSort, FieldId, FunctionScore, Nested, ObjectSort, ScriptUse, Seq, Slot,
-    Stretch, Wildcard, recursive,
+    Aggregated, Aggregation, Area, DistanceSort, FieldId, FunctionScore, GroupId, Nested, ObjectSort, ScriptUse, Seq,
+    Slot, Stretch, Wildcard, recursive,
 };
 use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,18 @@ pub enum Query {
     WithoutPositions,
     /// A script that says so, with score 1. From cluster version 8 on.
     Script(Arc<ScriptUse>),
+    /// What the engine makes of a range or a pattern that has too many terms to name.
+    Surveyed(Box<Surveyed>),
+}
+
+/// A range or a pattern whose terms each group is to find for itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Surveyed {
+    /// A [`Query::TermRange`] or a [`Query::Wildcard`].
+    #[serde(deserialize_with = "recursive")]
+    pub query: Query,
+    /// How many postings each group has of those terms, dead or alive.
+    pub postings: Vec<(GroupId, u64)>,
 }
 
 /// A phrase with all that it takes to find it in a text, and to score it.

@@ -45,12 +45,14 @@ impl NumberedPhrase {
 /// Finds one phrase in text after text.
 pub struct Matcher<'a> {
     phrase: &'a NumberedPhrase,
-    /// By word, the places that it can fill. Only a phrase with a slop needs them.
+    /// By word, the places that it can fill.
     fills: Vec<u64>,
     /// The places that are no gaps.
     places: Vec<usize>,
     /// By word, how far into a reading of the first stretch it is, wherever it is the first word of one.
     leads: Vec<Vec<u32>>,
+    /// Whether any one of some words fills each place, and just one the first.
+    is_plain: bool,
     comparisons: usize,
     starts: Vec<usize>,
     text: Vec<u64>,
@@ -73,16 +75,37 @@ impl<'a> Matcher<'a> {
             first.into_iter().for_each(|(offset, word)| leads.get_mut(word).into_iter().for_each(|it| it.push(offset)));
         }
         let comparisons = phrase.stretches.iter().flatten().map(Vec::len).sum();
-        Matcher { phrase, fills, places, leads, comparisons, starts: Vec::new(), text: Vec::new(), work: 0 }
+        let is_one_word = |reading: &Vec<Option<u32>>| matches!(reading[..], [Some(_)]);
+        let is_plain = places.len() == phrase.stretches.len()
+            && phrase.stretches.first().is_some_and(|first| first.len() == 1)
+            && phrase.stretches.iter().flatten().all(is_one_word);
+        Matcher { phrase, fills, places, leads, is_plain, comparisons, starts: Vec::new(), text: Vec::new(), work: 0 }
     }
 
     /// Its frequency in a text that has its words in just these positions, which ascend.
     pub fn frequency(&mut self, words: &[(Position, u32)]) -> f32 {
+        if self.phrase.slop == 0 && self.is_plain {
+            return self.without_gaps(words) as f32;
+        }
         let values = words.chunk_by(|a, b| a.0.value() == b.0.value());
         match self.phrase.slop {
             slop @ 1.. if self.places.len() > 1 => values.map(|words| self.with_slop(words, slop as usize)).sum(),
             _ => values.map(|words| self.in_a_row(words)).sum::<usize>() as f32,
         }
+    }
+
+    /// The Shift-And algorithm: bit *n* says that the first *n* + 1 places fit the words up to a position.
+    fn without_gaps(&mut self, words: &[(Position, u32)]) -> u32 {
+        self.work += words.len();
+        let last = self.phrase.stretches.len() - 1;
+        let (mut fitting, mut next, mut count) = (0_u64, 0, 0);
+        for here in words.chunk_by(|a, b| a.0 == b.0) {
+            let before = if here[0].0.0 == next { fitting } else { 0 };
+            fitting = (before << 1 | 1) & here.iter().fold(0, |fills, &(_, word)| fills | self.fills[word as usize]);
+            next = here[0].0.0.wrapping_add(1);
+            count += (fitting >> last & 1) as u32;
+        }
+        count
     }
 
     fn in_a_row(&mut self, words: &[(Position, u32)]) -> usize {

@@ -7,7 +7,7 @@ use crate::nested::READS_FOR_A_RECORD;
 use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::phrase::PhraseList;
 use crate::place::Place;
-use crate::score::{FieldStatistics, Score};
+use crate::score::{Bm25, FieldStatistics, Score};
 use crate::tree::Tree;
 use epochal_compat::Since;
 use epochal_model::{
@@ -97,6 +97,13 @@ pub enum Request {
     HasPositions(FieldId),
     /// Likewise.
     Positions(PositionsWanted),
+    /// Likewise. It may take [`Expansion::looks`] in all parts together.
+    Survey(Box<Expansion>),
+    /// Likewise. The scores of all live postings of some terms, but for those that have over `max`.
+    ScoreAll {
+        terms: Vec<(Term, Bm25)>,
+        max: u32,
+    },
 }
 
 /// Asks where some words are in a text, in those of some versions whose postings of them the group has.
@@ -118,7 +125,7 @@ pub struct WordPositions {
 }
 
 /// Asks for the first terms of one field between two bounds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expansion {
     pub field: FieldId,
     pub from: Bound<Term>,
@@ -146,7 +153,8 @@ impl Request {
     pub fn terms(&self) -> Box<dyn Iterator<Item = &Term> + '_> {
         match self {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
-            Request::Expand(_) | Request::HasPositions(_) => Box::new([].into_iter()),
+            Request::Expand(_) | Request::HasPositions(_) | Request::Survey(_) => Box::new([].into_iter()),
+            Request::ScoreAll { terms, .. } => Box::new(terms.iter().map(|(term, _)| term)),
             Request::Positions(wanted) => Box::new(wanted.terms.iter()),
             Request::Pass(pass) => Box::new(pass.lists.iter().flat_map(|list| &list.terms)),
             Request::Probe(probes) => {
@@ -187,13 +195,22 @@ pub enum Reply {
         all: bool,
     },
     Positions(WordPositions),
+    Surveyed {
+        /// Unless they are more than the budget.
+        terms: Option<Vec<Term>>,
+        /// `None` if the looks ran out.
+        postings: Option<u64>,
+    },
+    Scored(Vec<Option<(PackedSeqs, Vec<f32>)>>),
 }
 
 impl Reply {
     /// About how much memory the parts take that grow with the data.
     pub fn bytes(&self) -> usize {
         match self {
-            Reply::Expanded { terms, .. } => terms.iter().map(|term| size_of::<Term>() + term.as_bytes().len()).sum(),
+            Reply::Expanded { terms, .. } | Reply::Surveyed { terms: Some(terms), .. } => {
+                terms.iter().map(|term| size_of::<Term>() + term.as_bytes().len()).sum()
+            }
             Reply::Passed(results) => {
                 let named = results.matches.as_ref().map_or(0, PackedSeqs::unpacked_bytes);
                 let hits = results.hits.iter().map(Hit::bytes);
@@ -201,7 +218,7 @@ impl Reply {
             }
             Reply::Listed { postings, .. } => postings.unpacked_bytes(),
             Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } => 0,
-            Reply::HasPositions { .. } | Reply::Positions(_) => 0,
+            Reply::HasPositions { .. } | Reply::Positions(_) | Reply::Surveyed { .. } | Reply::Scored(_) => 0,
         }
     }
 }
@@ -235,6 +252,8 @@ pub struct ProbedList {
     pub is_scored: bool,
     /// Whether its statistics are wanted.
     pub measure: bool,
+    /// If set, it has no `terms`, but all of the group's that fit this. It is then neither scored nor measured.
+    pub pattern: Since<8, Option<Arc<Expansion>>>,
 }
 
 /// Finds the matches among one group's postings of one list.

@@ -39,6 +39,16 @@ pub mod stages {
     pub const SHARE_OF_OTHERS: f32 = 0.15;
 }
 
+/// Which words of a scored search are scored whole, in place of a pass each.
+pub mod rare {
+    /// Such a word has no more than this fraction of a short list's postings,
+    pub const RARE_LISTS_PER_SHORT_LIST: u64 = 8;
+    /// and all together no more than so many short lists.
+    pub const SHORT_LISTS_IN_ALL: u64 = 4;
+    /// The further steps cost as much as one pass for each so many postings that a short list may have.
+    pub const SHORT_POSTINGS_PER_PASS: u64 = 1024;
+}
+
 /// How many candidates a pass takes into each round of probes.
 pub mod rounds {
     /// The share of its candidates that a first round expects to be live matches.

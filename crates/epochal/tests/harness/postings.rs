@@ -61,7 +61,7 @@ pub fn assert_all_can_be_removed(
 /// The words, keywords and statistics of fields whose counts are not zero.
 fn counted_terms(snapshot: &Snapshot) -> Vec<(Term, i64)> {
     let mut terms = BTreeSet::new();
-    for mut cursor in snapshot.parts().flat_map(|part| part.term_cursors(&[], &[])) {
+    for mut cursor in snapshot.parts().flat_map(|part| snapshot.term_cursors(part, &[], &[], None)) {
         while let Some(term) = cursor.term() {
             terms.insert(Term::from_bytes(term));
             cursor.advance();

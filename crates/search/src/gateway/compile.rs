@@ -10,12 +10,12 @@ use crate::order;
 use crate::phrase::{NumberedPhrase, PhraseList};
 use crate::place::Place;
 use crate::score::{Bm25, PhraseScore, Score, times};
-use crate::step::Terms;
+use crate::step::{Expansion, Terms};
 use crate::tree::Tree;
 use epochal_compat::Since;
 use epochal_model::{
     Bool, BoostMode, ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, FunctionScore, Index, Mark, Nested,
-    PhraseBound, Query, Search, SortBy, Term, WeighedPhrase, Weight,
+    PhraseBound, Query, Search, SortBy, Surveyed, Term, WeighedPhrase, Weight,
 };
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
@@ -28,6 +28,7 @@ const MAX_BOOST: f32 = 1e30;
 const WORDS_WEIGHED_AT_ONCE: usize = 32;
 
 /// A query in terms of lists and columns.
+#[derive(Clone)]
 pub struct Compiled {
     /// It is sure to have a driver set.
     pub condition: Condition,
@@ -43,6 +44,7 @@ pub struct Compiled {
 }
 
 /// A list, as the planner knows it.
+#[derive(Clone)]
 pub struct CompiledList {
     pub place: Place,
     pub terms: Terms,
@@ -61,6 +63,7 @@ pub struct CompiledList {
     /// Whether that was this one, which makes the estimate exact.
     pub is_measured: bool,
     pub phrase: Option<PhraseList>,
+    pub pattern: Option<Arc<Expansion>>,
 }
 
 impl Compiled {
@@ -70,7 +73,7 @@ impl Compiled {
 }
 
 impl CompiledList {
-    fn without_terms(place: Place) -> CompiledList {
+    pub fn without_terms(place: Place) -> CompiledList {
         CompiledList {
             place,
             terms: Terms::new(),
@@ -82,6 +85,7 @@ impl CompiledList {
             estimate: None,
             is_measured: false,
             phrase: None,
+            pattern: None,
         }
     }
 
@@ -233,6 +237,7 @@ impl Compiler<'_> {
             }
             Query::Nested(nested) => return self.nested(nested, boost, depth + 1),
             Query::WeighedPhrase(phrase) => return self.phrase(phrase, boost, depth + 1),
+            Query::Surveyed(surveyed) => self.surveyed(surveyed)?,
             Query::WithoutPositions => {
                 Condition::column(ColumnId::HAS_POSITIONS, Predicate::Exists, Vec::new()).negated()
             }
@@ -406,10 +411,17 @@ impl Compiler<'_> {
     fn disjunction(&mut self, queries: &[Query], depth: usize) -> Result<Condition, Error> {
         let mut values: BTreeMap<FieldId, Vec<&String>> = BTreeMap::new();
         let mut options = Vec::new();
-        for query in queries {
+        let mut left = Vec::from_iter(queries.iter().rev());
+        while let Some(query) = left.pop() {
             match query {
                 Query::Term(id, value) => values.entry(*id).or_default().push(value),
-                Query::Terms(id, more) => values.entry(*id).or_default().extend(more),
+                Query::Terms(id, more) | Query::Weighed(id, more, _) => values.entry(*id).or_default().extend(more),
+                Query::Boost(inner, _) if matches!(**inner, Query::Weighed(..)) => left.push(inner),
+                Query::Bool(Bool { should, minimum_should_match: 1, must, filter, must_not })
+                    if must.is_empty() && filter.is_empty() && must_not.is_empty() =>
+                {
+                    left.extend(should.iter().rev())
+                }
                 _ => options.push(self.query(query, None, depth)?.0),
             }
         }
@@ -480,6 +492,29 @@ impl Compiler<'_> {
         self.unknown.ranges.push(TermRange::new(id, from, to));
         let words = self.expansions.next().unwrap_or_default();
         self.any_of(id, words.iter().collect())
+    }
+
+    /// Each group's share of its terms is one list.
+    fn surveyed(&mut self, Surveyed { query, postings }: &Surveyed) -> Result<Condition, Error> {
+        let range =
+            TermRange::of(query).ok_or_else(|| ErrorKind::IllegalArgument.because("that has no terms to survey"))?;
+        let pattern = Arc::new(range.or_former().expansion(0, 0));
+        let first = self.lists.len() as u32;
+        self.lists.extend(postings.iter().filter(|(_, postings)| *postings > 0).map(|&(group, postings)| {
+            CompiledList {
+                estimate: Some(postings),
+                is_measured: true,
+                pattern: Some(pattern.clone()),
+                ..CompiledList::without_terms(Place::Whole(group))
+            }
+        }));
+        let lists = Vec::from_iter((first..self.lists.len() as u32).map(ListId));
+        Ok(match query {
+            Query::TermRange(id, from, to) if field(self.index, *id)?.doc_values && !lists.is_empty() => {
+                Condition::column(id.column(), Predicate::KeywordRange(from.clone(), to.clone()), lists)
+            }
+            _ => Condition::in_any(lists),
+        })
     }
 
     /// Any of some terms of which no document has two.

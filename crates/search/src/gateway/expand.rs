@@ -2,7 +2,7 @@
 
 use super::{Groups, Searcher};
 use crate::step::{Expansion, Reply, Request, unexpected};
-use epochal_model::{Error, ErrorKind, FieldId, Fuzzy, GroupId, Term, Wildcard};
+use epochal_model::{Error, ErrorKind, FieldId, Fuzzy, GroupId, Query, Term, Wildcard};
 use futures::future::try_join_all;
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -51,6 +51,20 @@ impl TermRange {
         TermRange { field, from: bound(b""), to: bound(b"\xff"), near: None, like: None, are_held: true }
     }
 
+    /// That of a range or a pattern.
+    pub fn of(query: &Query) -> Option<TermRange> {
+        match query {
+            Query::TermRange(field, from, to) => Some(TermRange::new(*field, from, to)),
+            Query::Wildcard(wildcard) => Some(TermRange::like(wildcard)),
+            _ => None,
+        }
+    }
+
+    pub fn expansion(&self, budget: u32, looks: u32) -> Expansion {
+        let (from, to, near, like) = (self.from.clone(), self.to.clone(), self.near.clone(), self.like.clone());
+        Expansion { field: self.field, from, to, near, like, are_held: self.are_held, budget, looks }
+    }
+
     /// The same, but it may also have terms that no document has any longer.
     pub fn or_former(self) -> TermRange {
         TermRange { are_held: false, ..self }
@@ -77,7 +91,7 @@ impl Progress {
     }
 }
 
-fn word_of(term: &Term) -> Option<&str> {
+pub fn word_of(term: &Term) -> Option<&str> {
     str::from_utf8(term.field_and_value()?.1).ok()
 }
 
@@ -125,9 +139,13 @@ impl<G: Groups> Searcher<'_, G> {
         }
     }
 
+    /// Those that have any shard.
+    pub(super) fn searched_groups(&self) -> impl Iterator<Item = GroupId> {
+        (0..self.index.shards.min(self.index.groups.count.into())).map(|shard| self.index.group_of_shard(shard))
+    }
+
     fn begin(&self, range: &TermRange) -> Progress {
-        let shards = 0..self.index.shards.min(self.index.groups.count.into());
-        let unfinished = shards.map(|shard| (self.index.group_of_shard(shard), range.from.clone())).collect();
+        let unfinished = self.searched_groups().map(|group| (group, range.from.clone())).collect();
         Progress { words: BTreeSet::new(), unfinished }
     }
 
@@ -135,16 +153,8 @@ impl<G: Groups> Searcher<'_, G> {
     async fn go_on(&self, range: &TermRange, progress: &mut Progress, budget: usize) -> Result<(), Error> {
         let max_budget = self.groups.limits().expanded_terms;
         let ask = async |(group, from): (GroupId, Bound<Term>)| {
-            let expansion = Expansion {
-                field: range.field,
-                from,
-                to: range.to.clone(),
-                near: range.near.clone(),
-                like: range.like.clone(),
-                are_held: range.are_held,
-                budget: budget.min(max_budget as usize) as u32,
-                looks: max_budget.saturating_mul(PASSED_FOR_ONE),
-            };
+            let (budget, looks) = (budget.min(max_budget as usize) as u32, max_budget.saturating_mul(PASSED_FOR_ONE));
+            let expansion = Expansion { from, ..range.expansion(budget, looks) };
             let reply = self.ask(group, Request::Expand(expansion.into())).await?;
             self.groups.account().charge(COPIES_OF_A_TERM * reply.bytes())?;
             let Reply::Expanded { terms, resume_after } = reply else { return Err(unexpected(group)) };

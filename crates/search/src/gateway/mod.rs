@@ -8,10 +8,12 @@ mod execute;
 mod expand;
 mod fuzzy;
 mod nested;
+mod patterns;
 mod phrase;
 mod plan;
 mod positions;
 mod profile;
+mod rare;
 mod rewrite;
 mod scripts;
 mod spellings;
@@ -81,7 +83,7 @@ pub async fn search(
     search: &Search,
 ) -> Result<Found, Error> {
     let searcher = Searcher { groups, estimates, index };
-    let is_plain = rewrite::is_plain(index, &search.query);
+    let is_plain = rewrite::is_best_as_it_is(index, &search.query);
     if !is_plain && scripts::are_in(&search.query) || search.sort.iter().any(|key| matches!(key.by, SortBy::Script(_)))
     {
         return scripts::search(&searcher, search).await;
@@ -176,7 +178,15 @@ impl<G: Groups> Searcher<'_, G> {
         self.run_compiled(query, search, seqs).await
     }
 
-    async fn run_compiled(&self, mut query: Compiled, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
+    async fn run_compiled(&self, query: Compiled, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
+        let rare = self.rare_words(&query, search);
+        if !rare.is_empty() {
+            return Box::pin(self.run_with_rare_words_apart(query, rare, search, seqs)).await;
+        }
+        self.run_as_planned(query, search, seqs).await
+    }
+
+    async fn run_as_planned(&self, mut query: Compiled, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
         // A group declines a pass if its driver is far longer than the plan allowed for, and tells the true length. The
         // search is then planned again. Each list can be declined only once, since it has then been measured.
         loop {

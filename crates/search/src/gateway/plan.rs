@@ -166,7 +166,8 @@ impl<'a> Plan<'a> {
                     id,
                     terms: list.terms.clone(),
                     is_scored: list.is_scored,
-                    measure: !list.is_measured || !score.is_weighed(),
+                    measure: list.pattern.is_none() && (!list.is_measured || !score.is_weighed()),
+                    pattern: Since(list.pattern.clone()),
                 },
                 place: list.place.clone(),
                 is_disjoint: list.is_disjoint(),
@@ -223,7 +224,9 @@ impl<'a> Plan<'a> {
 
     fn describe(&self, id: ListId) -> String {
         let list = self.query.list(id);
-        let Some(term) = list.terms.first() else { return "a phrase".into() };
+        let Some(term) = list.terms.first() else {
+            return if list.phrase.is_some() { "a phrase" } else { "a pattern" }.into();
+        };
         let name = match term.field_and_value() {
             Some((field, value)) => {
                 format!("{}:{}", self.index.schema.field(field).name, String::from_utf8_lossy(value))

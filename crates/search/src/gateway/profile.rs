@@ -55,7 +55,7 @@ impl<G: Groups> Groups for Watched<'_, G> {
         let mut profile = self.profile.lock();
         profile.steps += 1;
         let mut shards = BTreeSet::from_iter(match step.0 {
-            Request::Expand(_) => self.shards(group, [&Term::every_document()].into_iter()),
+            Request::Expand(_) | Request::Survey(_) => self.shards(group, [&Term::every_document()].into_iter()),
             _ => self.shards(group, step.0.terms()),
         });
         if let (Request::Pass(pass), Reply::Passed(results)) = (&step.0, &answer.0) {

@@ -24,8 +24,17 @@ const MAX_STEPS_OF_TERMS: usize = 8;
 const FEW_MATCHES: u64 = 100;
 
 /// Whether a query can be compiled as it is.
-pub fn is_plain(index: &Index, query: &Query) -> bool {
-    holds_throughout(query, &|part| match part {
+fn is_plain(index: &Index, query: &Query) -> bool {
+    holds_throughout(query, &|part| is_plain_itself(index, part))
+}
+
+/// Whether it would also gain nothing by rewriting. A range of keywords may have lists to drive by.
+pub fn is_best_as_it_is(index: &Index, query: &Query) -> bool {
+    holds_throughout(query, &|part| is_plain_itself(index, part) && !matches!(part, Query::TermRange(..)))
+}
+
+fn is_plain_itself(index: &Index, part: &Query) -> bool {
+    match part {
         _ if super::scripts::is_scripted(part) => false,
         Query::Synonyms(..) | Query::Phrase(..) => false,
         Query::Fuzzy(fuzzy) => has_only_a_column(index, fuzzy.field),
@@ -33,7 +42,7 @@ pub fn is_plain(index: &Index, query: &Query) -> bool {
         Query::FunctionScore(scored) => !scored.functions.iter().any(|it| lacks_pivot(&it.function)),
         Query::TermRange(id, ..) => !is_text(index, *id),
         _ => true,
-    })
+    }
 }
 
 fn lacks_pivot(function: &Function) -> bool {
@@ -160,16 +169,18 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Fuzzy(fuzzy) if !has_only_a_column(self.index, fuzzy.field) => self.respell(fuzzy).await?,
                 Query::Phrase(..) => self.rewrite_phrase(query, setting).await?,
                 Query::LoosePhrase(loose) => self.complete(loose, setting).await?,
-                Query::TermRange(id, from, to) if is_text(self.index, *id) => {
-                    self.list_range(*id, from, to, setting).await?
-                }
+                Query::TermRange(id, from, to) => match self.survey(*id, query, setting).await? {
+                    Some(surveyed) => surveyed,
+                    None if is_text(self.index, *id) => self.list_range(*id, from, to, setting).await?,
+                    None => query.clone(),
+                },
                 Query::Wildcard(wildcard) if wildcard.symbols == [Symbol::Any] && wildcard.automaton.is_none() => {
                     self.with_any_term(wildcard.field).await?
                 }
-                Query::Wildcard(wildcard) => {
-                    field(self.index, wildcard.field)?;
-                    Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?)
-                }
+                Query::Wildcard(wildcard) => match self.survey(wildcard.field, query, setting).await? {
+                    Some(surveyed) => surveyed,
+                    None => Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?),
+                },
                 Query::Blended(words, others) => self.blend(words, *others).await?,
                 Query::Nested(nested) => self.rewrite_nested(nested, setting.is_scored).await?,
                 Query::Constant(inner) => Query::Constant(self.rewrite(inner, setting.unscored()).await?.into()),

@@ -7,7 +7,10 @@ use crate::spelling::Speller;
 use epochal_model::{ColumnId, DistanceSort, SortKey, SortMode, Value, number};
 use epochal_store::{Keywords, Numbers};
 use foldhash::HashMap;
-use std::ops::RangeBounds;
+use std::ops::{Bound, Range, RangeBounds};
+
+/// For fewer rows, it is quicker to spell their keywords than to find the ordinals of a range.
+const MIN_ROWS_FOR_BISECTING: usize = 32;
 
 /// Whether each candidate has a value that passes.
 pub fn test(of: &Candidates, column: ColumnId, predicate: &Predicate) -> Vec<bool> {
@@ -36,7 +39,11 @@ pub fn test(of: &Candidates, column: ColumnId, predicate: &Predicate) -> Vec<boo
         }),
         (Predicate::KeywordRange(from, to), _, Some(keywords)) => {
             let range = (from.as_ref().map(String::as_bytes), to.as_ref().map(String::as_bytes));
-            any_keyword(keywords, of, |keyword| RangeBounds::<[u8]>::contains(&range, keyword))
+            if !keywords.is_sorted() || of.len() < MIN_ROWS_FOR_BISECTING {
+                return any_keyword(keywords, of, |keyword| RangeBounds::<[u8]>::contains(&range, keyword));
+            }
+            let ordinals = ordinals_within(keywords, range);
+            any_number(keywords.ordinals(), of, |ordinal| ordinals.contains(&ordinal))
         }
         (Predicate::Near(fuzzy), _, Some(keywords)) => {
             let mut speller = Speller::new(fuzzy);
@@ -44,6 +51,22 @@ pub fn test(of: &Candidates, column: ColumnId, predicate: &Predicate) -> Vec<boo
         }
         _ => vec![false; of.len()],
     }
+}
+
+/// Those of the keywords in a range. They must be sorted.
+fn ordinals_within(keywords: Keywords, (from, to): (Bound<&[u8]>, Bound<&[u8]>)) -> Range<i64> {
+    let first_that = |holds: &dyn Fn(&[u8]) -> bool| {
+        let (mut ordinals, mut keyword) = (0..keywords.distinct() as u32, Vec::new());
+        while !ordinals.is_empty() {
+            let middle = ordinals.start.midpoint(ordinals.end);
+            keyword.clear();
+            keywords.keyword(middle, &mut keyword);
+            if holds(&keyword) { ordinals.end = middle } else { ordinals.start = middle + 1 }
+        }
+        i64::from(ordinals.start)
+    };
+    let is_within = |range, keyword: &[u8]| RangeBounds::<[u8]>::contains(&range, keyword);
+    first_that(&|it| is_within((from, Bound::Unbounded), it))..first_that(&|it| !is_within((Bound::Unbounded, to), it))
 }
 
 /// Whether some rows have at least so many keywords between them, or are so many. One row may have a great many.

@@ -4,8 +4,8 @@ use crate::condition::ListId;
 use crate::score::FieldStatistics;
 use crate::spelling::Speller;
 use crate::step::{Expansion, ListStatistics, Reply};
-use epochal_model::{FieldId, GroupId, Term, Wildcard};
-use epochal_store::{Snapshot, TermCursor, count_values};
+use epochal_model::{FieldId, GroupId, Symbol, Term, Wildcard};
+use epochal_store::{Letters, Snapshot, TermCursor, count_values};
 use std::collections::BTreeSet;
 use std::ops::{Bound, RangeBounds};
 
@@ -13,6 +13,9 @@ use std::ops::{Bound, RangeBounds};
 const LOOKS_FOR_A_SEEK: u32 = 8;
 /// Matching so many bytes of a word with a pattern takes as long as passing over one more term.
 const PATTERN_BYTES_FOR_A_LOOK: usize = 16;
+
+/// A longer fixed beginning leaves too few words for their letters to be worth holding in memory.
+const MAX_FIXED_FOR_LETTERS: usize = 1;
 
 fn count(snapshot: &Snapshot, term: &Term) -> u64 {
     snapshot.count(term.as_bytes()).try_into().unwrap_or(0)
@@ -30,14 +33,40 @@ pub fn field_statistics(snapshot: &Snapshot, field: FieldId) -> FieldStatistics 
     }
 }
 
+/// What narrows the walk for an [`Expansion`].
+pub struct Bounds {
+    /// That of the field.
+    pub prefix: Term,
+    pub start: Vec<u8>,
+    pub letters: Option<Letters>,
+}
+
+impl Bounds {
+    pub fn of(Expansion { field, from, near, like, .. }: &Expansion) -> Bounds {
+        let prefix = Term::new(*field, b"");
+        let start = match from {
+            Bound::Included(term) => term.as_bytes().to_vec(),
+            Bound::Excluded(term) => [term.as_bytes(), &[0]].concat(),
+            Bound::Unbounded => prefix.as_bytes().to_vec(),
+        };
+        let letters = match (near, like) {
+            (Some(fuzzy), _) if fuzzy.fixed <= MAX_FIXED_FOR_LETTERS => Letters::near(&fuzzy.word, fuzzy.edits),
+            (_, Some(wildcard)) if wildcard.prefix().chars().count() <= MAX_FIXED_FOR_LETTERS => {
+                let symbols = || wildcard.symbols.iter().take(Wildcard::MAX_SYMBOLS);
+                let shortest = symbols().filter(|&&symbol| symbol != Symbol::Any).count();
+                let longest = if shortest < symbols().count() { usize::MAX } else { shortest };
+                let given = symbols().filter_map(|symbol| if let Symbol::Just(it) = *symbol { Some(it) } else { None });
+                Some(Letters::including(given, shortest..=longest))
+            }
+            _ => None,
+        };
+        Bounds { prefix, start, letters }
+    }
+}
+
 pub fn expand(snapshot: &Snapshot, expansion: &Expansion) -> Reply {
-    let (prefix, len) = Term::prefix(expansion.field);
-    let prefix = &prefix[..len];
-    let start = match &expansion.from {
-        Bound::Included(term) => term.as_bytes().to_vec(),
-        Bound::Excluded(term) => [term.as_bytes(), &[0]].concat(),
-        Bound::Unbounded => prefix.to_vec(),
-    };
+    let Bounds { prefix, start, letters } = Bounds::of(expansion);
+    let prefix = prefix.as_bytes();
     let mut walk = Walk {
         expansion,
         prefix,
@@ -46,7 +75,10 @@ pub fn expand(snapshot: &Snapshot, expansion: &Expansion) -> Reply {
         found: BTreeSet::new(),
         last: None,
     };
-    snapshot.parts().flat_map(|part| part.term_cursors(prefix, &start)).for_each(|cursor| walk.through(cursor));
+    snapshot
+        .parts()
+        .flat_map(|part| snapshot.term_cursors(part, prefix, &start, letters))
+        .for_each(|cursor| walk.through(cursor));
 
     let Walk { found, last, .. } = walk;
     let terms = found.into_iter().take_while(|term| last.as_ref().is_none_or(|last| term <= last));
@@ -80,7 +112,7 @@ impl<F: Fn(&str) -> bool> Walk<'_, F> {
             if looks == 0 {
                 return self.end_at(Term::from_bytes(term));
             }
-            match self.speller.as_mut().filter(|speller| speller.is_hopeless()) {
+            match self.speller.as_mut().filter(|speller| speller.is_hopeless() && cursor.gains_by_seeking()) {
                 None => {
                     let matched_bytes = if self.fits.is_some() { word.len() } else { 0 };
                     looks = looks.saturating_sub(1 + (matched_bytes / PATTERN_BYTES_FOR_A_LOOK) as u32);

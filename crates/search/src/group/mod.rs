@@ -10,11 +10,13 @@ mod factors;
 mod fetched;
 mod filter_cache;
 mod pass;
+mod patterns;
 mod positions;
 mod prefilter;
 mod probe;
 mod pruning;
 mod ranges;
+mod rare;
 mod scan;
 mod score_bounds;
 mod scripts;
@@ -57,6 +59,8 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::List { term, seqs, max } => filter_cache::postings_in(snapshot, term, seqs, *max as usize),
         Request::HasPositions(field) => positions::survey(snapshot, *field),
         Request::Positions(wanted) => positions::answer(snapshot, wanted)?,
+        Request::Survey(pattern) => patterns::survey(snapshot, pattern),
+        Request::ScoreAll { terms, max } => rare::score_all(snapshot, terms, *max),
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,
     }))

@@ -51,18 +51,22 @@ pub fn answer(snapshot: &Snapshot, PositionsWanted { field, terms, seqs }: &Posi
         let (texts, rows): (Vec<_>, Vec<_>) =
             texts.into_iter().zip(rows).filter_map(|(it, row)| Some((it, row?))).unzip();
 
-        let (mut code, mut tags) = (None, Vec::new());
-        numbers.each(&rows, |text, number| {
-            if let Some(own) = PositionCode::from_number(number) {
-                code = Some(own);
-                tags.clear();
-                tags.extend(texts[text].iter().map(|&(_, term)| (own.tag(tagged[term as usize]), term)));
-            } else if let Some(code) = code
-                && let Some(&(_, term)) = tags.iter().find(|&&(tag, _)| tag == code.tag_of(number))
-            {
-                found.counts[first + texts[text][0].0 as usize] += 1;
-                found.terms.push(term);
-                found.positions.push(code.position_of(number).0);
+        numbers.each_array(&rows, |text, numbers| {
+            let Some((code, occurrences)) = numbers.split_first() else { return };
+            let Some(code) = PositionCode::from_number(*code) else { return };
+            for &(seq, term) in texts[text] {
+                let tag = code.tag(tagged[term as usize]);
+                for occurrences in occurrences.chunks(u64::BITS as usize) {
+                    // Which of them are the word's cannot be predicted.
+                    let mut own =
+                        occurrences.iter().rev().fold(0, |own, &it| own << 1 | u64::from(code.tag_of(it) == tag));
+                    found.counts[first + seq as usize] += own.count_ones();
+                    while own != 0 {
+                        found.terms.push(term);
+                        found.positions.push(code.position_of(occurrences[own.trailing_zeros() as usize]).0);
+                        own &= own - 1;
+                    }
+                }
             }
         });
     }

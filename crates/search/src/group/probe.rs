@@ -1,6 +1,7 @@
 //! Looks candidates up in a list.
 
 use super::dictionary;
+use super::patterns::{self, SEVERAL_TERMS};
 use crate::condition::ListId;
 use crate::packing::PackedFrequencies;
 use crate::step::{Probe, ProbedList, Reply};
@@ -8,8 +9,8 @@ use epochal_model::{Error, GroupId, Seq, Term};
 use epochal_store::{BLOCK, Part, Postings, Snapshot};
 use std::ops::Range;
 
-/// So many seqs are walked through in the time that it takes to look one posting up among them.
-const SEQS_PER_LOOKUP: usize = 16;
+/// If a part has so many lists of one block, they are united. Each would otherwise be opened, or take a walk through all seqs.
+const MIN_UNITED: usize = 4;
 
 /// A list's postings in a snapshot.
 pub struct ListReader<'a> {
@@ -23,8 +24,14 @@ impl<'a> ListReader<'a> {
         let of_term = |term: &'a Term| {
             snapshot.postings(term.as_bytes()).filter_map(move |(part, postings)| Some((part, postings?, term)))
         };
-        let mut postings: Vec<_> = list.terms.iter().flat_map(of_term).collect();
+        let mut postings = match &list.pattern.0 {
+            Some(pattern) => patterns::lists(snapshot, pattern, usize::MAX).expect("there is no limit to the looks"),
+            None => list.terms.iter().flat_map(of_term).collect(),
+        };
         postings.sort_by_key(|(part, ..)| std::cmp::Reverse(part.seqs().start));
+        if list.terms.len() >= MIN_UNITED && !list.is_scored {
+            postings = with_short_lists_united(snapshot, &postings);
+        }
         ListReader { is_scored: list.is_scored, postings }
     }
 
@@ -47,19 +54,7 @@ impl<'a> ListReader<'a> {
     /// Whether each is in the list.
     fn contains(&self, seqs: &[Seq]) -> Vec<bool> {
         let mut are_present = vec![false; seqs.len()];
-        for postings in self.reached_by(seqs) {
-            // A prefix has thousands of such lists, and each would otherwise take a walk through all the seqs.
-            if postings.len() <= BLOCK.min(seqs.len() / SEQS_PER_LOOKUP) {
-                postings.find_last(|seq| {
-                    let first = seqs.partition_point(|&other| other < seq);
-                    let equal = seqs[first..].iter().take_while(|&&other| other == seq).count();
-                    are_present[first..first + equal].fill(true);
-                    None::<()>
-                });
-            } else {
-                postings.contains(seqs, &mut are_present);
-            }
-        }
+        self.reached_by(seqs).for_each(|postings| postings.contains(seqs, &mut are_present));
         are_present
     }
 
@@ -72,6 +67,20 @@ impl<'a> ListReader<'a> {
         reached.clone().for_each(Postings::prefetch);
         reached
     }
+}
+
+type Lists<'a> = [(Part<'a>, Postings<'a>, &'a Term)];
+
+fn with_short_lists_united<'a>(snapshot: &'a Snapshot, all: &Lists<'a>) -> Vec<(Part<'a>, Postings<'a>, &'a Term)> {
+    let mut fewer = Vec::new();
+    for lists in all.chunk_by(|a, b| a.0.seqs() == b.0.seqs()) {
+        let part = lists[0].0;
+        let short = || lists.iter().map(|&(_, postings, _)| postings).filter(|postings| postings.len() <= BLOCK);
+        let united = (short().count() >= MIN_UNITED).then(|| snapshot.unite(part, short())).flatten();
+        fewer.extend(lists.iter().filter(|(_, postings, _)| united.is_none() || postings.len() > BLOCK));
+        fewer.extend(united.map(|united| (part, united, &*SEVERAL_TERMS)));
+    }
+    fewer
 }
 
 pub fn answer(snapshot: &Snapshot, group: GroupId, probes: &[Probe]) -> Result<Reply, Error> {

@@ -129,7 +129,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::Phrase(..) | Query::LoosePhrase(_) => false,
         // These cannot be asked of an object.
         Query::Ids(_) | Query::Script(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
-        Query::WithoutPositions => false,
+        Query::WithoutPositions | Query::Surveyed(_) => false,
     };
     matches.then_some(1.0)
 }

@@ -262,6 +262,7 @@ impl<'a> Naive<'a> {
                 return Some(best * (1.0 - others) + scores.iter().sum::<f64>() * others);
             }
             Query::WithoutPositions
+            | Query::Surveyed(_)
             | Query::Weighed(..)
             | Query::Versions(_)
             | Query::PhraseBound(_)

@@ -243,7 +243,8 @@ fn a_step_tries_a_pattern_on_fewer_terms_if_they_are_long() {
             let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 1, 1, 1 << 30).await;
             let document = |n: usize| (n.to_string(), Some(vec![vec![Value::Keyword(format!("{n:0length$}"))]]));
             cluster.write((0..5000).map(document), false).await;
-            let symbols = [Symbol::Any].into_iter().chain("4321".chars().map(Symbol::Just)).collect();
+            // Every term has these letters, so the pattern must be tried on all.
+            let symbols = [Symbol::Any].into_iter().chain("0000".chars().map(Symbol::Just)).collect();
             let query = Query::Wildcard(Wildcard { field: FieldId(0), symbols, ignores_case: false, automaton: None });
             let limits = Limits { expanded_terms: 8, ..LIMITS };
             cluster.check(limits, cluster.latest(), &page(query, SortBy::Score)).await.1.steps.len()

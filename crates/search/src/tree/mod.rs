@@ -10,7 +10,7 @@ mod filters;
 mod tally;
 
 pub use filters::is_decided_by_rows;
-pub use tally::{Table, Tally};
+pub use tally::{Table, Tally, grown};
 
 use crate::condition::Condition;
 use epochal_model::{

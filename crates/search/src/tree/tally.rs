@@ -47,7 +47,7 @@ struct Index {
     /// By parent and key, one more than the place of the cell.
     few: Vec<Vec<u32>>,
     others: HashMap<(u32, i64), u32>,
-    keywords: HashMap<String, u32>,
+    keywords: HashMap<Vec<u8>, u32>,
     keyword_bytes: usize,
 }
 
@@ -66,10 +66,10 @@ impl Table {
     }
 
     /// The key that stands for a keyword.
-    pub fn key_of(&mut self, keyword: &str) -> u32 {
+    pub fn key_of(&mut self, keyword: &[u8]) -> u32 {
         self.index.keywords.get(keyword).copied().unwrap_or_else(|| {
             let key = self.keywords.len() as u32;
-            self.keywords.push(keyword.into());
+            self.keywords.push(String::from_utf8_lossy(keyword).into());
             self.index.keywords.insert(keyword.into(), key);
             self.index.keyword_bytes += keyword.len();
             key
@@ -115,8 +115,9 @@ impl Table {
     }
 }
 
+/// The item at a place, which is added with those before it if need be.
 #[inline]
-fn grown<T: Default>(items: &mut Vec<T>, place: usize) -> &mut T {
+pub fn grown<T: Default>(items: &mut Vec<T>, place: usize) -> &mut T {
     if place >= items.len() {
         items.resize_with(place + 1, T::default);
     }
@@ -142,7 +143,7 @@ impl Tally {
         // For each of the other's tables, our place for each of its cells.
         let mut places: Vec<Vec<u32>> = Vec::new();
         for (ours, theirs) in self.tables.iter_mut().zip(other.tables) {
-            let keys = Vec::from_iter(theirs.keywords.iter().map(|keyword| ours.key_of(keyword)));
+            let keys = Vec::from_iter(theirs.keywords.iter().map(|keyword| ours.key_of(keyword.as_bytes())));
             let parents = places.get(theirs.parent).map_or(&[0][..], |places| places);
             let mut summaries = theirs.summaries.into_iter();
             let add = |cell: &Cell| {

@@ -5,10 +5,11 @@
 
 use super::{Memtable, read};
 use crate::damage::{ensure_intact, parity_of_text};
+use crate::read::sketch_of;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Between so many terms, the writer gets its turn.
 const TERMS_PER_LOCK: usize = 4096;
@@ -32,6 +33,7 @@ pub struct Run {
     /// Each term is followed by its parity.
     text: Vec<u8>,
     spans: Vec<Range<u32>>,
+    sketches: OnceLock<Vec<u32>>,
 }
 
 impl Memtable {
@@ -72,7 +74,13 @@ impl Run {
         from + self.spans[from..].partition_point(|span| text_at(&self.text, span) < target)
     }
 
-    fn push(&mut self, term: &[u8]) {
+    /// Those of its words, for [`Letters`](crate::Letters). They follow a prefix of so many bytes.
+    pub fn sketches(&self, prefix: usize) -> &[u32] {
+        self.sketches
+            .get_or_init(|| self.spans.iter().map(|span| sketch_of(&text_at(&self.text, span)[prefix..])).collect())
+    }
+
+    pub fn push(&mut self, term: &[u8]) {
         let start = self.text.len() as u32;
         self.text.extend_from_slice(term);
         self.spans.push(start..self.text.len() as u32);

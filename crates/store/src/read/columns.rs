@@ -108,6 +108,31 @@ impl<'a> Numbers<'a> {
         }
     }
 
+    /// Shows all the numbers of each of these rows at once, with its place among them. It is quicker for rows that have dozens.
+    pub fn each_array(&self, rows: &[RowId], mut each: impl FnMut(usize, &[i64])) {
+        let mut each = |place, values: &[i64]| {
+            count_values(values.len());
+            each(place, values);
+        };
+        match self.0 {
+            Of::Segment(cells) => match cells.layout.list().filter(|list| list.width > 0) {
+                Some(list) => cells.each_array(list, prefetched(cells, rows), each),
+                None => {
+                    let (mut window, mut values) = (cells.window(), Vec::new());
+                    for (place, row) in prefetched(cells, rows).enumerate() {
+                        values.clear();
+                        cells.each_value(&mut window, row, |value| values.push(value));
+                        each(place, &values);
+                    }
+                }
+            },
+            Of::Memtable(memtable, column, _) => {
+                let contents = memtable.read();
+                contents.column_at(column).gather(rows).enumerate().for_each(|(place, values)| each(place, values));
+            }
+        }
+    }
+
     /// Visits each of these rows' numbers, but only once for a row that has it twice.
     pub fn each_distinct(&self, rows: &[RowId], mut each: impl FnMut(i64)) {
         match self.0 {

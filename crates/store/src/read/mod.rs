@@ -7,6 +7,7 @@ mod cached_columns;
 mod columns;
 mod counting;
 mod global_ordinals;
+mod letters;
 mod lookup;
 mod part;
 mod postings;
@@ -17,18 +18,21 @@ mod term_cursor;
 #[cfg(test)]
 mod tests;
 mod time_limit;
+mod union;
 mod values;
 mod words;
 
 pub use columns::{Keywords, Numbers, rows_read};
 pub use counting::Liveness;
 pub use global_ordinals::{GlobalOrdinals, OrdinalMap, OrdinalMaps};
+pub use letters::{Letters, TermsInMemory, sketch_of};
 pub use part::Part;
 pub use postings::Postings;
 pub use sieve::Sieve;
 pub use term_cache::TermCache;
 pub use term_cursor::TermCursor;
 pub use time_limit::{OutOfTime, count_values, read_within};
+pub use union::TermSet;
 pub use values::Interval;
 pub use words::{Companion, Frequency};
 
@@ -50,12 +54,13 @@ pub struct Snapshot {
     extents: SmallVec<[Extent; 6]>,
     allowance: Arc<Allowance>,
     found: lookup::Found,
+    lent: union::Lent,
 }
 
 impl Snapshot {
     pub(crate) fn new(table: Arc<Table>, epoch: Epoch, allowance: Arc<Allowance>) -> Snapshot {
         let extents = table.memtables.iter().map(|memtable| memtable.read().extent(epoch)).collect();
-        Snapshot { table, epoch, extents, allowance, found: Default::default() }
+        Snapshot { table, epoch, extents, allowance, found: Default::default(), lent: Default::default() }
     }
 
     /// The epoch shown.

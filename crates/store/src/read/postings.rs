@@ -1,6 +1,6 @@
 //! Reading and probing posting lists.
 
-use super::Numbers;
+use super::{Numbers, Part};
 use crate::codec::{bisect, gallop, prefetch};
 use crate::column::Bounds;
 use crate::memtable::{Extent, Memtable, TermId, is_repeated, offset};
@@ -27,7 +27,13 @@ pub struct Postings<'a> {
 #[derive(Clone, Copy)]
 enum Of<'a> {
     Segment(List<'a>),
-    Memtable { memtable: &'a Memtable, term: TermId, max_frequency: u32 },
+    Memtable {
+        memtable: &'a Memtable,
+        term: TermId,
+        max_frequency: u32,
+    },
+    /// The offsets of a [union](super::union).
+    United(&'a [u32]),
 }
 
 #[allow(clippy::len_without_is_empty, reason = "it is never empty")]
@@ -37,6 +43,12 @@ impl<'a> Postings<'a> {
         let Range { start: base, end } = list.rows.seqs();
         let whole = Postings { of: Of::Segment(list), base, end, len: list.len };
         if end <= unborn { Some(whole) } else { whole.before(unborn) }
+    }
+
+    pub(super) fn of_union(part: Part<'a>, offsets: &'a [u32]) -> Option<Postings<'a>> {
+        let (base, end) = (part.seqs().start, part.seqs().end.min(part.unborn));
+        let len = offsets.partition_point(|&offset| base + Seq::from(offset) < end);
+        (len > 0).then_some(Postings { of: Of::United(offsets), base, end, len })
     }
 
     #[cold]
@@ -122,6 +134,7 @@ impl<'a> Postings<'a> {
         self.seq(match self.of {
             Of::Segment(list) if self.len == list.len => list.last(block),
             Of::Segment(list) => list.decode(block, &mut [0; BLOCK])[self.places(block).len() - 1],
+            Of::United(offsets) => offsets[self.places(block).end - 1],
             Of::Memtable { memtable, term, .. } => {
                 offset(memtable.terms.of(term).list(term.local())[self.places(block).end - 1])
             }
@@ -132,6 +145,7 @@ impl<'a> Postings<'a> {
     pub fn prefetch(&self) {
         match self.of {
             Of::Segment(list) => list.prefetch(),
+            Of::United(_) => {}
             Of::Memtable { memtable, term, .. } => {
                 let terms = memtable.terms.of(term);
                 let list = &terms.list(term.local())[..self.len];
@@ -229,6 +243,7 @@ impl<'a> Postings<'a> {
         let wanted = wanted & mask::first(self.places(block).len());
         match self.of {
             Of::Segment(list) if wanted == Mask::MAX => list.append_frequencies(block, out),
+            Of::United(_) => mask::extend(out, wanted, |_| 1),
             Of::Segment(list) => {
                 list.read_block(block, |block| mask::extend(out, wanted, |place| block.frequency(place)));
             }
@@ -244,7 +259,7 @@ impl<'a> Postings<'a> {
     pub(super) fn repeating(&self, block: usize) -> Mask {
         match self.of {
             Of::Segment(list) => list.repeating(block) & mask::first(self.places(block).len()),
-            Of::Memtable { max_frequency: 1, .. } => 0,
+            Of::Memtable { max_frequency: 1, .. } | Of::United(_) => 0,
             Of::Memtable { memtable, term, .. } => {
                 let places = self.places(block);
                 let mut postings = [0; BLOCK];
@@ -259,6 +274,7 @@ impl<'a> Postings<'a> {
         match self.of {
             Of::Segment(list) => list.max_frequencies(blocks, out),
             Of::Memtable { max_frequency, .. } => out[..blocks.len()].fill(max_frequency),
+            Of::United(_) => out[..blocks.len()].fill(1),
         }
     }
 
@@ -330,6 +346,7 @@ impl<'a> Postings<'a> {
         let out = &mut out[within];
         match self.of {
             Of::Segment(list) => list.probe(seqs, out),
+            Of::United(offsets) => self.find_among(offsets, seqs, |place| out[place] = out[place].max(1)),
             Of::Memtable { memtable, term, .. } => {
                 self.search(memtable, term, seqs, |place, frequency| out[place] = out[place].max(frequency));
             }
@@ -343,6 +360,7 @@ impl<'a> Postings<'a> {
         let out = &mut out[within];
         match self.of {
             Of::Segment(list) => list.contains(seqs, out),
+            Of::United(offsets) => self.find_among(offsets, seqs, |place| out[place] = true),
             Of::Memtable { memtable, term, .. } => {
                 self.search(memtable, term, seqs, |place, frequency| out[place] |= frequency > 0);
             }
@@ -354,6 +372,17 @@ impl<'a> Postings<'a> {
         let mut decoded = [0; BLOCK];
         let mut blocks = (0..self.blocks()).rev();
         blocks.find_map(|block| self.offsets(block, &mut decoded).iter().rev().find_map(|&at| each(self.seq(at))))
+    }
+
+    /// Reports the places of the seqs that are in a union.
+    fn find_among(&self, offsets: &[u32], seqs: &[Seq], mut report: impl FnMut(usize)) {
+        let mut at = 0;
+        for (place, wanted) in seqs.iter().map(|seq| (seq - self.base) as u32).enumerate() {
+            at = gallop(at, self.len, |at| offsets[at] < wanted);
+            if offsets.get(at) == Some(&wanted) {
+                report(place);
+            }
+        }
     }
 
     /// Reports the frequencies of seqs in a memtable's list. Those that are absent get 0, if they are reported at all.
@@ -392,6 +421,11 @@ impl<'a> Postings<'a> {
     pub(super) fn offsets<'b>(&self, block: usize, out: &'b mut Decoded) -> &'b [u32] {
         match self.of {
             Of::Segment(list) => &list.decode(block, out)[..self.places(block).len()],
+            Of::United(offsets) => {
+                let offsets = &offsets[self.places(block)];
+                out[..offsets.len()].copy_from_slice(offsets);
+                &out[..offsets.len()]
+            }
             Of::Memtable { memtable, term, .. } => {
                 let terms = memtable.terms.of(term);
                 let postings = &terms.list(term.local())[self.places(block)];
@@ -419,7 +453,7 @@ impl<'a> Postings<'a> {
     pub(super) fn seq(&self, offset: u32) -> Seq {
         match self.of {
             Of::Segment(list) => list.rows.seq_of_posting(offset),
-            Of::Memtable { .. } => self.base + Seq::from(offset),
+            Of::Memtable { .. } | Of::United(_) => self.base + Seq::from(offset),
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Looking a term up costs three cache misses in each segment, which for a short list is more than reading it.
 
+use super::union::UnionCache;
 use crate::Key;
 use crate::checked::Checked;
 use crate::checkpoint::Settled;
@@ -21,11 +22,15 @@ type Cached = Checked<(u64, Entries)>;
 
 /// It is right for one list of segments, and is replaced with that.
 #[derive(Default)]
-pub struct TermCache(Mutex<Option<Cache<SmallVec<[u8; 16]>, Cached>>>);
+pub struct TermCache {
+    terms: Mutex<Option<Cache<SmallVec<[u8; 16]>, Cached>>>,
+    pub(super) unions: UnionCache,
+}
 
 impl TermCache {
     pub fn look_up(&self, segments: &[Settled], key: Key<'_>) -> Entries {
-        if let Some((hash, entries)) = self.0.lock().as_ref().and_then(|cache| cache.get(key.bytes)).map(Checked::get)
+        if let Some((hash, entries)) =
+            self.terms.lock().as_ref().and_then(|cache| cache.get(key.bytes)).map(Checked::get)
             && *hash == key.hash
         {
             return entries.clone();
@@ -33,7 +38,7 @@ impl TermCache {
         let segments = segments.iter().map(|settled| &*settled.segment);
         Segment::warm(segments.clone(), key);
         let entries: Entries = segments.map(|segment| segment.locate(key)).collect();
-        self.0
+        self.terms
             .lock()
             .get_or_insert_with(|| Cache::new(TERMS))
             .insert(key.bytes.into(), Checked::new((key.hash, entries.clone())));
@@ -44,7 +49,7 @@ impl TermCache {
 #[cfg(test)]
 impl TermCache {
     pub fn flip(&self, term: &[u8]) {
-        let mut cache = self.0.lock();
+        let mut cache = self.terms.lock();
         let mut cached = cache.as_mut().unwrap().get_mut(term).unwrap();
         Arc::make_mut(&mut cached.tamper().1)[0].as_mut().unwrap().end ^= 1;
     }

@@ -1,7 +1,8 @@
 //! Walks through a part's terms in order, skipping where it is told to.
 
-use super::Part;
 use super::part::Kind;
+use super::{Letters, Part, Postings, Snapshot};
+use crate::Key;
 use crate::memtable::sorted_terms::Run;
 use crate::segment::DictionaryCursor;
 use std::sync::Arc;
@@ -11,34 +12,60 @@ pub struct TermCursor<'a>(Of<'a>);
 
 enum Of<'a> {
     /// `None` at the end.
-    Segment(Option<DictionaryCursor<'a>>),
-    Memtable(Arc<Run>, usize),
+    Dictionary(Option<DictionaryCursor<'a>>),
+    Run(Arc<Run>, usize),
+    /// It comes only to words that may have the letters. With those comes the length of the field's prefix.
+    Sketches(Arc<Run>, usize, Letters, usize),
 }
 
-impl<'a> Part<'a> {
-    /// Cursors that between them come to every term with a field's prefix that has postings here, from `start` on. They
-    /// may also come to terms that have none, and to those of later fields.
-    pub fn term_cursors(&self, prefix: &[u8], start: &[u8]) -> Vec<TermCursor<'a>> {
-        match self.kind {
-            Kind::Segment(segment, _) => vec![TermCursor(Of::Segment(segment.terms_from(start)))],
-            Kind::Memtable(memtable, _) => {
-                let cursor = |run: Arc<Run>| {
-                    let place = run.seek(0, start);
-                    TermCursor(Of::Memtable(run, place))
-                };
-                memtable.sorted_terms(prefix).into_iter().map(cursor).collect()
-            }
+impl Snapshot {
+    /// Cursors that between them come to every term with a field's prefix that has postings in a part, from `start` on, if
+    /// it has the letters. They may also come to terms that have no postings or other letters, and to those of later fields.
+    pub fn term_cursors<'a>(
+        &self,
+        part: Part<'a>,
+        prefix: &[u8],
+        start: &[u8],
+        letters: Option<Letters>,
+    ) -> Vec<TermCursor<'a>> {
+        let cursor = |run: Arc<Run>| {
+            let place = run.seek(0, start);
+            TermCursor(match letters {
+                None => Of::Run(run, place),
+                Some(letters) => {
+                    let place = letters.first_passing(run.sketches(prefix.len()), place);
+                    Of::Sketches(run, place, letters, prefix.len())
+                }
+            })
+        };
+        match part.kind {
+            Kind::Segment(segment, _) => match letters.and_then(|_| segment.terms_in_memory(prefix, &self.allowance)) {
+                Some(run) => vec![cursor(run)],
+                None => vec![TermCursor(Of::Dictionary(segment.terms_from(start)))],
+            },
+            Kind::Memtable(memtable, _) => memtable.sorted_terms(prefix).into_iter().map(cursor).collect(),
         }
     }
 }
 
-impl TermCursor<'_> {
+impl<'a> TermCursor<'a> {
     /// `None` at the end.
     #[inline]
     pub fn term(&self) -> Option<&[u8]> {
         match &self.0 {
-            Of::Segment(cursor) => cursor.as_ref().map(|cursor| &cursor.term[..]),
-            Of::Memtable(run, place) => run.get(*place),
+            Of::Dictionary(cursor) => cursor.as_ref().map(|cursor| &cursor.term[..]),
+            Of::Run(run, place) | Of::Sketches(run, place, ..) => run.get(*place),
+        }
+    }
+
+    /// Those of the term, in the part that the cursor is of.
+    #[inline]
+    pub(super) fn postings(&self, part: Part<'a>) -> Option<Postings<'a>> {
+        match (&self.0, part.kind) {
+            (Of::Dictionary(Some(cursor)), Kind::Segment(segment, _)) => {
+                Postings::of_segment(segment.list_at(cursor.entry)?, part.unborn)
+            }
+            _ => part.postings(Key::new(self.term()?)),
         }
     }
 
@@ -46,16 +73,24 @@ impl TermCursor<'_> {
     #[inline]
     pub fn advance(&mut self) {
         match &mut self.0 {
-            Of::Segment(cursor) => _ = cursor.take_if(|cursor| !cursor.advance()),
-            Of::Memtable(run, place) => *place += usize::from(run.get(*place).is_some()),
+            Of::Dictionary(cursor) => _ = cursor.take_if(|cursor| !cursor.advance()),
+            Of::Run(run, place) => *place += usize::from(run.get(*place).is_some()),
+            Of::Sketches(run, place, letters, prefix) => {
+                *place = letters.first_passing(run.sketches(*prefix), *place + 1)
+            }
         }
+    }
+
+    /// Whether a [`seek`](Self::seek) can be quicker than to advance.
+    pub fn gains_by_seeking(&self) -> bool {
+        !matches!(self.0, Of::Sketches(..))
     }
 
     /// Goes on to the first term that is not below the target.
     pub fn seek(&mut self, target: &[u8]) {
         match &mut self.0 {
-            Of::Segment(cursor) => _ = cursor.take_if(|cursor| !cursor.seek(target)),
-            Of::Memtable(run, place) => *place = run.seek(*place, target),
+            Of::Dictionary(cursor) => _ = cursor.take_if(|cursor| !cursor.seek(target)),
+            Of::Run(run, place) | Of::Sketches(run, place, ..) => *place = run.seek(*place, target),
         }
     }
 }

@@ -26,7 +26,7 @@ const FEW_DELETES: usize = 512;
 pub struct Allowance(AtomicUsize);
 
 /// Some of that, until it is dropped.
-struct Grant {
+pub struct Grant {
     allowance: Arc<Allowance>,
     bytes: usize,
 }
@@ -36,7 +36,7 @@ impl Allowance {
         Arc::new(Allowance(bytes.into()))
     }
 
-    fn grant(self: &Arc<Allowance>, bytes: usize) -> Option<Grant> {
+    pub fn grant(self: &Arc<Allowance>, bytes: usize) -> Option<Grant> {
         self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).ok()?;
         Some(Grant { allowance: self.clone(), bytes })
     }

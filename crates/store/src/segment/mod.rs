@@ -49,7 +49,7 @@ pub use lines::CONTENT_BYTES;
 pub use list::{List, ListBounds};
 pub use list_writer::ListWriter;
 pub use live_bitmap::{LiveBitmap, RUN};
-pub use live_postings::{Allowance, LeftBehind, LiveView};
+pub use live_postings::{Allowance, Grant, LeftBehind, LiveView};
 pub use payload::{Payload, Stride};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
@@ -58,7 +58,7 @@ use crate::RowId;
 use crate::column::ColumnKey;
 use crate::deletes::{Deletes, RowSet};
 use crate::interner::Key;
-use crate::read::OrdinalMaps;
+use crate::read::{OrdinalMaps, TermsInMemory};
 use crate::vocabulary::Vocabulary;
 use blobs::Codebook;
 use bytes::Bytes;
@@ -86,6 +86,7 @@ pub struct Segment {
     pub live_docs: Option<LiveDocs>,
     pub live_postings: LivePostings,
     pub ordinal_maps: OrdinalMaps,
+    pub terms_in_memory: TermsInMemory,
     /// What the numbers in its features stand for. It serves the older segments of the table too. A salvage has none.
     pub vocabulary: OnceLock<Arc<Vocabulary>>,
     dictionary: Dictionary,
@@ -121,6 +122,7 @@ impl Segment {
             id,
             live_postings: LivePostings::default(),
             ordinal_maps: OrdinalMaps::default(),
+            terms_in_memory: TermsInMemory::default(),
             vocabulary: OnceLock::new(),
             rows,
             deletes,

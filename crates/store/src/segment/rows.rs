@@ -432,6 +432,25 @@ impl<'a> Cells<'a> {
         !places.is_empty()
     }
 
+    /// Shows each row's values at once, with its place. `rows` reads the records, and may be ahead of that.
+    pub fn each_array(&self, list: &Array, rows: impl Iterator<Item = RowId>, mut each: impl FnMut(usize, &[i64])) {
+        const AHEAD: usize = 8;
+        let mut window = self.window();
+        let mut start = |row| list.position(self.field(&mut window, row) as usize);
+        let ranges = Vec::from_iter(rows.map(|row| start(row)..start(row + 1)));
+        let (min, mask) = (self.layout.bounds.min, u64::MAX >> (u64::BITS as usize - 8 * list.width));
+        let (mut buffer, mut values) = (Vec::new(), Vec::new());
+        for (place, range) in ranges.iter().enumerate() {
+            ranges.get(place + AHEAD).into_iter().for_each(|ahead| self.file.prefetch_range(ahead.clone()));
+            // A number is read by way of a whole word, and the records always follow the arrays.
+            let bytes = self.file.read_into(range.start..range.end + size_of::<u64>(), &mut buffer);
+            values.clear();
+            let starts = (0..range.len()).step_by(list.width);
+            values.extend(starts.map(|at| min.wrapping_add_unsigned(u64_at(bytes, at) & mask)));
+            each(place, &values);
+        }
+    }
+
     #[inline]
     pub fn prefetch(&self, row: RowId) {
         // Some fields lie across two cache lines, and to wait for those would cost more than all the rest.

@@ -177,7 +177,7 @@ impl History {
         let seqs: Vec<Seq> =
             BTreeSet::from_iter(table.rows.keys().flat_map(|&seq| [seq, seq + 1])).into_iter().collect();
         assert!(snapshot.parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));
-        snapshot.parts().for_each(|part| check_part(part, &seqs, &alive));
+        snapshot.parts().for_each(|part| check_part(snapshot, part, &seqs, &alive));
         check_global_ordinals(snapshot);
 
         for (term, deltas) in &table.counts {
@@ -232,7 +232,7 @@ fn random_row(rng: &mut Rng, seq: Seq, bare: bool) -> Row {
     row
 }
 
-fn check_part(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
+fn check_part(snapshot: &Snapshot, part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
     let mut found = vec![Some(9)];
     part.rows(seqs, &mut found);
     let expected = seqs.iter().map(|seq| part.seqs().contains(seq) && alive.contains_key(seq));
@@ -264,7 +264,7 @@ fn check_part(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
     }
 
     let mut all = Vec::new();
-    for mut cursor in part.term_cursors(b"", b"") {
+    for mut cursor in snapshot.term_cursors(part, b"", b"", None) {
         let mut terms = Vec::new();
         while let Some(term) = cursor.term() {
             terms.push(term.to_vec());
@@ -276,7 +276,7 @@ fn check_part(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
     all.sort();
     assert!(expected.iter().flat_map(|row| row.terms.keys()).all(|term| all.binary_search(term).is_ok()));
     for stride in [1, 7, 40] {
-        let mut cursors = part.term_cursors(b"", b"");
+        let mut cursors = snapshot.term_cursors(part, b"", b"", None);
         for (place, term) in all.iter().enumerate().step_by(stride) {
             for (target, next) in [(term.clone(), Some(term)), ([&term[..], b"\0"].concat(), all.get(place + 1))] {
                 cursors.iter_mut().for_each(|cursor| cursor.seek(&target));

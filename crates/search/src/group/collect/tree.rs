@@ -10,7 +10,7 @@ use crate::group::candidates::{Candidates, Values};
 use crate::group::{columns, evaluate};
 use crate::nested::{matches_prepared, values_of};
 use crate::step::Pass;
-use crate::tree::{Rule, Table, Tally, Tree};
+use crate::tree::{Rule, Table, Tally, Tree, grown};
 use epochal_model::{Arithmetic, FieldId, NestedId, Seq, SortMode, Value};
 use epochal_source::{NestedObject, Objects};
 use epochal_store::{Keywords, count_values};
@@ -46,7 +46,7 @@ pub struct TreeCounter<'a> {
     /// By node and the first seq of a part.
     keys: HashMap<(usize, Seq), KeysOfOrdinals>,
     /// By node that moves up and cell of its parent, the batch and the unit that it came to last.
-    last_reached: HashMap<(usize, u32), (u32, Unit)>,
+    last_reached: Vec<Vec<(u32, Unit)>>,
     batches: u32,
     max_cells: usize,
     meter: Meter<'a>,
@@ -105,7 +105,7 @@ impl<'a> TreeCounter<'a> {
             children,
             tally: Tally { tables: tree.nodes.iter().map(|node| Table::new(node.parent)).collect() },
             keys: HashMap::default(),
-            last_reached: HashMap::default(),
+            last_reached: vec![Vec::new(); tree.nodes.len()],
             batches: 0,
             max_cells,
             meter: memory.meter(),
@@ -198,7 +198,10 @@ impl<'a> TreeCounter<'a> {
                 &Rule::Move(to) => match batch.around(unit, to) {
                     Some(around) => {
                         let reached = (self.batches, around);
-                        if around == unit || self.last_reached.insert((node, parent), reached) != Some(reached) {
+                        if around == unit
+                            || std::mem::replace(grown(&mut self.last_reached[node], parent as usize), reached)
+                                != reached
+                        {
                             add(around, key_of(0.0));
                         }
                     }
@@ -284,7 +287,7 @@ fn key_of_keyword(keyword: &[u8], chosen: &Option<Vec<Value>>, table: &mut Table
         Value::Keyword(other) => other.as_bytes().cmp(keyword),
     };
     match chosen.as_ref().is_none_or(|chosen| chosen.binary_search_by(compare).is_ok()) {
-        true => table.key_of(&String::from_utf8_lossy(keyword)).into(),
+        true => table.key_of(keyword).into(),
         false => UNWANTED,
     }
 }

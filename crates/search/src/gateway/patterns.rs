@@ -1,0 +1,62 @@
+//! Decides how a range or a pattern is searched for, by one step to each group.
+//!
+//! If it has few terms, they are named, so that a driver's postings can tell of them. Otherwise each group's share is one list,
+//! which that group finds for itself. What is too wide even for that is left to a column, to reading documents, or
+//! to many short steps through the dictionaries.
+
+use super::compile::field;
+use super::expand::{TermRange, word_of};
+use super::rewrite::Setting;
+use super::{Groups, Searcher};
+use crate::step::{Reply, Request, unexpected};
+use epochal_model::{Error, FieldId, FieldKind, Query, Surveyed};
+use futures::future::try_join_all;
+use std::collections::BTreeSet;
+
+/// Terms are named if they fill no more than this share of a step.
+const STEPS_PER_NAMED_TERM: u32 = 64;
+/// It is too wide if all the groups together would have to look at so many steps' worth of terms. A look takes about 50 ns.
+const MAX_STEPS: u32 = 1024;
+/// So many, if a column or reading documents can decide it too,
+const STEPS_BESIDE_ANOTHER_WAY: u32 = 256;
+/// and so many, if few documents may have to be read.
+const STEPS_BESIDE_A_SMALL_PAGE: u32 = 32;
+
+impl<G: Groups> Searcher<'_, G> {
+    /// Takes a range or a pattern of an indexed field. `None` if it is too wide, or cannot be surveyed.
+    pub(super) async fn survey(
+        &self,
+        id: FieldId,
+        query: &Query,
+        setting: Setting<'_>,
+    ) -> Result<Option<Query>, Error> {
+        let field = field(self.index, id)?;
+        // The records of nested objects need the terms named.
+        if !field.indexed || !self.groups.has_covering_lists() || self.is_nested(id) {
+            return Ok(None);
+        }
+        let steps = match query {
+            Query::TermRange(..) if field.kind == FieldKind::Text && setting.tries_reading => STEPS_BESIDE_A_SMALL_PAGE,
+            Query::TermRange(..) if field.kind == FieldKind::Text || field.doc_values => STEPS_BESIDE_ANOTHER_WAY,
+            _ => MAX_STEPS,
+        };
+        let looks = self.groups.limits().expanded_terms.saturating_mul(steps) / u32::from(self.index.groups.count);
+        let range = TermRange::of(query).expect("it is a range or a pattern").or_former();
+        let max_named = self.groups.limits().expanded_terms / STEPS_PER_NAMED_TERM;
+        let pattern = range.expansion(max_named + 1, looks);
+        let ask = async |group| {
+            let reply = self.ask(group, Request::Survey(pattern.clone().into())).await?;
+            self.groups.account().charge(reply.bytes())?;
+            let Reply::Surveyed { terms, postings } = reply else { return Err(unexpected(group)) };
+            Ok((group, terms, postings))
+        };
+        let shares = try_join_all(Vec::from_iter(self.searched_groups().map(ask))).await?;
+        let named = shares.iter().map(|(_, terms, _)| terms.as_ref()).collect::<Option<Vec<_>>>();
+        let words = named.map(|named| BTreeSet::from_iter(named.into_iter().flatten().filter_map(word_of)));
+        if let Some(words) = words.filter(|words| words.len() <= max_named as usize) {
+            return Ok(Some(Query::Terms(pattern.field, words.into_iter().map(String::from).collect())));
+        }
+        let postings = shares.iter().map(|&(group, _, postings)| Some((group, postings?))).collect::<Option<Vec<_>>>();
+        Ok(postings.map(|postings| Query::Surveyed(Box::new(Surveyed { query: query.clone(), postings }))))
+    }
+}
