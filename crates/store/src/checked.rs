@@ -71,10 +71,6 @@ pub struct Mirrored(AtomicU64);
 impl Mirrored {
     pub const BITS: u32 = u32::BITS;
 
-    pub fn new(bits: u32) -> Mirrored {
-        Mirrored(twice(bits).into())
-    }
-
     #[inline]
     pub fn load(&self) -> u32 {
         let word = self.0.load(Acquire);
@@ -101,6 +97,41 @@ impl Mirrored {
     pub fn flip(&self, place: u32) {
         self.0.fetch_xor(1 << (place % Self::BITS), Release);
     }
+}
+
+/// Bits that are only ever cleared, while they are read. With one bit of parity, they take half the memory of [`Mirrored`] ones.
+pub struct Dwindling(AtomicU64);
+
+impl Dwindling {
+    pub const BITS: u32 = u64::BITS - 1;
+
+    pub fn new(bits: u64) -> Dwindling {
+        Dwindling(with_parity(bits).into())
+    }
+
+    #[inline]
+    pub fn contains(&self, place: u32) -> bool {
+        let word = self.0.load(Acquire);
+        ensure_intact(word.count_ones().is_multiple_of(2), "the record of which rows are dead");
+        word >> place & 1 == 1
+    }
+
+    /// A bit that has flipped stays noticeable.
+    #[inline]
+    pub fn clear(&self, bits: u64) {
+        let _ = self.0.fetch_update(Release, Acquire, |word| Some(word ^ with_parity(word & bits)));
+    }
+
+    #[cfg(test)]
+    pub fn flip(&self, place: u32) {
+        self.0.fetch_xor(1 << place, Release);
+    }
+}
+
+#[inline]
+fn with_parity(bits: u64) -> u64 {
+    let bits = bits & u64::MAX >> 1;
+    bits | u64::from(bits.count_ones()) << Dwindling::BITS
 }
 
 #[inline]

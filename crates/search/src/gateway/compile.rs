@@ -2,6 +2,7 @@
 
 use super::expand::TermRange;
 use super::phrase::{bounding_words, with_words};
+use super::plan::is_exhaustive;
 use super::{Estimates, Groups, Searcher};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::functions::{Clause, Functions};
@@ -35,6 +36,8 @@ pub struct Compiled {
     /// Zero unless it `is_scored`.
     pub score: Score,
     pub is_scored: bool,
+    /// See [`is_exhaustive`].
+    pub is_exhaustive: bool,
     /// How many documents have the fullest of the scored fields. It is zero until they have been measured.
     pub documents: u64,
     /// See [`Groups::has_covering_lists`].
@@ -179,6 +182,7 @@ impl Compiler<'_> {
                 condition,
                 score,
                 is_scored,
+                is_exhaustive: is_exhaustive(search),
                 documents: 0,
                 has_covering_lists: self.has_covering_lists,
                 lists: self.lists,

@@ -38,6 +38,8 @@ pub struct Plan<'a> {
     goal: Arc<Goal>,
     /// A driver set, in the order of its passes.
     pub(super) drivers: Vec<ListId>,
+    /// See [`Drivers::stood_for`].
+    stood_for: Vec<ListId>,
     pub(super) overlap: Overlap,
     /// The counting may end at so many matches. It is zero if the statistics have answered for it.
     pub(super) count_limit: u64,
@@ -57,6 +59,14 @@ pub enum Overlap {
     Merged,
 }
 
+/// Lists that between them hold every match.
+pub struct Drivers {
+    pub lists: Vec<ListId>,
+    /// If not empty, the longest list is of a keyword that every match has, and the others are the rarer words of a union.
+    /// These are its commoner words, which the keyword's list covers.
+    stood_for: Vec<ListId>,
+}
+
 /// Whether the counting may well go on to the last match.
 pub fn is_exhaustive(search: &Search) -> bool {
     !search.aggregations.is_empty() || search.count_up_to >= HIGH_COUNT_LIMIT
@@ -70,10 +80,8 @@ impl<'a> Plan<'a> {
         search: &'a Search,
         seqs: Range<Seq>,
     ) -> Plan<'a> {
-        let mut drivers = query.driver_set(limits);
-        // A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
-        let needs_exact_scores = query.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some())
-            || crate::scripts::any(&query.condition, &query.score, &[], &mut |it| it.script.reads_score);
+        let Drivers { lists: mut drivers, stood_for } = query.drivers(search, limits);
+        let needs_exact_scores = query.needs_exact_scores(search);
         let overlap = match query.are_disjoint(&drivers) {
             true => Overlap::Impossible,
             false if is_exhaustive(search) || needs_exact_scores => Overlap::Excluded,
@@ -105,7 +113,19 @@ impl<'a> Plan<'a> {
             names_matches: overlap == Overlap::Merged,
         };
         let max_postings = if let [driver] = drivers[..] { query.max_postings(driver, limits) } else { None };
-        Plan { index, query, search, limits, seqs, goal: Arc::new(goal), drivers, overlap, count_limit, max_postings }
+        Plan {
+            index,
+            query,
+            search,
+            limits,
+            seqs,
+            goal: Arc::new(goal),
+            drivers,
+            stood_for,
+            overlap,
+            count_limit,
+            max_postings,
+        }
     }
 
     pub(super) fn depth(&self) -> usize {
@@ -117,8 +137,17 @@ impl<'a> Plan<'a> {
         let query = self.query;
         let driver = self.drivers[number];
         let mut earlier = self.drivers[..number].to_vec();
+        let mut absent = Vec::new();
+        if self.overlap == Overlap::Excluded && !self.stood_for.is_empty() {
+            // The keyword's list is the first. Its pass counts those who have the words that it stands for, and no others.
+            match number {
+                0 => absent.extend_from_slice(&self.drivers[1..]),
+                _ => _ = earlier.splice(..1, self.stood_for.iter().copied()),
+            }
+        }
         earlier.sort_unstable();
-        let known = |list| if list == driver { Some(true) } else { earlier.binary_search(&list).ok().map(|_| false) };
+        let is_absent = |list| earlier.binary_search(&list).is_ok() || absent.contains(&list);
+        let known = |list| if list == driver { Some(true) } else { is_absent(list).then_some(false) };
         let mut condition = query.condition.given(&known);
         let score = query.score.given(&known);
         if self.overlap == Overlap::Excluded {
@@ -273,12 +302,51 @@ impl fmt::Display for Plan<'_> {
 }
 
 impl Compiled {
-    /// The cheapest lists that between them hold every match.
-    pub fn driver_set(&self, limits: Limits) -> Vec<ListId> {
-        self.condition
-            .driver_set(&|list| self.cost_of_driving(list, limits))
-            .map(|(_, lists)| lists)
-            .unwrap_or_default()
+    /// The cheapest ones.
+    pub fn drivers(&self, search: &Search, limits: Limits) -> Drivers {
+        let cheapest = self.condition.driver_set(&|list| self.cost_of_driving(list, limits));
+        let lists = cheapest.map(|(_, lists)| lists).unwrap_or_default();
+        // Where each match belongs to one pass, that must also know all of its score.
+        let can_share = !(self.needs_exact_scores(search) || self.is_scored && is_exhaustive(search));
+        let shared = (can_share && self.has_covering_lists).then(|| self.share_a_union(&lists)).flatten();
+        shared.unwrap_or(Drivers { lists, stood_for: Vec::new() })
+    }
+
+    /// A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
+    fn needs_exact_scores(&self, search: &Search) -> bool {
+        self.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some())
+            || crate::scripts::any(&self.condition, &self.score, &[], &mut |it| it.script.reads_score)
+    }
+
+    /// For a union of words beside a required keyword, if the drivers are the one or the other. The keyword's list would have
+    /// all of its postings probed for the rarer words, and the commoner ones have longer lists. So each drives where it is shorter.
+    fn share_a_union(&self, drivers: &[ListId]) -> Option<Drivers> {
+        let (clauses, words) = (self.condition.clauses(), self.union()?);
+        let length = |id: ListId| self.list(id).estimate;
+        let text = self.list(words[0]).signed_text?;
+        let knows_words = |id: ListId| self.list(id).signed_text == Some(text) && self.list(id).terms.len() == 1;
+        let keywords = clauses.iter().filter_map(Condition::as_list).filter(|&id| self.list(id).keywords.is_some());
+        let (postings, keyword) =
+            keywords.filter(|&id| knows_words(id)).filter_map(|id| Some((length(id)?, id))).min()?;
+        let is_word = |&id: &ListId| self.list(id).field() == Some(text) && length(id).is_some();
+        let are_driving =
+            drivers == [keyword] || drivers.len() == words.len() && drivers.iter().all(|id| words.contains(id));
+        if !are_driving || !words.iter().all(is_word) {
+            return None;
+        }
+        let (mut lists, stood_for): (Vec<_>, Vec<_>) = words.into_iter().partition(|&id| length(id) < Some(postings));
+        lists.extend((!stood_for.is_empty()).then_some(keyword));
+        Some(Drivers { lists, stood_for })
+    }
+
+    /// The lists of a clause that any one of a few will meet.
+    fn union(&self) -> Option<Vec<ListId>> {
+        self.condition.clauses().iter().find_map(|clause| match clause {
+            Condition::AtLeast(1, options) if (2..=MAX_COMPARED_LISTS).contains(&options.len()) => {
+                options.iter().map(|it| if let Condition::In(id) = it { Some(*id) } else { None }).collect()
+            }
+            _ => None,
+        })
     }
 
     /// Whether no document is in two of these lists.
@@ -326,6 +394,14 @@ impl Compiled {
                 .saturating_sub(2)
                 .max(clauses.iter().take(2).any(|it| matches!(it, Condition::Column { .. })).into());
             let handicap = handicap * (1 + HANDICAP_PER_CLAUSE * further.min(MAX_FURTHER_CLAUSES) as u64);
+            // Where any word will do, no probe rules a candidate out before the last.
+            let options = clauses.iter().take(MAX_COMPARED_LISTS).find_map(|clause| match clause {
+                Condition::AtLeast(1, options) if list.field().is_some() => {
+                    Some(options.len().clamp(1, MAX_TESTED_TERMS))
+                }
+                _ => None,
+            });
+            let handicap = handicap * options.filter(|_| self.is_scored || self.is_exhaustive).unwrap_or(1) as u64;
             let commonness = (postings / u64::from(limits.range_postings).max(1)).saturating_add(1);
             return postings.saturating_add(
                 postings.saturating_sub(short / 2).saturating_mul(commonness.saturating_mul(handicap)),

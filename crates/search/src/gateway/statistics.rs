@@ -14,7 +14,7 @@ impl<G: Groups> Searcher<'_, G> {
     /// Mostly nothing is needed: drivers are chosen by estimates, and a single pass fetches its weights with its probes.
     pub(super) async fn measure_if_needed(&self, query: &mut Compiled, search: &Search) -> Result<(), Error> {
         let limits = self.groups.limits();
-        let driver_set = query.driver_set(limits);
+        let driver_set = query.drivers(search, limits).lists;
         let is_one_pass = matches!(driver_set[..], [driver] if query.list(driver).place.whole().is_some());
         let needs_weights = !query.score.is_weighed() && (!is_one_pass || is_exhaustive(search));
 

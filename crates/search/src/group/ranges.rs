@@ -2,7 +2,6 @@
 
 use super::Peers;
 use super::probe::ListReader;
-use super::window::is_covering;
 use crate::limits::{HIGH_COUNT_LIMIT, share_of_limit};
 use crate::packing::PackedSeqs;
 use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
@@ -26,7 +25,7 @@ pub async fn run_side_by_side(
     let Some(range_postings) = pass.range_postings else { return Ok(None) };
     // Each range has to find a threshold of its own, which is most of the work of ranking a covering list.
     let is_quick = pass.count_limit < HIGH_COUNT_LIMIT
-        && driver.postings.last().is_some_and(|(part, postings, _)| is_covering(part, postings));
+        && driver.postings.last().is_some_and(|(_, postings, _)| postings.is_covering());
     let range_postings = range_postings.max(1) as usize * if is_quick { COVERED_PER_SIGNATURE } else { 1 };
     let ranges = postings.div_ceil(range_postings).min(MAX_RANGES);
     if ranges < 2 {

@@ -9,7 +9,7 @@ use super::pass::{Execution, Purpose};
 use super::prefilter::{Prefilter, Prefiltered};
 use super::probe::ListReader;
 use super::pruning::Run;
-use super::window::{Companions, DriverList, Tests, is_covering};
+use super::window::{Companions, DriverList, Tests};
 use crate::order::NormalizedKey;
 use crate::tuning::scan::{
     CODES_PER_ROW, COUNTED_PER_ROW, GROWTH, LIVE_SHARE, MAX_CANDIDATES, SPARE_SHARE, WINDOWS_PER_RANGE,
@@ -398,7 +398,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let (_, words) = companions.get_or_insert_with(|| (term, tests.companions(self.snapshot, term)));
         let sieve = Sieve::new(part, postings, Term::field_of(term.as_bytes()));
         Source {
-            list: DriverList { source: place, sieve, is_covering: is_covering(&part, &postings), words: words.clone() },
+            list: DriverList { source: place, sieve, is_covering: postings.is_covering(), words: words.clone() },
             prefilter: Prefilter::new(&self.pass.condition, &self.presence, part),
             liveness: Liveness::new(self.snapshot),
             places: postings.places_in(&self.pass.seqs),

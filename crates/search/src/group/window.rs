@@ -7,8 +7,8 @@ use super::candidates::Values;
 use super::filter_cache::CachedList;
 use crate::condition::{Condition, ListId};
 use crate::step::{List, Pass};
-use epochal_model::{ColumnId, Mark, Seq, Term, WordWeight};
-use epochal_store::{Companion, Frequency, Masks, Part, Postings, Sieve, Snapshot, Verdict};
+use epochal_model::{Mark, Seq, Term, WordWeight};
+use epochal_store::{Companion, Frequency, Masks, Part, Sieve, Snapshot, Verdict};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -121,11 +121,6 @@ pub fn any_of<T>(tests: &[T], mut rest: Masks, mut apply: impl FnMut(&T, Masks) 
     Verdict::of(certain, open)
 }
 
-/// Whether values lie beside a list's postings. Every covering list has the slots.
-pub fn is_covering<'a>(part: &Part<'a>, postings: &Postings<'a>) -> bool {
-    part.numbers(ColumnId::SLOT).is_some_and(|slots| postings.covers(slots))
-}
-
 impl DriverList<'_> {
     /// That of a test which [is of one](ListTest::is_word).
     pub fn word(&self, test: &ListTest) -> Option<&Companion> {
@@ -150,14 +145,14 @@ pub struct Presence<'t> {
     learnt: Vec<Learnt>,
 }
 
-/// What a probe has found of a window.
+/// What a probe has found of a window, or a test that is too dear to be repeated.
 #[derive(Clone)]
 struct Learnt {
     test: usize,
     asked: Masks,
     present: Masks,
-    /// For each that was asked about, if the list is scored.
-    frequencies: Vec<u32>,
+    /// For each that was asked about, if a scored list was probed.
+    frequencies: Option<Vec<u32>>,
 }
 
 impl<'t> Presence<'t> {
@@ -196,14 +191,14 @@ impl<'t> Presence<'t> {
     pub fn learn(&mut self, test: usize, asked: Masks, frequencies: &[u32]) {
         if !asked.is_empty() {
             let present = asked.filter(frequencies.iter().map(|&frequency| frequency > 0));
-            let frequencies = if self.tests[test].is_scored { frequencies.to_vec() } else { Vec::new() };
+            let frequencies = self.tests[test].is_scored.then(|| frequencies.to_vec());
             self.learnt.push(Learnt { test, asked, present, frequencies });
         }
     }
 
-    /// Whether a list has been probed for some postings of the window.
+    /// Whether a scored list has been probed for some postings of the window.
     pub fn is_probed(&self, test: usize) -> bool {
-        self.learnt.iter().any(|learnt| learnt.test == test)
+        self.learnt.iter().any(|learnt| learnt.test == test && learnt.frequencies.is_some())
     }
 
     /// Those of some postings that are in a test's list.
@@ -216,12 +211,24 @@ impl<'t> Presence<'t> {
         if wanted.is_empty() {
             return Verdict::exactly(present);
         }
-        let Verdict { mut possible, mut open } = self.tests[test].presence(list, wanted);
+        let own = &self.tests[test];
+        let is_dear = self.is_dear(test, list.sieve.part) || own.mark.is_some() && !list.is_covering;
+        // A required filter is asked about again only where it has left some posting open.
+        let asked = (is_dear && (own.is_scored || !own.is_required)).then(|| wanted.clone());
+        let Verdict { mut possible, mut open } = own.presence(list, wanted);
         if let Some(Fetched { seqs, postings }) = self.fetched(test).filter(|_| !open.is_empty()) {
             let mut told = open.clone();
             told.keep_places(list.sieve.postings.places_in(seqs));
             possible = (possible - &told) | list.sieve.among(postings, &told);
             open = open - &told;
+        }
+        if let Some(asked) = asked {
+            self.learnt.push(Learnt {
+                test,
+                asked: asked - &open,
+                present: possible.clone() - &open,
+                frequencies: None,
+            });
         }
         self.doubted |= u64::from(!open.is_empty()) << test;
         Verdict { possible: possible | present, open }
@@ -237,14 +244,15 @@ impl<'t> Presence<'t> {
     ) -> Values<Frequency> {
         let own = &self.tests[test];
         let is_present = own.is_required && are_matches || self.is_known_present(test);
-        let knows_no_more = own.mark.is_none() && self.fetched(test).is_none() && !self.is_probed(test);
+        let knows_no_more =
+            own.mark.is_none() && self.fetched(test).is_none() && self.learnt.iter().all(|it| it.test != test);
         let mut each = Vec::new();
         if own.is_scored && own.is_word() {
             list.sieve.append_times(list.word(own), is_present.into(), wanted, &mut each);
             if knows_no_more || each.iter().all(|it| it.min == it.max) {
                 return Values::Each(each);
             }
-        } else if is_present && !(own.is_scored && self.is_probed(test)) {
+        } else if is_present && !self.is_probed(test) {
             return Values::Same(Frequency { min: 1, max: u32::MAX });
         } else if knows_no_more && own.words.is_empty() && own.cached.is_none() {
             return Values::Same(Frequency::UNKNOWN);
@@ -254,7 +262,8 @@ impl<'t> Presence<'t> {
         let verdict = self.of(test, list, wanted.clone());
         verdict.certain().each_among(wanted, |place| each[place].min = each[place].min.max(1));
         (wanted.clone() - &verdict.possible).each_among(wanted, |place| each[place] = Frequency::exactly(0));
-        for Learnt { asked, frequencies, .. } in self.learnt.iter().filter(|it| it.test == test && own.is_scored) {
+        for Learnt { asked, frequencies, .. } in self.learnt.iter().filter(|it| it.test == test) {
+            let Some(frequencies) = frequencies else { continue };
             let (both, mut exact) = (&verdict.possible & asked, Vec::new());
             both.each_among(asked, |place| exact.push(Frequency::exactly(frequencies[place])));
             let mut exact = exact.into_iter();

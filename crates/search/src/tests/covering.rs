@@ -228,6 +228,24 @@ fn union_counts_once() {
 }
 
 #[test]
+fn a_union_in_a_category_is_driven_by_its_rarer_words_and_by_the_category_for_the_others() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        stock(&mut cluster, 0..9000, usual_title).await;
+        // A category has one listing in 7.
+        let filter = vec![Query::Term(CATEGORY, "c3".into())];
+        for words in
+            [&["oak", "table", "round", "antique"][..], &["oak", "antique"], &["round", "antique"], &["oak", "table"]]
+        {
+            assert_eq!(check(&cluster, &Bool { filter: filter.clone(), ..any(words) }).await, 0, "{words:?}");
+        }
+        let search = page(&Bool { filter, ..any(&["oak", "antique"]) }, SortBy::Field(PRICE, SortMode::Max));
+        let (_, Traffic { scanned, .. }) = cluster.check(LIMITS, cluster.latest(), &search).await;
+        assert!(scanned < 9000 / 4, "{scanned} postings were scanned");
+    });
+}
+
+#[test]
 fn union_cursor_uses_whole_score() {
     World::run(1, async |world| {
         let mut cluster = start(&world).await;

@@ -9,9 +9,11 @@ use crate::tuning::counting::MAX_TAKEN_BACK;
 use crate::{BLOCK, Mask, SUPERBLOCK};
 
 /// With fewer than one in so many of a superblock's postings wanted, it is not worth finding out about the others for later searches.
-const MAX_POSTINGS_TO_REMEMBER: usize = 8;
+const MAX_POSTINGS_TO_REMEMBER: f32 = 8.0;
+/// The same for a list that no search has wanted lately, and so none may soon.
+const MAX_POSTINGS_TO_REMEMBER_AT_FIRST: f32 = 1.25;
 /// With fewer than one in so many, it is not even worth bringing up to date what earlier searches have found.
-const MAX_POSTINGS_TO_RECALL: usize = 64;
+const MAX_POSTINGS_TO_RECALL: f32 = 64.0;
 /// So many blocks have been decoded, and their words of the live bitmap are on their way, while one is looked up.
 const BLOCKS_AHEAD: usize = 4;
 
@@ -31,8 +33,9 @@ impl<'a> Liveness<'a> {
 
     /// As [`Sieve::alive`].
     pub fn alive(&mut self, sieve: &Sieve<'a>, wanted: &Masks) -> Masks {
-        if self.known.is_none() && wanted.len() * MAX_POSTINGS_TO_RECALL >= wanted.span().len() * BLOCK {
-            self.known = Some(self.recall(sieve).map(Box::new));
+        if self.known.is_none() {
+            let share = wanted.len() as f32 / (wanted.span().len() * BLOCK) as f32;
+            self.known = (share * MAX_POSTINGS_TO_RECALL >= 1.0).then(|| self.recall(sieve, share).map(Box::new));
         }
         let Some(Some(known)) = &mut self.known else { return sieve.alive(wanted) };
         Liveness::ask(known, sieve, wanted).unwrap_or_else(|LeftBehind| {
@@ -53,7 +56,8 @@ impl<'a> Liveness<'a> {
             }
             let all = number * SUPERBLOCK * BLOCK..sieve.postings.len().min((number + 1) * SUPERBLOCK * BLOCK);
             let len: usize = blocks.clone().map(|(_, mask)| mask.count_ones() as usize).sum();
-            match len * MAX_POSTINGS_TO_REMEMBER >= all.len() {
+            let most = if known.is_in_demand { MAX_POSTINGS_TO_REMEMBER } else { MAX_POSTINGS_TO_REMEMBER_AT_FIRST };
+            match len as f32 * most >= all.len() as f32 {
                 true => new.add_places(all),
                 false => blocks.for_each(|(block, mask)| unknown.push(block, mask)),
             }
@@ -67,13 +71,13 @@ impl<'a> Liveness<'a> {
         Ok(alive | (found & wanted) | sieve.alive(&unknown))
     }
 
-    fn recall(&self, sieve: &Sieve<'a>) -> Option<LiveView<'a>> {
+    fn recall(&self, sieve: &Sieve<'a>, share: f32) -> Option<LiveView<'a>> {
         let Snapshot { epoch, ref allowance, .. } = *self.snapshot;
         let Kind::Segment(segment, _) = sieve.part.kind else { return None };
         // An epoch that the live docs serve sees all the deletes that the segment was opened with, which are in no log.
         let is_served = segment.live_docs.as_ref().is_some_and(|live_docs| live_docs.serves(epoch));
         let list = sieve.postings.whole_list().filter(|list| is_served && !list.rows.is_vast() && list.len > BLOCK)?;
-        segment.live_postings.of(list, epoch, allowance)
+        segment.live_postings.of(list, epoch, share, allowance)
     }
 }
 

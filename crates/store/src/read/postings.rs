@@ -79,6 +79,12 @@ impl<'a> Postings<'a> {
         list.features()
     }
 
+    /// Whether values lie beside its postings, so that a search of it seldom reads a row.
+    #[inline]
+    pub fn is_covering(&self) -> bool {
+        self.payload().is_some_and(|payload| payload.contents.has_values)
+    }
+
     /// Whether the list has a column's exact values, so that they can be read without any row.
     pub fn covers(&self, numbers: Numbers<'a>) -> bool {
         self.values(numbers).is_some()

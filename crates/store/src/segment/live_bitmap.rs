@@ -1,26 +1,26 @@
-//! A summary of the [`live_docs`](super::live_docs) in a third of their size, for those who count rows and do not read them.
+//! A summary of the [`live_docs`](super::live_docs) in a sixth of their size, for those who count rows and do not read them.
 //!
-//! One cache line tells of 256 seqs, so a scan of a long list meets few lines. A row's bit is cleared as it dies, so a bit
+//! One cache line tells of 504 seqs, so a scan of a long list meets few lines. A row's bit is cleared as it dies, so a bit
 //! that is set needs no second look. Deletes that some snapshots do not see yet are rare in a large table, so there is just
-//! one more bit for each word, which says that the live docs must be asked about its dead rows.
+//! one more bit for 32 seqs, which says that the live docs must be asked about their dead rows.
 
-use crate::checked::Mirrored;
+use crate::checked::{Dwindling, Mirrored};
 use crate::codec::{prefetch, prefetch_among_many};
-use crate::rank::ones;
+use crate::rank::{WORD_SPAN, ones};
 use crate::tuning::counting::MAX_PICKED;
 
 /// The offsets that one word covers.
-const LIVE_SPAN: u32 = Mirrored::BITS;
-/// The words that one word of doubts covers.
-const DOUBT_SPAN: usize = Mirrored::BITS as usize;
+const LIVE_SPAN: u32 = Dwindling::BITS;
+/// Those that one word of doubts covers.
+const DOUBT_SPAN: u32 = Mirrored::BITS * WORD_SPAN;
 /// So many offsets are looked up at a time, each with a bit in a word.
 pub const RUN: usize = u64::BITS as usize;
 const WORDS_PER_LINE: usize = 8;
 
 pub struct LiveBitmap {
     /// A bit for each offset that has a row which has not died. The last word stands for all seqs outside the segment.
-    words: Vec<Mirrored>,
-    /// A bit for each word that may have a doubtful row. One thread changes these at a time.
+    words: Vec<Dwindling>,
+    /// A bit for each word of the live docs that may have a doubtful row. One thread changes these at a time.
     doubts: Vec<Mirrored>,
 }
 
@@ -33,8 +33,19 @@ pub struct Fates {
 
 impl LiveBitmap {
     pub fn new(present: impl Iterator<Item = u32>) -> LiveBitmap {
-        let words: Vec<Mirrored> = present.chain([0]).map(Mirrored::new).collect();
-        let doubts = (0..words.len().div_ceil(DOUBT_SPAN)).map(|_| Mirrored::default()).collect();
+        let (mut words, mut pending, mut filled) = (Vec::new(), 0u128, 0);
+        for bits in present {
+            pending |= u128::from(bits) << filled;
+            filled += WORD_SPAN;
+            if filled >= LIVE_SPAN {
+                words.push(Dwindling::new(pending as u64));
+                (pending, filled) = (pending >> LIVE_SPAN, filled - LIVE_SPAN);
+            }
+        }
+        words.extend([pending as u64, 0].map(Dwindling::new));
+        words.shrink_to_fit();
+        let doubts =
+            (0..=words.len() * LIVE_SPAN as usize / DOUBT_SPAN as usize).map(|_| Mirrored::default()).collect();
         LiveBitmap { words, doubts }
     }
 
@@ -46,8 +57,10 @@ impl LiveBitmap {
         let doubts = &self.doubts[..];
         let last = words.len().checked_sub(1).expect("there is a word for the seqs outside");
         let word_of = |offset: u32| last.min((offset / LIVE_SPAN) as usize);
-        let is_alive = |offset: u32| u64::from(words[word_of(offset)].contains(offset));
-        let is_doubted = |offset: u32| u64::from(doubts[word_of(offset) / DOUBT_SPAN].contains(word_of(offset) as u32));
+        let is_alive = |offset: u32| u64::from(words[word_of(offset)].contains(offset % LIVE_SPAN));
+        let is_doubted = |offset: u32| {
+            u64::from(doubts.get((offset / DOUBT_SPAN) as usize).is_some_and(|it| it.contains(offset / WORD_SPAN)))
+        };
 
         let alive = match wanted.count_ones() > MAX_PICKED {
             true => wanted & offsets.iter().rfold(0, |bits, &offset| 2 * bits + is_alive(offset)),
@@ -70,19 +83,22 @@ impl LiveBitmap {
         }
     }
 
-    /// Clears some bits, which count from an offset and stay within its word.
+    /// Clears some bits, which count from an offset.
     pub fn remove(&self, offset: u32, bits: u32) {
-        self.words[(offset / LIVE_SPAN) as usize].clear(bits << (offset % LIVE_SPAN));
+        let (place, bits) = ((offset / LIVE_SPAN) as usize, u128::from(bits) << (offset % LIVE_SPAN));
+        self.words[place].clear(bits as u64);
+        if bits >> LIVE_SPAN != 0 {
+            self.words[place + 1].clear((bits >> LIVE_SPAN) as u64);
+        }
     }
 
     pub fn prefetch(&self, offset: u32) {
         prefetch(&self.words, (offset / LIVE_SPAN) as usize);
     }
 
-    /// Says whether the word of an offset has a doubtful row.
+    /// Says whether an offset's word of the live docs has a doubtful row.
     pub fn set_doubt(&self, offset: u32, has_doubt: bool) {
-        let place = (offset / LIVE_SPAN) as usize;
-        let (doubts, bit) = (&self.doubts[place / DOUBT_SPAN], 1 << (place % DOUBT_SPAN));
+        let (doubts, bit) = (&self.doubts[(offset / DOUBT_SPAN) as usize], 1 << (offset % DOUBT_SPAN / WORD_SPAN));
         match (doubts.load() & bit != 0, has_doubt) {
             (false, true) => doubts.set(bit),
             (true, false) => doubts.clear(bit),
@@ -92,7 +108,7 @@ impl LiveBitmap {
 
     #[cfg(test)]
     pub fn flip(&self, offset: u32) {
-        self.words[(offset / LIVE_SPAN) as usize].flip(offset);
+        self.words[(offset / LIVE_SPAN) as usize].flip(offset % LIVE_SPAN);
     }
 }
 

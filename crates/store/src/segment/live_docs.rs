@@ -206,7 +206,7 @@ impl LiveDocs {
         self.words[word].gone.set(bits);
     }
 
-    /// Whether a row is doubtful and not gone, in an offset's word of the bitmap.
+    /// Whether a row is doubtful and not gone, in an offset's word.
     fn has_doubt_near(&self, offset: u32) -> bool {
         let word = &self.words[(offset / WORD_SPAN) as usize];
         word.doubtful.load() & !word.gone.load() != 0

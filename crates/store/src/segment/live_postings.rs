@@ -9,6 +9,7 @@
 
 use super::{List, rows::Rows};
 use crate::checked::Checked;
+use crate::damage::ensure_intact;
 use crate::tuning::counting::{MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::{Epoch, Seq};
@@ -56,12 +57,21 @@ pub struct LivePostings(Mutex<Contents>);
 struct Contents {
     /// By where each starts in the file, with the last epoch for which it was wanted.
     lists: BTreeMap<usize, (Epoch, Arc<LiveList>)>,
-    /// The offsets that each epoch killed, oldest first. It has every delete after the epoch `logged_after`.
-    log: VecDeque<(Epoch, Checked<Box<[u32]>>)>,
+    /// The offsets that were killed, oldest first. It has every delete after the epoch `logged_after`.
+    log: VecDeque<u32>,
     logged_after: Epoch,
-    logged_deletes: usize,
+    /// Where the log begins, and where each epoch's deletes end.
+    start: Checked<LogPosition>,
+    ends: VecDeque<Checked<(Epoch, LogPosition)>>,
     /// Set while there are lists.
     log_grant: Option<Grant>,
+}
+
+#[derive(Clone, Copy, Default, Hash)]
+struct LogPosition {
+    /// How many have been logged before it, and the exclusive or of those.
+    deletes: usize,
+    checksum: u32,
 }
 
 /// One list's live postings.
@@ -84,6 +94,8 @@ pub struct LiveView<'a> {
     /// The places of those that were killed after the search's epoch and up to `followed_to`, ascending.
     killed_later: Vec<usize>,
     followed_to: Epoch,
+    /// Whether an earlier search wanted the list, so lately that what it found is of use. Then a later one is likely to.
+    pub is_in_demand: bool,
 }
 
 /// The live postings are of an epoch that the log cannot lead back from.
@@ -102,13 +114,17 @@ impl LivePostings {
             return;
         }
         let own = rows.seqs();
-        let offsets =
-            Box::<[u32]>::from_iter(seqs.iter().filter(|seq| own.contains(seq)).map(|seq| (seq - own.start) as u32));
-        contents.logged_deletes += offsets.len();
-        contents.log.extend((!offsets.is_empty()).then(|| (epoch, Checked::new(offsets))));
-        while contents.logged_deletes > max_logged_deletes(rows) {
-            let (oldest, offsets) = contents.log.pop_front().expect("the deletes are in it");
-            contents.logged_deletes -= offsets.get().len();
+        let mut end = contents.position(contents.ends.len());
+        let logged = end.deletes;
+        for offset in seqs.iter().filter(|seq| own.contains(seq)).map(|seq| (seq - own.start) as u32) {
+            contents.log.push_back(offset);
+            end = LogPosition { deletes: end.deletes + 1, checksum: end.checksum ^ offset };
+        }
+        contents.ends.extend((end.deletes > logged).then(|| Checked::new((epoch, end))));
+        while contents.log.len() > max_logged_deletes(rows) {
+            let (oldest, end) = *contents.ends.pop_front().expect("the deletes are in it").get();
+            contents.log.drain(..end.deletes - contents.start.get().deletes);
+            contents.start = Checked::new(end);
             if contents.logged_after < oldest {
                 contents.logged_after = oldest;
                 contents.lists.retain(|_, (wanted_for, _)| *wanted_for >= oldest);
@@ -122,54 +138,85 @@ impl LivePostings {
         contents.logged_after = contents.logged_after.max(epoch);
     }
 
-    /// A list's, brought up to an epoch, if it is worth keeping and there is room.
-    pub fn of<'a>(&'a self, list: List<'a>, epoch: Epoch, allowance: &Arc<Allowance>) -> Option<LiveView<'a>> {
+    /// A list's, brought up to an epoch, if there is room and that is worth it to a search that wants a share of its postings.
+    pub fn of<'a>(
+        &'a self,
+        list: List<'a>,
+        epoch: Epoch,
+        share: f32,
+        allowance: &Arc<Allowance>,
+    ) -> Option<LiveView<'a>> {
         if list.len.saturating_mul(MAX_ROWS_PER_POSTING) < list.rows.len() as usize {
             return None;
         }
-        let live = self.0.lock().find_or_add(&list, epoch, allowance)?;
+        let (live, mut is_in_demand) = self.0.lock().find_or_add(&list, epoch, allowance)?;
         let mut state = live.state.lock();
         if state.epoch < epoch {
-            match self.killed(&list, state.epoch, epoch) {
+            let behind = self.0.lock().between(state.epoch, epoch).map(|[start, end]| end.deletes - start.deletes);
+            is_in_demand &= behind.is_some_and(|behind| behind <= max_followed(list.len));
+            if is_in_demand && behind > Some(max_followed((list.len as f32 * share * 2.0) as usize)) {
+                return None;
+            }
+            match state
+                .superblocks
+                .iter()
+                .any(Option::is_some)
+                .then(|| self.killed(&list, state.epoch, epoch))
+                .flatten()
+            {
                 Some(places) => state.remove(&places),
                 None => state.superblocks.fill(None),
             }
             state.epoch = epoch;
         }
         drop(state);
-        Some(LiveView { postings: self, list, live, killed_later: Vec::new(), followed_to: epoch })
+        Some(LiveView { postings: self, list, live, killed_later: Vec::new(), followed_to: epoch, is_in_demand })
     }
 
     /// The places of a list's postings that were killed after one epoch and up to another, if they are quickly found.
     fn killed(&self, list: &List, after: Epoch, through: Epoch) -> Option<Vec<usize>> {
-        let offsets = self.0.lock().deletes(after, through, FEW_DELETES.max(list.len / POSTINGS_PER_DELETE))?;
+        let offsets = self.0.lock().deletes(after, through, max_followed(list.len))?;
         Some(list.places_of(offsets.into_iter().map(|offset| list.rows.seq_of_posting(offset)).collect()))
     }
 }
 
 impl Contents {
-    fn find_or_add(&mut self, list: &List, epoch: Epoch, allowance: &Arc<Allowance>) -> Option<Arc<LiveList>> {
+    /// Also tells whether it was found.
+    fn find_or_add(&mut self, list: &List, epoch: Epoch, allowance: &Arc<Allowance>) -> Option<(Arc<LiveList>, bool)> {
         if let Some((wanted_for, live)) = self.lists.get_mut(&list.position()) {
             *wanted_for = epoch.max(*wanted_for);
-            return Some(live.clone());
+            return Some((live.clone(), true));
         }
         let superblocks = list.blocks().div_ceil(SUPERBLOCK);
         let _grant = allowance.grant(superblocks * size_of::<Option<Alive>>())?;
         if self.log_grant.is_none() {
-            self.log_grant = Some(allowance.grant(max_logged_deletes(list.rows) * size_of::<u32>())?);
+            self.log_grant = Some(allowance.grant(2 * max_logged_deletes(list.rows) * size_of::<u32>())?);
         }
         let state = Mutex::new(State { epoch, superblocks: vec![None; superblocks] });
         let live = Arc::new(LiveList { state, _grant });
         self.lists.insert(list.position(), (epoch, live.clone()));
-        Some(live)
+        Some((live, false))
     }
 
     /// Those after one epoch and up to another, unless they are more than `max`, or the log lacks some.
     fn deletes(&self, after: Epoch, through: Epoch, max: usize) -> Option<Vec<u32>> {
-        let [start, end] = [after, through].map(|bound| self.log.partition_point(|(epoch, _)| *epoch <= bound));
-        let kills = || self.log.range(start..end).map(|(_, offsets)| &offsets.get()[..]);
-        let is_usable = self.logged_after <= after && kills().map(<[u32]>::len).sum::<usize>() <= max;
-        is_usable.then(|| Vec::from_iter(kills()).concat())
+        let [start, end] = self.between(after, through).filter(|[start, end]| end.deletes - start.deletes <= max)?;
+        let first = self.start.get().deletes;
+        let offsets = Vec::from_iter(self.log.range(start.deletes - first..end.deletes - first).copied());
+        let checksum = offsets.iter().fold(start.checksum, |checksum, offset| checksum ^ offset);
+        ensure_intact(checksum == end.checksum, "a segment's log of deletes");
+        Some(offsets)
+    }
+
+    /// Where they are, unless the log lacks some.
+    fn between(&self, after: Epoch, through: Epoch) -> Option<[LogPosition; 2]> {
+        let ends = [after, through].map(|bound| self.position(self.ends.partition_point(|end| end.get().0 <= bound)));
+        (self.logged_after <= after).then_some(ends)
+    }
+
+    /// That after so many of its epochs.
+    fn position(&self, epochs: usize) -> LogPosition {
+        epochs.checked_sub(1).map_or(*self.start.get(), |last| self.ends[last].get().1)
     }
 }
 
@@ -220,6 +267,11 @@ impl State {
             *alive = Checked::new(masks);
         }
     }
+}
+
+/// To look for more deletes in a list takes longer than to ask the live bitmap about so many of its postings.
+fn max_followed(postings: usize) -> usize {
+    FEW_DELETES.max(postings / POSTINGS_PER_DELETE)
 }
 
 fn max_logged_deletes(rows: &Rows) -> usize {

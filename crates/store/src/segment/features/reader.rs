@@ -85,10 +85,12 @@ impl Chunk<'_> {
             let _ = each_group(self.file.read_with(range, &mut buffer), len, &mut lowest, |group| {
                 let last = group[group.len() - 1];
                 if last >= keys.start {
-                    for place in group.iter().filter(|key| keys.contains(key)).map(|key| key - keys.start) {
-                        bits[place as usize / 64] |= 1 << (place % 64);
-                        has_any = true;
+                    let mut set = |key: &u64| bits[(key - keys.start) as usize / 64] |= 1 << ((key - keys.start) % 64);
+                    match group[0] >= keys.start && last < keys.end {
+                        true => group.iter().for_each(&mut set),
+                        false => group.iter().filter(|key| keys.contains(key)).for_each(&mut set),
                     }
+                    has_any |= group[0] < keys.end;
                 }
                 if last < keys.end { ControlFlow::Continue(()) } else { ControlFlow::Break(last) }
             });
