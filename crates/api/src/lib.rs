@@ -28,9 +28,10 @@ pub use manage::scripts::for_backup as backup_scripts;
 
 /// What the endpoints of other crates share with those of this one.
 pub mod shared {
+    pub use crate::manage::indexes::create_like;
     pub use crate::manage::selection::Selection;
     pub use crate::search::scroll::Begun;
-    pub use crate::search::{Scroll, SearchBody};
+    pub use crate::search::{Scroll, SearchBody, count_documents};
 }
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.

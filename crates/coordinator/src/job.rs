@@ -3,9 +3,9 @@
 
 use crate::Bookmark;
 use bytes::Bytes;
-use epochal_model::WallTime;
+use epochal_model::{Epoch, Error, IndexId, WallTime};
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// For so long after its runner was last heard of, nobody else may take a job.
 pub const JOB_LEASE: Duration = Duration::from_secs(4);
@@ -70,6 +70,41 @@ pub struct JobStep {
     pub progress: Option<String>,
     /// Set if this ends it.
     pub answer: Option<JobAnswer>,
+    /// What is to be done in the same epoch, if the bookmark is taken and the job is on record.
+    pub effect: Option<JobEffect>,
+}
+
+/// Something that a job must do just once, or must know the epoch of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobEffect {
+    /// Record the changes after this epoch, until the job ends or follows others.
+    Follow(Followed),
+    /// Have the leader keep an index's writes waiting, for up to so long.
+    HoldWrites(IndexId, Duration),
+    /// Have a copy take the place of its source.
+    Switch(Switch),
+}
+
+/// The indexes whose changes a job reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Followed {
+    /// These.
+    Indexes(BTreeSet<IndexId>),
+    /// All that there are or come to be.
+    All,
+}
+
+/// Moves all of one index's aliases to another, and has the first refuse writes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Switch {
+    /// The index that has them. It must be followed.
+    pub source: IndexId,
+    /// The one that gets them.
+    pub destination: IndexId,
+    /// The source must not have been written to after this epoch.
+    pub copied_through: Epoch,
+    /// Whether the source is deleted, and its name becomes one more alias.
+    pub deletes_source: bool,
 }
 
 /// A change to a job that is on record.
@@ -106,6 +141,8 @@ pub struct JobInfo {
     pub progress: String,
     /// Set once it has ended.
     pub answer: Option<JobAnswer>,
+    /// The epoch of its last [effect](JobStep::effect), or why that failed.
+    pub effect: Option<Result<Epoch, Error>>,
 }
 
 /// Where a request stands after a step or a change.

@@ -21,10 +21,13 @@ mod server;
 mod state;
 mod tuning;
 
-pub use catalog::{Catalog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target};
+pub use catalog::{Catalog, ChangeLog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::{Config as Seat, VACATE_AFTER};
-pub use job::{JOB_LEASE, JobAnswer, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId};
+pub use job::{
+    Followed, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
+    Switch,
+};
 pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,

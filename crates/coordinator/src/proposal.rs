@@ -180,6 +180,8 @@ pub enum Intent {
     KeepStep(Box<JobStep>),
     /// Hold, cancel or rethrottle a job. From version 8.
     ChangeJob(JobId, JobChange),
+    /// Drop these volumes of change logs, and all before them, as a disk needs their room. From version 8.
+    DropVolumes(Vec<IndexId>),
     /// Like [`Intent::OpenPointInTime`], for a scroll of whichever indexes there are in its epoch. From version 8.
     OpenScroll {
         /// How long it outlives its last use.

@@ -214,6 +214,8 @@ impl From<Error> for Failure {
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
             ErrorKind::Overloaded | ErrorKind::TimedOut | ErrorKind::NoRoom => (429, "rejected_execution_exception"),
             ErrorKind::DisksFull => (429, "cluster_block_exception"),
+            ErrorKind::WriteBlocked => (403, "cluster_block_exception"),
+            ErrorKind::ChangesGone => (410, "changes_expired_exception"),
             ErrorKind::Unavailable => (503, "unavailable_exception"),
             ErrorKind::OutcomeUnknown => (500, "outcome_unknown_exception"),
         };

@@ -27,12 +27,14 @@ pub use admin::{Remapped, Terms};
 pub use admission::Work;
 pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, MAX_ALIASES, Pin, PinInfo};
 pub use epochal_coordinator::{
-    JOB_LEASE, JobAnswer, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
+    Followed, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
+    Switch,
 };
 pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{
     Profile, Speller, Spelling, is_decided_by_rows, matches_object, occurrences, rank_objects, windows,
 };
+pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;

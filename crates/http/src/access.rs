@@ -59,6 +59,7 @@ impl Right {
                 ["_cluster", "health", ..] | ["_cat", "nodes" | "indices" | "shards" | "health" | "aliases", ..],
             )
             | ("GET", None, ["_epochal", "status" | "fills"] | ["_epochal", "console", ..])
+            | ("GET", Some(_), ["_changes"])
             | ("GET", None, ["_tasks"] | ["_tasks", _])
             | ("GET", Some("metrics"), ["gateway"]) => Right::Read,
 
@@ -213,7 +214,8 @@ mod tests {
             DELETE /shop/_alias/a, GET /_search/point_in_time/_all, DELETE /_search/point_in_time/_all, \
             DELETE /_epochal/nodes/a1, PUT /_epochal/policy, POST /_epochal/backup, GET /_epochal/backup/1, \
             GET /_new, POST /_epochal/ready, GET /_epochal/ready/../backup/1, GET /shop/_epochal/ready, GET //, \
-            PUT /shop/_settings, PUT /_index_template/a, DELETE /_template/a, POST /shop/_close";
+            PUT /shop/_settings, PUT /_index_template/a, DELETE /_template/a, POST /shop/_close, \
+            POST /_reindex/_switch, POST /_tasks/epochal:1/_cancel";
         let [r, w, a] = Right::ALL.map(Some);
         for (needed, requests) in [(None, open), (r, read), (w, write), (a, admin)] {
             for request in requests.split(", ") {

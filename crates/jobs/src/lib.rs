@@ -5,13 +5,19 @@
 //! resumes the jobs whose gateway has gone. Another crate adds a kind with [`Jobs::add_kind`], and its endpoint calls
 //! [`Jobs::run`].
 //!
+//! A job that reads changes first asks to [follow](epochal_gateway::JobEffect::Follow) its indexes, and then calls
+//! [`Reader::changes`](epochal_gateway::Reader::changes), as the endpoint `_changes` does.
+//!
 //! All time, randomness and tasks come from the gateway's host, so this crate runs in the simulator.
 
 // To show that a job's future is `Send`, the compiler follows it down through a whole search.
 #![recursion_limit = "256"]
 
 mod by_query;
+mod changes;
 mod job;
+mod live;
+mod provenance;
 mod route;
 mod run;
 mod runner;

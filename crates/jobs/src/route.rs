@@ -1,7 +1,8 @@
 //! The endpoints of this crate.
 
 use crate::by_query::{ByQuery, COPY, DELETE, UPDATE};
-use crate::{Job, Jobs, tasks};
+use crate::live::LiveReindex;
+use crate::{Job, Jobs, changes, tasks};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{MoreEndpoints, Route};
@@ -13,6 +14,8 @@ impl MoreEndpoints for Jobs {
         Some(match route {
             ("POST", Some(_), ["_delete_by_query"]) => self.run::<ByQuery<DELETE>>(&(), request, true).boxed(),
             ("POST", Some(_), ["_update_by_query"]) => self.run::<ByQuery<UPDATE>>(&(), request, true).boxed(),
+            ("GET", Some(index), ["_changes"]) => changes::read(request, index).boxed(),
+            ("POST", None, ["_reindex", "_switch"]) => self.run::<LiveReindex>(&(), request, true).boxed(),
             ("POST", None, ["_reindex"]) => self.run::<ByQuery<COPY>>(&(), request, true).boxed(),
             ("POST", None, ["_delete_by_query", task, "_rethrottle"]) => {
                 tasks::rethrottle(request, task, ByQuery::<DELETE>::KIND).boxed()

@@ -113,6 +113,7 @@ impl<J: Job> Run<J> {
                 Ok(stage) => break (stage, cursor),
                 Err(failure) => failure,
             };
+            self.step.wanted = None;
             if failure.is_key_reused() {
                 // The bookmark stays, for a gateway that can cut the batch as the first one did.
                 let reason = "another copy of this request wrote a batch that is too large for this gateway";
@@ -201,7 +202,7 @@ impl<J: Job> Run<J> {
         let bookmark = Bookmark { began, step: number, starts_over: is_provisional, pin, state };
         let new = self.new.clone().filter(|_| self.wants_record(&stage));
         let answer = if let Stage::Ended { status, body } = stage { Some(JobAnswer { status, body }) } else { None };
-        let step = JobStep { run: self.id, bookmark, new, progress, answer };
+        let step = JobStep { run: self.id, bookmark, new, progress, answer, effect: self.step.wanted.take() };
         loop {
             // A key that was made up has no earlier attempts, however long ago its request arrived.
             let gateway = self.step.gateway().clone();
@@ -223,6 +224,7 @@ impl<J: Job> Run<J> {
 
     /// Takes note of what the coordinator has said, and gives the stage in it.
     fn note(&mut self, JobState { bookmark, job, .. }: &JobState) -> Result<Stage<J::Cursor>> {
+        self.step.effect = job.as_ref().and_then(|job| job.effect.clone());
         if job.is_some() {
             self.step.news.send_modify(|news| news.job.clone_from(job));
         }

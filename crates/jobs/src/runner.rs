@@ -1,5 +1,6 @@
 //! Starts the jobs that clients ask for, and resumes those that no gateway is running.
 
+use crate::live::LiveReindex;
 use crate::run::Run;
 use crate::step::{PATIENCE, Sent};
 use crate::{Job, Step, by_query, tasks};
@@ -34,6 +35,7 @@ impl Jobs {
     pub fn start(gateway: &Gateway) -> Jobs {
         let jobs = Jobs { gateway: gateway.clone(), kinds: Arc::default() };
         by_query::add_kinds(&jobs);
+        jobs.add_kind::<LiveReindex>(Arc::default());
         gateway.host().spawn(jobs.clone().resume_orphans()).detach();
         jobs
     }

@@ -5,8 +5,8 @@ use epochal_api::request::{Deadline, Request};
 use epochal_api::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
-use epochal_gateway::{Bookmark, Gateway, JobInfo, JobRequest, Pin, Work};
-use epochal_model::{Account, Application, Epoch, ErrorKind, IdempotencyKey};
+use epochal_gateway::{Bookmark, Gateway, JobEffect, JobInfo, JobRequest, Pin, Work};
+use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKey};
 use hyper::{HeaderMap, Method, Uri};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
@@ -94,6 +94,10 @@ pub struct Step {
     pub(crate) has_effect: bool,
     /// The one that it has opened, unless a bookmark may name it.
     pub(crate) own_pin: Option<Pin>,
+    /// What is to be done when the next cursor is kept.
+    pub(crate) wanted: Option<JobEffect>,
+    /// As of the last bookmark.
+    pub(crate) effect: Option<std::result::Result<Epoch, Error>>,
     pub(crate) news: watch::Sender<News>,
     /// Until it has a record, which has the present one.
     rate: Option<f32>,
@@ -115,6 +119,8 @@ impl Step {
             bookmark: Bookmark::default(),
             has_effect: false,
             own_pin: None,
+            wanted: None,
+            effect: None,
             news: watch::Sender::default(),
             rate,
             last: (Instant::now(), 0),
@@ -161,6 +167,21 @@ impl Step {
     pub fn key_of_batch(&self, name: impl FnOnce(u128) -> String, contents: &[&[u8]]) -> Option<IdempotencyKey> {
         let key = self.key?;
         Some(self.bookmark.bind(key, IdempotencyKey::new(name(key.key).as_bytes(), contents)))
+    }
+
+    /// A key that no batch has had. It only keeps a batch from being applied after the step has ended.
+    pub fn fresh_key(&self) -> Option<IdempotencyKey> {
+        self.key_of_batch(|_| self.sent.random_key().key.to_string(), &[])
+    }
+
+    /// Has something done in the very epoch in which the cursor of this step is kept, and only then.
+    pub fn ask_for(&mut self, effect: JobEffect) {
+        self.wanted = Some(effect);
+    }
+
+    /// The epoch of the last thing that it has [asked for](Self::ask_for), or why that failed.
+    pub fn effect(&self) -> std::result::Result<Epoch, Error> {
+        self.effect.clone().unwrap_or_else(|| Err(ErrorKind::IllegalArgument.because("the job has asked for nothing")))
     }
 
     /// Takes note that it has opened a pin, which is closed unless a cursor comes to name it.

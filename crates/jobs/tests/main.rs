@@ -1,4 +1,7 @@
 //! The endpoints of jobs on whole clusters in the simulator, under seeded faults.
 
 mod by_query;
+mod changes;
+mod live;
 mod rig;
+mod sellers;

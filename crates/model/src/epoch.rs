@@ -1,6 +1,6 @@
 //! The cluster's three ways of counting: epochs, versions and log time.
 
-use crate::IndexId;
+use crate::{IndexId, Recording};
 use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, ops::Add, time::Duration};
@@ -64,10 +64,12 @@ pub struct EpochHead {
     pub pinned: bool,
     /// Earlier epochs whose last pin has ended.
     pub unpinned: Vec<Epoch>,
-    /// Deleted indexes that nobody can read any more.
+    /// Deleted indexes that nobody can read any more, and volumes of change logs.
     pub dropped: Vec<IndexId>,
     /// The indexes that it writes to and that a restore or a copy is filling. Their deletions are kept for that.
     pub being_filled: Since<7, BTreeMap<IndexId, Filling>>,
+    /// The indexes that it writes to and that are followed.
+    pub recorded: Since<8, BTreeMap<IndexId, Recording>>,
 }
 
 /// What partitions need to know of an index's [fills](crate::Fill).

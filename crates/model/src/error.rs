@@ -64,6 +64,10 @@ pub enum ErrorKind {
     Unforeseen,
     /// No script is stored under that id. From cluster version 8 on.
     ScriptMissing,
+    /// The changes that were asked for are no longer kept. No node sends this to another.
+    ChangesGone,
+    /// The index's settings let no document change. From cluster version 8 on.
+    WriteBlocked,
 }
 
 impl ErrorKind {

@@ -286,6 +286,15 @@ impl Schema {
         self.check_room_within(self.max_fields(), name)
     }
 
+    /// The settings that let no document change, if they are true.
+    pub const WRITE_BLOCKS: [&str; 3] = ["blocks.write", "blocks.read_only", "blocks.read_only_allow_delete"];
+
+    /// One of those that it has.
+    #[inline]
+    pub fn write_block(&self) -> Option<&'static str> {
+        Schema::WRITE_BLOCKS.into_iter().find(|name| self.settings.get(*name).is_some_and(|value| value == "true"))
+    }
+
     /// How many fields and objects it may have.
     pub fn max_fields(&self) -> usize {
         let given = self.settings.get(Schema::FIELDS_LIMIT).and_then(|limit| limit.parse().ok());

@@ -7,6 +7,7 @@ mod account;
 mod aggregation;
 mod analyzer;
 mod automaton;
+mod change_log;
 mod common_words;
 mod conversion;
 pub mod cost;
@@ -51,6 +52,7 @@ pub use analyzer::{
     WordSet,
 };
 pub use automaton::Automaton;
+pub use change_log::{ChangePosition, ChangeSlice, DocumentChange, Recording};
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use conversion::Conversion;
 pub use epoch::{Epoch, EpochHead, Filling, LogTime, Seq, WallTime};

@@ -14,6 +14,13 @@ pub struct Alias {
     pub takes_writes: Option<bool>,
 }
 
+impl Alias {
+    /// One with no options.
+    pub fn named(name: &str) -> Alias {
+        Alias { name: name.into(), takes_writes: None }
+    }
+}
+
 /// One of several changes that happen in one epoch. Indexes, and aliases to be removed, are given as patterns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AliasChange {

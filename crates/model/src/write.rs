@@ -78,6 +78,8 @@ pub struct Extras {
     pub provenance: Since<7, Option<Provenance>>,
     /// Set by the gateway for a patch.
     pub unmappable: Since<8, Option<Unmappable>>,
+    /// Set for a live reindex. The write takes the place of whatever has its id, of any version or routing.
+    pub mirrors: Since<8, bool>,
 }
 
 /// A version that must not be patched so, because the merged document would have fields that cannot be mapped.

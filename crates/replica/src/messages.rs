@@ -8,8 +8,8 @@ use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;
 use epochal_model::cost::Grant;
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, NodeId, PartitionId,
-    Partitioning, ReplicaSet, Seq, SourceFilter, Usage, Written,
+    Action, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, EpochHead, Error, Extras, GroupId, Index,
+    IndexId, LogTime, NodeId, PartitionId, Partitioning, ReplicaSet, Seq, SourceFilter, Usage, Written,
 };
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
@@ -39,6 +39,7 @@ requests! {
     375 => Lacks -> Result<bool, Refusal>,
     390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
     391 => Scan -> Result<Page, Refusal>,
+    392 => ReadChanges -> Result<ChangeBlocks, Refusal>,
     395 => ListOld -> Result<OldDocuments, Refusal>,
     396 => MeasureRows -> Result<Measurement, Refusal>,
     397 => ReadParcels -> Result<Vec<Parcel>, Refusal>,
@@ -237,6 +238,38 @@ pub struct Scan {
     pub epoch: Epoch,
     /// The first version that is wanted.
     pub from: Seq,
+    /// For a page that is smaller than usual.
+    pub max_bytes: Since<8, Option<usize>>,
+}
+
+/// Asks for a partition's part of one volume of a change log. Not sent before cluster version 8.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ReadChanges {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The table.
+    pub volume: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The first change that is wanted.
+    pub from: ChangePosition,
+    /// Of which documents.
+    pub slice: ChangeSlice,
+    /// Of the blocks that are read.
+    pub max_bytes: usize,
+    /// Whether the first block is read however large it is.
+    pub takes_any_block: bool,
+}
+
+/// The changes in some blocks, in order.
+#[derive(Serialize, Deserialize)]
+pub struct ChangeBlocks {
+    /// Those that were asked for.
+    pub changes: Vec<DocumentChange>,
+    /// Of the blocks.
+    pub bytes: usize,
+    /// The first seq and the epoch of the next block, if there is one.
+    pub next: Option<(Seq, Epoch)>,
 }
 
 /// Some documents, in the order of their versions.

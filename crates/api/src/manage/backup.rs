@@ -21,7 +21,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 const KEEP_ALIVE: Duration = Duration::from_secs(5 * 60);
 const STANDSTILL_PREFIX: &str = "at-";
 /// They describe the cluster that was backed up, and a request that makes an index may not name them all.
-pub const SETTINGS_LEFT_BEHIND: [&str; 5] = ["creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
+pub const SETTINGS_LEFT_BEHIND: [&str; 6] =
+    ["blocks", "creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
 
 /// What a backup's id stands for.
 #[derive(Clone, Copy)]

@@ -7,9 +7,10 @@ use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
+use epochal_dsl::json::Object;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{Read, Reader, Remapped};
-use epochal_model::{Alias, Error, ErrorKind, IdempotencyKey, Index, Schema, check_index_name};
+use epochal_model::{Alias, Error, ErrorKind, IdempotencyKey, Index, Schema, TemplateKind, check_index_name};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
 
@@ -87,6 +88,22 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
         Err(failure) => refuse_unless_applied(&request, terms.key, failure).await.map_err(|it| it.about(name))?,
     }
     Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
+}
+
+/// Makes an index with another's definition, but for some settings and fields, and by the newest rules of analysis.
+pub async fn create_like(request: &Request<'_>, name: &str, differences: Option<Json>, like: Json) -> Result<()> {
+    let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
+    let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
+    like.settings.remove(settings::ANALYSIS_RULES);
+    draft.fill_from(like, TemplateKind::Composable)?;
+    let Request { gateway, deadline, .. } = *request;
+    let Definition { sharding, schema, common_filters, .. } =
+        draft.finish(gateway.copies(), request.analysis_rules().await?, request.warnings)?;
+    let fields = schema.fields.clone();
+    let created = gateway.create_aliased_index(name, sharding, schema, Vec::new(), request.terms()?, deadline.left());
+    created.await.map_err(|error| Failure::from(error).about(name))?;
+    gateway.mark_terms(name, &fields, common_filters, deadline.left()).await;
+    Ok(())
 }
 
 /// For a failure that depends on what the catalog holds now. An earlier copy of the request may have found it otherwise,

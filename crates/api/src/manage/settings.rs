@@ -6,6 +6,7 @@ use crate::request::Request;
 use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
+use epochal_dsl::params::parse_duration;
 use epochal_gateway::Remapped;
 use epochal_model::{
     AnalysisRules, Analyzers, Error, ErrorKind, Formula, Index, MappingChange, Namesakes, Pattern, Pipeline, Schema,
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const DEFAULT_RESULT_WINDOW: u64 = 10_000;
 /// Every pass of a search ranks so many hits, and sends them to the gateway.
 pub const MAX_RESULT_WINDOW: u64 = 100_000;
+const MAX_RETENTION_SECONDS: u64 = 30 * 24 * 60 * 60;
 /// Of a name with its value. Those that are kept travel with every epoch that writes to the index.
 const MAX_SETTING_BYTES: usize = 160;
 
@@ -145,6 +147,26 @@ impl Changes {
                     warnings.add(&format!("a document has at most {max} nested objects, whatever [{name}] is"));
                 }
                 self.keep(name, limit.into())?;
+            }
+            Schema::CHANGES | Schema::CHANGES_RETENTION if !is_upgraded => {
+                return Err(Failure::illegal(format!(
+                    "[index.{name}] needs cluster version 8; finish the upgrade first"
+                )));
+            }
+            Schema::CHANGES => match value.as_str() {
+                Some("none" | "after" | "both") => self.keep(name, value)?,
+                _ => return Err(Failure::illegal("[index.changes] must be [none], [after] or [both]")),
+            },
+            Schema::CHANGES_RETENTION => {
+                let seconds = parse_duration(&name, &json::string(&name, value)?)?.as_secs();
+                if !(1..=MAX_RETENTION_SECONDS).contains(&seconds) {
+                    return Err(Failure::illegal(format!("[index.{name}] must be from 1s to 30d")));
+                }
+                self.keep(name, format!("{seconds}s").into())?;
+            }
+            _ if is_upgraded && Schema::WRITE_BLOCKS.contains(&name.as_str()) => {
+                let is_on = json::flag(&name, value)?;
+                self.keep(name, if is_on { true.into() } else { Json::Null })?;
             }
             _ if is_in(SWITCHES, &name) && json::as_flag(&value) == Some(false) => {}
             _ if is_in(IDLE_SETTINGS, &name) => {

@@ -46,6 +46,7 @@ impl Abridger {
             templates: catalog.templates.clone(),
             scripts: catalog.scripts.clone(),
             first_epochs: catalog.first_epochs.clone(),
+            change_logs: catalog.change_logs.clone(),
             conversions: catalog.conversions.clone(),
             ..**catalog
         };

@@ -2,6 +2,7 @@
 //! keep a copy of.
 
 mod abridged;
+mod change_logs;
 mod fills;
 mod names;
 mod placement_limits;
@@ -11,6 +12,7 @@ mod rules;
 
 pub(crate) use abridged::Abridger;
 pub use abridged::Omitted;
+pub use change_logs::ChangeLog;
 pub(crate) use fills::FillSpan;
 pub use names::{Grounds, MAX_ALIASES, Target};
 pub(crate) use names::{LATEST, Link, check_one_writer_each, is_readable};
@@ -54,6 +56,7 @@ pub struct Catalog {
     pub scripts: Since<8, Arc<epochal_model::StoredScripts>>,
     /// When they last changed.
     pub scripts_changed: Since<8, Epoch>,
+    pub(crate) change_logs: Since<8, BTreeMap<IndexId, ChangeLog>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

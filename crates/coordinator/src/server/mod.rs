@@ -10,6 +10,7 @@ mod backlog;
 mod burden;
 mod failure_detector;
 mod headroom;
+mod holds;
 pub(crate) mod ledger;
 mod notice;
 mod obstacle;

@@ -2,6 +2,7 @@
 
 use super::backlog::Backlog;
 use super::burden::Burden;
+use super::holds::Holds;
 use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
 use super::precedence::{Dependent, Precedence};
@@ -113,6 +114,7 @@ impl Sealer {
         let mut load = Load::default();
         let mut regulars = Regulars::default();
         let mut burden = Burden::default();
+        let mut holds = Holds::default();
         let mut last_seal = self.host.now();
         let mut expiry = LogTime::default();
         loop {
@@ -157,6 +159,7 @@ impl Sealer {
                 let admits = |it: &Proposal| {
                     !held.contains(&it.id)
                         && !must_give_way(&it.intent)
+                        && !holds.holds_back(&it.intent, &catalog, now)
                         && time_of_day.admits(&it.intent)
                         && tally.admits(&it.intent)
                 };
@@ -174,6 +177,8 @@ impl Sealer {
             expiry = *self.expiry.lock();
 
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
+            holds.observe(&proposals, now);
+            let is_holding = !holds.is_empty();
             load.observe(elapsed, &proposals);
             regulars.observe_epoch(&proposals);
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
@@ -195,6 +200,10 @@ impl Sealer {
                 let committed = committed.await;
                 if let Ok(Applied::Verdicts(verdicts)) = &committed {
                     sealer.note_verdicts(dependents, verdicts, &ledger);
+                }
+                // The epoch may have made the switch that some writes wait for.
+                if is_holding {
+                    sealer.arrived.notify_one();
                 }
                 tell(answers, committed);
                 drop(permit);

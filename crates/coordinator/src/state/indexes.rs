@@ -94,6 +94,7 @@ impl State {
             || schema.unknown_fields_in != old.schema.unknown_fields_in
             || schema.templates != old.schema.templates
             || schema.analyzers != old.schema.analyzers
+            || schema.write_block() != old.schema.write_block()
             || schema.options != old.schema.options
             || self.roster.cluster_version >= ClusterVersion::V7 && schema.copies_further_than(&old.schema);
         let index = Arc::new(Index { schema, ..Index::clone(&old) });

@@ -5,10 +5,12 @@
 
 use super::{Draft, State};
 use crate::catalog::Limits;
-use crate::job::{JOB_LEASE, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId};
+use crate::job::{
+    Followed, JOB_LEASE, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
+};
 use crate::proposal::{Bookmark, Intent, Outcome};
 use epochal_compat::Since;
-use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, LogTime};
+use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -38,6 +40,7 @@ struct Job {
     lease: LogTime,
     /// Until it ends.
     request: Option<Arc<JobRequest>>,
+    follows: Option<Followed>,
 }
 
 impl PartialEq for Job {
@@ -105,7 +108,7 @@ impl State {
         step: JobStep,
         draft: &mut Draft,
     ) -> Result<Outcome, Error> {
-        let JobStep { run, bookmark, new, progress, answer } = step;
+        let JobStep { run, bookmark, new, progress, answer, effect } = step;
         let now = self.time();
         let former = self.bookmark_of(key).cloned();
         let mut id = former.as_ref().and_then(|former| self.job_of(key, former));
@@ -127,6 +130,10 @@ impl State {
         let is_taken = former.as_ref().is_none_or(|former| former.step < kept.step);
         if let Some(new) = new {
             id = Some(self.record_job(new, key, kept.began, run));
+        }
+        if let Some((id, effect)) = id.filter(|id| is_taken && self.jobs.0.running.contains_key(id)).zip(effect) {
+            let outcome = self.take_effect(id, effect, draft).map(|()| self.sealed);
+            self.jobs.0.running.entry(id).and_modify(|job| job.info.effect = Some(outcome));
         }
         if let Some(job) = id.filter(|_| is_taken).and_then(|id| self.jobs.0.running.get_mut(&id)) {
             job.info.progress = progress.unwrap_or(std::mem::take(&mut job.info.progress));
@@ -165,6 +172,26 @@ impl State {
         }
     }
 
+    pub(super) fn is_followed_by_job(&self, index: IndexId) -> bool {
+        self.jobs.0.running.values().filter_map(|job| job.follows.as_ref()).any(|followed| match followed {
+            Followed::Indexes(indexes) => indexes.contains(&index),
+            Followed::All => true,
+        })
+    }
+
+    fn take_effect(&mut self, id: JobId, effect: JobEffect, draft: &mut Draft) -> Result<(), Error> {
+        match effect {
+            JobEffect::Follow(followed) => {
+                self.jobs.0.running.entry(id).and_modify(|job| job.follows = Some(followed));
+                // Any change to the catalog has the change logs looked at.
+                self.edit_catalog();
+                Ok(())
+            }
+            JobEffect::HoldWrites(..) => Ok(()),
+            JobEffect::Switch(switch) => self.switch(switch, draft),
+        }
+    }
+
     fn job_of(&self, key: IdempotencyKey, bookmark: &Bookmark) -> Option<JobId> {
         let is_it = |job: &&Job| {
             (job.began, job.key.key, job.key.body) == (bookmark.began, key.key, key.body)
@@ -180,8 +207,10 @@ impl State {
         let id = JobId(self.jobs.0.last);
         let (age, progress) = Default::default();
         let (is_cancelled, run, answer) = (false, Some(run), None);
-        let info = JobInfo { id, kind, description, started, rate, age, is_cancelled, run, progress, answer };
-        let job = Job { info, key, began, recorded: now, lease: now + JOB_LEASE, request: Some(request) };
+        let info =
+            JobInfo { id, kind, description, started, rate, age, is_cancelled, run, progress, answer, effect: None };
+        let job =
+            Job { info, key, began, recorded: now, lease: now + JOB_LEASE, request: Some(request), follows: None };
         self.jobs.0.running.insert(id, job);
         self.count_jobs();
         id

@@ -3,6 +3,7 @@
 //! [`State::seal`] is the heart of it. It makes the next epoch, and hands each proposal to [`writes`], [`indexes`] or
 //! [`pins`].
 
+mod change_logs;
 mod conversions;
 mod copies;
 mod fills;
@@ -14,6 +15,7 @@ mod receipts;
 mod regrouping;
 mod repartitioning;
 mod scripts;
+mod switch;
 mod templates;
 mod writes;
 
@@ -24,6 +26,7 @@ use crate::catalog::{Catalog, Limits, Pin};
 use crate::proposal::*;
 use crate::roster::{Change, Roster};
 use bytes::Bytes;
+use change_logs::Volumes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_events::{Event, emit};
 use epochal_model::{
@@ -97,6 +100,7 @@ pub(crate) struct State {
     /// By job. See [`fills`].
     fill_deadlines: Since<8, BTreeMap<u64, LogTime>>,
     jobs: Since<8, Jobs>,
+    volumes: Since<8, Volumes>,
 }
 
 /// The epoch being sealed.
@@ -247,7 +251,14 @@ impl State {
         self.begin_repartitioning();
 
         let mut draft = Draft::default();
+        let catalog_before = self.catalog.version;
         let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
+
+        let mut dropped = self.expire_volumes();
+        if self.catalog.version != catalog_before && self.roster.cluster_version >= ClusterVersion::V8 {
+            dropped.extend(self.follow_indexes());
+        }
+        let recorded = Since(self.record_changes(&mut draft));
 
         // Only now is it known which epochs stay pinned, and so what no read can name any more.
         let pinned = self.pinned_epochs();
@@ -265,8 +276,9 @@ impl State {
             horizon: self.horizon,
             pinned: pinned.contains(&self.sealed),
             unpinned: pinned_before.difference(&pinned).copied().collect(),
-            dropped: self.drop_unreadable_indexes(&pinned),
+            dropped: [self.drop_unreadable_indexes(&pinned), dropped].concat(),
             being_filled,
+            recorded,
         };
         self.retire_unreadable_groups();
         self.retire_unreadable_partitions(&pinned);
@@ -352,6 +364,7 @@ impl State {
             Intent::Tick(_) => Ok(Outcome::Ticked(self.time_of_day())),
             Intent::Bookmark(bookmark) => Ok(Outcome::Bookmarked(bookmark)),
             Intent::KeepStep(step) => Ok(Outcome::Bookmarked(step.bookmark)),
+            Intent::DropVolumes(tables) => Ok(self.give_up_volumes(&tables)),
             Intent::ChangeJob(id, change) => Ok(self.change_job(id, change)),
             Intent::CreateIndex(name, sharding, schema, aliases) => {
                 self.create_index(name, sharding, schema, aliases, limits)

@@ -66,7 +66,9 @@ impl State {
     pub(super) fn transfer(&mut self, allotments: &[Allotment]) -> Option<Transfer> {
         let Repartitioning { to, cursors, moved } = self.repartitioning.as_mut()?;
         // The new partitions own no epoch in which an index that is deleted by now exists.
-        let existing = BTreeSet::from_iter(self.catalog.current().map(|index| index.id).chain([RESULTS]));
+        let existing = BTreeSet::from_iter(
+            self.catalog.current().map(|index| index.id).chain([RESULTS]).chain(self.volumes.0.tables()),
+        );
         // An index with no cursor has caught up, and sends just this epoch's versions.
         let mut starts = BTreeMap::new();
         for &Allotment { index, first, .. } in allotments {

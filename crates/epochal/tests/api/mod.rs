@@ -15,6 +15,7 @@ mod fields;
 mod indexes;
 mod java;
 mod listings;
+mod live;
 mod mappings;
 mod multiplying;
 mod nested;

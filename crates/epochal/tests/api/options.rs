@@ -63,7 +63,7 @@ fn settings_change_and_the_window_follows() {
     assert_eq!(shown["shop"]["settings"], json!({"index": {"refresh_interval": "-1"}}));
     client.put("/_settings", json!({"settings": {"index.max_result_window": null}})).ok();
     deep().expect(400);
-    for wrong in ["number_of_shards", "blocks.write", "colour"] {
+    for wrong in ["number_of_shards", "blocks.read", "colour"] {
         refused(client.put("/shop/_settings", json!({wrong: true})), 400, "illegal_argument_exception", wrong);
     }
 }

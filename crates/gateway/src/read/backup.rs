@@ -1,6 +1,7 @@
 //! Reading the whole collection at one epoch.
 
 use crate::{Gateway, Pin, Reader, deadline};
+use epochal_compat::Since;
 use epochal_coordinator::Intent;
 use epochal_model::{Epoch, Error, Index, IndexTemplate, PartitionId, ReplicaSet, Seq};
 use epochal_replica::Hedge;
@@ -41,7 +42,18 @@ impl Reader {
 
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
-        let request = Scan { partition, index: index.id, epoch: self.epoch, from };
+        self.scan_up_to(index, partition, from, None).await
+    }
+
+    /// The same with a smaller page, which takes cluster version 8.
+    pub async fn scan_up_to(
+        &self,
+        index: &Index,
+        partition: PartitionId,
+        from: Seq,
+        max_bytes: Option<usize>,
+    ) -> Result<Page, Error> {
+        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes: Since(max_bytes) };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
 }

@@ -6,6 +6,7 @@
 //! An epoch is *collected* once the horizon has passed it, unless it is pinned. Replicas then refuse to answer at it.
 
 mod backup;
+pub mod changes;
 mod documents;
 pub mod joint_fetch;
 mod metering;

@@ -250,11 +250,13 @@ impl Gateway {
             turn = Some(enter(&queue.amplified, 1, deadline.saturating_duration_since(Instant::now())).await?);
             ticket = self.0.admission.enter(Work::Write)?;
         }
+        // The leader may be holding back the queue's batches until this one has been applied.
+        let mirrors = writes.first().and_then(|write| write.extras.as_ref()).is_some_and(|extras| extras.mirrors.0);
         let claim = Arc::new(Claim::default());
         let (reply, replied) = oneshot::channel();
         let request =
             Request { writes, id_seed, targets, keyed, must_fit, deadline, claim: claim.clone(), reply, size, account };
-        if window.is_some() || turn.is_some() {
+        if window.is_some() || turn.is_some() || mirrors {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;
             let mut batch = Box::pin(BatchTask::run(self.0.clone(), vec![request], None));

@@ -81,7 +81,7 @@ impl Targets {
 
 /// Whether a document that reached its index was refused for too many fields or nested objects, or the like.
 fn is_for_a_limit(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::IllegalArgument | ErrorKind::Blocked)
+    matches!(error.kind, ErrorKind::IllegalArgument | ErrorKind::Blocked | ErrorKind::WriteBlocked)
         || (error.kind == ErrorKind::BadDocument && error.reason.contains(Schema::NESTED_OBJECTS_LIMIT))
 }
 
@@ -183,6 +183,7 @@ async fn survey(
     let mut missing = BTreeSet::new();
     let mut refusals = BTreeMap::new();
     let mut lasting = BTreeSet::new();
+    let mut blocks = BTreeMap::new();
     let mut room = catalog.room();
     let mut work_done = 0;
     let is_refused = AtomicBool::new(false);
@@ -211,11 +212,16 @@ async fn survey(
             let lacks_rules = catalog.lacks_its_rules(&target);
             let discovery =
                 discovery.without_rules(lacks_rules).barred(lacks_rules && catalog.bars_documents(index.id));
+            blocks.extend(index.schema.write_block().map(|setting| (index.id, setting)));
             Ok::<_, Error>((target, &**index, discovery))
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
             (Action::Script(_), _) if version < ClusterVersion::V8 => Err(crate::stored_scripts::too_early()),
+            (action, Ok((_, index, _))) if blocks.contains_key(&index.id) && !matches!(action, Action::Reissue) => {
+                let reason = format!("index [{}] blocked by: [FORBIDDEN/8/index.{}];", index.name, blocks[&index.id]);
+                Err(ErrorKind::WriteBlocked.because(reason))
+            }
             (_, Ok((_, index, discovery))) => {
                 let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
                 work_done += work;

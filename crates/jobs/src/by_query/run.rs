@@ -4,18 +4,17 @@
 //! of any that have been applied.
 
 use super::{ByQuery, Destination, Plan, Task};
+use crate::provenance::vouch_for;
 use crate::{Job, Stage, Step};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::{Scroll, SearchBody};
-use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
-use epochal_gateway::{Gateway, Pin, ReadOptions, Reader};
+use epochal_gateway::{Gateway, Pin};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
-    Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Provenance, Quota, Write, WriteOutcome,
-    Written,
+    Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, IndexId, Quota, Write, WriteOutcome, Written,
 };
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
@@ -284,7 +283,10 @@ impl Run<'_> {
             for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
                 match &outcome.result {
                     Err(error)
-                        if is_too_costly(error) && self.vouch_for(&mut write, &page.indexes[0], written).await? =>
+                        if is_too_costly(error)
+                            && job.script.is_none()
+                            && matches!(job.task, Task::Copy(_))
+                            && vouch_for(self.step, &mut write, &page.indexes[0], written).await? =>
                     {
                         unpaid.push((write, written));
                     }
@@ -299,26 +301,6 @@ impl Run<'_> {
         progress.counts.noops += noops;
         progress.scroll = advanced;
         Ok(!progress.scroll.is_finished())
-    }
-
-    /// For a document that is too costly for a new one, as it may have become since its index accepted it. Tells
-    /// whether it is worth another try.
-    async fn vouch_for(&self, write: &mut Write, source: &Index, written: Epoch) -> Result<bool> {
-        let has_been_vouched_for = write.extras.as_ref().is_some_and(|extras| extras.provenance.0.is_some());
-        if has_been_vouched_for || self.job.script.is_some() || !matches!(self.job.task, Task::Copy(_)) {
-            return Ok(false);
-        }
-        let name = &write.index;
-        let options = ReadOptions { min_epoch: None, pin: None, timeout: self.step.time_left() };
-        let look_up = |reader: Reader| async move { reader.index(name) };
-        let destination = self.step.gateway().read(options, look_up).await?.value;
-        let shared = destination.schema.fields_shared_with(&source.schema);
-        let extent = source.schema.extent_at(written).unwrap_or(source.schema.extent());
-        let had = |name: &str| source.schema.find(name).is_some_and(|(id, _)| usize::from(id.0) < extent.fields);
-        let indexed =
-            shared.iter().copied().filter(|id| had(&destination.schema.fields[usize::from(id.0)].name)).collect();
-        write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Copy { shared, indexed }));
-        Ok(true)
     }
 
     /// A copy that has had to cut its batches otherwise is refused at the first that differs.

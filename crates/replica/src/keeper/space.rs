@@ -1,4 +1,5 @@
-//! Bounds a replica's disk use. It trims the log, and has new pins refused when the open ones keep too much.
+//! Bounds a replica's disk use. It trims the log, has new pins refused when the open ones keep too much, and has
+//! change logs cut short.
 //!
 //! The log before the checkpoint is *spare*: it only saves some peer a copy. So it gives way when the disk is getting full.
 
@@ -6,7 +7,7 @@ use crate::keeper::Keeper;
 use crate::messages::ReadLogged;
 use crate::replica::Replica;
 use epochal_coordinator::{Intent, PIN_REFUSAL, PROPOSAL_TTL, Proposal, ProposalId};
-use epochal_model::Epoch;
+use epochal_model::{Epoch, IndexId, ReplicaSet, TableUsage};
 use epochal_store::Space;
 use futures::future::join_all;
 use std::{collections::VecDeque, io, time::Duration};
@@ -87,14 +88,43 @@ impl Keeper<'_> {
             sleep(pause).await;
             let space = store.export().space();
             let dir = host.dir();
-            if space.pinned_bytes > 0 && is_pressed(space, host.blocking(move || dir.free_bytes()).await?) {
-                tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);
+            let mut volumes = store.usage().tables;
+            volumes.retain(|table| table.index.is_volume());
+            if space.pinned_bytes == 0 && volumes.is_empty() {
+                continue;
+            }
+            let free_bytes = host.blocking(move || dir.free_bytes()).await?;
+            let propose = async |intent| {
                 let id = ProposalId { gateway: host.random(), number: 0 };
-                let intent = Intent::RefusePins(self.set);
                 let proposal = Proposal::new(id, store.applied().1 + PROPOSAL_TTL, intent);
                 let _ = self.context.coordinator.propose(proposal, Instant::now() + pause).await;
+            };
+            let unwanted = self.volumes_to_drop(&volumes, free_bytes);
+            if !unwanted.is_empty() {
+                tracing::warn!(
+                    "{}: the disk has no room for all changes, so the oldest go before their time",
+                    self.set
+                );
+                propose(Intent::DropVolumes(unwanted)).await;
+            }
+            if space.pinned_bytes > 0 && is_pressed(space, free_bytes) {
+                tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);
+                propose(Intent::RefusePins(self.set)).await;
             }
         }
+    }
+
+    /// A node's change logs take at most half as much as is free, and give way like spare logs before writes are refused.
+    fn volumes_to_drop(&self, oldest_first: &[TableUsage], free_bytes: u64) -> Vec<IndexId> {
+        let sets = self.context.coordinator.roster().sets_of(self.incarnation.node);
+        let partitions = sets.iter().filter(|set| matches!(set, ReplicaSet::Partition(_))).count() as u64;
+        let mut bytes: u64 = oldest_first.iter().map(|table| table.bytes).sum();
+        let unwanted = oldest_first.iter().take_while(|table| {
+            let is_too_much = self.is_too_much(bytes) || 2 * bytes * partitions > free_bytes;
+            bytes -= table.bytes;
+            is_too_much
+        });
+        unwanted.map(|table| table.index).collect()
     }
 }
 

@@ -108,6 +108,7 @@ impl Replicas {
             this.partition(r.partition)?.read_kept_results(r).await
         });
         rpc.serve_with(self, |this, r: Fetch| async move { this.partition(r.partition)?.fetch(r).await });
+        rpc.serve_with(self, |this, r: ReadChanges| async move { this.partition(r.partition)?.read_changes(r).await });
         rpc.serve_with(self, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
         rpc.serve_with(
             self,

@@ -77,6 +77,7 @@ impl Editor {
             let edited = paid.map_or_else(|| apply(self, chunk, budget), |(edited, _)| edited);
             chunk.places.iter().zip(edited.outcomes).for_each(|(&place, outcome)| outcomes[place] = Some(outcome));
             whole.documents.extend(edited.documents);
+            whole.change_log.extend(edited.change_log);
             whole.feeds.extend(edited.feeds);
         }
         Edited { outcomes: outcomes.into_iter().map(|it| it.expect("each write is in a chunk")).collect(), ..whole }

@@ -5,6 +5,7 @@
 //! Nor may any input make it take long: each item is metered, and changes nothing until its request has paid in full.
 
 use super::budget::{Bill, Budget, Payer};
+use super::change_log::{LoggedChange, Recorder};
 use super::costly::REHEARSAL_SEQ;
 use super::documents::{Stamp, Stored, Version, store};
 use super::prices::{self, GroupRows, Quote};
@@ -58,6 +59,8 @@ pub struct Edited {
     pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
     /// The changes to the partition's own store, chunk by chunk.
     pub documents: Vec<Bytes>,
+    /// Likewise those to the index's change log, if it is followed.
+    pub change_log: Vec<Bytes>,
     /// For each chunk, the changes for each group that has any, and then their wide rows.
     pub feeds: Vec<(GroupId, Bytes)>,
 }
@@ -76,6 +79,7 @@ struct Edit<'a> {
     budget: &'a mut Budget,
     group_rows: GroupRows,
     documents: ChangeWriter,
+    recorder: Option<Recorder>,
     postings: Indexers,
     /// What the present item has cost beyond the most that it had to pay beforehand.
     surcharge: u64,
@@ -118,6 +122,7 @@ impl Editor {
             budget,
             group_rows: GroupRows::new(index),
             documents,
+            recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
             postings: Indexers::with_capacity(index, head.cluster_version.0, items.len()),
             surcharge: 0,
         };
@@ -135,7 +140,8 @@ impl Editor {
         }
         self.blob.clear();
         self.blob.shrink_to(MAX_RETAINED_BYTES);
-        Edited { outcomes, documents: vec![edit.documents.finish()], feeds: edit.postings.finish() }
+        let change_log = Vec::from_iter(edit.recorder.and_then(Recorder::finish));
+        Edited { outcomes, change_log, documents: vec![edit.documents.finish()], feeds: edit.postings.finish() }
     }
 }
 
@@ -260,7 +266,8 @@ impl<'a> Edit<'a> {
         // A tombstone is an old version too, but not a live one.
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
-        let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
+        let number =
+            next_number(id, old.as_ref().filter(|_| !mirrors(item)), extras.and_then(|extras| extras.version))?;
         let number = buffers.uncertainty.numbering.with_skipped(item, number);
         if let Some(Unmappable { seq, error }) = extras.and_then(|extras| extras.unmappable.0.as_ref())
             && live.is_some_and(|(old, _)| old.stamp.seq == *seq)
@@ -373,6 +380,15 @@ impl<'a> Edit<'a> {
             (None, None) => Change::NotFound,
         };
 
+        if let Some(recorder) = &mut self.recorder
+            && change != Change::NotFound
+            && item.action != Action::Reissue
+        {
+            let old_routing = live.filter(|_| source.is_none()).and_then(|(old, _)| old.routing.as_deref());
+            let (routing, source, old_source) =
+                (routing.as_deref().or(old_routing), source.as_deref(), live.map(|it| it.1));
+            recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source });
+        }
         if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq)) {
             self.documents.kill(seq);
         }
@@ -589,7 +605,8 @@ fn decide<'a>(
     let conflict =
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
     let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
-    let is_elsewhere = |old: &Version| old.routing.is_some() && old.routing.as_deref() != routing(item);
+    let is_elsewhere =
+        |old: &Version| old.routing.is_some() && old.routing.as_deref() != routing(item) && !mirrors(item);
     let live = old.and_then(|old| Some((old, old.source.as_deref()?)));
     // Only a restore or a copy gives a version to a create, or together with a seqNo. It passes no deletion but one that it names.
     let has_version = item.extras.as_ref().is_some_and(|extras| extras.version.is_some());
@@ -670,6 +687,10 @@ fn next_number(id: &str, old: Option<&Version>, given: Option<ExternalVersion>) 
 
 fn routing<'a>(item: &'a ItemRef) -> Option<&'a [u8]> {
     Some(item.extras.as_ref()?.routing.as_ref()?.as_bytes())
+}
+
+fn mirrors(item: &ItemRef) -> bool {
+    item.extras.as_ref().is_some_and(|extras| extras.mirrors.0)
 }
 
 fn check_size(source: &[u8]) -> Result<(), Error> {

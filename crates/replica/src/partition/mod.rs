@@ -8,6 +8,7 @@
 //! they [`transfer`] their rows.
 
 mod budget;
+mod change_log;
 mod chunks;
 mod costly;
 pub mod digests;
@@ -244,6 +245,9 @@ impl Partition {
                 return Ok(None);
             }
             changes.extend(edited.documents.into_iter().map(|documents| (index.id, documents)));
+            if let Some(recording) = head.recorded.0.get(&index.id) {
+                changes.extend(edited.change_log.into_iter().map(|blocks| (recording.volume, blocks)));
+            }
             feeds.push((index.id, edited.feeds));
             outcomes.insert(index.id, edited.outcomes.into_iter());
         }
@@ -505,11 +509,18 @@ impl Partition {
         Ok(Measurement { until, backlog: self.transfer_pace.lock().backlog() })
     }
 
-    pub async fn scan(self: &Arc<Self>, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
+    pub async fn read_changes(self: &Arc<Self>, request: ReadChanges) -> Result<ChangeBlocks, Refusal> {
+        let snapshot = self.snapshot(request.volume, request.epoch).await?;
+        let store = self.replica.store.clone();
+        let found = self.replica.host.blocking(move || store.read(|| change_log::read(&snapshot, &request))).await?;
+        found.map_err(|_| Refusal::Behind)
+    }
+
+    pub async fn scan(self: &Arc<Self>, Scan { index, epoch, from, max_bytes, .. }: Scan) -> Result<Page, Refusal> {
         let snapshot = self.snapshot(index, epoch).await?;
         let host = &self.replica.host;
         // A whole index is not likely to be in memory.
-        let max_bytes = host.limit(PAGE_BYTES);
+        let max_bytes = host.limit(PAGE_BYTES).min(max_bytes.0.unwrap_or(usize::MAX));
         let store = self.replica.store.clone();
         Ok(host.blocking(move || store.read(|| documents::scan(&snapshot, from..Seq::MAX, max_bytes))).await?)
     }

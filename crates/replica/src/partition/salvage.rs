@@ -230,7 +230,7 @@ impl Survivor {
     /// The indexes of which a checkpoint has anything.
     pub fn stored_indexes(&self) -> Vec<IndexId> {
         let tables = self.copies.iter().flat_map(|copy| copy.replica.store.usage().tables);
-        tables.filter(|table| table.segments > 0).map(|table| table.index).collect()
+        tables.filter(|table| table.segments > 0 && !table.index.is_volume()).map(|table| table.index).collect()
     }
 
     /// Whether some of an index's rows are missing from the copy that is furthest on, and from all that are as far.

@@ -6,7 +6,7 @@
 //! it depends on the sealed order alone, leaves only once it is confirmed, and carries a checksum to where it is
 //! unpacked.
 
-use super::{documents, kept::KeptResults};
+use super::{change_log, documents, kept::KeptResults};
 use crate::context::Context;
 use crate::encode;
 use crate::messages::{Parcel, ReadParcels};
@@ -120,7 +120,11 @@ impl<'a> Packer<'a> {
             }
             blob.clear();
             row.blob(&mut blob);
-            let term_length = if index == RESULTS { KeptResults::TERM_BYTES } else { documents::id_length(&row) };
+            let term_length = match index {
+                RESULTS => KeptResults::TERM_BYTES,
+                _ if index.is_volume() => change_log::TERM_BYTES,
+                _ => documents::id_length(&row),
+            };
             let numbers = documents::columns().filter_map(|column| Some((column, row.number(column)?))).collect();
             let contents = Contents { term_length, blob: &blob, numbers, expiry: row.expiry() };
             self.add(Slot::of(&blob[..term_length]), &Entry::Row(index, row.seq(), contents));

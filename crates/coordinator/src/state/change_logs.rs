@@ -1,0 +1,129 @@
+//! Begins and drops the volumes of the [change logs](epochal_model::DocumentChange).
+//!
+//! A volume's rows have the seqs of its index, and it is allotted the same ones, so a repartitioning takes it along
+//! like an index. Nothing here knows of readers, so none can hold up a write or keep a byte.
+
+use super::{Draft, State};
+use crate::catalog::{ChangeLog, Entry};
+use crate::proposal::{Outcome, Share};
+use epochal_model::{Epoch, IndexId, LogTime, Recording};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// So a log takes up to a quarter more than its retention asks for.
+const VOLUMES_FOR_A_RETENTION: u32 = 4;
+const MIN_VOLUME_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Volumes {
+    made: u32,
+    /// By their tables.
+    kept: BTreeMap<IndexId, Volume>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Volume {
+    began: LogTime,
+    last_written: (Epoch, LogTime),
+    /// Whether a disk needs its room.
+    is_unwanted: bool,
+}
+
+impl State {
+    /// Has volumes dropped before their time, with all that come before them in their logs.
+    pub(super) fn give_up_volumes(&mut self, tables: &[IndexId]) -> Outcome {
+        for table in tables {
+            self.volumes.0.kept.entry(*table).and_modify(|volume| volume.is_unwanted = true);
+        }
+        Outcome::Done
+    }
+
+    /// The last epoch that has written to a followed index, or one that is no earlier.
+    pub(super) fn last_recorded(&self, index: IndexId) -> Option<Epoch> {
+        let log = self.catalog.change_log(index)?;
+        Some(log.volumes.back().map_or(log.floor, |(table, _)| self.volumes.0.kept[table].last_written.0))
+    }
+
+    /// Gives a log to each index that is followed, and takes it from the others. Gives the tables to drop.
+    pub(super) fn follow_indexes(&mut self) -> Vec<IndexId> {
+        let mut old = self.catalog.change_logs.0.clone();
+        let mut new = BTreeMap::new();
+        for Entry { index, created, .. } in self.catalog.entries.iter().filter(|entry| entry.deleted.is_none()) {
+            let Some(keeps_old) = index.schema.wanted_changes().or(self.is_followed_by_job(index.id).then_some(false))
+            else {
+                continue;
+            };
+            let floor = if *created == self.sealed { Epoch(0) } else { self.sealed };
+            let (floor, volumes) = old.remove(&index.id).map_or((floor, VecDeque::new()), |it| (it.floor, it.volumes));
+            new.insert(index.id, ChangeLog { floor, volumes, keeps_old, retention: index.schema.changes_retention() });
+        }
+        // A job may have yet to read the last changes of an index that has been deleted.
+        new.extend(old.extract_if(.., |&index, log| self.is_followed_by_job(index) && !log.volumes.is_empty()));
+        if new != self.catalog.change_logs.0 {
+            self.edit_catalog().change_logs.0 = new;
+        }
+        let dropped = Vec::from_iter(old.into_values().flat_map(|log| log.volumes).map(|(table, _)| table));
+        dropped.iter().for_each(|&table| self.forget_volume(table));
+        dropped
+    }
+
+    /// Raises the floors. Gives the tables to drop.
+    pub(super) fn expire_volumes(&mut self) -> Vec<IndexId> {
+        let now = self.time();
+        let count = |log: &ChangeLog| {
+            let is_over = |volume: Volume| volume.is_unwanted || volume.last_written.1 + log.retention < now;
+            log.volumes.iter().rposition(|(table, _)| is_over(self.volumes.0.kept[table])).map(|last| last + 1)
+        };
+        let expired = self.catalog.change_logs.0.iter().filter_map(|(&index, log)| Some((index, count(log)?)));
+        let mut dropped = Vec::new();
+        for (index, count) in Vec::from_iter(expired) {
+            let last = self.catalog.change_logs.0[&index].volumes[count - 1].0;
+            let floor = self.volumes.0.kept[&last].last_written.0;
+            self.edit_catalog().change_logs.0.entry(index).and_modify(|log| {
+                log.floor = log.floor.max(floor);
+                dropped.extend(log.volumes.drain(..count).map(|(table, _)| table));
+            });
+        }
+        dropped.iter().for_each(|&table| self.forget_volume(table));
+        dropped
+    }
+
+    /// Says where the epoch's changes go, and adds the volumes' shares to it.
+    pub(super) fn record_changes(&mut self, draft: &mut Draft) -> BTreeMap<IndexId, Recording> {
+        let written = draft.shares.iter().map(|share| share.index);
+        let followed = BTreeSet::from_iter(written.filter(|&index| self.catalog.change_log(index).is_some()));
+        let recordings = BTreeMap::from_iter(followed.into_iter().map(|index| (index, self.recording_of(index))));
+        let of_volume = |share: &Share| Some(Share { index: recordings.get(&share.index)?.volume, ..*share });
+        draft.shares.extend(Vec::from_iter(draft.shares.iter().filter_map(of_volume)));
+        recordings
+    }
+
+    fn recording_of(&mut self, index: IndexId) -> Recording {
+        let (epoch, now) = (self.sealed, self.time());
+        let ChangeLog { ref volumes, keeps_old, retention, .. } = self.catalog.change_logs.0[&index];
+        let length = MIN_VOLUME_TIME.max(retention / VOLUMES_FOR_A_RETENTION);
+        let open = volumes.back().map(|&(table, _)| table).filter(|it| now < self.volumes.0.kept[it].began + length);
+        let volume = open.unwrap_or_else(|| {
+            self.volumes.0.made = self.volumes.0.made.wrapping_add(1);
+            let table = IndexId::of_volume(self.volumes.0.made);
+            self.next_seqs.insert(table, self.next_seqs.get(&index).copied().unwrap_or(0));
+            self.edit_catalog().change_logs.0.entry(index).and_modify(|log| log.volumes.push_back((table, epoch)));
+            table
+        });
+        let new = Volume { began: now, last_written: (epoch, now), is_unwanted: false };
+        self.volumes.0.kept.entry(volume).or_insert(new).last_written = (epoch, now);
+        Recording { volume, keeps_old }
+    }
+
+    fn forget_volume(&mut self, table: IndexId) {
+        self.volumes.0.kept.remove(&table);
+        self.next_seqs.remove(&table);
+    }
+}
+
+impl Volumes {
+    pub fn tables(&self) -> impl Iterator<Item = IndexId> {
+        self.kept.keys().copied()
+    }
+}

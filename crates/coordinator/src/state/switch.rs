@@ -1,0 +1,48 @@
+//! The end of a live reindex: one epoch in which a copy takes the place of its source.
+
+use super::{Draft, State};
+use crate::catalog::{LATEST, Limits};
+use crate::job::Switch;
+use epochal_model::{Alias, AliasChange, Error, ErrorKind, IndexId, Schema, SettingsChange};
+
+impl State {
+    /// It is a conflict, and may be tried again, if the copy might lack a write.
+    pub(super) fn switch(&mut self, switch: Switch, draft: &mut Draft) -> Result<(), Error> {
+        let Switch { source, destination, copied_through, deletes_source } = switch;
+        let (old, new) = (self.name_of(source)?, self.name_of(destination)?);
+        // The epoch's later batches for the source are turned away, since their targets no longer hold.
+        let is_written_now = draft.shares.iter().any(|share| share.index == source);
+        if is_written_now || self.last_recorded(source).is_none_or(|last| last > copied_through) {
+            return Err(ErrorKind::VersionConflict.because(format!("[{old}] has been written to since")));
+        }
+        let own = self.catalog.aliases_at(LATEST).filter(|&(_, index)| index == source);
+        let mut aliases = Vec::from_iter(own.map(|(alias, _)| alias.clone()));
+        let mut changes = Vec::new();
+        if deletes_source {
+            changes.push(AliasChange::DeleteIndex(old.clone()));
+            aliases.push(Alias::named(&old));
+        } else if aliases.is_empty() {
+            return Err(ErrorKind::IllegalArgument.because(format!("[{old}] no longer has an alias to switch")));
+        } else {
+            changes.extend(aliases.iter().map(|alias| AliasChange::RemoveIfPresent(old.clone(), alias.name.clone())));
+        }
+        changes.extend(aliases.into_iter().map(|alias| AliasChange::Add(new.clone(), alias)));
+
+        let (catalog, written) = (self.catalog.clone(), draft.indexes.clone());
+        // A write that names the old index itself would be lost to all who read the new one.
+        let settings = [(Schema::WRITE_BLOCKS[0].into(), Some("true".into()))].into();
+        let block = SettingsChange { settings, preserves_existing: false };
+        let outcome = self.change_settings(&[source], &block, Limits::Waived, draft);
+        let outcome = outcome.and_then(|_| self.change_aliases(changes));
+        if outcome.is_err() {
+            (self.catalog, draft.indexes) = (catalog, written);
+        }
+        outcome.map(drop)
+    }
+
+    fn name_of(&self, id: IndexId) -> Result<String, Error> {
+        let index = self.catalog.current().find(|index| index.id == id);
+        let deleted = || ErrorKind::IndexNotFound.because("one of the two indexes was deleted after the request began");
+        index.map(|index| index.name.clone()).ok_or_else(deleted)
+    }
+}

@@ -1,0 +1,101 @@
+//! The feed of changes, and the reindex that follows it and switches. `crates/jobs/tests` has both under faults.
+
+use super::by_query::{count_in, load};
+use super::tasks::{start, wait_for};
+use super::*;
+
+#[test]
+fn a_change_has_the_whole_document_and_a_write_that_changes_nothing_makes_none() {
+    let (_server, client) = shop();
+    refused(client.get("/shop/_changes"), 400, "illegal_argument_exception", "[index.changes]");
+    client.put("/shop/_settings", json!({"index": {"changes": "both"}})).ok();
+    let now = client.get("/shop/_changes?after=now").ok()["cursor"].take();
+    client.put("/shop/_doc/1?routing=ann", json!({"title": "oak", "price": 1})).ok();
+    for _ in 0..2 {
+        client.post("/shop/_update/1?routing=ann", json!({"doc": {"price": 2}})).ok();
+    }
+    client.put("/shop/_doc/2", json!({"price": "high"})).expect(400);
+    client.delete("/shop/_doc/2").expect(404);
+    client.delete("/shop/_doc/1?routing=ann").ok();
+    let (first, second) = (json!({"title": "oak", "price": 1}), json!({"title": "oak", "price": 2}));
+    let expected = json!([
+        {"_id": "1", "result": "created", "_version": 1, "_routing": "ann", "_source": first},
+        {"_id": "1", "result": "updated", "_version": 2, "_routing": "ann", "_source": second, "_old_source": first},
+        {"_id": "1", "result": "deleted", "_version": 3, "_routing": "ann", "_old_source": second},
+    ]);
+    let path = format!("/shop/_changes?after={}&filter_path=-changes._epoch,-changes._seq_no", now.as_str().unwrap());
+    assert_eq!(client.get(&path).ok()["changes"], expected);
+
+    for wrong in ["after=soon", "after=99999", "slice=2/2", "slice=1", "size=0", "wait=1h", "colour=red"] {
+        client.get(&format!("/shop/_changes?{wrong}")).expect(400);
+    }
+    for wrong in [json!({"changes": true}), json!({"changes_retention": "0s"})] {
+        refused(client.put("/shop/_settings", wrong), 400, "illegal_argument_exception", "[index.changes");
+    }
+    client.delete("/shop").ok();
+    client.put("/shop", json!({"settings": {"changes": "after"}})).ok();
+    refused(client.get(&path), 410, "changes_expired_exception", "another index");
+}
+
+#[test]
+fn a_reader_that_waits_is_given_the_next_change_however_large() {
+    let (_server, client) = shop();
+    client.put("/large", json!({"settings": {"changes": "after"}, "mappings": {"dynamic": false}})).ok();
+    let page = std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| client.get("/large/_changes?wait=60s&size=1").ok());
+        client.put("/large/_doc/1?timeout=30s", json!({"text": "x".repeat(2_000_000)})).ok();
+        waiting.join().unwrap()
+    });
+    assert_eq!(page["changes"][0]["_source"]["text"].as_str().unwrap().len(), 2_000_000);
+}
+
+#[test]
+fn a_switch_changes_an_analyzer_keeps_the_rest_and_leaves_the_source_read_only() {
+    let (_server, client) = shop();
+    client.put("/shop/_alias/live", json!({"is_write_index": true})).ok();
+    client.put("/live/_doc/1?version=7&version_type=external&routing=ann", json!({"title": "chairs", "price": 1})).ok();
+    let dest =
+        json!({"index": "shop-2", "mappings": {"properties": {"title": {"type": "text", "analyzer": "english"}}}});
+    let done = client.post("/_reindex/_switch", json!({"source": {"index": "live"}, "dest": dest})).ok();
+    assert_eq!((&done["switched"], &done["created"]), (&json!(true), &json!(1)));
+    assert_eq!(client.get("/_alias/live").ok(), json!({"shop-2": {"aliases": {"live": {"is_write_index": true}}}}));
+    assert_eq!(client.get("/live/_mapping").ok()["shop-2"]["mappings"]["properties"]["price"]["type"], "integer");
+    assert_eq!(ids(&client.get("/live/_search?q=title:chair").ok()), ["1"]);
+    assert_eq!(client.get("/live/_doc/1?routing=ann").ok()["_version"], 7);
+
+    refused(client.put("/shop/_doc/2", json!({})), 403, "cluster_block_exception", "[shop]");
+    client.put("/shop/_settings", json!({"blocks.write": false})).ok();
+    client.put("/shop/_doc/2", json!({})).ok();
+}
+
+#[test]
+fn a_switch_that_is_refused_fails_or_is_cancelled_leaves_the_source_as_it_was() {
+    let (_server, client) = shop();
+    load(&client, "shop", 3000, "old");
+    load(&client, "full", 1, "old");
+    let body = |dest: Value| json!({"source": {"index": "shop"}, "dest": dest});
+    refused(
+        client.post("/_reindex/_switch", body(json!({"index": "new"}))),
+        400,
+        "illegal_argument_exception",
+        "no alias",
+    );
+    client.put("/shop/_alias/live", json!({})).ok();
+    refused(
+        client.post("/_reindex/_switch", body(json!({"index": "full"}))),
+        400,
+        "illegal_argument_exception",
+        "empty",
+    );
+    client.post("/_reindex/_switch", body(json!({"index": "live"}))).expect(400);
+    let part = json!({"source": {"index": "shop", "query": {"match_all": {}}}, "dest": {"index": "new"}});
+    assert!(client.post("/_reindex/_switch", part).expect(400).to_string().contains("[query]"));
+
+    let unfit = json!({"index": "unfit", "mappings": {"properties": {"state": {"type": "long"}}}});
+    refused(client.post("/_reindex/_switch", body(unfit)), 400, "mapper_parsing_exception", "has not been switched");
+    let task = start(&client, "/_reindex/_switch?requests_per_second=1&", body(json!({"index": "slow"})));
+    client.send("POST", &format!("/_tasks/{task}/_cancel"), "").ok();
+    assert_eq!(wait_for(&client, &task)["response"]["switched"], false);
+    client.put("/live/_doc/new", json!({"state": "old"})).ok();
+    assert_eq!(count_in(&client, "shop", "old"), 3001);
+}

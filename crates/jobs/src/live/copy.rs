@@ -1,0 +1,213 @@
+//! One step of a live reindex: reads one epoch of the source, and writes to the destination what that lacks.
+
+use crate::Step;
+use crate::provenance::vouch_for;
+use epochal_compat::Since;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
+use epochal_model::cost::is_too_costly;
+use epochal_model::{
+    Action, Change, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, ErrorKind, Expect,
+    ExternalVersion, Extras, Index, IndexId, PartitionId, Partitioning, Seq, Write,
+};
+use epochal_platform::in_proportion_to;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A batch is light, so that the coordinator has it wait behind no large bulk, and no edit waits long behind it.
+const BATCH_WRITES: usize = 250;
+const BATCH_BYTES: usize = 128 << 10;
+const MAX_BATCHES_AT_ONCE: usize = 64;
+/// Of each partition in a step: some four batches, which are written one after another.
+const SCAN_BYTES: usize = 384 << 10;
+const MAX_SCAN_BYTES: usize = 16 << 20;
+/// Roughly, so that a low rate is kept in small steps.
+const BYTES_FOR_A_DOCUMENT: f32 = 400.0;
+const MAX_CHANGE_BYTES: usize = 8 << 20;
+
+/// Each by its name and number.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Indexes {
+    pub source: (String, IndexId),
+    pub destination: (String, IndexId),
+}
+
+/// The documents that have yet to be copied, of those that were written before the source was followed.
+///
+/// Each step looks at another epoch. A document that changes meanwhile is in the change log. One that is reissued is not,
+/// but moves to a higher seq of its partition, so a partition's scan goes on to its very end.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Scan {
+    written_by: Epoch,
+    /// The unfinished partitions, each with the seq below which it has no such document. `None` before the first step.
+    cursors: Option<BTreeMap<PartitionId, Seq>>,
+}
+
+impl Scan {
+    pub fn of_all_before(written_by: Epoch) -> Scan {
+        Scan { written_by, cursors: None }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.cursors.as_ref().is_some_and(BTreeMap::is_empty)
+    }
+
+    /// Versions keep their seqs in new partitions, so what was true of all the old ones still is.
+    fn cursors_in(&self, partitions: Partitioning) -> BTreeMap<PartitionId, Seq> {
+        match &self.cursors {
+            Some(cursors) if cursors.keys().all(|&it| partitions.place_of(it).is_some()) => cursors.clone(),
+            old => {
+                let from = old.iter().flat_map(BTreeMap::values).min().copied().unwrap_or(0);
+                partitions.ids().map(|partition| (partition, from)).collect()
+            }
+        }
+    }
+
+    async fn next(&self, reader: &Reader, index: &Index, max_bytes: usize) -> std::result::Result<Scanned, Error> {
+        let cursors = self.cursors_in(reader.partitions()?);
+        let max_bytes = SCAN_BYTES.min(max_bytes / cursors.len().max(1));
+        let pages =
+            cursors.iter().map(|(&partition, &from)| reader.scan_up_to(index, partition, from, Some(max_bytes)));
+        let pages = try_join_all(Vec::from_iter(pages)).await?;
+        let unfinished = cursors.keys().zip(&pages).filter_map(|(&partition, page)| Some((partition, page.next?)));
+        let rest = Scan { written_by: self.written_by, cursors: Some(unfinished.collect()) };
+        // A document has the same partition in both indexes, so each batch takes from all of the pages.
+        let numbered = pages.into_iter().flat_map(|page| page.documents.into_iter().enumerate());
+        let mut documents = Vec::from_iter(numbered.filter(|(_, document)| document.epoch <= self.written_by));
+        documents.sort_by_key(|&(place, _)| place);
+        reader.account().charge(documents.iter().map(|(_, document)| document.bytes()).sum())?;
+        Ok(Scanned {
+            documents: documents.into_iter().map(|(_, document)| document).collect(),
+            rest,
+            width: cursors.len(),
+        })
+    }
+}
+
+struct Scanned {
+    documents: Vec<Document>,
+    rest: Scan,
+    /// From how many partitions.
+    width: usize,
+}
+
+pub struct Copied {
+    pub created: u64,
+    pub changes: u64,
+    /// Whether the destination has all changes up to the epoch that was read.
+    pub has_caught_up: bool,
+}
+
+/// A write, with the epoch of its original.
+type Copy = (Write, Epoch);
+
+/// It leaves the position and the scan as they were if it fails.
+pub async fn step(
+    step: &mut Step,
+    indexes: &Indexes,
+    position: &mut ChangePosition,
+    scan: Option<&mut Scan>,
+) -> Result<Copied> {
+    let (name, index) = &indexes.source;
+    let account = step.request().account.part();
+    let memory = step.gateway().memory() / 256;
+    let of_rate = step.rate().map_or(usize::MAX, |rate| (rate * BYTES_FOR_A_DOCUMENT) as usize);
+    let (from, slice, max_bytes) = (*position, ChangeSlice::WHOLE, MAX_CHANGE_BYTES.min(memory));
+    let wanted = WantedChanges { index: *index, from, slice, max_count: usize::MAX, max_bytes };
+    let unscanned = scan.as_deref();
+    let read = |reader: Reader| async move {
+        let source = reader.index(name).ok().filter(|source| source.id == *index);
+        let deleted = || ErrorKind::IndexNotFound.because(format!("the index [{name}] has been deleted"));
+        let source = source.ok_or_else(deleted)?;
+        let page = reader.changes(wanted).await?;
+        // The changes come first, since they are kept only for so long.
+        let scanned = match unscanned.filter(|_| !page.has_more) {
+            Some(scan) => Some(scan.next(&reader, &source, MAX_SCAN_BYTES.min(memory).min(of_rate)).await?),
+            None => None,
+        };
+        Ok((source, page, scanned))
+    };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
+    let (source, ChangePage { changes, next, has_more }, mut scanned) =
+        step.gateway().read_for(&account, options, read).await?.value;
+
+    let documents = scanned.as_mut().map(|it| std::mem::take(&mut it.documents)).unwrap_or_default();
+    let (documents_scanned, changes_read) = (documents.len(), changes.len() as u64);
+    let batches = in_proportion_to(account.charged(), || batches(indexes, changes, documents));
+    // The scan adds a batch for each partition to an epoch, and the changes go along as fast as they have come.
+    let rounds = scanned.as_ref().map_or(1, |it| documents_scanned.div_ceil(BATCH_WRITES * it.width.max(1)).max(1));
+    let at_once = batches.len().div_ceil(rounds).clamp(1, MAX_BATCHES_AT_ONCE);
+    let created = AtomicU64::new(0);
+    let writes = Vec::from_iter(batches.into_iter().map(|batch| write(step, &source, batch, &created)));
+    stream::iter(writes).buffer_unordered(at_once).try_collect::<()>().await?;
+
+    step.count(documents_scanned);
+    *position = next;
+    if let Some((scan, scanned)) = scan.zip(scanned) {
+        *scan = scanned.rest;
+    }
+    Ok(Copied { created: created.into_inner(), changes: changes_read, has_caught_up: !has_more })
+}
+
+/// No two of their writes are of one document, so they may be applied in any order. A document that was scanned has had
+/// no change.
+fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Document>) -> Vec<VecDeque<Copy>> {
+    let mut later = BTreeSet::new();
+    let mut is_last = Vec::from_iter(changes.iter().rev().map(|change| later.insert(&change.id)));
+    let last_changes = changes.into_iter().filter(|_| is_last.pop() == Some(true));
+    let changed = last_changes.map(|DocumentChange { id, epoch, seq, version, routing, source, .. }| Document {
+        id,
+        version,
+        seq,
+        epoch,
+        routing,
+        source,
+    });
+    let mut batches = Vec::<VecDeque<Copy>>::new();
+    let mut bytes = 0;
+    for Document { id, version, epoch, routing, source, .. } in changed.chain(documents) {
+        if batches.last().is_none_or(|last| last.len() >= BATCH_WRITES || bytes >= BATCH_BYTES) {
+            batches.push(VecDeque::new());
+            bytes = 0;
+        }
+        let version = Some(ExternalVersion { number: version, may_repeat: true });
+        let extras = Some(Box::new(Extras { version, routing, mirrors: Since(true), ..Extras::default() }));
+        let expect = Expect::Same { index: indexes.destination.1, origin: indexes.source.1 };
+        let action = source.map_or(Action::Delete, Action::Index);
+        bytes += action.bytes();
+        let write = Write { index: indexes.destination.0.clone(), expect, id: Some(id), action, if_seq: None, extras };
+        batches.last_mut().expect("there is one by now").push_back((write, epoch));
+    }
+    batches
+}
+
+async fn write(step: &Step, source: &Arc<Index>, mut left: VecDeque<Copy>, created: &AtomicU64) -> Result<()> {
+    let (gateway, account) = (step.gateway(), step.request().account.part());
+    let mut at_once = left.len();
+    while !left.is_empty() {
+        let batch = Vec::from_iter(left.iter().take(at_once).map(|(write, _)| write.clone()));
+        let count = batch.len();
+        let outcomes = gateway.write_for(&account, batch, step.fresh_key(), step.time_left()).await?;
+        let mut unpaid = Vec::new();
+        for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
+            match outcome.result {
+                Ok(written) => _ = created.fetch_add(u64::from(written.change == Change::Created), Relaxed),
+                Err(error) if is_too_costly(&error) && vouch_for(step, &mut write, source, written).await? => {
+                    unpaid.push((write, written));
+                }
+                Err(Error { kind: ErrorKind::NoRoom, .. }) if count > 1 => unpaid.push((write, written)),
+                Err(error) => {
+                    let reason = format!("the document [{}] cannot be copied: {error}", outcome.id);
+                    return Err(Failure::from(error.kind.because(reason)).about(&write.index));
+                }
+            }
+        }
+        at_once = (count - unpaid.len()).max(1);
+        left.extend(unpaid);
+    }
+    Ok(())
+}

@@ -1,0 +1,238 @@
+//! `POST /_reindex/_switch`: copies an index while it is written to, and has the copy take its place at one epoch.
+//!
+//! The job follows the source from some epoch on. Each step then reads one fresh epoch: the changes up to it, and some more
+//! of the documents that have not changed since the job began. So it needs no pin, and is never far behind. Once all are
+//! copied, the leader holds the source's writes back for a moment, in which the job copies the last changes and proposes
+//! the switch. The coordinator makes that only if the source has not been written to since.
+
+mod copy;
+
+use crate::{Job, Stage, Step};
+use copy::{Copied, Indexes, Scan};
+use epochal_api::backup_definition;
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_api::shared::{count_documents, create_like};
+use epochal_dsl::failure::{Failure, Result, own_fault};
+use epochal_dsl::json::{self, Object};
+use epochal_gateway::{Followed, JobEffect, ReadOptions, Reader, Switch};
+use epochal_model::{ChangePosition, Epoch, ErrorKind, check_index_name};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// The first hold is this long at most. Each that has not sufficed doubles it, up to the leader's limit.
+const FIRST_HOLD: Duration = Duration::from_millis(400);
+const MAX_DOUBLINGS: u32 = 2;
+/// The steps that follow a hold that has not sufficed last so many times as long, so that writes seldom meet one.
+const REST_FOR_A_HOLD: u32 = 10;
+/// A step that follows the changes has at least this long for them to gather, unless writes are being held.
+const BETWEEN_STEPS: Duration = Duration::from_millis(100);
+
+pub struct LiveReindex {
+    source: String,
+    destination: String,
+    /// The settings and mappings in which the destination differs from the source.
+    differences: Option<Json>,
+    deletes_source: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LiveProgress {
+    indexes: Indexes,
+    phase: Phase,
+    /// Of the source's changes.
+    position: ChangePosition,
+    /// The source's documents at the start.
+    total: u64,
+    created: u64,
+    changes: u64,
+    failed_switches: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Phase {
+    /// The coordinator has been asked to follow the source.
+    Starting,
+    Scanning(Scan),
+    /// For so many more steps that catch up.
+    Following(u32),
+    /// The leader has been asked to hold the source's writes.
+    Holding,
+    /// The coordinator has been asked for the switch.
+    Switching,
+}
+
+impl Job for LiveReindex {
+    const KIND: &'static str = "indices:data/write/reindex/switch";
+
+    type Context = ();
+    type Cursor = LiveProgress;
+
+    fn parse((): &(), request: &mut Request<'_>) -> Result<LiveReindex> {
+        let mut body = request.object("reindex with a switch")?;
+        let mut source = Object::new("source of a switch", body.require("source")?)?;
+        let mut dest = Object::new("dest of a switch", body.require("dest")?)?;
+        let given = ["settings", "mappings"].into_iter().filter_map(|key| Some((key, dest.take(key)?)));
+        let job = LiveReindex {
+            differences: Some(Json::from_iter(given)).filter(|it| *it != json!({})),
+            source: json::string("index", source.require("index")?)?,
+            destination: json::string("index", dest.require("index")?)?,
+            deletes_source: body.read("delete_source", json::flag)?.unwrap_or(false),
+        };
+        [source, dest, body].into_iter().try_for_each(Object::finish)?;
+        check_index_name(&job.destination)?;
+        request.params.ignore(&["refresh", "slices", "wait_for_active_shards"]);
+        request.params.finish().map(|()| job)
+    }
+
+    fn description(&self) -> String {
+        format!("reindex from [{}] to [{}] with a switch", self.source, self.destination)
+    }
+
+    async fn begin(&mut self, step: &mut Step) -> Result<Stage<LiveProgress>> {
+        let (request, this, first_seen) = (step.request(), &*self, step.first_seen());
+        let copies = request.gateway.copies();
+        let options = || ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
+        let look = |reader: Reader| async move { own_fault(this.definition_to_create(&reader, copies, first_seen)) };
+        if let Some(like) = request.read(options(), look).await?.value? {
+            create_like(&request, &self.destination, self.differences.clone(), like).await?;
+        }
+        let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader).await) };
+        let (indexes, total) = request.read(options(), look).await?.value?;
+        step.ask_for(JobEffect::Follow(Followed::Indexes([indexes.source.1].into())));
+        let (phase, position) = (Phase::Starting, ChangePosition::default());
+        Ok(Stage::Running(LiveProgress { indexes, phase, position, total, created: 0, changes: 0, failed_switches: 0 }))
+    }
+
+    async fn advance(&mut self, step: &mut Step, progress: &mut LiveProgress) -> Result<Option<Stage<LiveProgress>>> {
+        match (&progress.phase, step.effect()) {
+            (Phase::Starting, since) => {
+                progress.position = ChangePosition::after(since?);
+                progress.phase = Phase::Scanning(Scan::of_all_before(progress.position.epoch));
+            }
+            (Phase::Switching, Ok(epoch)) => return Ok(Some(self.end(step, progress, Some(epoch)))),
+            (Phase::Switching, Err(error)) if error.kind != ErrorKind::VersionConflict => return Err(error.into()),
+            (Phase::Switching, Err(_)) => {
+                let steps = hold(progress).div_duration_f64(BETWEEN_STEPS) as u32;
+                progress.phase = Phase::Following(REST_FOR_A_HOLD * steps);
+                progress.failed_switches += 1;
+            }
+            (Phase::Following(2..), _) => sleep(BETWEEN_STEPS).await,
+            _ => {}
+        }
+        let scan = if let Phase::Scanning(scan) = &mut progress.phase { Some(scan) } else { None };
+        let Copied { created, changes, has_caught_up } =
+            copy::step(step, &progress.indexes, &mut progress.position, scan).await?;
+        progress.created += created;
+        progress.changes += changes;
+
+        let Indexes { source: (_, source), destination: (_, destination) } = progress.indexes;
+        progress.phase = match progress.phase.clone() {
+            Phase::Scanning(scan) if scan.is_finished() => Phase::Following(1),
+            Phase::Following(steps @ 1..) if has_caught_up => Phase::Following(steps - 1),
+            Phase::Following(0) if has_caught_up => {
+                step.ask_for(JobEffect::HoldWrites(source, hold(progress)));
+                Phase::Holding
+            }
+            Phase::Holding if has_caught_up && !step.is_cancelled() => {
+                let (copied_through, deletes_source) = (progress.position.epoch, self.deletes_source);
+                step.ask_for(JobEffect::Switch(Switch { source, destination, copied_through, deletes_source }));
+                Phase::Switching
+            }
+            phase => phase,
+        };
+        Ok(None)
+    }
+
+    fn cancel(&self, step: &Step, progress: &LiveProgress) -> Option<Stage<LiveProgress>> {
+        let has_switched = matches!(progress.phase, Phase::Switching) && step.effect().is_ok();
+        (!has_switched).then(|| self.end(step, progress, None))
+    }
+
+    /// Whatever has been copied, no client has been led to it.
+    fn fail(&self, _: &Step, _: &LiveProgress, mut failure: Failure) -> Stage<LiveProgress> {
+        let LiveReindex { source, destination, .. } = self;
+        failure.reason += &format!("; [{source}] has not been switched, and [{destination}] can be deleted");
+        Stage::ended(failure.into())
+    }
+
+    fn progress(&self, progress: &LiveProgress) -> Json {
+        let LiveProgress { total, created, changes, position, failed_switches, .. } = progress;
+        let phase = match progress.phase {
+            Phase::Starting | Phase::Scanning(_) => "copying",
+            Phase::Following(_) => "catching up",
+            Phase::Holding | Phase::Switching => "switching",
+        };
+        json!({
+            "phase": phase,
+            "total": total,
+            "created": created,
+            "changes": changes,
+            "followed_epoch": position.epoch,
+            "failed_switches": failed_switches,
+        })
+    }
+}
+
+fn hold(progress: &LiveProgress) -> Duration {
+    FIRST_HOLD * (1 << progress.failed_switches.min(MAX_DOUBLINGS))
+}
+
+impl LiveReindex {
+    /// The source's definition, unless the destination is there already.
+    fn definition_to_create(&self, reader: &Reader, copies: usize, first_seen: Option<Epoch>) -> Result<Option<Json>> {
+        let source = reader.index(&self.source).map_err(|error| Failure::from(error).about(&self.source))?;
+        if reader.fills().any(|(_, index)| index.id == source.id || index.name == self.destination) {
+            return Err(Failure::illegal("an index that is being restored or imported cannot be switched"));
+        } else if !self.deletes_source && reader.aliases().all(|(_, index)| index != source.id) {
+            return Err(Failure::illegal(format!(
+                "[{}] has no alias to switch; with [delete_source], its own name becomes one",
+                source.name
+            )));
+        }
+        let Ok(existing) = reader.index(&self.destination) else {
+            return Ok(Some(backup_definition(&source, std::iter::empty(), copies)));
+        };
+        // An earlier copy of this request may have made it.
+        if self.differences.is_some() && first_seen.is_none_or(|epoch| !reader.is_newer(existing.id, epoch)) {
+            let reason = format!("index [{}] already exists, so [dest] cannot define it", self.destination);
+            return Err(Failure::from(ErrorKind::IndexExists.because(reason)).about(&self.destination));
+        }
+        Ok(None)
+    }
+
+    /// Also counts the source's documents.
+    async fn check_indexes(&self, reader: &Reader) -> Result<(Indexes, u64)> {
+        let (source, destination) = (reader.index(&self.source)?, reader.index(&self.destination)?);
+        if destination.name != self.destination || destination.id == source.id {
+            return Err(Failure::invalid("[dest] must name another index than [source], and not by an alias"));
+        } else if count_documents(reader, destination.clone()).await? > 0 {
+            return Err(Failure::illegal(format!("[{}] must be empty to take an index's place", destination.name)));
+        }
+        let indexes = Indexes {
+            source: (source.name.clone(), source.id),
+            destination: (destination.name.clone(), destination.id),
+        };
+        Ok((indexes, count_documents(reader, source).await?))
+    }
+
+    fn end(&self, step: &Step, progress: &LiveProgress, switched: Option<Epoch>) -> Stage<LiveProgress> {
+        let LiveProgress { total, created, changes, .. } = progress;
+        let mut answer = step.with_pace(json!({
+            "took": step.took_ms(),
+            "timed_out": false,
+            "total": total,
+            "created": created,
+            "changes": changes,
+            "switched": switched.is_some(),
+            "failures": [],
+        }));
+        match switched {
+            Some(epoch) => answer["_epoch"] = json!(epoch),
+            None => answer["canceled"] = "by user request".into(),
+        }
+        Stage::ended(Reply::ok(&answer))
+    }
+}

@@ -1,0 +1,149 @@
+//! The feed of changes, while nodes fail and the partitions and groups change.
+
+use crate::rig::{Rig, SECOND, for_seeds, text};
+use crate::sellers::{Contents, Sellers, reshape};
+use epochal_sim::{Condition, Shape};
+use futures::future::join5;
+use serde_json::{Value as Json, json};
+use tokio::time::sleep;
+
+const DOCUMENTS: usize = 40;
+
+pub fn shape() -> Shape {
+    Shape::new(["gcdt"; 3]).with_sets(3).with_ordered_partitions().with_ordered_groups()
+}
+
+fn number(json: &Json) -> u64 {
+    json.as_u64().unwrap()
+}
+
+/// All changes after an epoch, until the sellers have stopped and the reader has caught up.
+async fn follow(rig: &Rig<'_>, sellers: &Sellers, is_over: impl Fn() -> bool, after: u64, slice: &str) -> Vec<Json> {
+    let (mut after, mut complete) = (after.to_string(), after);
+    let mut changes = Vec::new();
+    loop {
+        let is_last = is_over() && sellers.must_stop.get();
+        let page =
+            rig.get(&format!("/shop/_changes?after={after}&slice={slice}&wait=1s&size={}", 1 + rig.below(30))).await;
+        for change in page["changes"].as_array().unwrap() {
+            assert!(number(&change["_epoch"]) > complete, "epoch {complete} was said to be complete before {change}");
+            changes.push(change.clone());
+        }
+        assert!((complete..=number(&page["epoch"])).contains(&number(&page["complete_epoch"])), "{page}");
+        (after, complete) = (text(&page["cursor"]), number(&page["complete_epoch"]));
+        if is_last && page["has_more"] == false {
+            return changes;
+        }
+        sleep(SECOND * rig.below(100) as u32 / 1000).await;
+    }
+}
+
+fn apply(copy: &mut Contents, change: &Json) {
+    let old = match change["result"] == "deleted" {
+        true => copy.remove(&text(&change["_id"])),
+        false => copy.insert(text(&change["_id"]), (number(&change["_version"]), change["_source"].clone())),
+    };
+    assert_eq!(old.is_none(), change["result"] == "created", "{change}");
+    assert_eq!(old.map_or(Json::Null, |(_, source)| source), change["_old_source"]);
+}
+
+#[test]
+fn a_scan_and_then_the_changes_equal_the_index_at_every_epoch() {
+    for_seeds(3, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        // Its volumes are short, but none expires under a reader that waits out a fault.
+        rig.must("PUT /shop/_settings", json!({"index.changes": "both", "changes_retention": "40s"})).await;
+        let (start, mut copy) = rig.contents("shop").await;
+        let (sellers, have_stopped) = (Sellers::default(), std::cell::Cell::new(false));
+        let edit = async {
+            sellers.edit(rig, "shop", 2 * DOCUMENTS).await;
+            have_stopped.set(true);
+        };
+        let sample = async {
+            let mut samples = Vec::new();
+            for _ in 0..30 {
+                sleep(2 * SECOND).await;
+                samples.push(rig.contents("shop").await);
+            }
+            sellers.must_stop.set(true);
+            samples
+        };
+        let [whole, half] = ["0/1", "1/2"].map(|slice| follow(rig, &sellers, || have_stopped.get(), start, slice));
+        let ((), (), samples, whole, half) =
+            rig.under_faults(join5(edit, reshape(rig, &sellers), sample, whole, half)).await;
+
+        let places = whole.iter().map(|change| (number(&change["_epoch"]), number(&change["_seq_no"])));
+        assert_eq!(Vec::from_iter(places), Vec::from_iter(sellers.acknowledged.borrow().keys().copied()));
+        let is_in_half = |change: &&Json| epochal_model::ChangeSlice { id: 1, count: 2 }.has(&text(&change["_id"]));
+        assert_eq!(half, Vec::from_iter(whole.iter().filter(is_in_half).cloned()));
+        let mut changes = whole.iter().peekable();
+        for (epoch, contents) in samples {
+            std::iter::from_fn(|| changes.next_if(|it| number(&it["_epoch"]) <= epoch))
+                .for_each(|it| apply(&mut copy, it));
+            assert_eq!(copy, contents, "at epoch {epoch}");
+        }
+    });
+}
+
+#[test]
+fn a_reader_that_falls_behind_is_told_so_but_not_one_of_an_idle_index() {
+    for_seeds(2, shape, async |rig| {
+        rig.must("PUT /shop", json!({"settings": {"changes": "after", "changes_retention": "10s"}})).await;
+        let first = rig.must("PUT /shop/_doc/1", json!({})).await;
+        let page = rig.get("/shop/_changes?after=0").await;
+        assert_eq!(page["changes"][0]["_epoch"], first["_epoch"]);
+        sleep(60 * SECOND).await;
+        rig.must("PUT /shop/_doc/2", json!({})).await;
+        let next = rig.get(&format!("/shop/_changes?after={}", text(&page["cursor"]))).await;
+        assert_eq!(next["changes"][0]["_id"], "2");
+        let (status, refusal) = rig.insist("GET /shop/_changes?after=0", "").await;
+        assert_eq!((status, &refusal["error"]["type"]), (410, &json!("changes_expired_exception")));
+        assert_eq!(rig.get("/shop/_changes").await["changes"], next["changes"]);
+
+        // A pause in the recording must not pass for a time without changes.
+        for images in ["none", "after"] {
+            rig.must("PUT /shop/_doc/3", json!({})).await;
+            rig.must("PUT /shop/_settings", json!({"changes": images})).await;
+        }
+        assert_eq!(rig.insist(&format!("GET /shop/_changes?after={}", text(&next["cursor"])), "").await.0, 410);
+    });
+}
+
+#[test]
+fn changes_give_way_before_they_fill_a_disk() {
+    for_seeds(1, shape, async |rig| {
+        let definition =
+            json!({"settings": {"changes": "after", "changes_retention": "1d"}, "mappings": {"dynamic": false}});
+        rig.must("PUT /shop", definition).await;
+        let noise = String::from_iter((0..50_000).map(|_| char::from(b'a' + rig.below(26) as u8)));
+        for _ in 0..20 {
+            rig.must("PUT /shop/_doc/1", json!({"noise": noise})).await;
+        }
+        sleep(60 * SECOND).await;
+        assert_eq!(rig.get("/shop/_changes?after=0&size=1").await["changes"][0]["_version"], 1);
+        let tight = rig.cluster.impose(&[0], &[Condition::DiskRoom(500_000)]);
+        rig.until("the changes are gone", async || rig.insist("GET /shop/_changes?after=0", "").await.0 == 410).await;
+        rig.cluster.lift(tight);
+    });
+}
+
+#[test]
+fn nothing_of_it_is_taken_before_the_upgrade() {
+    for_seeds(
+        1,
+        || Shape::new(["gcdt"; 3]).of_previous_build(),
+        async |rig| {
+            rig.load("shop", 1).await;
+            let requests = [
+                ("PUT /shop/_settings", r#"{"changes": "after"}"#),
+                ("PUT /other", r#"{"settings": {"changes": "both"}}"#),
+                ("GET /shop/_changes", ""),
+                ("POST /_reindex/_switch", r#"{"source": {"index": "shop"}, "dest": {"index": "new"}}"#),
+            ];
+            for (line, body) in requests {
+                let (status, refusal) = rig.insist(line, body).await;
+                assert!(status == 400 && refusal.to_string().contains("cluster version 8"), "{line}: {refusal}");
+            }
+        },
+    );
+}
