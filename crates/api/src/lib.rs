@@ -17,6 +17,7 @@ pub mod request;
 pub mod route;
 #[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod search;
+pub mod sight;
 pub mod warnings;
 mod write;
 

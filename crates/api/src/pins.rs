@@ -36,7 +36,17 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     ]);
     body.finish()?;
     request.params.finish()?;
-    wait_for(&request, min_epoch).await?;
+    // A pin knows only its index, and neither the key nor the alias that it was opened by.
+    let check = |reader: epochal_gateway::Reader| async move {
+        let found = crate::manage::indexes::find(&reader, index);
+        Ok(match found.and_then(|found| crate::sight::filter_of_aliases(&reader, &found, index)) {
+            Ok(Some(_)) => Err(Failure::illegal(format!(
+                "[{index}] has a filter, which a point in time would not keep; use a scroll"
+            ))),
+            other => other.map(drop),
+        })
+    };
+    request.read(ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() }, check).await?.value?;
     let pin = request.gateway.open_pin(index, request.deadline.now, keep_alive, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({
         "pit_id": encode(pin),

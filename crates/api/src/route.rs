@@ -3,7 +3,7 @@
 use crate::manage::indexes::{self, Part};
 use crate::manage::scripts;
 use crate::manage::{aliases, analyze, backup, field_caps, fills, orders, settings, templates};
-use crate::observe::{self, Census, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes};
+use crate::observe::{self, Census, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes, stats};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::search::scroll;
@@ -133,6 +133,19 @@ pub async fn route(
         ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),
         ("GET", None, ["_epochal", "console"]) => console::file(request, None),
         ("GET", None, ["_epochal", "console", name]) => console::file(request, Some(name)),
+        ("GET", _, ["_stats", metrics @ ..]) if metrics.len() < 2 => {
+            Box::pin(stats::of_indexes(request, index, metrics.first().copied(), census)).await
+        }
+        ("GET", None, ["_nodes", "stats", ..]) => Box::pin(stats::of_nodes(request, "*", node_name)).await,
+        ("GET", None, ["_nodes", names, "stats", ..]) => Box::pin(stats::of_nodes(request, names, node_name)).await,
+        ("GET", None, ["_cluster", "stats"]) => Box::pin(stats::of_cluster(request, census)).await,
+        ("GET", None, ["_cluster", "settings"]) => stats::cluster_settings(request),
+        ("GET", _, ["_mapping", "field", names]) => Box::pin(stats::fields(request, index, names)).await,
+        ("PUT", Some(index), ["_block", kind]) => Box::pin(settings::block(request, index, kind)).await,
+        ("GET", None, ["_cat", "plugins"]) => cat::plugins(request),
+        ("GET", None, ["_cat", "count", index @ ..]) if index.len() < 2 => {
+            Box::pin(cat::count(request, index.first().copied(), census)).await
+        }
         ("GET", None, ["_nodes", parts @ ..]) => nodes::describe(request, parts, node_name).await,
         ("GET", None, ["_cat", "health"]) => cat::health(request).await,
         ("GET", None, ["_cat", "aliases", names @ ..]) if names.len() < 2 => {

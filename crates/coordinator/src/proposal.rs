@@ -193,6 +193,8 @@ pub enum Intent {
     },
     /// Keeps a script under an id, or without a source forgets it. From cluster version 8 on.
     StoreScript(String, Option<Arc<str>>),
+    /// Add or replace the API key of this name, or with `None` revoke it. From version 8.
+    ChangeKey(String, Option<Arc<epochal_model::ApiKey>>),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

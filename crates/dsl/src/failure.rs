@@ -198,6 +198,8 @@ impl From<Error> for Failure {
             ErrorKind::IllegalArgument | ErrorKind::OverBudget | ErrorKind::Blocked => {
                 (400, "illegal_argument_exception")
             }
+            ErrorKind::Forbidden => (403, "security_exception"),
+            ErrorKind::WriteBlocked => (403, "cluster_block_exception"),
             ErrorKind::BadDocument => (400, "mapper_parsing_exception"),
             ErrorKind::UnmappedField | ErrorKind::UnmappedForNow => (400, "strict_dynamic_mapping_exception"),
             ErrorKind::IndexNotFound => (404, "index_not_found_exception"),
@@ -214,7 +216,6 @@ impl From<Error> for Failure {
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
             ErrorKind::Overloaded | ErrorKind::TimedOut | ErrorKind::NoRoom => (429, "rejected_execution_exception"),
             ErrorKind::DisksFull => (429, "cluster_block_exception"),
-            ErrorKind::WriteBlocked => (403, "cluster_block_exception"),
             ErrorKind::ChangesGone => (410, "changes_expired_exception"),
             ErrorKind::Unavailable => (503, "unavailable_exception"),
             ErrorKind::OutcomeUnknown => (500, "outcome_unknown_exception"),

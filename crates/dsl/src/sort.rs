@@ -262,6 +262,14 @@ impl Level {
         let (by, kind) = match name {
             "_score" => (Some(SortBy::Score), FieldKind::Float),
             "_doc" | "_shard_doc" => (Some(SortBy::Seq), FieldKind::Long),
+            // Groups do not know ids, so this is sorted as a script that reads them is.
+            "_id" if within.is_none() && meter.cluster_version >= ClusterVersion::V8 => {
+                options.set("order", if descending { "desc" } else { "asc" }.into());
+                options.set("type", "string".into());
+                options.set("script", "doc['_id'].value".into());
+                options.ignore(&["missing", "unmapped_type"]);
+                return Level::parse(schema, within, "_script", options, meter);
+            }
             "_script" if within.is_none() => {
                 let kinds = [
                     ("number", (ScriptResult::Number, FieldKind::Double)),
@@ -531,7 +539,7 @@ mod tests {
             (json!("title"), "text"),
             (json!("seller.name"), "doc_values"),
             (json!("nothing"), "[nothing]"),
-            (json!("_id"), "[_id]"),
+            (json!("_seq_no"), "[_seq_no]"),
             (json!({"price": {"mode": "avg"}}), "avg"),
             (json!({"price": {"missing": 0}}), "[missing]"),
             (json!({"price": {"nested": {}}}), "[nested]"),

@@ -496,3 +496,91 @@ fn the_commands_work_on_a_closed_cluster_over_several_machines() {
     stdout(secrets.run("admin", cluster, &["cluster", "remove", "a2"]));
     assert_eq!(admin.get("/shop/_count").ok()["count"], 100);
 }
+
+#[test]
+fn a_key_with_a_filter_sees_only_its_documents_in_every_way_until_it_is_revoked() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let admin = secrets.client(&cluster, "admin");
+    let fields = json!({"seller": {"type": "keyword"}, "title": {"type": "text"}, "typed": {"type": "completion"}});
+    for index in ["shop", "other"] {
+        admin.put(&format!("/{index}"), json!({"mappings": {"properties": fields}})).ok();
+        for (id, seller, title) in [(1, "ann", "oak table"), (2, "bob", "oak hidden")] {
+            admin.put(&format!("/{index}/_doc/{id}"), json!({"seller": seller, "title": title, "typed": title})).ok();
+        }
+    }
+    let limits = json!({"indexes": ["sho*"], "filter": {"term": {"seller": "ann"}}});
+    secrets.client(&cluster, "write").put("/_epochal/keys/ann", limits.clone()).expect(403);
+    let key = admin.put("/_epochal/keys/ann", limits.clone()).ok()["key"].as_str().unwrap().to_owned();
+    assert!(!admin.get("/_epochal/keys").ok().to_string().contains(&key));
+    // Another gateway knows of it at once.
+    let elsewhere = Client::trusting(cluster.nodes()[1].url.as_ref().unwrap(), &secrets.path("ca.pem"));
+    let ann = with_password(&elsewhere, &key);
+
+    let pit = admin.post("/shop/_search/point_in_time?keep_alive=1m", json!({})).ok()["pit_id"].take();
+    let sellers = json!({"terms": {"field": "seller", "min_doc_count": 0}});
+    let aggs = json!({"s": sellers, "all": {"global": {}, "aggs": {"top": {"top_hits": {}}, "s": sellers}}});
+    for (path, body) in [
+        ("/_search", json!({"aggs": aggs})),
+        ("/shop/_search?scroll=1m", json!({"query": {"match_phrase_prefix": {"title": "oak"}}})),
+        ("/_search", json!({"pit": {"id": pit}})),
+        ("/shop/_search", json!({"suggest": {"s": {"prefix": "oak", "completion": {"field": "typed"}}}})),
+        ("/shop/_mget", json!({"ids": ["1", "2"]})),
+    ] {
+        let answer = ann.post(path, body).ok().to_string();
+        assert!(
+            answer.contains("oak table") && !["hidden", "bob", r#""other""#].iter().any(|it| answer.contains(it)),
+            "{answer}"
+        );
+    }
+    assert_eq!(ann.get("/_count").ok()["count"], 1);
+    let sliced = |id| json!({"slice": {"id": id, "max": 2}});
+    let in_slices = |client: &Client| -> u64 {
+        let total = |id| client.post("/shop/_search?scroll=1m", sliced(id)).ok()["hits"]["total"]["value"].as_u64();
+        (0..2).filter_map(total).sum()
+    };
+    assert_eq!((in_slices(&ann), in_slices(&admin)), (1, 2));
+    let lookup = json!({"query": {"match": {"title": "x"}}, "post_filter": {"terms": {"seller": {"index": "other", "id": "2", "path": "seller"}}}});
+    ann.post("/shop/_search", lookup).expect(404);
+    for path in ["/shop/_doc/2", "/shop/_source/2", "/other/_doc/1", "/other/_search", "/other/_mapping"] {
+        ann.get(path).expect(404);
+    }
+    ann.post("/other/_search/point_in_time?keep_alive=1m", json!({})).expect(404);
+    for body in [
+        json!({"explain": true}),
+        json!({"profile": true}),
+        json!({"suggest": {"s": {"text": "hiden", "term": {"field": "title"}}}}),
+        json!({"suggest": {"s": {"text": "oak hiden", "phrase": {"field": "title"}}}}),
+        json!({"query": {"more_like_this": {"like": "oak oak", "fields": ["title"]}}}),
+    ] {
+        ann.post("/shop/_search", body).expect(403);
+    }
+    for path in [
+        "/shop/_changes",
+        "/_snapshot",
+        "/_cat/indices",
+        "/shop/_stats",
+        "/_epochal/status",
+        "/metrics",
+        "/_tasks",
+        "/_alias",
+        "/_epochal/keys",
+    ] {
+        ann.get(path).expect(403);
+    }
+    ann.put("/shop/_doc/3", json!({"seller": "ann"})).expect(403);
+
+    let loader = admin.put("/_epochal/keys/loader", json!({"right": "write", "indexes": ["shop"]})).ok();
+    let loader = with_password(&elsewhere, loader["key"].as_str().unwrap());
+    admin.put("/other/_alias/shop-alias", json!({})).ok();
+    loader.put("/shop/_doc/3", json!({})).ok();
+    for index in ["other", "shop-alias", "new"] {
+        loader.put(&format!("/{index}/_doc/3"), json!({})).expect(403);
+    }
+    loader.post("/_reindex", json!({"source": {"index": "other"}, "dest": {"index": "shop"}})).expect(403);
+
+    admin.delete("/_epochal/keys/ann").ok();
+    ann.get("/shop/_doc/1").expect(401);
+    with_password(&elsewhere, "epochal.loader.0000").get("/shop/_doc/1").expect(401);
+    loader.get("/shop/_doc/1").ok();
+}

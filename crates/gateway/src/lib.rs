@@ -59,7 +59,7 @@ use watermark::Watermarks;
 
 /// A node's gateway. Clones share it. One that is [for a request](Gateway::for_request) knows when that arrived.
 #[derive(Clone)]
-pub struct Gateway(Arc<Shared>, Option<Duration>);
+pub struct Gateway(Arc<Shared>, Option<Duration>, Option<read::sight::Sight>);
 
 struct Shared {
     host: Host,
@@ -121,7 +121,7 @@ impl Gateway {
             name: host.random(),
             ids_made: AtomicU64::new(0),
         });
-        let gateway = Gateway(shared, None);
+        let gateway = Gateway(shared, None, None);
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(write::form_batches(gateway.0.clone())).detach();
@@ -130,7 +130,7 @@ impl Gateway {
 
     /// For a request that reached this machine so long ago. A key is judged as of then, and otherwise as of the call.
     pub fn for_request(&self, age: Duration) -> Gateway {
-        Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)))
+        Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)), self.2.clone())
     }
 
     /// Refuses a request if the cluster is overloaded. It is cheap, and meant to be asked before anything else is done.

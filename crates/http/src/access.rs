@@ -3,12 +3,14 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_api::route::{segments, split_index};
 use epochal_dsl::failure::{Failure, Result};
-use epochal_model::Application;
+use epochal_gateway::Gateway;
+use epochal_model::{ApiKey, Application};
 use hyper::header::AUTHORIZATION;
 use hyper::{HeaderMap, Method};
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::{sync::Arc, time::Duration};
 
 /// The application of the keys that name none, in a list where others do.
 const DEFAULT_APPLICATION: &str = "default";
@@ -61,6 +63,8 @@ impl Right {
             | ("GET", None, ["_epochal", "status" | "fills"] | ["_epochal", "console", ..])
             | ("GET", Some(_), ["_changes"])
             | ("GET", None, ["_tasks"] | ["_tasks", _])
+            | ("GET", _, ["_stats", ..] | ["_mapping", "field", _])
+            | ("GET", None, ["_cluster", "stats" | "settings"] | ["_cat", "count" | "plugins", ..])
             | ("GET", Some("metrics"), ["gateway"]) => Right::Read,
 
             ("POST" | "PUT", _, ["_bulk"])
@@ -143,7 +147,7 @@ impl Keys {
                 return Err(format!("the application of line {number} has the same hash as another; rename it"));
             }
             let key = KeyId(keys.len());
-            let owner = u64::from_le_bytes(*Sha256::digest(digest).first_chunk().expect("a digest has 32 bytes"));
+            let owner = owner_of(digest);
             let caller = keys.entry(digest).or_insert(Caller { key, right, owner, application });
             if caller.application != application {
                 return Err(format!("the key of line {number} is also listed for another application"));
@@ -158,14 +162,34 @@ impl Keys {
         self.0.len()
     }
 
-    /// Whose key a request shows.
-    pub(crate) fn identify(&self, headers: &HeaderMap) -> Result<Caller> {
+    fn find(&self, key: impl AsRef<[u8]>) -> Option<Caller> {
+        self.0.get::<[u8; 32]>(&Sha256::digest(key).into()).copied()
+    }
+
+    /// Whose key a request shows, with its limits if it is one of the catalog's.
+    pub(crate) async fn identify(
+        &self,
+        headers: &HeaderMap,
+        gateway: &Gateway,
+        timeout: Duration,
+    ) -> Result<(Caller, Option<Arc<ApiKey>>)> {
         let refusal = |reason| Failure::new(401, "security_exception", reason);
         let missing = "this request needs an API key, as the password of Basic authentication or as a Bearer token";
         let shown = headers.get(AUTHORIZATION).ok_or_else(|| refusal(missing))?;
-        let digest = shown.to_str().ok().and_then(digest_of_key);
-        digest.and_then(|digest| self.0.get(&digest).copied()).ok_or_else(|| refusal("the API key is not known"))
+        let unknown = || refusal("the API key is not known");
+        let shown = shown.to_str().ok().and_then(key_in).ok_or_else(unknown)?;
+        if let Some(caller) = self.find(&shown) {
+            return Ok((caller, None));
+        }
+        let (caller, key) =
+            Box::pin(crate::keys::identify(gateway, &shown, self.count(), timeout)).await?.ok_or_else(unknown)?;
+        Ok((caller, Some(key).filter(|key| key.is_limited())))
     }
+}
+
+/// See [`Caller::owner`].
+pub(crate) fn owner_of(digest: [u8; 32]) -> u64 {
+    u64::from_le_bytes(*Sha256::digest(digest).first_chunk().expect("a digest has 32 bytes"))
 }
 
 /// One line of a list of keys.
@@ -186,13 +210,13 @@ impl Entry<'_> {
 }
 
 /// OpenSearch's clients, Prometheus and browsers all have Basic. Its user's name is ignored.
-fn digest_of_key(authorization: &str) -> Option<[u8; 32]> {
+fn key_in(authorization: &str) -> Option<Cow<'_, [u8]>> {
     let (scheme, value) = authorization.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("Basic") {
         let pair = BASE64_STANDARD.decode(value.trim()).ok()?;
-        return Some(Sha256::digest(&pair[memchr::memchr(b':', &pair)? + 1..]).into());
+        return Some(pair[memchr::memchr(b':', &pair)? + 1..].to_vec().into());
     }
-    scheme.eq_ignore_ascii_case("Bearer").then(|| Sha256::digest(value.trim()).into())
+    scheme.eq_ignore_ascii_case("Bearer").then(|| value.trim().as_bytes().into())
 }
 
 #[cfg(test)]
@@ -229,8 +253,7 @@ mod tests {
     fn a_key_comes_as_a_password_or_a_token() {
         let line = Keys::line(Right::Write, "sesame", None);
         let keys = Keys::parse(&line).unwrap();
-        let identify =
-            |value: &str| keys.identify(&HeaderMap::from_iter([(AUTHORIZATION, value.parse().unwrap())])).ok();
+        let identify = |value: &str| key_in(value).and_then(|key| keys.find(key));
         let basic = |pair| format!("Basic {}", BASE64_STANDARD.encode(pair));
         for right in [&basic("anyone:sesame"), &basic(":sesame"), "bearer sesame"] {
             assert_eq!(identify(right).map(|caller| caller.right), Some(Right::Write));

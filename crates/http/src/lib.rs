@@ -8,6 +8,7 @@ mod aside;
 mod body;
 mod browser;
 mod connections;
+mod keys;
 mod server;
 mod shares;
 

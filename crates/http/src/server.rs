@@ -5,6 +5,7 @@ use crate::aside::Aside;
 use crate::body::{Budget, Upload};
 use crate::browser;
 use crate::connections::{Connections, Visit};
+use crate::keys;
 use crate::{CLUSTER_HEADER, cluster_uuid};
 use epochal_api::filter_path::FilterPath;
 use epochal_api::observe::{Census, Traffic};
@@ -80,7 +81,7 @@ pub fn serve(listener: TcpListener, gateway: Gateway, node_name: String, access:
 
 async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: String, access: Access) {
     let keys = match &access {
-        Access::Guarded(guard) => guard.keys.count(),
+        Access::Guarded(guard) => guard.keys.count() + keys::SHARES,
         Access::Loopback | Access::Open => 1,
     };
     let connections = Connections::new(gateway.memory(), keys);
@@ -185,6 +186,7 @@ impl Server {
         let may_compress = accepts_gzip(request.headers());
         let needs_bare_errors = needs_bare_errors(request.headers());
         let has_key = request.headers().contains_key("idempotency-key");
+        let opaque_id = request.headers().get("x-opaque-id").cloned();
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
         let work = work(request.method(), request.uri().path());
@@ -214,6 +216,7 @@ impl Server {
             response = Reply::from(Failure::from(too_old)).into_response(false, self.gateway.pool().open(), end);
         }
         warnings.write_to(response.headers_mut());
+        opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert("x-opaque-id", id));
         if !visit.may_stay_open() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -232,7 +235,8 @@ impl Server {
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
         let upload = Upload::new(&head.headers, body);
-        let Caller { key, owner, application, .. } = self.let_in(&head, &upload, visit, work)?;
+        let (Caller { key, owner, application, .. }, limits) =
+            self.let_in(&head, upload.is_empty(), visit, work, deadline).await?;
         self.check_cluster(&head)?;
         work.map_or(Ok(()), |work| self.gateway.admit(work))?;
         let mut params = Params::parse(head.uri.query().unwrap_or_default())?;
@@ -260,8 +264,10 @@ impl Server {
         // A retry has been sent in time if its last byte has, however long it has lain here since.
         let keyed =
             head.headers.contains_key("idempotency-key").then(|| self.gateway.for_request(since_arrival(socket)));
+        let gateway = keyed.as_ref().unwrap_or(&self.gateway);
+        let limited = limits.map(|key| gateway.limited_to(key, epochal_api::sight::compile_filter_of_key));
         let request = Request {
-            gateway: keyed.as_ref().unwrap_or(&self.gateway),
+            gateway: limited.as_ref().unwrap_or(gateway),
             headers: &head.headers,
             owner,
             application,
@@ -272,6 +278,9 @@ impl Server {
             deadline,
             warnings,
         };
+        if let Some(name) = keys::endpoint(head.uri.path()) {
+            return Box::pin(keys::answer(request, name, self.guard().is_some())).await;
+        }
         let endpoint = pin!(Some(route(
             &head.method,
             head.uri.path(),
@@ -317,28 +326,36 @@ impl Server {
     }
 
     /// Checks who sent a request. It comes before all else, so that no byte of a stranger's body is kept or parsed.
-    fn let_in(&self, head: &Parts, upload: &Upload, visit: &Visit<'_>, work: Option<Work>) -> Result<Caller> {
+    async fn let_in(
+        &self,
+        head: &Parts,
+        is_empty: bool,
+        visit: &Visit<'_>,
+        work: Option<Work>,
+        deadline: &Deadline,
+    ) -> Result<(Caller, Option<Arc<epochal_model::ApiKey>>)> {
         if matches!(self.access, Access::Loopback) {
             browser::check_host(&head.headers)?;
         }
         browser::check_origin(&head.method, &head.uri, &head.headers)?;
-        let caller = match self.guard() {
-            None => Caller::ANYONE,
+        let (caller, limits) = match self.guard() {
+            None => (Caller::ANYONE, None),
             Some(guard) => {
                 let needed = match Right::needed(&head.method, head.uri.path()) {
                     // A probe stays in the lobby, and has no body to charge to a key.
-                    None if upload.is_empty() => return Ok(Caller::ANYONE),
+                    None if is_empty => return Ok((Caller::ANYONE, None)),
                     needed => needed.unwrap_or(Right::Read),
                 };
-                let caller = guard.keys.identify(&head.headers)?;
+                let (caller, limits) = guard.keys.identify(&head.headers, &self.gateway, deadline.left()).await?;
                 caller.check(needed)?;
-                caller
+                limits.as_ref().map_or(Ok(()), |_| keys::check_route(&head.method, head.uri.path()))?;
+                (caller, limits)
             }
         };
         visit.seat(caller, work)?;
-        if !upload.is_empty() {
+        if !is_empty {
             browser::check_content_type(&head.headers)?;
         }
-        Ok(caller)
+        Ok((caller, limits))
     }
 }

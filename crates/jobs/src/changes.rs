@@ -89,7 +89,7 @@ async fn page(
     slice: ChangeSlice,
     size: u64,
 ) -> Result<(Arc<Index>, ChangePage)> {
-    let index = reader.index(name).map_err(|error| Failure::from(error).about(name))?;
+    let index = epochal_api::sight::whole_index(reader, name)?;
     let gone = |reason: String| Failure::from(ErrorKind::ChangesGone.because(reason)).about(name);
     let floor = reader.floor_of_changes(index.id).filter(|_| index.schema.wanted_changes().is_some());
     let from = match (start, floor) {

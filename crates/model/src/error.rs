@@ -68,6 +68,8 @@ pub enum ErrorKind {
     ChangesGone,
     /// The index's settings let no document change. From cluster version 8 on.
     WriteBlocked,
+    /// The request's API key does not allow it. No node sends this to another.
+    Forbidden,
 }
 
 impl ErrorKind {

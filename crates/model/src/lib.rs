@@ -19,6 +19,7 @@ mod geo;
 mod grouping;
 mod growth;
 mod head;
+mod keys;
 mod layout;
 pub mod length;
 mod memory;
@@ -66,6 +67,7 @@ pub use geo::{Area, DistanceSort, GeoPoint};
 pub use grouping::{Grouping, Regrouping};
 pub use growth::{Extent, MappingChange, SettingsChange};
 pub use head::{Head, Headed};
+pub use keys::ApiKey;
 pub use layout::{
     GroupId, GroupingLayout, Layout, Member, NodeId, PartitionId, PartitioningLayout, ReplicaSet, Roles, Slot,
 };

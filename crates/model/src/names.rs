@@ -1,7 +1,9 @@
 //! The names of indexes, and aliases for them.
 
 use crate::{Error, ErrorKind};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const MAX_NAME_BYTES: usize = 255;
 
@@ -12,12 +14,30 @@ pub struct Alias {
     pub name: String,
     /// Whether writes to that name go to this index. If nobody has said, they do unless others share the name.
     pub takes_writes: Option<bool>,
+    /// A query, as JSON. A search by this name finds only the index's documents that match it.
+    pub filter: Since<8, Option<Arc<str>>>,
+}
+
+impl Alias {
+    /// Of the filters of all aliases. Every gateway has a copy of them.
+    pub const MAX_BYTES_OF_FILTERS: usize = 8 << 20;
+
+    /// One without a filter.
+    pub fn new(name: String, takes_writes: Option<bool>) -> Alias {
+        Alias { name, takes_writes, filter: Since(None) }
+    }
+
+    /// Refuses a filter, which cluster version 7 lacks.
+    pub fn check_for_version_7(&self) -> Result<(), Error> {
+        let reason = "an alias cannot have a [filter] until the upgrade to cluster version 8 is finished";
+        self.filter.0.as_ref().map_or(Ok(()), |_| Err(ErrorKind::IllegalArgument.because(reason)))
+    }
 }
 
 impl Alias {
     /// One with no options.
     pub fn named(name: &str) -> Alias {
-        Alias { name: name.into(), takes_writes: None }
+        Alias::new(name.into(), None)
     }
 }
 
@@ -75,6 +95,7 @@ impl AliasChange {
                     let reason = "[must_exist] cannot be false until the upgrade to cluster version 8 is finished";
                     return Err(ErrorKind::IllegalArgument.because(reason));
                 }
+                AliasChange::Add(_, ref alias) => alias.check_for_version_7().map(|()| older.push(change.clone()))?,
                 change => older.push(change),
             }
         }

@@ -46,7 +46,8 @@ impl Similarity {
     /// What each occurrence of a word is worth in a text of this length. It never rises with the length.
     #[inline]
     pub fn norm(&self, length: u32, mean_length: f32) -> f32 {
-        let length = if self.has_norms { length as f32 } else { 1.0 };
+        // Bounds ask about empty texts too. With a `b` of 1 that would be infinite, and no number for a word that is absent.
+        let length = if self.has_norms { length.max(1) as f32 } else { 1.0 };
         1.0 / (self.k1 * (1.0 - self.b + self.b * length / mean_length))
     }
 
@@ -90,5 +91,15 @@ impl Schema {
         let k1 = if formula == Formula::Boolean { 0.0 } else { number("k1", Similarity::USUAL.k1) };
         let b = number("b", Similarity::USUAL.b);
         Some(Similarity { formula, k1: k1.max(Similarity::LEAST_K1), b, has_norms: true })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_bound_for_an_empty_text_is_a_number() {
+        assert!(Similarity { b: 1.0, ..Similarity::USUAL }.norm(0, 4.0).is_finite());
     }
 }

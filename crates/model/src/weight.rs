@@ -58,7 +58,10 @@ impl crate::MappingOptions {
 impl IndexTemplate {
     /// Of all of it.
     pub fn weight(&self) -> usize {
-        self.definition.len() + self.schema.weight() + of_strings(self.aliases.iter().map(|alias| &alias.name))
+        self.definition.len()
+            + self.schema.weight()
+            + of_strings(self.aliases.iter().map(|alias| &alias.name))
+            + self.aliases.iter().filter_map(|alias| alias.filter.0.as_deref()).map(str::len).sum::<usize>()
     }
 }
 

@@ -52,7 +52,7 @@ impl Migration<'_> {
     async fn run(&mut self) -> Result<(), Error> {
         let alias = self.alias.clone();
         let [old, new] = ["old", "new"].map(|age| format!("{alias}-{age}"));
-        let add = |index: &str| AliasChange::Add(index.into(), Alias { name: alias.clone(), takes_writes: None });
+        let add = |index: &str| AliasChange::Add(index.into(), Alias::new(alias.clone(), None));
         let oak = || Action::Index(r#"{"wood":"oak"}"#.into());
 
         self.write(&old, Expect::Nothing, vec![("1", oak())]).await?;

@@ -96,7 +96,7 @@ fn a_point_in_time_has_no_mapping_or_template_sent_again() {
 fn a_new_alias_or_a_point_in_time_has_no_other_alias_sent_again() {
     Simulation::run(0, shape(), async |simulation @ Simulation { cluster, .. }| {
         let add = async |numbers: std::ops::Range<usize>| {
-            let alias = |number| Alias { name: format!("{}-{number}", "a".repeat(240)), takes_writes: None };
+            let alias = |number| Alias::new(format!("{}-{number}", "a".repeat(240)), None);
             let changes = numbers.map(|number| AliasChange::Add("named".into(), alias(number))).collect();
             ask(cluster, GATEWAYS[1], async |it| it.change_aliases(changes, None, 5 * SECOND).await).await.unwrap();
             simulation.client().open_pin(GATEWAYS[1], 600 * SECOND).await.unwrap();
@@ -264,7 +264,7 @@ fn an_index_that_a_write_did_not_find_is_still_missing_at_its_epoch() {
 #[test]
 fn an_alias_that_a_write_did_not_find_is_still_missing_at_its_epoch() {
     assert_refusals_hold_at_their_epochs(ErrorKind::IndexNotFound, write_to_late_name, |it, number| async move {
-        let alias = Alias { name: format!("late-{number}"), takes_writes: None };
+        let alias = Alias::new(format!("late-{number}"), None);
         it.change_aliases(vec![AliasChange::Add("shop".into(), alias)], None, 5 * SECOND).await.unwrap();
     });
 }
@@ -382,7 +382,7 @@ async fn begin_restore(gateway: &Gateway) -> Result<String, epochal_model::Error
         let fill = Fill { token: Some(token), phase: FillPhase::RulesSuspended, aliases: Vec::new() };
         gateway.create_to_fill("shop", sharding, schema, fill, terms, 5 * SECOND).await.map(|()| token.to_string())
     } else {
-        let own = Alias { name: "~".repeat(43), takes_writes: Some(true) };
+        let own = Alias::new("~".repeat(43), Some(true));
         gateway.create_aliased_index("shop", sharding, schema, vec![own.clone()], terms, 5 * SECOND).await?;
         Ok(own.name)
     }

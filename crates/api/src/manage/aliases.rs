@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
 /// Several times the longest name. Each is copied into every change that it is part of, and so into the coordinator's log.
 const MAX_PATTERN_BYTES: usize = 1024;
+/// Likewise, of the filters of one request.
+const MAX_BYTES_OF_FILTERS: usize = 1 << 20;
 
 /// `POST /_aliases`: all of the actions happen in one epoch.
 pub async fn change(request: Request<'_>) -> Result<Reply> {
@@ -100,7 +102,10 @@ pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, V
 }
 
 pub fn describe(aliases: &[&Alias]) -> Map<String, Json> {
-    let definition = |alias: &Alias| alias.takes_writes.map_or(json!({}), |it| json!({"is_write_index": it}));
+    let definition = |alias: &Alias| {
+        let filter = alias.filter.0.as_deref().and_then(|filter| Some(("filter", filter.parse().ok()?)));
+        Json::from_iter(filter.into_iter().chain(alias.takes_writes.map(|it| ("is_write_index", Json::from(it)))))
+    };
     aliases.iter().map(|alias| (alias.name.clone(), definition(alias))).collect()
 }
 
@@ -116,9 +121,19 @@ pub fn parse_members(aliases: impl IntoIterator<Item = (String, Json)>) -> Resul
 }
 
 fn parse_alias(name: String, mut definition: Object) -> Result<Alias> {
-    definition.drop_default("is_write_index", Json::Null);
-    let takes_writes = definition.read("is_write_index", json::flag)?;
-    definition.finish().map(|()| Alias { name, takes_writes })
+    let alias = take_options(name, &mut definition)?;
+    definition.finish().map(|()| alias)
+}
+
+fn take_options(name: String, options: &mut Object) -> Result<Alias> {
+    options.drop_default("is_write_index", Json::Null);
+    options.drop_default("filter", Json::Null);
+    options.drop_default("filter", json!({}));
+    // A routing places nothing.
+    options.ignore(&["routing", "index_routing", "search_routing"]);
+    let mut alias = Alias::new(name, options.read("is_write_index", json::flag)?);
+    alias.filter.0 = options.read("filter", crate::sight::parse_filter)?.map(Into::into);
+    Ok(alias)
 }
 
 fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
@@ -137,9 +152,10 @@ fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
     let pairs = indexes.iter().flat_map(|index| names.iter().map(move |name| (spelt_out(index), name)));
     match verb.as_str() {
         "add" => {
-            let takes_writes = action.read("is_write_index", json::flag)?;
-            changes
-                .extend(pairs.map(|(index, name)| AliasChange::Add(index, Alias { name: name.clone(), takes_writes })));
+            let alias = take_options(String::new(), &mut action)?;
+            changes.extend(
+                pairs.map(|(index, name)| AliasChange::Add(index, Alias { name: name.clone(), ..alias.clone() })),
+            );
         }
         "remove" => {
             indexes::refuse_exclusions(names.iter().map(String::as_str))?;
@@ -192,6 +208,12 @@ async fn submit(mut request: Request<'_>, changes: Vec<AliasChange>) -> Result<R
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     check_count(AliasChange::count(&changes))?;
+    let bytes = |change: &AliasChange| {
+        if let AliasChange::Add(_, alias) = change { alias.filter.0.as_deref().map_or(0, str::len) } else { 0 }
+    };
+    if changes.iter().map(bytes).sum::<usize>() > MAX_BYTES_OF_FILTERS {
+        return Err(Failure::illegal(format!("a request is limited to {} KB of filters", MAX_BYTES_OF_FILTERS >> 10)));
+    }
     if changes.is_empty() {
         return Err(Failure::invalid("no action specified"));
     }

@@ -62,6 +62,9 @@ impl Draft {
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
         let is_upgraded = rules >= AnalysisRules::V8;
         let Draft { mut settings, mappings, aliases, is_restored } = self;
+        aliases.iter().filter(|_| !is_upgraded).try_for_each(Alias::check_for_version_7)?;
+        // It could not be filled otherwise.
+        settings.retain(|name, _| !(is_restored && Schema::WRITE_BLOCKS.contains(&name.as_str())));
         let mut sharding = Sharding::default();
         if let Some(shards) = settings.remove("number_of_shards") {
             sharding.shards = shards_for(json::count("number_of_shards", shards)?, warnings)?;

@@ -367,6 +367,13 @@ pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Resul
     Ok(Reply::ok(&json!({"acknowledged": true})))
 }
 
+/// `PUT /{index}/_block/{kind}`
+pub async fn block(request: Request<'_>, expression: &str, kind: &str) -> Result<Reply> {
+    request.object("block")?.finish()?;
+    let body = json!({format!("blocks.{kind}"): true}).to_string().into();
+    change(Request { body, ..request }, Some(expression)).await
+}
+
 /// All of an index's settings, nested.
 pub fn describe(index: &Index, copies: usize) -> Json {
     let mut settings = json!({

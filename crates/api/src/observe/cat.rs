@@ -53,6 +53,26 @@ pub async fn indices(mut request: Request<'_>, name: Option<&str>, census: &Cens
     Ok(table.finish().no_newer_than(&read))
 }
 
+pub async fn count(mut request: Request<'_>, name: Option<&str>, census: &Census) -> Result<Reply> {
+    let mut table = Table::new(["epoch", "timestamp", "count"], &mut request)?;
+    let count = super::stats::count(&mut request, name, census).await?;
+    let (now, time) = time_of_day();
+    table.rows.push([Cell::Number(now), Cell::Text(time), Cell::Number(count)]);
+    Ok(table.finish())
+}
+
+/// There are none.
+pub fn plugins(mut request: Request<'_>) -> Result<Reply> {
+    let table = Table::new(["name", "component", "version"], &mut request)?;
+    request.finish_without_body().map(|()| table.finish())
+}
+
+/// OpenSearch's `epoch`, which is the time in seconds since 1970, and its `timestamp`.
+fn time_of_day() -> (u64, String) {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    (now, format!("{:02}:{:02}:{:02}", now / 3600 % 24, now / 60 % 60, now % 60))
+}
+
 pub async fn nodes(mut request: Request<'_>) -> Result<Reply> {
     let heads = ["name", "zone", "address", "node.roles", "cluster_manager", "state", "lag", "store.size"];
     let mut table = Table::new(heads, &mut request)?;
@@ -101,9 +121,7 @@ pub async fn health(mut request: Request<'_>) -> Result<Reply> {
     let status = request.deadline.hear_nodes(request.gateway.shared_status()).await?;
     let health = describe_health(&status, None, request.gateway.copies(), false);
     let cell = |value: &Json| Cell::Text(value.as_str().map_or_else(|| value.to_string(), String::from));
-    // OpenSearch's `epoch` is the time in seconds since 1970.
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let time = format!("{:02}:{:02}:{:02}", now / 3600 % 24, now / 60 % 60, now % 60);
+    let (now, time) = time_of_day();
     let percent = format!("{:.1}%", health["active_shards_percent_as_number"].as_f64().unwrap_or_default());
     let mut row = vec![("epoch", Cell::Number(now)), ("timestamp", Cell::Text(time))];
     row.extend(COLUMNS.map(|(head, key)| (head, cell(&health[key]))));
@@ -138,7 +156,17 @@ pub async fn aliases(mut request: Request<'_>, names: Option<&str>) -> Result<Re
             for index in &indexes {
                 for alias in chosen.get(&index.id).into_iter().flatten() {
                     let takes_writes = alias.takes_writes.map_or("-".into(), |it| it.to_string());
-                    table.rows.push([alias.name.as_str(), &index.name, "-", "-", "-", &takes_writes].map(Cell::from));
+                    table.rows.push(
+                        [
+                            alias.name.as_str(),
+                            &index.name,
+                            alias.filter.0.as_ref().map_or("-", |_| "*"),
+                            "-",
+                            "-",
+                            &takes_writes,
+                        ]
+                        .map(Cell::from),
+                    );
                 }
             }
             table.rows.sort();

@@ -207,6 +207,11 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     }
     let must_be_still = params.flag("wait_for_no_relocating_shards")? == Some(true);
     params.allow("level", &["cluster"])?;
+    let nodes = params.parsed("wait_for_nodes", &"a number, perhaps after >=, <=, > or <", parse_node_count)?;
+    // Every shard is active whenever there is a majority.
+    if params.take("wait_for_active_shards").is_some_and(|count| count != "0") && wanted == Health::Red {
+        wanted = Health::Yellow;
+    }
     params.ignore(&["expand_wildcards", "wait_for_events"]);
     params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
     let options = request.read_options(None)?;
@@ -223,7 +228,12 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
                 let selected = request.read(options, select).await.ok().and_then(|read| read.value.ok());
                 indexes = Some(selected.into_iter().flatten().map(|index| index.name.clone()).collect());
             }
-            if Health::of(status, indexes.as_deref()) >= wanted && (!must_be_still || status.moves.is_empty()) {
+            let running = status.nodes.iter().filter(|node| node.state != NodeState::Unreachable).count();
+            let has_nodes = nodes.as_ref().is_none_or(|wanted| wanted.contains(&running));
+            if has_nodes
+                && Health::of(status, indexes.as_deref()) >= wanted
+                && (!must_be_still || status.moves.is_empty())
+            {
                 break;
             }
             sleep(PAUSE_BETWEEN_HEALTH_CHECKS).await;
@@ -233,6 +243,20 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let status = heard.ok_or_else(nodes_unheard)?;
     let body = describe_health(&status, indexes.as_deref(), request.gateway.copies(), timed_out);
     Ok(Reply::new(if timed_out { 408 } else { 200 }, body.to_string().into_bytes()))
+}
+
+/// Such as `3`, `>=3` or `ge(3)`.
+fn parse_node_count(text: &str) -> Option<std::ops::Range<usize>> {
+    let (sign, digits) = text.split_at(text.find(|it: char| it.is_ascii_digit())?);
+    let count = usize::from(digits.trim_end_matches(')').parse::<u16>().ok()?);
+    Some(match sign {
+        "" => count..count + 1,
+        ">=" | "ge(" => count..usize::MAX,
+        ">" | "gt(" => count + 1..usize::MAX,
+        "<=" | "le(" => 0..count + 1,
+        "<" | "lt(" => 0..count,
+        _ => return None,
+    })
 }
 
 /// Replicas are not reported one by one, so their counts go by the share of the data nodes in each state.

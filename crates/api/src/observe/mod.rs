@@ -9,6 +9,7 @@ pub(crate) mod console;
 mod counts;
 pub(crate) mod metrics;
 pub(crate) mod nodes;
+pub(crate) mod stats;
 mod traffic;
 
 pub use counts::Census;

@@ -38,16 +38,7 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
         [names, metrics] if are_metrics(metrics) && names != "stats" => names,
         _ => return Err(Failure::illegal(format!("[_nodes/{}] is not supported; see [/metrics]", parts.join("/")))),
     };
-    let pattern = |name| match name {
-        "_all" => Pattern::new("*"),
-        "_local" => Pattern::new(own_name),
-        name => Pattern::new(name),
-    };
-    if names.split(',').count() > MAX_NAMES {
-        return Err(Failure::illegal(format!("a list of nodes has at most {MAX_NAMES} parts")));
-    }
-    let patterns = Vec::from_iter(names.split(',').map(pattern));
-
+    let patterns = patterns(names, own_name)?;
     let survey = join(request.gateway.shared_status(), request.gateway.http_addresses());
     let (status, addresses) = request.deadline.hear_nodes(survey).await?;
     // A client that sniffs keeps only the gateways that it is told of, and a refusal leaves it those that it has.
@@ -87,12 +78,25 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
     Ok(Reply::ok(&json!({"_nodes": counts, "cluster_name": CLUSTER_NAME, "nodes": nodes})))
 }
 
+/// Reads a list of the names of nodes.
+pub fn patterns(names: &str, own_name: &str) -> Result<Vec<Pattern>> {
+    if names.split(',').count() > MAX_NAMES {
+        return Err(Failure::illegal(format!("a list of nodes has at most {MAX_NAMES} parts")));
+    }
+    let pattern = |name| match name {
+        "_all" => Pattern::new("*"),
+        "_local" => Pattern::new(own_name),
+        name => Pattern::new(name),
+    };
+    Ok(names.split(',').map(pattern).collect())
+}
+
 fn is_same_address(one: &str, other: &str) -> bool {
     let [one, other] = [one, other].map(|it| it.to_ascii_lowercase().replace("localhost:", "127.0.0.1:"));
     one == other
 }
 
-fn describe_member(Member { name, zone, address, roles, .. }: &Member) -> Json {
+pub fn describe_member(Member { name, zone, address, roles, .. }: &Member) -> Json {
     let host = address.rsplit_once(':').map_or(address.as_str(), |(host, _)| host);
     let has_data = roles.documents || roles.terms;
     // Clients that sniff pass over a node whose only role is that of a manager.

@@ -17,7 +17,9 @@ use epochal_dsl::sort::{self, Order};
 use epochal_dsl::source_filter;
 use epochal_dsl::{query, url_query};
 use epochal_gateway::PinUse;
-use epochal_model::{FunctionScore, NestedId, Query, Schema, Search, SortBy, SourceFilter, Value};
+use epochal_model::{
+    Bool, Function, FunctionScore, NestedId, Query, Schema, Search, SortBy, SourceFilter, Value, WeightedFunction,
+};
 use epochal_platform::in_proportion_to;
 use serde_json::{Value as Json, json};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -58,6 +60,8 @@ pub struct SearchBody {
     pub highlight: Option<Json>,
     pub collapse: Option<Json>,
     pub suggest: Option<Json>,
+    /// Its number, and how many there are.
+    slice: Option<(u64, u64)>,
     /// Patterns of indexes, each with what their scores are multiplied by.
     pub indices_boost: Vec<(String, f32)>,
     /// The nested objects that it searches, if it is for the inner hits of a `nested` query.
@@ -216,6 +220,7 @@ impl SearchBody {
             highlight: body.take("highlight"),
             collapse: body.take("collapse"),
             suggest: body.take("suggest"),
+            slice: body.read("slice", parse_slice)?,
             indices_boost: body.read("indices_boost", super::several::parse_boosts)?.unwrap_or_default(),
             query: body.take("query"),
             compiled_query: None,
@@ -306,7 +311,8 @@ impl SearchBody {
     }
 
     pub fn for_count(&self) -> SearchBody {
-        SearchBody { size: 0, count_up_to: Some(COUNT_ALL), ..self.clone() }
+        let scrolls_after = self.slice.map(|_| None);
+        SearchBody { size: 0, count_up_to: Some(COUNT_ALL), scrolls_after, ..self.clone() }
     }
 
     /// `from`, and what to ask of each of so many indexes: all hits up to the end of the page.
@@ -379,6 +385,13 @@ impl SearchBody {
         let after = self.search_after.as_deref().map(|values| order.after(values, meter)).transpose()?;
         let aggregations = self.aggregations.clone().map(|all| Aggregations::parse(schema, all, meter));
         let aggregations = aggregations.transpose()?.unwrap_or_default();
+        if self.slice.is_some() && self.pit().is_none() && self.scrolls_after.is_none() {
+            return Err(Failure::invalid("[slice] can only be used with a scroll or a point in time"));
+        }
+        let query = match self.slice {
+            Some(slice) => sliced(query, slice),
+            None => query,
+        };
         let mut search = Search {
             query,
             sort: order.keys(),
@@ -402,6 +415,27 @@ impl SearchBody {
         }
         Ok(Plan { search, post_filter, order, aggregations, parts })
     }
+}
+
+fn parse_slice(_: &str, json: Json) -> Result<(u64, u64)> {
+    const MAX_SLICES: u64 = 1024;
+    let mut options = Object::new("slice", json)?;
+    let (id, max) = (json::count("id", options.require("id")?)?, json::count("max", options.require("max")?)?);
+    options.drop_default("field", "_id".into());
+    if id >= max || !(2..=MAX_SLICES).contains(&max) {
+        return Err(Failure::illegal(format!("[slice] needs a [max] from 2 to {MAX_SLICES}, and an [id] below that")));
+    }
+    options.finish().map(|()| (id, max))
+}
+
+/// Each version has a random number from 0 to 1, by its `_seq_no`, and each slice takes a range of those.
+fn sliced(query: Query, (id, max): (u64, u64)) -> Query {
+    let from = |slice: u64| {
+        let functions = vec![WeightedFunction { filter: Query::All, function: Function::Random(None, 0), weight: 1.0 }];
+        let min_score = Some(slice as f32 / max as f32);
+        vec![FunctionScore { functions, min_score, ..FunctionScore::of(Query::All) }.into()]
+    };
+    Query::Bool(Bool { must: vec![query], filter: from(id), must_not: from(id + 1), ..Bool::default() })
 }
 
 fn check_window(window: u64, limit: u64) -> Result<()> {

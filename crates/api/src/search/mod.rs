@@ -275,6 +275,18 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
 /// Answers a search of one index. An ordinary one takes just `body.plan`, `searcher.search` and [`fetch`], and the rest
 /// is for its options. It may be run more than once for a request, so it must have no effect but its result.
 async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
+    let narrowed = match &body.target {
+        // The hits inside another search have its reader.
+        Target::Index(expression) if body.outer.is_none() => {
+            crate::sight::filter_of_aliases(reader, &index, expression)?
+        }
+        _ => None,
+    };
+    let narrowed = narrowed.map(|filter| Box::new(reader.narrowed(&index, filter)));
+    let reader = narrowed.as_deref().unwrap_or(reader);
+    if body.explain {
+        reader.require_all_documents("[explain]")?;
+    }
     let meter = meter_of(reader);
     let plan_account = meter.account.part();
     let for_plan = meter.on(&plan_account);

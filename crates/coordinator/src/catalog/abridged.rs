@@ -16,6 +16,7 @@ pub struct Omitted {
     has_templates: bool,
     /// The epochs that added the links, ascending.
     links: Vec<Epoch>,
+    has_keys: epochal_compat::Since<8, bool>,
 }
 
 /// One member's notes of the versions since which it has seen each part unchanged. They may be later than the truth.
@@ -24,6 +25,7 @@ pub(crate) struct Abridger {
     last_seen: Arc<Catalog>,
     indexes_since: BTreeMap<IndexId, u64>,
     templates_since: u64,
+    keys_since: u64,
     /// By the epoch that added them.
     links_since: BTreeMap<Epoch, (Census, u64)>,
 }
@@ -48,6 +50,7 @@ impl Abridger {
             first_epochs: catalog.first_epochs.clone(),
             change_logs: catalog.change_logs.clone(),
             conversions: catalog.conversions.clone(),
+            keys: Default::default(),
             ..**catalog
         };
         let links = self.links_since.keys().copied().filter(|&added| is_link_known(added)).collect();
@@ -61,7 +64,11 @@ impl Abridger {
         if has_templates {
             abridged.templates.clear();
         }
-        (abridged, Omitted { indexes, has_templates, links })
+        let has_keys = epochal_compat::Since(!catalog.keys.0.is_empty() && self.keys_since <= known);
+        if !has_keys.0 {
+            abridged.keys = catalog.keys.clone();
+        }
+        (abridged, Omitted { indexes, has_keys, has_templates, links })
     }
 
     fn see(&mut self, catalog: &Arc<Catalog>) {
@@ -85,6 +92,9 @@ impl Abridger {
         if catalog.templates_changed != self.last_seen.templates_changed || self.templates_since == 0 {
             self.templates_since = catalog.version;
         }
+        if !Arc::ptr_eq(&catalog.keys.0, &self.last_seen.keys.0) {
+            self.keys_since = catalog.version;
+        }
         self.last_seen = catalog.clone();
     }
 }
@@ -98,12 +108,15 @@ fn is_untouched(old: &Entry, new: &Entry) -> bool {
 
 impl Catalog {
     /// Puts back what was left out, from the version that was named.
-    pub fn complete(&mut self, Omitted { indexes, has_templates, links }: &Omitted, known: &Catalog) {
+    pub fn complete(&mut self, Omitted { indexes, has_keys, has_templates, links }: &Omitted, known: &Catalog) {
         let entry = |&(id, deleted)| Entry { deleted, ..known.entry(id).expect("it was in that version").clone() };
         self.entries.extend(indexes.iter().map(entry));
         self.entries.sort_by_key(|entry| entry.index.id);
         self.links.extend(known.links.iter().filter(|link| links.binary_search(&link.added).is_ok()).cloned());
         self.links.sort_by_key(|link| link.added);
+        if has_keys.0 {
+            self.keys = known.keys.clone();
+        }
         if *has_templates {
             self.templates = known.templates.clone();
         }

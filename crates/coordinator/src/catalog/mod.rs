@@ -50,6 +50,8 @@ pub struct Catalog {
     /// The first epoch of each cluster version from 8 on, ascending.
     pub(crate) first_epochs: Since<8, Vec<(Epoch, ClusterVersion)>>,
     pub(crate) conversions: Since<8, BTreeMap<IndexId, Conversion>>,
+    /// The latest API keys, by name.
+    pub keys: Since<8, Arc<BTreeMap<String, Arc<epochal_model::ApiKey>>>>,
     /// While there are none, gateways need not look for jobs to resume.
     pub running_jobs: Since<8, usize>,
     /// The latest ones. Like templates, they have no history.
@@ -72,6 +74,8 @@ pub(crate) struct Entry {
     pub former_rules: Since<7, Vec<Arc<FormerRules>>>,
     /// The restores and copies that are loading it, and those that were at an epoch which can still be read.
     pub fills: Since<8, Arc<Vec<FillSpan>>>,
+    /// How many of the changes that `rules` counts had no bearing on unknown fields.
+    pub other_rules: Since<8, u64>,
 }
 
 impl Entry {

@@ -316,6 +316,15 @@ impl Catalog {
         if let Some(aliases) = idle.first().filter(|_| idle.len() == changes.len()) {
             return Err(missing(aliases));
         }
+        let has_filter =
+            |change: &AliasChange| matches!(change, AliasChange::Add(_, alias) if alias.filter.0.is_some());
+        let filters = self.links.iter().filter_map(|link| link.alias.filter.0.as_deref());
+        if changes.iter().any(has_filter) && filters.map(str::len).sum::<usize>() > Alias::MAX_BYTES_OF_FILTERS {
+            let most = Alias::MAX_BYTES_OF_FILTERS >> 20;
+            return Err(
+                ErrorKind::IllegalArgument.because(format!("the filters of all aliases are limited to {most} MB"))
+            );
+        }
         check_one_writer_each(self.aliases_at(LATEST).map(|(alias, _)| alias))
     }
 
@@ -480,12 +489,7 @@ fn missing(aliases: &str) -> Error {
 
 #[test]
 fn the_aliases_of_a_restore_are_counted_apart_from_version_7() {
-    let link = |name: String| Link {
-        alias: Alias { name, takes_writes: None },
-        index: IndexId(1),
-        added: Epoch(1),
-        removed: None,
-    };
+    let link = |name: String| Link { alias: Alias::new(name, None), index: IndexId(1), added: Epoch(1), removed: None };
     let (plain, own) = (link("live".into()), link("~".repeat(43)));
     let mut catalog = Catalog { links: vec![plain.clone(); MAX_ALIASES], ..Catalog::default() };
     catalog.links.push(own.clone());

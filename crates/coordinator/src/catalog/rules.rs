@@ -75,7 +75,8 @@ impl FormerRules {
 impl Catalog {
     /// Whether its documents may hold fields that it passed over when they were written, and would add now.
     pub fn may_add_what_it_ignored(&self, target: &Target) -> bool {
-        target.rules > 0 && self.entry(target.index).is_some_and(|entry| entry.index.schema.may_add_fields())
+        self.entry(target.index)
+            .is_some_and(|entry| target.rules > entry.other_rules.0 && entry.index.schema.may_add_fields())
     }
 
     /// Whether a mapping has grown or got other rules after a recent epoch. Before version 7, only growth shows.

@@ -91,11 +91,11 @@ impl State {
         let writers = BTreeSet::from_iter(writers.map(|(alias, _)| &alias.name));
         let links = &mut self.edit_catalog().links;
         for (fill, index) in catalog.fills_at(LATEST).filter(|(fill, _)| is_chosen(fill)) {
-            for Alias { name, takes_writes } in
+            for alias @ Alias { name, takes_writes, .. } in
                 fill.aliases.iter().filter(|it| !present.contains(&(&it.name, index.id)))
             {
                 let takes_writes = takes_writes.map(|takes| takes && !writers.contains(name));
-                let alias = Alias { name: name.clone(), takes_writes };
+                let alias = Alias { takes_writes, ..alias.clone() };
                 links.push(Link { alias, index: index.id, added, removed: None });
             }
         }

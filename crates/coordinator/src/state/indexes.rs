@@ -8,7 +8,7 @@ use crate::catalog::{Catalog, Entry, FormerRules, Limits, Link, OWN_WEIGHT, Targ
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
-    Alias, AliasChange, Epoch, Error, ErrorKind, Field, Index, IndexId, MappingChange, Placement, Schema, Seq,
+    Alias, AliasChange, ApiKey, Epoch, Error, ErrorKind, Field, Index, IndexId, MappingChange, Placement, Schema, Seq,
     SettingsChange, Sharding, Term, WordHash,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -60,6 +60,7 @@ impl State {
             former_places,
             former_rules,
             fills: Since::default(),
+            other_rules: Since::default(),
         });
         catalog.change_aliases(aliases, self.sealed, self.roster.cluster_version)?;
         self.last_index += 1;
@@ -90,11 +91,14 @@ impl State {
         if keeps_rules && limits == Limits::Enforced {
             self.catalog.check_room_for_former()?;
         }
+        let is_at_8 = self.roster.cluster_version >= ClusterVersion::V8;
+        // What is under way must begin again for these too.
+        let has_other_rules =
+            is_at_8 && (schema.analyzers != old.schema.analyzers || schema.write_block() != old.schema.write_block());
         let has_new_rules = schema.unknown_fields != old.schema.unknown_fields
             || schema.unknown_fields_in != old.schema.unknown_fields_in
             || schema.templates != old.schema.templates
-            || schema.analyzers != old.schema.analyzers
-            || schema.write_block() != old.schema.write_block()
+            || !is_at_8 && schema.analyzers != old.schema.analyzers
             || schema.options != old.schema.options
             || self.roster.cluster_version >= ClusterVersion::V7 && schema.copies_further_than(&old.schema);
         let index = Arc::new(Index { schema, ..Index::clone(&old) });
@@ -103,7 +107,8 @@ impl State {
                 entry.keep_rules(&index.schema, epoch);
             }
             entry.index = index.clone();
-            entry.rules += u64::from(has_new_rules);
+            entry.rules += u64::from(has_new_rules) + u64::from(has_other_rules);
+            entry.other_rules.0 += u64::from(has_other_rules);
         }
         // A version's epoch must tell which fields it was indexed with, so the epoch's earlier batches get them too.
         draft.indexes.entry(index.id).and_modify(|written| *written = index);
@@ -137,6 +142,21 @@ impl State {
         }
         self.catalog.room().take(before, after)?;
         self.catalog.check_room_for_former()
+    }
+
+    pub(super) fn change_key(&mut self, name: String, key: Option<Arc<ApiKey>>) -> Result<Outcome, Error> {
+        let mut keys = std::collections::BTreeMap::clone(&self.catalog.keys.0);
+        match key {
+            Some(key) => _ = keys.insert(name, key),
+            None if keys.remove(&name).is_some() => {}
+            None => return Err(ErrorKind::DocumentMissing.because(format!("there is no API key [{name}]"))),
+        }
+        if keys.values().map(|key| key.weight()).sum::<usize>() > ApiKey::MAX_WEIGHT_OF_ALL {
+            let most = ApiKey::MAX_WEIGHT_OF_ALL >> 20;
+            return Err(ErrorKind::IllegalArgument.because(format!("all API keys together are limited to {most} MB")));
+        }
+        self.edit_catalog().keys = Since(Arc::new(keys));
+        Ok(Outcome::Done)
     }
 
     pub(super) fn change_settings(

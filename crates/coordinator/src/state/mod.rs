@@ -375,6 +375,7 @@ impl State {
                 self.add_fill(IndexId(self.last_index), *fill);
                 Ok(created)
             }
+            Intent::ChangeKey(name, key) => self.change_key(name, key),
             Intent::ChangeFills(change) => self.change_fills(change),
             Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
             Intent::Remap(target, change) => self.remap(&target, change, limits, draft),

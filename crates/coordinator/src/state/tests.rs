@@ -100,7 +100,7 @@ fn the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes() {
     let mut state = cluster();
     Arc::make_mut(&mut state.roster).set_cluster_version(ClusterVersion::V7);
     let name = "~".repeat(42) + "$";
-    let add = AliasChange::Add("things".into(), Alias { name: name.clone(), takes_writes: None });
+    let add = AliasChange::Add("things".into(), Alias::new(name.clone(), None));
     let began = decide(&mut state, 1, Intent::ChangeAliases(vec![add])).epoch;
     let write = |state: &mut State, number, name: &str| {
         let targets = vec![Target { name: name.into(), index: INDEX, rules: 0 }];
@@ -487,7 +487,7 @@ fn no_number_of_epochs_ends_a_pin_from_version_7_on() {
 }
 
 fn point(state: &mut State, number: u64, index: &str) {
-    let add = AliasChange::Add(index.into(), Alias { name: "live".into(), takes_writes: None });
+    let add = AliasChange::Add(index.into(), Alias::new("live".into(), None));
     let remove = state.catalog.is_alias("live").then(|| AliasChange::Remove("*".into(), "live".into()));
     decide(state, number, Intent::ChangeAliases(remove.into_iter().chain([add]).collect())).outcome.unwrap();
 }
@@ -721,9 +721,7 @@ fn aliases_that_were_left_out_are_completed_from_any_earlier_version() {
     let mut abridger = crate::catalog::Abridger::default();
     let mut versions: Vec<Arc<Catalog>> = vec![Arc::default(), state.catalog.clone()];
     for step in 0..120_u64 {
-        let add = |number: u64| {
-            AliasChange::Add(index.clone(), Alias { name: format!("a{}", number % 7), takes_writes: None })
-        };
+        let add = |number: u64| AliasChange::Add(index.clone(), Alias::new(format!("a{}", number % 7), None));
         let changes = match step % 5 {
             0 => vec![add(step), add(step + 1), add(step + 3), add(step)],
             1 => vec![add(step / 5)],

@@ -92,7 +92,7 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
         // A cluster of version 6, which can still be backed up, does not say so, but shows the alias that does.
         let mut aliases = index.definition["aliases"].as_object().into_iter().flatten();
         index.is_unfinished |= aliases.any(|(name, options)| {
-            Alias { name: name.clone(), takes_writes: options["is_write_index"].as_bool() }
+            Alias::new(name.clone(), options["is_write_index"].as_bool())
                 .fill_phase()
                 .is_some_and(FillPhase::suspends_rules)
         });

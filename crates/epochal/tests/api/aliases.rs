@@ -56,7 +56,7 @@ fn a_change_that_fails_changes_nothing() {
     let (_server, client) = two_shops();
     refused(switch(&client, "nothing"), 404, "index_not_found_exception", "nothing");
     refused(client.put("/shop-1/_alias/shop-2", json!({})), 400, "invalid_alias_name_exception", "shop-2");
-    refused(client.put("/shop-1/_alias/cheap", json!({"filter": {}})), 400, "parsing_exception", "[filter]");
+    refused(client.put("/shop-1/_alias/cheap", json!({"colour": 1})), 400, "parsing_exception", "[colour]");
     refused(client.put("/shop", json!({})), 400, "invalid_index_name_exception", "alias");
     refused(client.delete("/shop"), 400, "illegal_argument_exception", "alias");
     refused(client.delete("/shop-2/_alias/shop"), 404, "aliases_not_found_exception", "shop");
@@ -98,7 +98,7 @@ fn a_search_of_several_indexes_merges_their_hits_by_score() {
     }
     assert_eq!(client.get("/nothing-*/_count").ok()["count"], 0);
     refused(client.get("/shop,nothing/_count"), 404, "index_not_found_exception", "nothing");
-    refused(client.get("/shop/_search?sort=price"), 400, "illegal_argument_exception", "several indexes");
+    assert_eq!(ids(&client.get("/shop/_search?sort=price:desc").ok()), ["3", "1", "1"]);
 }
 
 #[test]
@@ -190,4 +190,17 @@ fn must_exist_may_be_false_once_the_upgrade_to_version_8_is_finished() {
     assert_eq!([false, true, true].map(|must_exist| remove(&server, must_exist)), [400, 200, 404]);
     server.upgrade();
     assert_eq!([false, true].map(|must_exist| remove(&server, must_exist)), [200, 404]);
+}
+
+#[test]
+fn a_filter_holds_for_writes_by_a_query_and_what_cannot_keep_to_it_is_refused() {
+    let (_server, client) = two_shops();
+    client.put("/shop-1/_settings", json!({"changes": "after"})).ok();
+    client.put("/shop-1/_doc/3", json!({"price": 3})).ok();
+    client.put("/shop-1/_alias/dear", json!({"filter": {"range": {"price": {"gt": 2}}}})).ok();
+    refused(client.get("/dear/_changes"), 400, "illegal_argument_exception", "has a filter");
+    let copy = json!({"source": {"index": "dear"}, "dest": {"index": "copy"}});
+    assert_eq!(client.post("/_reindex", copy).ok()["created"], 1);
+    assert_eq!(client.post("/dear/_delete_by_query", json!({"query": {"match_all": {}}})).ok()["deleted"], 1);
+    assert_eq!(ids(&client.get("/shop-1/_search").ok()), ["1"]);
 }

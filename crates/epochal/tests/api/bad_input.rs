@@ -6,8 +6,8 @@ use super::*;
 fn what_is_not_supported_is_refused_by_name() {
     let (_server, client) = shop();
     for (method, path, body, cause) in [
-        ("GET", "/_cat/plugins", "", "/_cat/plugins"),
-        ("PUT", "/shop/_mapping", r#"{"_source":{"enabled":false}}"#, "[_source]"),
+        ("GET", "/_cat/recovery", "", "/_cat/recovery"),
+        ("PUT", "/shop/_mapping", r#"{"_size":{"enabled":true}}"#, "[_size]"),
         ("GET", "/shop,other/_doc/1", "", "several indexes"),
         ("GET", "/shop*/_search?expand_wildcards=frozen", "", "[frozen]"),
         ("DELETE", "/*", "", "several indexes"),

@@ -88,7 +88,7 @@ fn the_settings_of_several_indexes_change_together_or_not_at_all() {
         let server = Server::start_at(version);
         let client = server.client();
         client.put("/blank", json!({})).ok();
-        client.put("/used/_doc/1", json!({"price": 1})).ok();
+        client.put("/used/_doc/1", json!({"title": "tables"})).ok();
         let before = client.get("/_settings").ok();
         let change = json!({"max_result_window": 5, "analysis": {"analyzer": {"default": {"type": "english"}}}});
         refused(client.put("/_settings", change), 400, "illegal_argument_exception", "[analysis]");

@@ -14,12 +14,15 @@ fn what_has_no_effect_is_named_in_a_warning() {
     let title = json!({"type": "text", "norms": false, "term_vector": "with_positions_offsets"});
     let mappings = json!({"_meta": {"made": [1]}, "properties": {"title": title}});
     let created = client.put("/shop", json!({"settings": settings, "mappings": mappings}));
-    for option in ["number_of_shards", "number_of_replicas", "refresh_interval", "norms", "term_vector"] {
+    for option in ["number_of_shards", "number_of_replicas", "refresh_interval", "term_vector"] {
         assert!(warnings(&created).contains(option), "{option}: {created:?}");
     }
     created.ok();
     let shop = client.get("/shop?flat_settings").ok()["shop"].take();
-    assert_eq!(shop["mappings"], json!({"_meta": {"made": [1]}, "properties": {"title": {"type": "text"}}}));
+    assert_eq!(
+        shop["mappings"],
+        json!({"_meta": {"made": [1]}, "properties": {"title": {"type": "text", "norms": false}}})
+    );
     assert_eq!(shop["settings"]["index.number_of_shards"], "240");
 
     let remapped = client.put("/shop/_mapping", json!({"properties": {"tags": {"type": "keyword", "norms": false}}}));
@@ -69,15 +72,14 @@ fn settings_change_and_the_window_follows() {
 }
 
 #[test]
-fn analyzers_can_be_given_until_there_are_fields() {
+fn analyzers_can_be_given_until_a_field_is_indexed_with_them() {
     let server = Server::start();
     let client = server.client();
     let analysis = |kind: &str| json!({"analysis": {"analyzer": {"default": {"type": kind}}}});
     client.put("/shop", json!({})).ok();
     client.put("/shop/_settings", analysis("english")).ok();
     client.put("/shop/_doc/1", json!({"title": "tables"})).ok();
-    refused(client.put("/shop/_settings", analysis("standard")), 400, "illegal_argument_exception", "has fields");
-    refused(client.send("POST", "/shop/_close", ""), 400, "illegal_argument_exception", "has fields");
+    refused(client.put("/shop/_settings", analysis("standard")), 400, "illegal_argument_exception", "[title]");
     assert_eq!(ids(&client.post("/shop/_search", json!({"query": {"match": {"title": "table"}}})).ok()), ["1"]);
 }
 
@@ -141,7 +143,7 @@ fn nodes_health_and_aliases_are_listed() {
     let nodes = client.get("/_nodes/_all/http").ok();
     let node = nodes["nodes"].as_object().unwrap().values().next().unwrap();
     assert_eq!(format!("http://{}", node["http"]["publish_address"].as_str().unwrap()), client.url);
-    refused(client.get("/_nodes/stats"), 400, "illegal_argument_exception", "stats");
+    assert_eq!(client.get("/_nodes/stats").ok()["_nodes"]["total"], 1);
 }
 
 #[test]

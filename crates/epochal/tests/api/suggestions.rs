@@ -32,5 +32,5 @@ fn the_likest_and_then_the_commonest_words_of_live_documents_are_suggested() {
     assert_eq!(words("tablet", json!({"suggest_mode": "always"})), "tables table");
 
     let completion = json!({"suggest": {"a": {"prefix": "ta", "completion": {"field": "title"}}}});
-    refused(client.post("/shop/_search", completion), 400, "parsing_exception", "[suggest] does not support");
+    refused(client.post("/shop/_search", completion), 400, "illegal_argument_exception", "not a completion");
 }

@@ -53,6 +53,7 @@ impl Reader {
         from: Seq,
         max_bytes: Option<usize>,
     ) -> Result<Page, Error> {
+        self.require_all_documents("a scan")?;
         let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes: Since(max_bytes) };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }

@@ -46,6 +46,7 @@ impl Reader {
 
     /// It fails with [`ErrorKind::ChangesGone`] if the position is below the floor, or the index is not followed.
     pub async fn changes(&self, wanted: WantedChanges) -> Result<ChangePage, Error> {
+        self.require_all_documents("a log of changes")?;
         let mut next = wanted.from;
         let gone = |reason: String| Err(ErrorKind::ChangesGone.because(reason));
         let Some(log) = self.catalog.change_log(wanted.index) else {

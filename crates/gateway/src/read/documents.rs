@@ -82,7 +82,11 @@ impl Reader {
         filter: &SourceFilter,
     ) -> Result<Vec<Option<Document>>, Error> {
         let wanted = ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect();
-        self.documents(self.account(), index, wanted, filter).await
+        let mut documents = self.documents(self.account(), index, wanted, filter).await?;
+        if self.sight.is_some() {
+            futures::FutureExt::boxed(self.keep_visible(index, ids, &mut documents)).await?;
+        }
+        Ok(documents)
     }
 
     async fn documents(

@@ -13,6 +13,7 @@ mod metering;
 mod origin;
 pub mod overdue;
 pub mod renewal;
+pub(crate) mod sight;
 pub mod timeline;
 
 use crate::admission::turns::Turn;
@@ -101,6 +102,9 @@ pub struct Reader {
     kind: Kind,
     asked: WallTime,
     attempt: Arc<Attempt>,
+    sight: Option<sight::Sight>,
+    /// The filter of the alias by which an index is searched.
+    narrowing: Option<Arc<(IndexId, Query)>>,
 }
 
 /// What one run of a read has, at one epoch.
@@ -326,8 +330,16 @@ impl Gateway {
         });
         let gateway = self.0.clone();
         let catalog = view.catalog.clone();
-        let mut read =
-            pin!(body(Reader { gateway, epoch, catalog, kind, asked: resources.now, attempt: attempt.clone() }));
+        let mut read = pin!(body(Reader {
+            gateway,
+            epoch,
+            catalog,
+            kind,
+            asked: resources.now,
+            attempt: attempt.clone(),
+            sight: self.2.clone(),
+            narrowing: None
+        }));
         let read = poll_fn(|cx| {
             let _start = start.take();
             read.as_mut().poll(cx)
@@ -438,7 +450,14 @@ impl Reader {
 
     /// The one index that has that name or alias.
     pub fn index(&self, name: &str) -> Result<Arc<Index>, Error> {
-        self.catalog.index_at(name, self.epoch).map(|index| self.as_it_was(index)).map_err(|error| match self.kind {
+        let found = self.catalog.index_at(name, self.epoch);
+        // The refusal of an alias of several indexes names them.
+        let found = if self.sight.is_some() {
+            found.ok().filter(|it| self.sees(it)).ok_or_else(|| Error::no_such_index(name))
+        } else {
+            found
+        };
+        found.map(|index| self.as_it_was(index)).map_err(|error| match self.kind {
             // Clients act on an error without looking for a mark, and the index may have been created since.
             Kind::Newest { stale: true } => crate::no_majority(),
             _ => error,
@@ -447,12 +466,22 @@ impl Reader {
 
     /// Every index.
     pub fn indexes(&self) -> Vec<Arc<Index>> {
-        self.catalog.indexes_at(self.epoch).map(|index| self.as_it_was(index)).collect()
+        self.catalog
+            .indexes_at(self.epoch)
+            .filter(|index| self.sees(index))
+            .map(|index| self.as_it_was(index))
+            .collect()
     }
 
     /// Every alias, with its index.
     pub fn aliases(&self) -> impl Iterator<Item = (&Alias, IndexId)> {
-        self.catalog.aliases_at(self.epoch)
+        let visible = self
+            .sight
+            .as_ref()
+            .map(|_| Vec::from_iter(self.catalog.indexes_at(self.epoch).filter(|it| self.sees(it)).map(|it| it.id)));
+        self.catalog
+            .aliases_at(self.epoch)
+            .filter(move |(_, id)| visible.as_ref().is_none_or(|ids| ids.binary_search(id).is_ok()))
     }
 
     /// Every restore's or copy's hold on an index.
@@ -490,7 +519,7 @@ impl Reader {
             .catalog
             .indexes_at(self.epoch)
             .find(|index| matches!(self.kind, Kind::Pinned { index: Some(id), .. } if id == index.id));
-        index.map(|index| self.as_it_was(index))
+        index.filter(|index| self.sees(index)).map(|index| self.as_it_was(index))
     }
 
     /// The partitions that have the documents of this epoch. The answer that told of the epoch brought any newer roster.
@@ -516,6 +545,7 @@ impl Reader {
 
     /// The best matches, without their documents.
     pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
+        let search = &*self.within_sight(index, search)?;
         if self.cluster_version() >= ClusterVersion::V8 {
             self.gateway.work.note_filters(index, &search.query);
         }
@@ -525,6 +555,8 @@ impl Reader {
 
     /// The same, adding what it cost to a profile.
     pub async fn profile(&self, index: &Index, search: &Search, profile: &Mutex<Profile>) -> Result<Found, Error> {
+        self.require_all_documents("[profile]")?;
+        let search = &*self.within_sight(index, search)?;
         let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
         self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
     }
@@ -548,6 +580,7 @@ impl Reader {
 
     /// The words that a fuzzy one could stand for, and how common each is.
     pub async fn spellings(&self, index: &Index, fuzzy: &Fuzzy) -> Result<Vec<Spelling>, Error> {
+        self.require_all_documents("a correction of spelling")?;
         let groups = IndexAtEpoch::new(self, index, None);
         let spellings = epochal_search::spellings(&groups, &self.gateway.estimates, index, fuzzy).await?;
         self.account().charge(spellings.iter().map(|it| size_of::<Spelling>() + it.word.len()).sum())?;
@@ -561,12 +594,14 @@ impl Reader {
         field: epochal_model::FieldId,
         words: &[String],
     ) -> Result<Vec<u64>, Error> {
+        self.require_all_documents("the frequency of a word")?;
         epochal_search::frequencies(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field, words)
             .await
     }
 
     /// How many words a field has in all documents together.
     pub async fn field_length(&self, index: &Index, field: epochal_model::FieldId) -> Result<u64, Error> {
+        self.require_all_documents("the length of a field")?;
         epochal_search::field_length(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field).await
     }
 

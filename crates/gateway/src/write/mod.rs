@@ -164,6 +164,9 @@ impl Gateway {
         was_decided: &mut bool,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let began = Instant::now();
+        if self.is_limited() {
+            Box::pin(self.check_writes(&writes, timeout)).await?;
+        }
         let first = writes.first().cloned();
         let mut keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let mut outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;

@@ -183,7 +183,7 @@ fn hold(progress: &LiveProgress) -> Duration {
 impl LiveReindex {
     /// The source's definition, unless the destination is there already.
     fn definition_to_create(&self, reader: &Reader, copies: usize, first_seen: Option<Epoch>) -> Result<Option<Json>> {
-        let source = reader.index(&self.source).map_err(|error| Failure::from(error).about(&self.source))?;
+        let source = epochal_api::sight::whole_index(reader, &self.source)?;
         if reader.fills().any(|(_, index)| index.id == source.id || index.name == self.destination) {
             return Err(Failure::illegal("an index that is being restored or imported cannot be switched"));
         } else if !self.deletes_source && reader.aliases().all(|(_, index)| index != source.id) {

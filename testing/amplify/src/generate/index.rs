@@ -68,6 +68,7 @@ impl Index {
                         "title":{{"type":"text"}},"tags":{{"type":"keyword"}},"price":{{"type":"long"}},
                         "offers":{{"type":"nested","properties":{{"price":{{"type":"long"}}}}}}}}}},
                     "attributes":{{"type":"flat_object"}},"place":{{"type":"geo_point"}},
+            "typed":{{"type":"completion","analyzer":"standard"}},"features":{{"type":"rank_features"}},
                     "picture":{{"type":"keyword","index":false,"doc_values":false,"ignore_above":1}}}}}}}}"#
         )
     }

@@ -11,6 +11,7 @@ mod document;
 mod extremes;
 mod index;
 mod management;
+mod merchandising;
 mod nested;
 mod patterns;
 mod query;
@@ -70,7 +71,7 @@ static CREATE: Kind = write("create-index", 0, |dice, index| {
     Draft::new("PUT", format!("/{}", index.name), String::new(), index.definition(dice))
 });
 static STOCK: Kind = write("stock", 0, writes::stock);
-static KINDS: [Kind; 29] = [
+static KINDS: [Kind; 31] = [
     read("search", 20, reads::search),
     read("search-several", 1, reads::search_of_several),
     read("search-nested", 6, nested::search),
@@ -91,6 +92,8 @@ static KINDS: [Kind; 29] = [
     write("update-by-query", 1, writes::update_by_query),
     write("scripted-write", 2, scripts::write),
     read("scripted-search", 2, scripts::search),
+    write("merchandising-write", 1, merchandising::write),
+    read("merchandising-search", 3, merchandising::search),
     write("reindex", 2, writes::reindex),
     write("template", 2, management::template),
     write("remap", 1, management::remap),

@@ -11,7 +11,7 @@ fn carry_out(state: &mut State, intent: Intent) -> Result<Outcome, ErrorKind> {
 }
 
 fn alias(name: &str, takes_writes: Option<bool>) -> Alias {
-    Alias { name: name.into(), takes_writes }
+    Alias::new(name.into(), takes_writes)
 }
 
 fn add(index: &str, alias: Alias) -> Intent {

@@ -1,0 +1,134 @@
+//! Reads that see only some indexes, or only the documents that match a filter.
+//!
+//! A [`Reader`] applies its sight itself, in each of its ways of reading or else by refusing that way. So whatever is
+//! built on one holds to it, without knowing of it.
+use super::Reader;
+use crate::{Gateway, deadline, no_majority};
+use epochal_compat::ClusterVersion;
+use epochal_model::{ApiKey, Bool, Document, Error, ErrorKind, Index, Query, Search, SortBy, SortKey, Write};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout_at;
+
+/// Compiles the JSON of a filter for an index, at a reader's epoch.
+pub type CompileFilter = fn(&Reader, &Index, &str) -> Result<Query, Error>;
+
+/// What an API key lets a request see.
+#[derive(Clone)]
+pub(crate) struct Sight {
+    key: Arc<ApiKey>,
+    compile: CompileFilter,
+}
+
+impl Gateway {
+    /// The same gateway, but all that is read or written through it keeps to what a key covers.
+    pub fn limited_to(&self, key: Arc<ApiKey>, compile: CompileFilter) -> Gateway {
+        Gateway(self.0.clone(), self.1, Some(Sight { key, compile }))
+    }
+
+    /// Whether it is [limited](Gateway::limited_to).
+    pub fn is_limited(&self) -> bool {
+        self.2.is_some()
+    }
+
+    /// The API keys of the catalog, with every change that has been acknowledged.
+    pub async fn keys(&self, timeout: Duration) -> Result<Arc<BTreeMap<String, Arc<ApiKey>>>, Error> {
+        let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        Ok(view.catalog.keys.0.clone())
+    }
+
+    /// Adds or replaces the API key of a name, or revokes it.
+    pub async fn change_key(&self, name: String, key: Option<ApiKey>, timeout: Duration) -> Result<(), Error> {
+        let by = deadline(timeout);
+        if !self.0.is_at(ClusterVersion::V8, by).await? {
+            let reason = "keys cannot be added until the upgrade to cluster version 8 is finished";
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
+        self.0.decide(epochal_coordinator::Intent::ChangeKey(name, key.map(Arc::new)), by).await.map(drop)
+    }
+
+    /// Refuses all of a request if one of its writes leads to an index that the key does not cover.
+    pub(crate) async fn check_writes(&self, writes: &[Write], timeout: Duration) -> Result<(), Error> {
+        let Some(Sight { key, .. }) = &self.2 else { return Ok(()) };
+        let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        let names = BTreeSet::from_iter(writes.iter().map(|write| write.index.as_str()));
+        if names.len() > MAX_NAMES {
+            return Err(ErrorKind::IllegalArgument.because(format!("a request writes to at most {MAX_NAMES} indexes")));
+        }
+        let is_covered = |name: &&str| key.covers(view.catalog.target(name).map_or(name, |(_, index)| &index.name));
+        match names.into_iter().find(|name| !(key.may_write && is_covered(name))) {
+            Some(name) => Err(ErrorKind::Forbidden.because(format!("this API key may not write to [{name}]"))),
+            None => Ok(()),
+        }
+    }
+}
+
+const MAX_NAMES: usize = 256;
+
+impl Reader {
+    /// The same reader, but its searches of one index find only what matches a filter, as those of an alias do.
+    pub fn narrowed(&self, index: &Index, filter: Query) -> Reader {
+        Reader { narrowing: Some(Arc::new((index.id, filter))), ..self.clone() }
+    }
+
+    /// Fails if some documents are hidden from it, for what would tell of those too.
+    pub fn require_all_documents(&self, what: &str) -> Result<(), Error> {
+        match self.sight.as_ref().is_some_and(|sight| sight.key.filter.is_some()) {
+            true => Err(ErrorKind::Forbidden
+                .because(format!("{what} tells of all documents, so it is refused to an API key with a filter"))),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn sees(&self, index: &Index) -> bool {
+        self.sight.as_ref().is_none_or(|sight| sight.key.covers(&index.name))
+    }
+
+    fn filter_of_key(&self, index: &Index) -> Result<Option<Query>, Error> {
+        let Some(Sight { key, compile }) = &self.sight else { return Ok(None) };
+        if !self.sees(index) {
+            return Err(Error::no_such_index(&index.name));
+        }
+        key.filter.as_deref().map(|filter| compile(self, index, filter)).transpose()
+    }
+
+    /// A search of only what it may see. Scores stay as they are.
+    #[inline]
+    pub(super) fn within_sight<'a>(&self, index: &Index, search: &'a Search) -> Result<Cow<'a, Search>, Error> {
+        if self.sight.is_none() && self.narrowing.is_none() {
+            return Ok(Cow::Borrowed(search));
+        }
+        let of_alias = self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter.clone());
+        let filter = Vec::from_iter(self.filter_of_key(index)?.into_iter().chain(of_alias));
+        if filter.is_empty() {
+            return Ok(Cow::Borrowed(search));
+        }
+        let mut search = search.clone();
+        search.query = Query::Bool(Bool { must: vec![search.query], filter, ..Bool::default() });
+        Ok(Cow::Owned(search))
+    }
+
+    /// Leaves of some documents only those that its key may see.
+    pub(super) async fn keep_visible(
+        &self,
+        index: &Index,
+        ids: &[String],
+        documents: &mut [Option<Document>],
+    ) -> Result<(), Error> {
+        if self.filter_of_key(index)?.is_none() {
+            return Ok(());
+        }
+        let (query, sort) = (
+            Query::Ids(Vec::from_iter(BTreeSet::from_iter(ids.iter().cloned()))),
+            vec![SortKey::new(SortBy::SeqNo, true)],
+        );
+        let search =
+            Search { query, sort, after: None, from: 0, size: ids.len(), count_up_to: 0, aggregations: Vec::new() };
+        let hits = Reader { narrowing: None, ..self.clone() }.search(index, &search).await?.hits;
+        let visible = self.fetch_for(self.account(), index, &hits, &epochal_model::SourceFilter::Nothing).await?;
+        let visible = BTreeSet::from_iter(visible.iter().map(|document| &document.id));
+        documents.iter_mut().for_each(|document| _ = document.take_if(|it| !visible.contains(&it.id)));
+        Ok(())
+    }
+}

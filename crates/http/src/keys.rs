@@ -1,0 +1,148 @@
+//! The API keys that an admin adds and revokes while the cluster runs: `/_epochal/keys`.
+//!
+//! They are in the catalog. A key spells out its own name, so that a gateway can tell it from those of its files, and
+//! asks the coordinator only about these. It does so for every request, so a revocation holds as soon as it is acknowledged.
+use crate::access::{Caller, KeyId, Keys, Right};
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_api::route::{segments, split_index};
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json;
+use epochal_gateway::Gateway;
+use epochal_model::{ApiKey, Application};
+use hyper::Method;
+use serde_json::{Value as Json, json};
+use sha2::{Digest, Sha256};
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PREFIX: &str = "epochal.";
+const MAX_NAME_BYTES: usize = 64;
+const MAX_PATTERNS: usize = 32;
+const MAX_PATTERN_BYTES: usize = 255;
+/// These keys are dealt among so many shares of a gateway.
+pub const SHARES: usize = 64;
+
+/// The name in a key of this kind.
+fn name_in(shown: &[u8]) -> Option<&str> {
+    Some(str::from_utf8(shown).ok()?.strip_prefix(PREFIX)?.split_once('.')?.0)
+}
+
+/// Whose key this is. Its share is among those from `first_share` on.
+pub async fn identify(
+    gateway: &Gateway,
+    shown: &[u8],
+    first_share: usize,
+    timeout: Duration,
+) -> Result<Option<(Caller, Arc<ApiKey>)>> {
+    let Some(name) = name_in(shown) else { return Ok(None) };
+    let digest: [u8; 32] = Sha256::digest(shown).into();
+    let Some(key) = gateway.keys(timeout).await?.get(name).filter(|key| key.digest == digest).cloned() else {
+        return Ok(None);
+    };
+    let owner = crate::access::owner_of(digest);
+    let right = if key.may_write { Right::Write } else { Right::Read };
+    let share = KeyId(first_share + owner as usize % SHARES);
+    Ok(Some((Caller { key: share, right, owner, application: Application::named(&key.application) }, key)))
+}
+
+/// Refuses to a limited key every route that is not known to keep to its limits.
+pub fn check_route(method: &Method, path: &str) -> Result<()> {
+    let segments = segments(path)?;
+    let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
+    let (index, rest) = split_index(&segments);
+    match (method.as_str(), index, rest) {
+        ("GET" | "HEAD", None, [])
+        | ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget" | "_field_caps" | "_refresh"])
+        | ("GET" | "POST", Some(_), ["_explain", _])
+        | ("GET" | "HEAD", Some(_), ["_doc" | "_source", _])
+        | ("POST" | "DELETE", _, ["_search", "point_in_time"])
+        | ("GET" | "POST" | "DELETE", None, ["_search", "scroll", ..])
+        | ("HEAD", Some(_), [])
+        | ("GET", _, ["_mapping"])
+        | ("POST" | "PUT", _, ["_bulk"])
+        | ("POST" | "PUT" | "DELETE", Some(_), ["_doc"] | ["_doc" | "_create" | "_update", _]) => Ok(()),
+        _ => Err(Failure::new(
+            403,
+            "security_exception",
+            "this endpoint is refused to a key that is limited to some indexes or documents",
+        )),
+    }
+}
+
+/// Whether a path is one of these endpoints, and the name in it.
+pub fn endpoint(path: &str) -> Option<&str> {
+    path.strip_prefix("/_epochal/keys")
+        .filter(|rest| rest.is_empty() || rest.starts_with('/'))
+        .map(|rest| rest.trim_matches('/'))
+}
+
+/// Only an admin gets this far.
+pub async fn answer(request: Request<'_>, name: &str, is_guarded: bool) -> Result<Reply> {
+    let Request { gateway, deadline, line: (method, _), .. } = request;
+    request.params.finish()?;
+    if !is_guarded {
+        return Err(Failure::illegal(
+            "this gateway asks for no keys, so one would limit nobody; start it with --secrets",
+        ));
+    } else if !name.is_empty() && (!Keys::is_application_name(name) || name.len() > MAX_NAME_BYTES) {
+        return Err(Failure::illegal(format!("a key's name has up to {MAX_NAME_BYTES} letters, digits, [-] and [_]")));
+    }
+    match method.as_str() {
+        "GET" => {
+            let keys = gateway.keys(deadline.left()).await?;
+            let chosen = || keys.iter().filter(|(own, _)| name.is_empty() || *own == name);
+            let bytes = 16 * chosen().map(|(_, key)| key.weight()).sum::<usize>();
+            request.meter().spend(bytes)?;
+            let listed = request
+                .meter()
+                .in_turn(bytes, || Json::from_iter(chosen().map(|(name, key)| (name, describe(key)))))?;
+            Ok(Reply::new(if bytes == 0 && !name.is_empty() { 404 } else { 200 }, listed.to_string().into()))
+        }
+        "PUT" | "POST" if !name.is_empty() => {
+            let mut secret = [0; 32];
+            getrandom::fill(&mut secret).map_err(|_| Failure::panic())?;
+            let text = format!("{PREFIX}{name}.{}", hex::encode(secret));
+            let key = parse(&request, name, Sha256::digest(&text).into())?;
+            gateway.change_key(name.into(), Some(key), deadline.left()).await?;
+            Ok(Reply::ok(&json!({"name": name, "key": text})))
+        }
+        "DELETE" if !name.is_empty() => {
+            gateway.change_key(name.into(), None, deadline.left()).await?;
+            Ok(Reply::ok(&json!({"acknowledged": true})))
+        }
+        _ => Err(Failure::illegal("use GET /_epochal/keys, or GET, PUT or DELETE /_epochal/keys/{name}")),
+    }
+}
+
+fn parse(request: &Request, name: &str, digest: [u8; 32]) -> Result<ApiKey> {
+    let mut body = request.object("key")?;
+    let key = ApiKey {
+        digest,
+        may_write: body.choice("right", &[("read", false), ("write", true)])?.unwrap_or(false),
+        indexes: body.read("indexes", json::strings)?,
+        filter: body.read("filter", epochal_api::sight::parse_filter)?,
+        application: body.read("application", json::string)?.unwrap_or_else(|| format!("key-{name}")),
+    };
+    body.finish()?;
+    let is_fit =
+        |pattern: &String| pattern.len() <= MAX_PATTERN_BYTES && !pattern.contains(',') && !pattern.starts_with('-');
+    let problem = if key.may_write && key.filter.is_some() {
+        "a key with a [filter] can only read".into()
+    } else if key.indexes.as_ref().is_some_and(|patterns| patterns.len() > MAX_PATTERNS || !patterns.iter().all(is_fit))
+    {
+        format!("[indexes] is a list of up to {MAX_PATTERNS} names and patterns, without exclusions")
+    } else if !Keys::is_application_name(&key.application) || key.application.len() > 2 * MAX_NAME_BYTES {
+        "an [application] has a short name of letters, digits, [-] and [_]".into()
+    } else {
+        return Ok(key);
+    };
+    Err(Failure::illegal(problem))
+}
+
+fn describe(key: &ApiKey) -> Json {
+    let filter = key.filter.as_deref().and_then(|filter| filter.parse::<Json>().ok());
+    let right = if key.may_write { Right::Write } else { Right::Read };
+    json!({"right": right.name(), "indexes": key.indexes, "filter": filter, "application": key.application})
+}

@@ -1,0 +1,39 @@
+//! The API keys that are kept in the catalog. Those of a gateway's own files are not known here.
+use crate::Pattern;
+use serde::{Deserialize, Serialize};
+
+/// A key that reads, and perhaps writes, documents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApiKey {
+    /// Its SHA-256.
+    pub digest: [u8; 32],
+    /// Whether it may change documents.
+    pub may_write: bool,
+    /// Patterns of the indexes that exist for it, unless all do.
+    pub indexes: Option<Vec<String>>,
+    /// A query, as JSON. The documents that do not match it do not exist for this key.
+    pub filter: Option<String>,
+    /// Whose idempotency keys it uses.
+    pub application: String,
+}
+
+impl ApiKey {
+    /// Of all of a cluster's keys. Every gateway has a copy of them.
+    pub const MAX_WEIGHT_OF_ALL: usize = 8 << 20;
+
+    /// Whether anything is hidden from it.
+    pub fn is_limited(&self) -> bool {
+        self.indexes.is_some() || self.filter.is_some()
+    }
+
+    /// Whether an index of this name exists for it.
+    pub fn covers(&self, index: &str) -> bool {
+        self.indexes.as_ref().is_none_or(|patterns| patterns.iter().any(|pattern| Pattern::new(pattern).fits(index)))
+    }
+
+    /// About the bytes that it takes to hold, with its name.
+    pub fn weight(&self) -> usize {
+        let texts = self.indexes.iter().flatten().chain(&self.filter).chain([&self.application]);
+        256 + texts.map(|text| 24 + text.len()).sum::<usize>()
+    }
+}
