@@ -92,8 +92,12 @@ impl ExtremesWriter {
         put_fixed(&mut self.highest, distance(widened(bound)), layout.value_width());
 
         // Upside down. A row with no value is at the bottom either way.
-        for (value, &field) in values.iter_mut().zip(fields) {
-            *value = if missing && field == 0 { 0 } else { ((top - field) >> shift) as i32 };
+        if shift == 0 && !missing {
+            values[..fields.len()].iter_mut().for_each(|value| *value = top as i32 - *value);
+        } else {
+            for (value, &field) in values.iter_mut().zip(fields) {
+                *value = if missing && field == 0 { 0 } else { ((top - field) >> shift) as i32 };
+            }
         }
         let (places, bound) = highest(&values);
         self.lowest.extend(places);

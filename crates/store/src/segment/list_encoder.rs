@@ -205,12 +205,16 @@ fn reversed(Bounds { min, max, .. }: Bounds) -> Bounds {
 fn bounds_of_fields(layout: &Layout, fields: &[u64]) -> Bounds {
     // Less this, a row with no value is the highest, and so is not taken for the lowest.
     let least = u64::from(layout.bounds.missing);
-    let mut lowest = u64::MAX;
-    let mut highest = 0;
-    for &field in fields {
-        lowest = lowest.min(field.wrapping_sub(least));
-        highest = highest.max(field);
-    }
+    let (lowest, highest) = if least == 0 && layout.bounds.max.abs_diff(layout.bounds.min) <= u32::MAX.into() {
+        // Four of these are compared at once.
+        let widen = |(lowest, highest): (u32, u32), &field: &u64| (lowest.min(field as u32), highest.max(field as u32));
+        let (lowest, highest) = fields.iter().fold((u32::MAX, 0), widen);
+        (lowest.into(), highest.into())
+    } else {
+        let widen =
+            |(lowest, highest): (u64, u64), &field: &u64| (lowest.min(field.wrapping_sub(least)), highest.max(field));
+        fields.iter().fold((u64::MAX, 0), widen)
+    };
     let missing = layout.bounds.missing && fields.contains(&0);
     match layout.value(lowest.wrapping_add(least)).zip(layout.value(highest)) {
         Some((min, max)) => Bounds { min, max, missing },
