@@ -223,18 +223,23 @@ pub fn enlarged<T: Clone>(items: &Vec<T>, more: usize) -> Option<Vec<T>> {
 /// Starts loading an item into the cache, so that several misses can overlap.
 #[inline]
 pub fn prefetch<T>(items: &[T], index: usize) {
-    hint::<_, true>(items, index);
+    hint::<true>(items.as_ptr().wrapping_add(index).cast());
+}
+
+/// The same for the line that has one byte of something large.
+#[inline]
+pub fn prefetch_within<T>(item: &T, byte: usize) {
+    hint::<true>(std::ptr::from_ref(item).cast::<u8>().wrapping_add(byte));
 }
 
 /// The same for one of many. It stops at the second level of cache, which can await three times as many lines.
 #[inline]
 pub fn prefetch_among_many<T>(items: &[T], index: usize) {
-    hint::<_, false>(items, index);
+    hint::<false>(items.as_ptr().wrapping_add(index).cast());
 }
 
 #[inline]
-fn hint<T, const IS_URGENT: bool>(items: &[T], index: usize) {
-    let address = items.as_ptr().wrapping_add(index);
+fn hint<const IS_URGENT: bool>(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     #[allow(unsafe_code)]
     // SAFETY: a prefetch is only a hint. It has no effect on memory, and never faults, whatever the address.

@@ -1,7 +1,7 @@
 //! Columns that are still growing, in a memtable.
 
 use crate::checked::Checked;
-use crate::codec::prefetch_among_many;
+use crate::codec::{gallop, prefetch_among_many};
 use crate::damage::{ensure_intact, evened, parity, unevened};
 use crate::{RowId, interner::Interner};
 use epochal_model::ColumnId;
@@ -280,8 +280,10 @@ impl Column {
 
     /// Its shape when there were so many rows, unless it came later.
     pub fn shape_at(&self, rows: u32) -> Option<Shape> {
-        let later = self.shapes.partition_point(|since| since.get().0 <= rows);
-        self.shapes[..later].last().map(|since| since.get().1)
+        // The writer wants the last, and snapshots are mostly fresh.
+        let len = self.shapes.len();
+        let later = gallop(0, len, |back| self.shapes[len - 1 - back].get().0 > rows);
+        self.shapes[..len - later].last().map(|since| since.get().1)
     }
 
     #[cfg(test)]

@@ -120,6 +120,12 @@ impl DeleteEpochs {
         prefetch(&self.runs, (row / RUN_ROWS) as usize);
     }
 
+    /// Starts the second cache miss of an insert. Otherwise its unlocking would wait for that.
+    #[inline]
+    pub fn prefetch_end(&self, row: RowId) {
+        self.run(row).deletes.try_lock().inspect(|deletes| prefetch(deletes, deletes.len()));
+    }
+
     /// Nothing after this epoch may have been forgotten yet.
     pub fn hold(&self, from: Epoch) -> Hold {
         let from = Arc::new(from);

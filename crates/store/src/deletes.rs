@@ -136,11 +136,12 @@ impl Deletes {
 
     /// The same for many rows, whose cache misses overlap.
     pub fn kill_all(&self, rows: &[RowId], epoch: Epoch) {
-        for rows in rows.chunks(16) {
+        for rows in rows.chunks(32) {
             for &row in rows {
                 prefetch(&self.killed, row as usize / 64);
                 self.epochs.prefetch(row);
             }
+            rows.iter().for_each(|&row| self.epochs.prefetch_end(row));
             rows.iter().for_each(|&row| self.kill(row, epoch));
         }
     }

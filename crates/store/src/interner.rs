@@ -4,6 +4,7 @@ use crate::codec::{prefetch, u64_at};
 use crate::damage::{ensure_intact, evened, is_even, parity_of_text};
 use epochal_model::Head;
 use foldhash::quality::RandomState;
+use smallvec::SmallVec;
 use std::hash::BuildHasher;
 use std::hint::select_unpredictable;
 use std::sync::LazyLock;
@@ -163,6 +164,18 @@ impl<T: Clone + Default> Interner<T> {
             self.slots[free] = evened(key.secret_hash >> 32 << 32 | u64::from(id + 1), PARITY_BIT);
             id
         })
+    }
+
+    /// The same for many strings, whose cache misses overlap.
+    pub fn intern_all(&mut self, texts: &[&[u8]]) -> Vec<u32> {
+        let mut ids = Vec::with_capacity(texts.len());
+        for texts in texts.chunks(32) {
+            let keys = SmallVec::<[Key; 32]>::from_iter(texts.iter().map(|text| Key::new(text)));
+            keys.iter().for_each(|key| self.prefetch_slot(key.secret_hash));
+            keys.iter().for_each(|key| self.prefetch_likely_entry(key.secret_hash));
+            ids.extend(keys.iter().map(|&key| self.intern(key)));
+        }
+        ids
     }
 
     /// Starts the first of a lookup's two cache misses.

@@ -243,10 +243,11 @@ impl Store {
         decoded.iter().for_each(|(index, changes)| by_index.entry(*index).or_default().push(changes));
         for (index, changes) in by_index {
             self.read(|| self.insert(&mut writer, index, &changes, head.epoch, threads))?;
-        }
-        for (index, changes) in &decoded {
-            writer.active.bytes += size_of_val(&changes.kills[..]);
-            self.read(|| self.kill(*index, &changes.kills, head.epoch))?;
+            // Together, so that each part is visited once. The stable sort merges what is in order already.
+            let mut kills = Vec::from_iter(changes.iter().flat_map(|changes| &changes.kills).copied());
+            kills.sort();
+            writer.active.bytes += size_of_val(&kills[..]);
+            self.read(|| self.kill(index, &kills, head.epoch))?;
         }
         let added = writer.active.bytes - bytes_before;
         self.0.maintenance.traffic.note_applied(added);

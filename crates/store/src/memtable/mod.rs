@@ -31,7 +31,6 @@ use crate::codec::enlarged;
 use crate::column::{Column, ColumnKey};
 use crate::damage::ensure_intact;
 use crate::deletes::Deletes;
-use crate::interner::Key;
 use crate::rank::RankWords;
 use crate::read::OrdinalMaps;
 use crate::threads::Threads;
@@ -180,9 +179,9 @@ impl Memtable {
     /// Kills those of these rows that are here. None of the seqs is below the base.
     pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
         let contents = self.read();
-        for row in seqs.iter().filter_map(|seq| contents.ranks.row(u32::try_from(seq - self.base).ok()?)) {
-            contents.deletes.kill(row, epoch);
-        }
+        seqs.iter().for_each(|seq| contents.ranks.prefetch((seq - self.base) as u32));
+        let rows = seqs.iter().filter_map(|seq| contents.ranks.row(u32::try_from(seq - self.base).ok()?));
+        contents.deletes.kill_all(&Vec::from_iter(rows), epoch);
     }
 }
 
@@ -275,8 +274,7 @@ impl Contents {
             if column.values.is_empty() && change.rows.is_none() {
                 column.values.reserve(self.usual_rows * 5 / 4);
             }
-            let ordinals: Vec<u32> =
-                change.keywords.iter().map(|text| column.keywords.intern(Key::new(text))).collect();
+            let ordinals = column.keywords.intern_all(&change.keywords);
             let own = |&value: &i64| if ordinals.is_empty() { value } else { ordinals[value as usize].into() };
             let has_signatures = matches!(change.key, ColumnKey::Signatures(_));
             if has_signatures {

@@ -4,14 +4,14 @@
 //! all of that. With lock striping the writer is in one stripe at a time, and a search seldom needs just that one.
 
 use super::dictionary::{ID_BITS, Term};
-use super::terms::{Selection, TERMS_PER_LOCK, Terms};
+use super::terms::{Run, Selection, TERMS_PER_LOCK, Terms};
 use super::{read, renew, write};
-use crate::changes::{STRIPES, TermChanges};
-use crate::codec::enlarged;
+use crate::changes::STRIPES;
+use crate::codec::{enlarged, prefetch_within};
 use crate::interner::Key;
 use crate::threads::Threads;
 use parking_lot::{RwLock, RwLockReadGuard};
-use std::ops::Range;
+use smallvec::SmallVec;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const MAX_STRIPES: usize = STRIPES;
@@ -107,40 +107,55 @@ impl Stripes {
     /// recur still in the cache.
     pub fn insert(&self, selections: &[Selection<'_>], threads: Threads<'_>) {
         if let [only] = &*self.stripes {
-            return selections.iter().for_each(|it| self.insert_into(&only.0, it.terms, 0..it.terms.len(), it));
+            let runs = selections.iter().map(|from| Run { changes: from.terms, terms: 0..from.terms.len(), from });
+            return self.insert_into(&only.0, runs);
         }
         let width = MAX_STRIPES / self.stripes.len();
         let most_terms = selections.iter().map(|it| it.terms.len()).fold(1, usize::max);
         for selections in selections.chunks(MAX_TERMS_COPIED.div_ceil(most_terms)) {
             let regrouped = threads.map(selections, |it| it.terms.regrouped());
             threads.map(self.each().enumerate(), |(place, stripe)| {
-                for (regrouped, selection) in regrouped.iter().zip(selections) {
-                    let by_stripe = regrouped.as_ref().unwrap_or(selection.terms);
-                    let terms = by_stripe.of_stripes(place * width..(place + 1) * width).expect("they are in order");
-                    self.insert_into(stripe, by_stripe, terms, selection);
+                // A stripe's own fields have long left the cache too.
+                if let Some(next) = self.stripes.get(place + 1) {
+                    (0..size_of::<Stripe>()).step_by(64).for_each(|byte| prefetch_within(next, byte));
                 }
+                let runs = regrouped.iter().zip(selections).map(|(regrouped, from)| {
+                    let changes = regrouped.as_ref().unwrap_or(from.terms);
+                    let terms = changes.of_stripes(place * width..(place + 1) * width).expect("they are in order");
+                    Run { changes, terms, from }
+                });
+                self.insert_into(stripe, runs);
             });
         }
     }
 
-    fn insert_into(
-        &self,
-        stripe: &RwLock<Terms>,
-        changes: &TermChanges,
-        terms: Range<usize>,
-        selection: &Selection<'_>,
-    ) {
-        if terms.is_empty() {
-            return;
-        }
-        make_room(stripe, terms.len());
-        for first in terms.clone().step_by(TERMS_PER_LOCK) {
-            let run = first..terms.end.min(first + TERMS_PER_LOCK);
-            let ids = read(stripe).prepare(changes, run.clone());
+    /// A small epoch has only a few terms for a stripe in each of its feeds, so those are taken together.
+    fn insert_into<'a>(&self, stripe: &RwLock<Terms>, runs: impl Iterator<Item = Run<'a>>) {
+        let insert = |batch: &[Run<'_>], terms: usize| {
+            make_room(stripe, terms);
+            let mut places = read(stripe).prepare(batch);
             let mut locked = write(stripe);
             let bytes_before = locked.bytes();
-            locked.insert(changes, run, ids, selection);
+            batch.iter().fold(&mut places[..], |places, run| {
+                let (own, later) = places.split_at_mut(run.terms.len());
+                locked.insert(run, own);
+                later
+            });
             self.bytes.fetch_add(locked.bytes() - bytes_before, Relaxed);
+        };
+        let (mut batch, mut terms) = (SmallVec::<[Run; 8]>::new(), 0);
+        for mut run in runs {
+            while !run.terms.is_empty() {
+                let taken = run.terms.len().min(TERMS_PER_LOCK - terms);
+                batch.push(Run { terms: run.terms.start..run.terms.start + taken, ..run });
+                (run.terms.start, terms) = (run.terms.start + taken, terms + taken);
+                if terms == TERMS_PER_LOCK {
+                    insert(&std::mem::take(&mut batch), std::mem::take(&mut terms));
+                }
+            }
+        }
+        if terms > 0 {
+            insert(&batch, terms);
         }
     }
 }

@@ -5,6 +5,7 @@ use crate::changes::{Posting, TermChanges};
 use crate::checked::Checked;
 use crate::codec::{gallop, prefetch};
 use crate::damage::{ensure_intact, evened, unevened};
+use crate::interner::Key;
 use crate::rank::ones;
 use epochal_model::{Epoch, Seq};
 use std::{collections::BTreeMap, hint::select_unpredictable, ops::Range};
@@ -18,7 +19,7 @@ const SATURATED: u32 = (1 << FREQUENCY_BITS) - 1;
 const WIDE: i32 = i32::MIN;
 
 /// How many terms ahead a cache miss is started.
-const LEAD: usize = 16;
+const LEAD: usize = 24;
 /// The most terms to insert at once: few enough that a reader who meets the writer waits some microseconds.
 pub const TERMS_PER_LOCK: usize = 256;
 /// Stands for the place of a term that is not in the dictionary yet.
@@ -80,6 +81,13 @@ pub struct Selection<'a> {
     pub counts: bool,
 }
 
+/// Some consecutive terms of a selection's changes, or of their regrouped copy.
+pub struct Run<'a> {
+    pub changes: &'a TermChanges,
+    pub terms: Range<usize>,
+    pub from: &'a Selection<'a>,
+}
+
 impl Terms {
     /// An empty dictionary with room for as much as this one has. Growing would copy it while readers wait.
     pub fn successor(&self) -> Terms {
@@ -88,36 +96,42 @@ impl Terms {
         Terms { dictionary: self.dictionary.successor(), arena, undos, ..Terms::default() }
     }
 
-    /// Finds a run of the terms, and brings what inserting them will touch into the cache. That is most of the time
+    /// Finds some runs of terms, and brings what inserting them will touch into the cache. That is most of the time
     /// that they take, and readers need not wait for it.
-    pub fn prepare(&self, terms: &TermChanges, run: Range<usize>) -> [u32; TERMS_PER_LOCK] {
-        let mut places = [NEW; TERMS_PER_LOCK];
-        let load = |term: usize| self.dictionary.prefetch_slot(terms.key(term).secret_hash);
-        run.clone().take(LEAD).for_each(load);
-        for (term, out) in run.clone().zip(&mut places) {
-            if term + LEAD < run.end {
-                load(term + LEAD);
+    pub fn prepare(&self, runs: &[Run<'_>]) -> [u32; TERMS_PER_LOCK] {
+        prefetch(&self.undos, self.undos.len());
+        prefetch(&self.epochs, self.epochs.len().wrapping_sub(1));
+        let (mut hashes, mut len) = ([0; TERMS_PER_LOCK + LEAD], 0);
+        for Run { changes, terms, .. } in runs {
+            for term in terms.clone() {
+                hashes[len] = changes.key(term).secret_hash;
+                if len < LEAD {
+                    self.dictionary.prefetch_slot(hashes[len]);
+                }
+                len += 1;
             }
-            if let Some((place, &Term { state, .. })) = self.dictionary.locate(terms.key(term)) {
-                *out = place;
-                // A term whose count falls has seldom got a posting.
-                let will_grow = (terms.nets[term] >= 0) & (len_of(state) > 1);
-                prefetch(&self.arena, select_unpredictable(will_grow, state.list as usize + len_of(state), 0));
+        }
+        let (mut places, mut next) = ([NEW; TERMS_PER_LOCK], 0);
+        for Run { changes, terms, .. } in runs {
+            for term in terms.clone() {
+                self.dictionary.prefetch_slot(hashes[next + LEAD]);
+                let key = Key { secret_hash: hashes[next], ..changes.key(term) };
+                if let Some((place, &Term { state, .. })) = self.dictionary.locate(key) {
+                    places[next] = place;
+                    // A term whose count falls has seldom got a posting.
+                    let will_grow = (changes.nets[term] >= 0) & (len_of(state) > 1);
+                    prefetch(&self.arena, select_unpredictable(will_grow, state.list as usize + len_of(state), 0));
+                }
+                next += 1;
             }
         }
         places
     }
 
-    /// Inserts the run that was prepared. Each loop does one thing for all of its terms, since a loop that did
+    /// Inserts a run that was prepared. Each loop does one thing for all of its terms, since a loop that did
     /// everything for one term would be mostly wrongly guessed branches.
-    pub fn insert(
-        &mut self,
-        terms: &TermChanges,
-        run: Range<usize>,
-        mut places: [u32; TERMS_PER_LOCK],
-        from: &Selection<'_>,
-    ) {
-        for (places, first) in places[..run.len()].chunks_mut(64).zip(run.clone().step_by(64)) {
+    pub fn insert(&mut self, Run { changes: terms, terms: run, from }: &Run<'_>, places: &mut [u32]) {
+        for (places, first) in places.chunks_mut(64).zip(run.clone().step_by(64)) {
             let new = places.iter().rev().fold(0, |new, &place| new << 1 | u64::from(place == NEW));
             ones(new).for_each(|at| places[at as usize] = self.dictionary.add(terms.key(first + at as usize)));
         }
@@ -128,7 +142,10 @@ impl Terms {
         }
         if from.counts {
             let earlier_undos = self.begin(from.epoch);
-            places.iter().zip(&terms.nets[run]).for_each(|(&place, &net)| self.count(place, net, earlier_undos));
+            places
+                .iter()
+                .zip(&terms.nets[run.clone()])
+                .for_each(|(&place, &net)| self.count(place, net, earlier_undos));
         }
     }
 
