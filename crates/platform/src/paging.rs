@@ -6,6 +6,7 @@
 
 use crate::long_work::off_the_workers;
 use crate::real::pool_size;
+use rustix::param::page_size;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// Memory is short if between two looks the process waited for the disk so often,
@@ -16,6 +17,8 @@ const MIN_REFAULTS: u64 = 256;
 const SHORT_FOR_LOOKS: u32 = 30;
 /// Of a machine's memory. That leaves room for a merge, and for the data to grow while it is being rewritten.
 const MAX_AMPLE_SHARE: f64 = 0.7;
+/// A file is looked at so much at a time.
+const STEP_BYTES: usize = 4 << 20;
 
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
@@ -56,16 +59,56 @@ pub fn reading_files<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Starts reading part of a mapped file from the disk, unless it is in memory.
-#[allow(unsafe_code)]
 pub fn will_need(bytes: &[u8]) {
     /// Linux reads no more than its read-ahead for one call, and that is seldom less than this.
-    const STEP_BYTES: usize = 128 << 10;
-    for step in bytes.chunks(STEP_BYTES) {
-        let before = step.as_ptr().addr() % rustix::param::page_size();
-        let start = step.as_ptr().wrapping_sub(before).cast_mut();
-        // SAFETY: this advice changes no memory, and the pages are those of a slice that is borrowed.
-        unsafe { libc::madvise(start.cast(), before + step.len(), libc::MADV_WILLNEED) };
+    const READ_AHEAD_BYTES: usize = 128 << 10;
+    bytes.chunks(READ_AHEAD_BYTES).for_each(|step| advise(step, libc::MADV_WILLNEED));
+}
+
+/// Has a mapped file that is no longer wanted be the first to leave memory. Gives the bytes that it takes there.
+pub fn release(file: &[u8]) -> usize {
+    let release_step = |step: &[u8]| {
+        #[cfg(target_os = "linux")]
+        advise(step, libc::MADV_COLD);
+        step.len().saturating_sub(missing_bytes(step))
+    };
+    file.chunks(STEP_BYTES).map(release_step).sum()
+}
+
+/// Reads what is not in memory of a mapped file, and takes that from `room`, until none is left.
+pub fn bring_back(file: &[u8], room: &mut usize) {
+    for step in file.chunks(STEP_BYTES) {
+        let missing = if *room > 0 { missing_bytes(step) } else { return };
+        if missing > 0 {
+            *room = room.saturating_sub(missing);
+            will_need(step);
+            #[cfg(target_os = "linux")]
+            advise(step, libc::MADV_POPULATE_READ);
+        }
     }
+}
+
+/// Where the first page of some bytes starts, and how far it is from there to their end.
+fn pages_of(bytes: &[u8]) -> (*mut libc::c_void, usize) {
+    let before = bytes.as_ptr().addr() % page_size();
+    (bytes.as_ptr().wrapping_sub(before).cast_mut().cast(), before + bytes.len())
+}
+
+#[allow(unsafe_code)]
+fn advise(bytes: &[u8], advice: libc::c_int) {
+    let (start, len) = pages_of(bytes);
+    // SAFETY: none of this module's advice changes what memory holds, and the pages are those of a slice that is borrowed.
+    unsafe { libc::madvise(start, len, advice) };
+}
+
+/// Those of its pages that are not in memory, as far as the system says.
+#[allow(unsafe_code)]
+fn missing_bytes(bytes: &[u8]) -> usize {
+    let (start, len) = pages_of(bytes);
+    let mut pages = vec![1_u8; len.div_ceil(page_size())];
+    // SAFETY: it writes one byte for each page of the range, and there is room for those.
+    unsafe { libc::mincore(start, len, pages.as_mut_ptr().cast()) };
+    pages.iter().filter(|&&page| page & 1 == 0).count() * page_size()
 }
 
 /// Keeps [`is_memory_short`] up to date.
@@ -121,4 +164,19 @@ fn memory_is_short_only_if_the_process_waits_for_pages_that_had_been_evicted() {
         verdicts.filter(|&is_short| is_short).count()
     };
     assert_eq!([judge(5000, 0), judge(3, 5000), judge(5000, 5000)], [0, 0, 3 + SHORT_FOR_LOOKS as usize]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_file_is_brought_back_as_far_as_there_is_room() {
+    // Pages that were never written are not in memory, whatever the file system.
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::File::create(directory.path().join("file")).unwrap().set_len(4 * STEP_BYTES as u64).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let _within = runtime.enter();
+    let file = crate::Host::real(directory.path()).unwrap().dir().map_on_demand("file").unwrap();
+    assert_eq!(release(&file), 0);
+    let mut room = STEP_BYTES + 1;
+    bring_back(&file, &mut room);
+    assert_eq!((room, release(&file)), (0, 2 * STEP_BYTES));
 }

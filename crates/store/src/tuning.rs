@@ -29,8 +29,8 @@ pub mod merging {
     /// dead rows count for so much.
     pub const LONG_PIN: std::time::Duration = std::time::Duration::from_secs(60);
     pub const WEIGHT_OF_PINNED_GARBAGE: f64 = 0.7;
-    /// A merge of over so many bytes leaves values to the rows if memory is tight, or the disk has less than so many bytes
-    /// free for each of the store's. See `journal/storage/values-in-rows.md`.
+    /// A merge of over so many bytes writes a lean segment if memory is tight, or the disk has less than so many bytes
+    /// free for each of the store's. See `journal/storage/lean-segments.md`.
     pub const MIN_LEAN_BYTES: usize = 128 << 20;
     pub const MIN_FREE_FOR_A_BYTE: u64 = 2;
 }

@@ -47,7 +47,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// In each group, one replica flushes at every chance and the other when it has `memtable_bytes`. In every other
-    /// group, the first one's merges leave values to the rows.
+    /// group, the first one's merges make lean segments.
     pub async fn start(world: &World, schema: Schema, groups: u16, shards: u32, memtable_bytes: usize) -> Cluster {
         let host = world.machine("node").boot();
         let mut replicas = Vec::new();

@@ -7,7 +7,7 @@ use crate::column::ColumnKey;
 use crate::deletes::{Handover, RowSet};
 use crate::memtable::Memtable;
 use crate::pinned::{PinnedSnapshot, Young};
-use crate::segment::{Format, Input, Segment, Source, SourceColumn, Values};
+use crate::segment::{Format, Input, Segment, Source, SourceColumn, Style};
 use crate::store::{Generation, Shared};
 use epochal_model::{Epoch, IndexId, LogTime};
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -49,7 +49,7 @@ impl Shared {
                 }
                 let (source, contents) = (&source, &source.contents);
                 let input = Input { source, format: generation.format, base: memtable.base, rows, dropped: &dropped };
-                let segment = self.build(&[input], newest, Values::InLists, &breaks)?;
+                let segment = self.build(&[input], newest, Style::Full, &breaks)?;
                 segment.vocabulary.get_or_init(|| vocabulary.clone());
                 if !pins.is_empty() {
                     let rewinds = source.rewinds(&self.dir, segment.id, &pins, &breaks)?;

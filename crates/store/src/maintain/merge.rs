@@ -4,12 +4,13 @@ use super::Breaks;
 use super::policy::{Candidate, most_written};
 use crate::checkpoint::Settled;
 use crate::deletes::{Handover, RowSet};
-use crate::segment::{self, Input, Segment, Values};
+use crate::segment::{self, Input, Segment, Style};
 use crate::store::Shared;
 use crate::tuning::merging::{LONG_PIN, MIN_FREE_FOR_A_BYTE, MIN_LEAN_BYTES, WEIGHT_OF_PINNED_GARBAGE};
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
-use epochal_platform::{DiskClaim, paging::is_memory_tight};
+use epochal_platform::DiskClaim;
+use epochal_platform::paging::{bring_back, is_memory_tight, release};
 use std::io;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -87,15 +88,14 @@ impl Claim {
         self.sources.iter().map(of_source).sum()
     }
 
-    /// Lists keep their own copies of values for as long as the machine has room for them. As it fills, merges leave those
-    /// out, and bring them back once it has room again.
-    fn values(&self) -> io::Result<Values> {
+    /// Segments are full for as long as the machine has room for that. As it fills, merges make them lean.
+    fn style(&self) -> io::Result<Style> {
         let store = &self.store;
         let is_large =
             self.sources.iter().map(|it| it.segment.bytes()).sum::<u64>() > store.dir.limit(MIN_LEAN_BYTES) as u64;
         let own_bytes = store.state.read().export.space().current_bytes;
         let is_tight = is_large && (is_memory_tight() || store.dir.free_bytes()? / MIN_FREE_FOR_A_BYTE < own_bytes);
-        Ok(if is_tight || store.maintenance.spares_bytes.load(Relaxed) { Values::InRows } else { Values::InLists })
+        Ok(if is_tight || store.maintenance.spares_bytes.load(Relaxed) { Style::Lean } else { Style::Full })
     }
 
     /// Room for the result, if the disk has it. A merge can wait, but a log that finds no room
@@ -144,13 +144,32 @@ impl Shared {
         });
         claim.sources.iter().for_each(|source| source.segment.rows.will_need_columns());
         let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
-        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, claim.values()?, &breaks)?;
+        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, claim.style()?, &breaks)?;
         if let Some(vocabulary) = claim.sources.last().and_then(|newest| newest.segment.vocabulary.get()) {
             merged.vocabulary.get_or_init(|| vocabulary.clone());
         }
         tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
         emit(Event::Merge);
         Ok((claim, merged))
+    }
+
+    /// Commits the merges. If memory is tight, it gives the bytes of that which their sources have left.
+    pub(super) fn commit_and_release(&self, batch: Vec<Merged>) -> io::Result<usize> {
+        let sources = batch.iter().flat_map(|(claim, _)| &claim.sources).filter(|_| is_memory_tight());
+        let files = Vec::from_iter(sources.flat_map(|source| source.segment.files()));
+        self.commit_merges(batch)?;
+        Ok(files.iter().map(|(_, bytes)| release(bytes)).sum())
+    }
+
+    /// A merge on a full machine pushes pages out that searches need, and those would come back one at a time. So this brings
+    /// them back in sequence, as far as so many bytes go. Every page of a group's rows is soon wanted, so they are first.
+    pub(super) fn refill(&self, mut room: usize) {
+        let checkpoint = self.state.read().checkpoint.clone();
+        for kind in 0..2 {
+            for settled in checkpoint.tables.values().flatten().rev() {
+                bring_back(&settled.segment.files()[kind].1, &mut room);
+            }
+        }
     }
 
     pub(super) fn commit_merges(&self, batch: Vec<Merged>) -> io::Result<()> {

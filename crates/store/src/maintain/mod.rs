@@ -23,7 +23,7 @@ pub use policy::{Candidate, Policy};
 use crate::checkpoint::{self, Checkpoint};
 use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
-use crate::segment::{self, Input, Segment, Source, Values};
+use crate::segment::{self, Input, Segment, Source, Style};
 use crate::store::{Generation, Shared, Store, Table};
 use crate::vocabulary::Vocabulary;
 use breaks::check_open;
@@ -132,13 +132,21 @@ impl Store {
 
     async fn merge_in(&self, lane: &Lane) -> io::Result<Infallible> {
         loop {
-            let commit =
-                |store: &Shared, merged: Vec<_>| (!merged.is_empty()).then(|| store.commit_merges(merged)).transpose();
+            let commit = |store: &Shared, merged: Vec<_>| {
+                (!merged.is_empty()).then(|| store.commit_and_release(merged)).transpose()
+            };
             let bytes = |batch: &Vec<Claim>| batch.iter().map(Claim::memory).max().unwrap_or(0);
-            if self.run(lane, || Claim::next(&self.0), bytes, Awaited::No, Shared::merge_all, commit).await?.is_none() {
-                tracing::debug!("a merge is put off for want of room");
-                emit(Event::MergePutOff);
-                tokio::time::sleep(WAIT_FOR_ROOM).await;
+            match self.run(lane, || Claim::next(&self.0), bytes, Awaited::No, Shared::merge_all, commit).await? {
+                Some(0) => {}
+                Some(released) => {
+                    let store = self.0.clone();
+                    self.0.host.background(move || store.refill(released)).await;
+                }
+                None => {
+                    tracing::debug!("a merge is put off for want of room");
+                    emit(Event::MergePutOff);
+                    tokio::time::sleep(WAIT_FOR_ROOM).await;
+                }
             }
         }
     }
@@ -193,11 +201,11 @@ impl Shared {
         &self,
         inputs: &[Input<'_, S>],
         relative: Option<&Segment>,
-        values: Values,
+        style: Style,
         breaks: &Breaks,
     ) -> io::Result<Arc<Segment>> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
-        segment::build(&self.dir, id, inputs, relative, values, breaks).map(Arc::new)
+        segment::build(&self.dir, id, inputs, relative, style, breaks).map(Arc::new)
     }
 
     /// Lets go of the files of pins that have ended.

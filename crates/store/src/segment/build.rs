@@ -6,7 +6,7 @@
 use super::blobs::Codebook;
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::file::{Format, Soundness};
-use super::{Segment, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
+use super::{Segment, Style, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
 use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks, rank::ones, vocabulary};
 use epochal_model::{Head, Seq};
 use epochal_platform::{Dir, paging::is_memory_short};
@@ -72,15 +72,6 @@ impl<S> Input<'_, S> {
     }
 }
 
-/// Where a segment's covering lists have the exact values of their postings.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Values {
-    /// In [records](super::covered) of their own, so that a search reads no row.
-    InLists,
-    /// Only in the rows. The segment is a fifth smaller, and its searches are a little slower.
-    InRows,
-}
-
 /// Writes and syncs a segment's files, but not their directory. There is at least one input. Blobs are likely
 /// to resemble those of the `relative`.
 pub fn build<S: Source>(
@@ -88,27 +79,28 @@ pub fn build<S: Source>(
     id: u64,
     inputs: &[Input<'_, S>],
     relative: Option<&Segment>,
-    values: Values,
+    style: Style,
     breaks: &Breaks,
 ) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
     let soundness = || if is_memory_short() { Soundness::WholeOnDisk } else { Soundness::Whole };
     let usual_codebook = relative.and_then(|it| it.rows.codebook());
     let format = inputs.iter().map(|input| input.format).max().unwrap_or_default();
+    let style = if format >= Format::V4 { style } else { Style::Full };
     let vocabulary_changes = vocabulary::fold(inputs.iter().map(|input| input.source.vocabulary_changes()));
     rows_writer::write(
         dir,
         Output::create(dir, &rows_name, format, breaks)?,
         inputs,
         usual_codebook,
-        values,
+        style,
         &vocabulary_changes,
     )?;
     let mut rows = Rows::open(dir, &rows_name, soundness())?;
     rows.will_need_columns();
     rows.share_codebook(usual_codebook);
     let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
-    write_terms(ListWriter::new(&rows, dictionary, dir), inputs)?;
+    write_terms(ListWriter::new(&rows, dictionary, style, dir), inputs)?;
     Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness())?))
 }
 

@@ -1,5 +1,6 @@
 //! Turns postings into the bytes that [`list`](super::list) describes.
 
+use super::Style;
 use super::block::{self, Block, OVERREAD};
 use super::block_rows::BlockRows;
 use super::extremes::{self, ExtremesWriter};
@@ -27,6 +28,7 @@ pub struct Stretch<'a> {
 /// For one list after another. It holds one list at a time, compressed.
 pub struct ListEncoder<'a> {
     rows: &'a Rows,
+    style: Style,
     block_rows: BlockRows<'a>,
     pub payload: PayloadWriter<'a>,
     columns: Vec<Column<'a>>,
@@ -52,8 +54,8 @@ fn plan_of(Contents { is_long, has_values, .. }: Contents, has_bounds: bool) -> 
 }
 
 impl<'a> ListEncoder<'a> {
-    pub fn new(rows: &'a Rows, dir: &Dir) -> ListEncoder<'a> {
-        let payload = PayloadWriter::new(rows, dir);
+    pub fn new(rows: &'a Rows, style: Style, dir: &Dir) -> ListEncoder<'a> {
+        let payload = PayloadWriter::new(rows, style, dir);
         let column = |cells: Cells<'a>| {
             let extremes = extremes::is_kept_for(cells.layout).then(Default::default);
             Column { cells, of_blocks: Vec::new(), of_superblocks: Vec::new(), extremes }
@@ -68,6 +70,7 @@ impl<'a> ListEncoder<'a> {
         });
         ListEncoder {
             rows,
+            style,
             block_rows: BlockRows::new(rows),
             payload,
             columns: rows.columns().map(column).collect(),
@@ -173,7 +176,7 @@ impl<'a> ListEncoder<'a> {
     /// Few lists turn out to need a map, so it is made from the finished blocks.
     fn map(&mut self, len: usize, is_of_a_word: bool) -> Vec<u8> {
         let has_frequencies = self.highest_frequencies.iter().any(|&highest| highest > 1);
-        if !has_frequencies && !is_of_a_word && !map::is_kept_for_keyword(len, self.rows.seqs()) {
+        if !map::is_kept(len / self.style.discount_for_maps(), has_frequencies || is_of_a_word, self.rows.seqs()) {
             return vec![map::LEFT_OUT];
         }
         let mut map = MapWriter::new(self.rows.seqs(), has_frequencies);

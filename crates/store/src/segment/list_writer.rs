@@ -3,6 +3,7 @@
 //! Most lists have a posting or two, and would spend their time waiting for a row. So short lists queue while their rows
 //! are fetched. A long one is encoded a superblock at a time.
 
+use super::Style;
 use super::block_rows::prefetch_record;
 use super::dictionary::DictionaryWriter;
 use super::features::FeatureWriter;
@@ -31,6 +32,7 @@ pub struct ListWriter<'a> {
     pub found: Found,
     /// If a source knows the other words of those, it must add each here before it offers more.
     pub features: FeatureWriter,
+    min_featured_postings: usize,
     queue: Vec<Queued>,
     /// The features and the long terms of those.
     queued_bytes: Vec<u8>,
@@ -82,14 +84,15 @@ impl Postings {
 }
 
 impl<'a> ListWriter<'a> {
-    pub fn new(rows: &'a Rows, dictionary: DictionaryWriter<'a>, dir: &Dir) -> ListWriter<'a> {
+    pub fn new(rows: &'a Rows, dictionary: DictionaryWriter<'a>, style: Style, dir: &Dir) -> ListWriter<'a> {
         ListWriter {
             rows,
             row_finder: RowFinder::new(rows),
             dictionary,
-            encoder: ListEncoder::new(rows, dir),
+            encoder: ListEncoder::new(rows, style, dir),
             found: Found::NONE,
             features: FeatureWriter::default(),
+            min_featured_postings: style.min_featured_postings(rows.len(), dir),
             queue: Vec::new(),
             queued_bytes: Vec::new(),
             postings: Postings::default(),
@@ -147,6 +150,9 @@ impl<'a> ListWriter<'a> {
         assert!(self.rows.format >= Format::V4 || !self.features.has_any(), "no earlier format has features");
         if len > BLOCK {
             return self.end_long(len, net);
+        }
+        if len < self.min_featured_postings {
+            self.features.forget();
         }
         let contents = if len > 0 { self.choose() } else { Contents::default() };
         if contents.has_values && self.rows.covered.short.bits > 0 {

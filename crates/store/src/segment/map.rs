@@ -27,9 +27,9 @@ pub fn has_place(len: usize, seqs: Range<Seq>) -> bool {
     len > BLOCK && SPAN.min(len as u64 * WORD_DENSITY) >= seqs.end - seqs.start
 }
 
-/// Whether such a list gets one even if it is a keyword's.
-pub fn is_kept_for_keyword(len: usize, seqs: Range<Seq>) -> bool {
-    len as u64 * KEYWORD_DENSITY >= seqs.end - seqs.start
+/// Whether such a list gets one.
+pub fn is_kept(len: usize, is_of_a_word: bool, seqs: Range<Seq>) -> bool {
+    len as u64 * if is_of_a_word { WORD_DENSITY } else { KEYWORD_DENSITY } >= seqs.end - seqs.start
 }
 
 /// Reports the code of each seq to its place in `out`, from the map that starts `at` a position. The seqs are within the

@@ -34,9 +34,10 @@ mod row_finder;
 mod rows;
 mod rows_writer;
 mod stream;
+mod style;
 
 pub use block::{Decoded, Finder};
-pub use build::{Input, Source, SourceColumn, SourceTerms, Values, build};
+pub use build::{Input, Source, SourceColumn, SourceTerms, build};
 pub use codes::{CodeRanges, Encoding};
 pub use covered::ListValues;
 pub use dictionary::{Cursor as DictionaryCursor, Entry as Located};
@@ -53,6 +54,7 @@ pub use live_postings::{Allowance, Grant, LeftBehind, LiveView};
 pub use payload::{Payload, Stride};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
+pub use style::Style;
 
 use crate::RowId;
 use crate::column::ColumnKey;

@@ -1,12 +1,12 @@
 //! Writes the payloads that [`payload`](super::payload) describes, and chooses what each list's has.
 
-use super::SourceColumn;
 use super::codes::Coder;
 use super::file::Format;
 use super::payload::{Contents, SIGNATURE_PLANES, mark_planes, transposed};
 use super::rows::{Cells, Field, Layout, Rows};
+use super::{SourceColumn, Style};
 use crate::column::ColumnKey;
-use crate::tuning::covering::{MIN_LONG_COVERING_POSTINGS, MIN_LONG_POSTINGS, MIN_ROWS_PER_FACET_VALUE};
+use crate::tuning::covering::{MIN_LONG_POSTINGS, MIN_ROWS_PER_FACET_VALUE};
 use crate::{BLOCK, SUPERBLOCK};
 use epochal_model::{ColumnId, Signature, Term};
 use epochal_platform::Dir;
@@ -53,7 +53,7 @@ pub struct Outlook<'t> {
 }
 
 impl<'a> PayloadWriter<'a> {
-    pub fn new(rows: &'a Rows, dir: &Dir) -> PayloadWriter<'a> {
+    pub fn new(rows: &'a Rows, style: Style, dir: &Dir) -> PayloadWriter<'a> {
         const { assert!(MIN_LONG_POSTINGS <= SUPERBLOCK * BLOCK, "the first superblock tells whether a list is long") };
         let copied = |Cells { layout, .. }: Cells<'a>| {
             let [whole, remainder] = [false, true].map(|is_long| {
@@ -75,7 +75,7 @@ impl<'a> PayloadWriter<'a> {
         PayloadWriter {
             rows,
             min_long_postings: dir.limit(MIN_LONG_POSTINGS),
-            min_long_covering_postings: dir.limit(MIN_LONG_COVERING_POSTINGS),
+            min_long_covering_postings: style.min_long_covering_postings(dir),
             facets: facets.collect(),
             columns,
             marks: Vec::new(),

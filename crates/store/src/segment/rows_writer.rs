@@ -7,10 +7,9 @@ use super::file::{Array, Format, Output};
 use super::outliers::{OutliersWriter, Widths, choose_widths};
 use super::ranks::Ranks;
 use super::rows::{Covering, Field, Footer, Layout, Overflow};
-use super::{Input, Source, SourceColumn, Values};
+use super::{Input, Source, SourceColumn, Style};
 use crate::codec::put_fixed;
 use crate::column::{Bounds, ColumnKey};
-use crate::tuning::covering::MIN_LONG_POSTINGS;
 use crate::{Mask, RowId, mask};
 use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
@@ -38,7 +37,7 @@ pub fn write<S: Source>(
     mut out: Output<'_>,
     inputs: &[Input<'_, S>],
     usual_codebook: Option<&Arc<Codebook>>,
-    exact_values: Values,
+    style: Style,
     vocabulary_changes: &[u8],
 ) -> io::Result<()> {
     let rows: u32 = inputs.iter().map(Input::kept_len).sum();
@@ -104,10 +103,8 @@ pub fn write<S: Source>(
     }
 
     let covering = Covering {
-        columns: covered::choose(
-            columns.iter().filter(|_| exact_values == Values::InLists).map(|column| &column.layout),
-        ),
-        min_bounded_postings: dir.limit(MIN_LONG_POSTINGS),
+        columns: covered::choose(columns.iter().filter(|_| style == Style::Full).map(|column| &column.layout)),
+        min_bounded_postings: style.min_bounded_postings(dir),
         vocabulary: out.position()..out.position() + vocabulary_changes.len(),
     };
     out.buffer.extend_from_slice(vocabulary_changes);

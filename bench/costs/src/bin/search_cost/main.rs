@@ -85,7 +85,7 @@ struct Options {
     /// Print where the bytes of the files go.
     #[arg(long)]
     bytes: bool,
-    /// Merge as on a machine that is nearly full, whose lists leave exact values to the rows.
+    /// Merge as on a machine that is nearly full, which makes lean segments.
     #[arg(long)]
     tight: bool,
 }

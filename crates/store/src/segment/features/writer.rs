@@ -177,6 +177,13 @@ impl FeatureWriter {
         self.repeats.clear();
     }
 
+    /// Takes all of a list of one block for unknown.
+    pub fn forget(&mut self) {
+        self.known = 0;
+        self.facts[0].clear();
+        self.chunks.clear();
+    }
+
     pub fn has_any(&self) -> bool {
         self.known > 0
     }
