@@ -10,8 +10,6 @@ const MIN_MEBIBYTES: usize = 768;
 const MIN_BYTES_FOR_HUGE_PAGES: usize = 2 << 30;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const LOOK_AT_MACHINE_EVERY: Duration = Duration::from_secs(5);
-/// Of a machine's memory. A merge needs most of the rest.
-const MAX_SHARE_IN_USE: f64 = 0.8;
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
@@ -106,7 +104,7 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
             let share = std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| share_in_use(&it)).unwrap_or(0.0);
             paging::note_share_in_use(share);
             // A freed page that is kept would push out one that searches read, which costs far more than it saves.
-            if share > MAX_SHARE_IN_USE || paging::is_memory_short() {
+            if paging::is_memory_crowded() {
                 collect();
             }
         }

@@ -10,18 +10,20 @@ use rustix::param::page_size;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// Memory is short if between two looks the process waited for the disk so often,
-const MIN_FAULTS: u64 = 20;
+const MIN_FAULTS: u64 = 100;
 /// and the machine read back so many pages that it had evicted. A start reads many, but for the first time.
 const MIN_REFAULTS: u64 = 256;
 /// It is then taken to stay so for so many looks, since reading ahead hides most waits.
 const SHORT_FOR_LOOKS: u32 = 30;
 /// Of a machine's memory. That leaves room for a merge, and for the data to grow while it is being rewritten.
-const MAX_AMPLE_SHARE: f64 = 0.7;
+const MAX_AMPLE_PERCENT: usize = 70;
+/// A merge needs most of the rest.
+const MAX_UNCROWDED_PERCENT: usize = 80;
 /// A file is looked at so much at a time.
 const STEP_BYTES: usize = 4 << 20;
 
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
-static IS_TIGHT: AtomicBool = AtomicBool::new(false);
+static PERCENT_IN_USE: AtomicUsize = AtomicUsize::new(0);
 static READERS_ASIDE: AtomicUsize = AtomicUsize::new(0);
 
 /// Whether the process has lately had to read back pages that were evicted.
@@ -32,12 +34,17 @@ pub fn is_memory_short() -> bool {
 
 /// Whether that is so, or the machine is nearly full. Files should then be small, even if that makes them slower to read.
 pub fn is_memory_tight() -> bool {
-    IS_TIGHT.load(Relaxed) || is_memory_short()
+    PERCENT_IN_USE.load(Relaxed) > MAX_AMPLE_PERCENT || is_memory_short()
+}
+
+/// Whether it is fuller still, so that it is worth some work to free memory.
+pub fn is_memory_crowded() -> bool {
+    PERCENT_IN_USE.load(Relaxed) > MAX_UNCROWDED_PERCENT || is_memory_short()
 }
 
 /// Is told what share of the machine's memory is taken by heaps and mapped files.
 pub fn note_share_in_use(share: f64) {
-    IS_TIGHT.store(share > MAX_AMPLE_SHARE, Relaxed);
+    PERCENT_IN_USE.store((100.0 * share) as usize, Relaxed);
 }
 
 /// Runs work that reads mapped files. If it may have to wait for them, it is done [`off_the_workers`], as far as there are

@@ -25,7 +25,7 @@ impl ByHand {
         &self.0
     }
 
-    /// Has all merges write what large ones do when memory or disk is running out.
+    /// Has it merge as on a crowded machine, and make even small segments lean.
     pub fn spare_bytes(&self) {
         self.0.0.maintenance.spares_bytes.store(true, Relaxed);
     }

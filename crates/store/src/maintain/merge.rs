@@ -10,9 +10,9 @@ use crate::tuning::merging::{LONG_PIN, MIN_FREE_FOR_A_BYTE, MIN_LEAN_BYTES, WEIG
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
 use epochal_platform::DiskClaim;
-use epochal_platform::paging::{bring_back, is_memory_tight, release};
-use std::io;
+use epochal_platform::paging::{bring_back, is_memory_crowded, is_memory_tight, release};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{io, ops::Range};
 
 /// A commit saves the whole checkpoint, which lists every table. If each merge had its own, the work would grow with the
 /// square of their number. So small merges share one, up to this many bytes and this many merges.
@@ -59,7 +59,8 @@ impl Claim {
                 candidate
             };
             let table: Vec<Candidate> = segments.iter().map(candidate).collect();
-            let Some(chosen) = store.policy().choose(&table, room) else { continue };
+            let chosen = store.policy().choose(&table, room).or_else(|| store.worth_slimming(segments, &table, room));
+            let Some(chosen) = chosen else { continue };
             let sources = segments[chosen].to_vec();
             bytes += sources.iter().map(|source| source.segment.bytes()).sum::<u64>();
             if !batch.is_empty() && (bytes > MAX_BATCH_BYTES || batch.len() == MAX_BATCH_MERGES) {
@@ -91,8 +92,7 @@ impl Claim {
     /// Segments are full for as long as the machine has room for that. As it fills, merges make them lean.
     fn style(&self) -> io::Result<Style> {
         let store = &self.store;
-        let is_large =
-            self.sources.iter().map(|it| it.segment.bytes()).sum::<u64>() > store.dir.limit(MIN_LEAN_BYTES) as u64;
+        let is_large = self.sources.iter().map(|it| it.segment.bytes()).sum::<u64>() > store.min_lean_bytes();
         let own_bytes = store.state.read().export.space().current_bytes;
         let is_tight = is_large && (is_memory_tight() || store.dir.free_bytes()? / MIN_FREE_FOR_A_BYTE < own_bytes);
         Ok(if is_tight || store.maintenance.spares_bytes.load(Relaxed) { Style::Lean } else { Style::Full })
@@ -121,6 +121,23 @@ impl Drop for Claim {
 }
 
 impl Shared {
+    /// On a crowded machine, the largest full segment is rewritten just to make it lean, one at a time.
+    fn worth_slimming(&self, segments: &[Settled], table: &[Candidate], room: f64) -> Option<Range<usize>> {
+        let is_crowded = is_memory_crowded() || self.maintenance.spares_bytes.load(Relaxed);
+        (is_crowded && self.options.searched && table.iter().all(|candidate| !candidate.claimed)).then_some(())?;
+        let is_worth_it = |&place: &usize| {
+            let segment = &segments[place].segment;
+            let is_full = !segment.rows.covered.short.fields.is_empty();
+            is_full && segment.bytes() > self.min_lean_bytes() && most_written(&table[place..=place], table) <= room
+        };
+        let largest = (0..table.len()).filter(is_worth_it).max_by_key(|&place| segments[place].segment.bytes())?;
+        Some(largest..largest + 1)
+    }
+
+    fn min_lean_bytes(&self) -> u64 {
+        self.dir.limit(MIN_LEAN_BYTES) as u64
+    }
+
     /// Stops at the first merge that the disk has no room for.
     pub(super) fn merge_all(&self, batch: Vec<Claim>) -> io::Result<Vec<Merged>> {
         let mut merged = Vec::new();

@@ -110,3 +110,21 @@ fn lists_leave_values_to_the_rows_once_the_disk_is_filling() {
     let (ample, tight) = (merge(10), merge(1));
     assert!(ample.0 && !tight.0 && tight.1 < ample.1, "{ample:?}, {tight:?}");
 }
+
+#[test]
+fn on_a_crowded_machine_each_large_segment_is_made_lean_once() {
+    World::run(1, async move |world| {
+        world.shrink_limits(10_000);
+        let host = world.machine("a").boot();
+        let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+        let jobs = ByHand::new(store.clone(), 0);
+        for seqs in [0..5000, 5000..10_000, 10_000..10_010] {
+            apply(&store, 1, false, rows(seqs, 0));
+            assert!(jobs.flush().unwrap() && !jobs.merge().unwrap());
+        }
+        let before = store.usage().tables[0].bytes;
+        jobs.spare_bytes();
+        assert_eq!([(); 3].map(|()| jobs.merge().unwrap()), [true, true, false]);
+        assert!(store.usage().tables[0].bytes < before && segments(&store) == 3);
+    });
+}
