@@ -4,8 +4,9 @@ mod delays;
 mod health;
 mod patience;
 mod steps;
+mod stragglers;
 
-use crate::messages::{Origin, Refusal};
+use crate::messages::{Fetch, Origin, Refusal};
 use crate::tuning::hedging::{HEDGE_COST, ROUNDS_FOR_THE_BUSY, SHUN};
 use crate::tuning::routing::TRIED_ONE_IN;
 use delays::Delays;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::{collections::BTreeMap, future::poll_fn, sync::Arc, time::Duration};
+use stragglers::Stragglers;
 use tokio::time::Instant;
 
 /// The pause before a replica that has failed is asked again.
@@ -47,6 +49,7 @@ pub struct Routes {
     credits: AtomicU32,
     patience: Patience,
     delays: Delays,
+    stragglers: Stragglers,
     /// How many requests of reads there have been.
     reads: AtomicU32,
 }
@@ -100,6 +103,7 @@ impl Routes {
             credits: AtomicU32::new(MAX_CREDITS),
             patience: Patience::default(),
             delays: Delays::default(),
+            stragglers: Stragglers::default(),
             reads: AtomicU32::new(0),
         })
     }
@@ -191,6 +195,10 @@ impl Routes {
         let mut calls = SmallVec::<[Call<R>; 2]>::new();
         let mut sent = SmallVec::<[Instant; 2]>::new();
         let mut busy = None;
+        // Where nodes share a machine, a late reply means that no core was free, and a second copy would find none either.
+        let may_straggle = R::METHOD == Fetch::METHOD && is_rationed && self.host.has_own_cores();
+        let began = may_straggle.then(Instant::now);
+        let mut is_straggling = false;
         // Each round asks one more replica, and ends with a reply or when patience runs out.
         loop {
             if let Some(busy) = busy
@@ -226,42 +234,54 @@ impl Routes {
                     self.lose_patience(&roster, &waiting, SHUN, rounds_for_the_busy).await;
                 }
             };
+            let straggles = async {
+                tokio::time::sleep(self.stragglers.bar()).await;
+                idle.first().is_some_and(|&next| self.doubt(&roster, set, next).is_none()) && self.stragglers.pay()
+            };
             tokio::select! {
-                    biased;
-                    (place, reply) = first_reply(&mut calls) => {
-                        let node = waiting.remove(place);
-                        let sent = sent.remove(place);
-                        match reply {
-                            Ok(Ok(answer)) => {
+                biased;
+                (place, reply) = first_reply(&mut calls) => {
+                    let node = waiting.remove(place);
+                    let sent = sent.remove(place);
+                    match reply {
+                        Ok(Ok(answer)) => {
+                            began.inspect(|began| self.stragglers.observe(began.elapsed()));
+                            if is_straggling {
+                                // It is passed over only until it answers, since most such stalls are brief.
+                                waiting[..place].iter().for_each(|&late| self.rpc.suspect(roster.peer(late)));
+                            } else {
                                 self.note_outrun(&roster, set, &waiting[..place]);
                                 // A hedge that wins gets its cost back.
-                    self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
-                                return Ok((answer, Answerer { node, asked: sent }));
+                                self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
                             }
-                            Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
-                            Ok(Err(refusal @ Refusal::Busy(wait))) => {
-                                self.note_busy(node, wait);
-                                busy = Some(refusal);
-                                continue;
-                            }
-                            Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
+                            return Ok((answer, Answerer { node, asked: sent }));
                         }
-                        // It may be asked again, after the others. The set may have moved meanwhile.
-            idle.push(node);
-                        if std::mem::replace(&mut roster, self.coordinator.roster()).version != roster.version {
-                            idle = self.best_first(&roster, set);
-                            idle.retain(|node| !waiting.contains(node));
+                        Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
+                        Ok(Err(refusal @ Refusal::Busy(wait))) => {
+                            self.note_busy(node, wait);
+                            busy = Some(refusal);
+                            continue;
                         }
-                        if untried == 0 {
-                            tokio::time::sleep(RETRY).await;
-                        }
+                        Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
                     }
-                    () = overdue => {
-                        // If a second replica is slow as well, then probably the request is, and more copies
-                        // only add load.
-                        patience = (patience * 2).min(SHUN);
+                    // It may be asked again, after the others. The set may have moved meanwhile.
+                    idle.push(node);
+                    if std::mem::replace(&mut roster, self.coordinator.roster()).version != roster.version {
+                        idle = self.best_first(&roster, set);
+                        idle.retain(|node| !waiting.contains(node));
+                    }
+                    if untried == 0 {
+                        tokio::time::sleep(RETRY).await;
                     }
                 }
+                () = overdue => {
+                    // If a second replica is slow as well, then probably the request is, and more copies
+                    // only add load.
+                    patience = (patience * 2).min(SHUN);
+                    is_straggling = false;
+                }
+                true = straggles, if may_straggle && waiting.len() == 1 && !is_straggling => is_straggling = true,
+            }
         }
     }
 

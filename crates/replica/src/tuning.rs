@@ -12,6 +12,8 @@ pub mod scheduler {
     pub const SLOTS_PER_WORKER: usize = 2;
     /// How much later a pass is due for each moment that it has run.
     pub const SLOWDOWN: u32 = 4;
+    /// A pass that no other step waits for yields its worker at one pause in so many, which is about every millisecond.
+    pub const PAUSES_PER_YIELD: u32 = 4;
     /// How much earlier a brief step is due. It is more than [`OVERLOADED`], so passes are refused before they delay
     /// one.
     pub const HEAD_START: Duration = Duration::from_millis(100);
@@ -64,6 +66,11 @@ pub mod hedging {
     pub const HEDGE_COST: u32 = 20;
     pub const MIN_PATIENCE: Duration = Duration::from_millis(20);
     pub const MAX_PATIENCE: Duration = Duration::from_millis(50);
+    /// About one fetch in so many is late enough for a second copy, and credits allow one in so many.
+    pub const STRAGGLERS_ONE_IN: u32 = 12;
+    pub const STRAGGLER_COST: u32 = 10;
+    /// Timers are no finer than half of this.
+    pub const MIN_STRAGGLING: Duration = Duration::from_millis(2);
     /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
     pub const BRIEF_WAIT: Duration = Duration::from_millis(12);
 }

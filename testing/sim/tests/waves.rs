@@ -4,9 +4,9 @@ use epochal_gateway::{Gateway, ReadOptions, Reader};
 use epochal_model::{
     Action, Expect, Query, Schema, Search, SortBy, SortKey, SourceFilter, Status, UnknownFields, Write,
 };
-use epochal_sim::Condition::SlowNetwork;
+use epochal_sim::Condition::{Frozen, SlowNetwork};
 use epochal_sim::{Shape, Simulation};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -22,17 +22,21 @@ fn source(id: &str, padding: usize) -> String {
     format!(r#"{{"name":"{id}","padding":"{}"}}"#, "x".repeat(padding))
 }
 
+async fn create_documents(gateway: &Gateway, padding: usize) {
+    let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+    gateway.create_index(INDEX, 1, schema, TIMEOUT).await.unwrap();
+    for id in (0..DOCUMENTS).map(|number| number.to_string()) {
+        let action = Action::Index(source(&id, padding).into());
+        let write = Write { action, expect: Expect::Index, ..Write::reissue(INDEX, id) };
+        gateway.write(vec![write], None, TIMEOUT).await.unwrap();
+    }
+}
+
 /// Runs a story on the gateway, with an index of its own whose documents have so much padding.
 fn with_documents<F: Future<Output = ()> + Send + 'static>(padding: usize, story: fn(Gateway) -> F) {
     Simulation::run(0, Shape::new(["g c d t"; 3]).with_sets(2), async |simulation| {
         let run = |gateway: Gateway| async move {
-            let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
-            gateway.create_index(INDEX, 1, schema, TIMEOUT).await.unwrap();
-            for id in (0..DOCUMENTS).map(|number| number.to_string()) {
-                let action = Action::Index(source(&id, padding).into());
-                let write = Write { action, expect: Expect::Index, ..Write::reissue(INDEX, id) };
-                gateway.write(vec![write], None, TIMEOUT).await.unwrap();
-            }
+            create_documents(&gateway, padding).await;
             story(gateway.clone()).await;
             gateway.delete_index(INDEX, None, TIMEOUT).await.unwrap();
         };
@@ -121,6 +125,47 @@ fn a_full_wave_does_not_wait_for_a_slow_member() {
         cluster.lift(slow);
         assert!(with_slow_member < usual + DELAY / 2, "{usual:?} became {with_slow_member:?}");
     });
+}
+
+#[test]
+fn a_page_does_not_wait_for_a_document_node_that_stalls_for_a_moment() {
+    const DOCUMENT_NODE: usize = 2;
+    /// Too short for the node to be found silent.
+    const STALL: Duration = Duration::from_millis(18);
+    const READS: u32 = 1000;
+
+    /// The 95th percentile, over two seconds.
+    async fn slow_page(gateway: Gateway) -> Duration {
+        let read = async |number: u32| {
+            sleep(Duration::from_secs(2) * number / READS).await;
+            let began = Instant::now();
+            assert_eq!(page(&gateway, 0, &SourceFilter::All).await.len(), PAGE);
+            began.elapsed()
+        };
+        let mut waits = join_all((0..READS).map(read)).await;
+        waits.sort();
+        waits[waits.len() * 95 / 100]
+    }
+
+    for seed in 0..3 {
+        // With real limits, so that the document node is not the gateway's relay.
+        let shape = Shape::new(["g c d t"; 3]).with_sets(2).with_own_cores().with_memory(8 << 30);
+        Simulation::run(seed, shape, async |Simulation { cluster, .. }| {
+            let create = |gateway: Gateway| async move { create_documents(&gateway, 0).await };
+            cluster.run_on(GATEWAY, create).unwrap().await.unwrap();
+            let usual = cluster.run_on(GATEWAY, slow_page).unwrap().await.unwrap();
+            let stall = async {
+                for _ in 0..10 {
+                    sleep(10 * STALL).await;
+                    cluster.hold(&[DOCUMENT_NODE], &[Frozen], STALL).await;
+                }
+            };
+            let with_stalls = join(cluster.run_on(GATEWAY, slow_page).unwrap(), stall).await.0.unwrap();
+            assert!(with_stalls < usual + STALL / 6, "seed {seed}: {usual:?} became {with_stalls:?}");
+            let delete = |gateway: Gateway| async move { gateway.delete_index(INDEX, None, TIMEOUT).await.map(drop) };
+            cluster.run_on(GATEWAY, delete).unwrap().await.unwrap().unwrap();
+        });
+    }
 }
 
 #[test]

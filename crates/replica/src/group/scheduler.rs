@@ -23,7 +23,7 @@ use crate::group::scheduler::shares::Shares;
 use crate::messages::{Insistence, Origin};
 use crate::tuning::scheduler::{
     BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
-    OVERLOADED, OVERLOADED_FOR, RECOVERY, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
+    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
 };
 use epochal_platform::TimeTaken;
 use parking_lot::Mutex;
@@ -105,7 +105,11 @@ pub(crate) struct Admitted<'a> {
 }
 
 /// The right to run.
-pub(crate) struct Slot<'a>(&'a Scheduler);
+pub(crate) struct Slot<'a> {
+    scheduler: &'a Scheduler,
+    /// How often its step has paused with it.
+    pauses: u32,
+}
 
 /// A place in line. It is given up if this is dropped.
 struct Waiter<'a> {
@@ -221,7 +225,7 @@ impl Scheduler {
         if let Some(waiter) = waiter {
             return waiter.wait().await;
         }
-        let slot = Slot(self);
+        let slot = Slot { scheduler: self, pauses: 0 };
         if self.are_steps_slow(Instant::now()) {
             // Steps that end without a pause would each find a slot free, and run one after another ahead of all else:
             // in the task that reads their connection, or else in the runtime's queue. This way the next ones wait in line.
@@ -326,8 +330,12 @@ impl Drop for Admitted<'_> {
 
 impl<'a> Slot<'a> {
     /// Lets other tasks run, and the steps that are due before a pass is.
-    pub async fn give_way(self, due: Instant) -> Slot<'a> {
-        let scheduler = self.0;
+    ///
+    /// A task that yields goes on only once its worker has run out of others, or has run many. So a pass that yielded at
+    /// every pause would get a small part of a busy worker, however long it had waited. Its first pause always yields,
+    /// since until then it holds up the requests behind it on its connection.
+    pub async fn give_way(mut self, due: Instant) -> Slot<'a> {
+        let scheduler = self.scheduler;
         let waiter = {
             let mut state = scheduler.0.lock();
             let is_first = state.taken_slots <= state.slots()
@@ -337,7 +345,10 @@ impl<'a> Slot<'a> {
             (!is_first).then(|| scheduler.enqueue(&mut state, Class::Pass, due))
         };
         let Some(waiter) = waiter else {
-            yield_now().await;
+            if self.pauses.is_multiple_of(PAUSES_PER_YIELD) {
+                yield_now().await;
+            }
+            self.pauses += 1;
             return self;
         };
         drop(self);
@@ -347,14 +358,14 @@ impl<'a> Slot<'a> {
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().hand_on();
+        self.scheduler.0.lock().hand_on();
     }
 }
 
 impl<'a> Waiter<'a> {
     async fn wait(mut self) -> Slot<'a> {
         (&mut self.called).await.expect("the scheduler outlives its waiters");
-        let slot = Slot(self.scheduler);
+        let slot = Slot { scheduler: self.scheduler, pauses: 0 };
         // A worker that goes from one step straight to the next would seldom look at its sockets and timers.
         yield_now().await;
         slot
