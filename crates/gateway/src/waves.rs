@@ -104,6 +104,21 @@ impl Waves {
         Some(Member { waves: self.clone(), wave })
     }
 
+    /// Whether the page of a read that is in no wave may leave at once, since none has left for a whole gap. It has no
+    /// others to expect, and the next then waits for the rest of a gap.
+    pub fn take_free_departure(&self) -> bool {
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        let is_free = state.fetches_leave + state.gap <= now;
+        if is_free {
+            state.fetches_leave = now;
+        } else if state.fetches_leave <= now {
+            let gap = state.gap;
+            state.fetches_leave += gap;
+        }
+        is_free
+    }
+
     /// When a page's fetches should leave, unless that is now.
     pub fn next_fetches(&self) -> Option<Departure> {
         let mut state = self.state.lock();
@@ -170,5 +185,20 @@ fn only_a_busy_gateway_makes_fetches_wait_and_for_no_longer_than_the_gap() {
         assert_eq!(departures_in_a_second(1, Duration::from_millis(4)).await, 0);
         departures_in_a_second(2, Duration::from_millis(1)).await;
         assert!((199..=201).contains(&departures_in_a_second(2, Duration::from_millis(1)).await));
+    });
+}
+
+#[test]
+fn a_page_outside_a_wave_waits_only_until_a_gap_has_passed_since_the_last_left() {
+    epochal_platform::sim::World::run(0, |_| async {
+        let waves = Waves::new(false);
+        (0..10_000).for_each(|_| waves.count_read());
+        assert_eq!(waves.revise_gap(4, MAX_GAP), MAX_GAP);
+        tokio::time::sleep(MAX_GAP).await;
+        let left = Instant::now();
+        assert!(waves.take_free_departure());
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        assert!(!waves.take_free_departure());
+        assert_eq!(waves.next_fetches().map(|it| it.at_the_latest), Some(left + MAX_GAP));
     });
 }

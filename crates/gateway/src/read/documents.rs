@@ -1,6 +1,6 @@
 //! How a read gets documents from the partitions.
 
-use super::{Reader, joint_fetch};
+use super::{Kind, Reader, joint_fetch};
 use crate::Shared;
 use crate::relay::{FetchPage, READ_PATIENCE};
 use epochal_model::{Account, Document, Error, ErrorKind, Hit, Index, PartitionId, ReplicaSet, Slot, SourceFilter};
@@ -41,7 +41,8 @@ impl Reader {
         if !joint_fetch::may_join(hits.len(), filter) || partitions.ids().all(is_here) {
             return Ok(None);
         }
-        let leaves = watermarks.waves.next_fetches();
+        let is_alone = matches!(self.kind, Kind::Speculative(_)) && watermarks.waves.take_free_departure();
+        let leaves = if is_alone { None } else { watermarks.waves.next_fetches() };
         if leaves.is_none() && !relay.is_usable() {
             return Ok(None);
         }
