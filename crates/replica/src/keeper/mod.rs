@@ -296,8 +296,12 @@ impl Keeper<'_> {
         let inline_bytes = if is_partition { INLINE_BYTES } else { GROUP_INLINE_BYTES };
         let apply = self.applier(self.next_epoch());
         // A small record is tried right here, which saves two changes of thread.
-        if record.len() <= self.context.host.limit(inline_bytes) && apply(&record, INLINE_COST)? {
-            return Ok(());
+        if record.len() <= self.context.host.limit(inline_bytes) {
+            // This may be the only worker that is awake, and then nobody would read the sockets meanwhile.
+            self.context.host.spread().await;
+            if apply(&record, INLINE_COST)? {
+                return Ok(());
+            }
         }
         // A small record that is costly may add much.
         self.replica.store.room().await;
