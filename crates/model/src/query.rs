@@ -330,8 +330,8 @@ pub struct Hit {
     pub seq: Seq,
     /// Where its document is.
     pub slot: Slot,
-    /// Its value for each sort key. If there is one, a hit takes no allocation.
-    pub sort: SmallVec<[Option<Value>; 1]>,
+    /// Its value for each sort key. With one key and the one that breaks its ties, a hit takes no allocation.
+    pub sort: SmallVec<[Option<Value>; 2]>,
 }
 
 impl Hit {
