@@ -145,6 +145,11 @@ impl Dir {
         naming(&self.path, || self.disk.free_bytes(&self.path))
     }
 
+    /// Whether syncs of logs have lately had to queue, because the disk is being sent all that it can take.
+    pub fn is_congested(&self) -> bool {
+        self.disk.is_congested()
+    }
+
     /// The size of the disk that it is on.
     pub fn total_bytes(&self) -> io::Result<u64> {
         naming(&self.path, || self.disk.total_bytes(&self.path))
@@ -283,7 +288,8 @@ impl Write for FileWriter {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.step.len() == STEP_BYTES || self.failure.is_some() {
-            self.sync()?;
+            self.flush()?;
+            self.attempt(|this| this.file.sync_step())?;
         }
         let taken = bytes.len().min(STEP_BYTES - self.step.len());
         self.step.extend_from_slice(&bytes[..taken]);

@@ -87,6 +87,10 @@ pub(crate) trait Disk: Send + Sync {
     /// The room that is left for files in a directory.
     fn free_bytes(&self, path: &Path) -> io::Result<u64>;
     fn total_bytes(&self, path: &Path) -> io::Result<u64>;
+    /// See [`Dir::is_congested`](crate::Dir::is_congested).
+    fn is_congested(&self) -> bool {
+        false
+    }
     /// See [`Host::limit`](crate::Host::limit).
     fn limit(&self, usual: usize) -> usize {
         usual
@@ -111,4 +115,12 @@ pub(crate) trait File: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&self, len: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// The same for a log, which somebody waits for.
+    fn sync_log(&self) -> io::Result<()> {
+        self.sync()
+    }
+    /// The same for a step of a large file. A job of low priority may then be made to rest, if logs are waiting for the disk.
+    fn sync_step(&self) -> io::Result<()> {
+        self.sync()
+    }
 }

@@ -26,8 +26,40 @@ fn filled(dir: Dir) -> Wal {
 
 #[test]
 fn a_log_keeps_what_it_promised_wherever_it_crashes() {
-    /// Works until the disk fails. `promised` is what the log has shown or acknowledged, and not been told to trim.
-    fn work(world: &World, dir: Dir, promised: &mut Range<u64>) -> io::Result<()> {
+    crash_anywhere(records, |_, _| ());
+}
+
+/// Most of them are large enough to be packed.
+fn large_records(numbers: Range<u64>) -> Vec<Bytes> {
+    records(numbers).into_iter().map(|record| record.repeat(100).into()).collect()
+}
+
+#[test]
+fn a_log_that_packs_some_of_its_records_keeps_what_it_promised_too() {
+    crash_anywhere(large_records, |world, log| log.pack(world.below(4) > 0));
+}
+
+#[test]
+fn packed_records_take_less_of_the_disk_and_are_measured_and_salvaged_as_they_were_appended() {
+    World::run(0, async |world| {
+        let (dir, all) = (world.machine("a").boot().dir(), large_records(2..5));
+        let log = Wal::open(dir.clone(), 1 << 20).unwrap();
+        log.pack(true);
+        log.append(2, &all).unwrap();
+        assert!(dir.len(&dir.list().unwrap()[0]).unwrap() < 1000);
+        for log in [log, Wal::open(dir.clone(), 1 << 20).unwrap()] {
+            assert_eq!(log.record_len(3), Some(all[1].len()));
+            assert_eq!(log.read(2, all[0].len() + all[1].len()).unwrap(), all[..2]);
+        }
+        assert_eq!(Wal::salvage(&dir).unwrap()[0].records, all);
+    });
+}
+
+type Records = fn(Range<u64>) -> Vec<Bytes>;
+
+fn crash_anywhere(records: Records, before_appending: fn(&World, &Wal)) {
+    // Works until the disk fails. `promised` is what the log has shown or acknowledged, and not been told to trim.
+    let work = |world: &World, dir: Dir, promised: &mut Range<u64>| -> io::Result<()> {
         let log = Wal::open(dir, FILE_BYTES)?;
         let held = log.range();
         assert!(promised.is_empty() || held.start <= promised.start && promised.end <= held.end);
@@ -36,11 +68,12 @@ fn a_log_keeps_what_it_promised_wherever_it_crashes() {
         loop {
             let first = promised.end.max(promised.start);
             let end = first + 1 + world.below(4);
+            before_appending(world, &log);
             log.append(first, &records(first..end))?;
             *promised = promised.start.max(end.saturating_sub(30))..end;
             log.trim(promised.start)?;
         }
-    }
+    };
     for seed in 0..1000 {
         World::run(seed, async |world| {
             let machine = world.machine("a");

@@ -54,6 +54,12 @@ impl Context {
         self.pool.has_memory_to_spare() && self.coordinator.roster().present(me).is_some_and(|me| me.roles.terms)
     }
 
+    /// Whether logs are to compress their records just now.
+    pub fn packs_logs(&self) -> bool {
+        self.host.dir().is_congested()
+            && self.coordinator.roster().cluster_version >= epochal_compat::ClusterVersion::V8
+    }
+
     /// Waits until an epoch is known to exist.
     pub async fn is_sealed(&self, epoch: Epoch) {
         let _ = self.coordinator.sealed().wait_for(|&sealed| sealed >= epoch).await;

@@ -3,11 +3,13 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
+use std::time::Instant;
+use std::{fs, io, thread};
 
 use bytes::Bytes;
 
 use super::bus_errors::Cover;
+use super::congestion;
 use super::maps::Permit;
 use super::reaper::{self, Use};
 use crate::system::{Disk, File};
@@ -103,6 +105,10 @@ impl Disk for RealDisk {
     fn total_bytes(&self, path: &Path) -> io::Result<u64> {
         let usage = rustix::fs::statvfs(path)?;
         Ok(usage.f_blocks.saturating_mul(usage.f_frsize))
+    }
+
+    fn is_congested(&self) -> bool {
+        congestion::DISK.lock().has_lately_been_found(Instant::now())
     }
 }
 
@@ -288,5 +294,22 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    fn sync_log(&self) -> io::Result<()> {
+        let began = Instant::now();
+        self.sync()?;
+        congestion::DISK.lock().note_sync_of_a_log(began.elapsed(), Instant::now());
+        Ok(())
+    }
+
+    fn sync_step(&self) -> io::Result<()> {
+        let began = Instant::now();
+        self.sync()?;
+        if super::process::IS_LOWERED.get() {
+            let rest = congestion::DISK.lock().rest_after(began.elapsed(), Instant::now());
+            thread::sleep(rest);
+        }
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "the real clock, randomness and threads live here")]
 
 mod bus_errors;
+mod congestion;
 mod disk;
 mod maps;
 mod names;

@@ -45,7 +45,7 @@ static REDUCED: LazyLock<Runtime> = LazyLock::new(|| {
     pool.expect("a runtime without drivers needs nothing from the system")
 });
 
-thread_local!(static IS_LOWERED: Cell<bool> = const { Cell::new(false) });
+thread_local!(pub(super) static IS_LOWERED: Cell<bool> = const { Cell::new(false) });
 
 pub(crate) struct RealProcess {
     /// Remembered so that threads outside the runtime can spawn tasks too.

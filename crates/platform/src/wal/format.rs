@@ -4,6 +4,7 @@
 //! file:    header, then records and seals, and in the last file perhaps zeros
 //! header:  an envelope around the number of the file's first record: u64
 //! record:  length: u32   | checksum: u64 | bytes
+//! packed:  length: u32   | checksum with every bit inverted | a Zstandard frame of the bytes; from cluster version 8
 //! seal:    "SEAL"        | checksum: u64                                  (little-endian)
 //! ```
 //!
@@ -14,8 +15,10 @@
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::packing;
 use crate::damage::damage;
 use crate::envelope::Envelope;
 
@@ -33,10 +36,38 @@ pub struct Format {
     pub first: u64,
 }
 
+/// An intact record, as it is in its file.
+#[derive(Clone, Copy)]
+pub struct Stored<'a> {
+    pub bytes: &'a [u8],
+    /// Its own length, if it is [packed](super::packing).
+    pub unpacked_len: Option<usize>,
+}
+
+/// Where a record is.
+#[derive(Clone)]
+pub struct Place {
+    /// Prefix included.
+    pub bytes: Range<u64>,
+    /// Of the record as it was appended.
+    pub len: usize,
+}
+
+impl Stored<'_> {
+    pub fn at(self, offset: u64) -> Place {
+        let bytes = offset..offset + (PREFIX_BYTES + self.bytes.len()) as u64;
+        Place { bytes, len: self.unpacked_len.unwrap_or(self.bytes.len()) }
+    }
+
+    /// The record as it was appended, given what it is a part of.
+    pub fn open(self, whole: &Bytes) -> Option<Bytes> {
+        self.unpacked_len.map_or_else(|| Some(whole.slice_ref(self.bytes)), |len| packing::unpack(self.bytes, len))
+    }
+}
+
 /// What [`Format::scan`] found intact.
 pub struct Scan {
-    /// Where each record is, prefix included.
-    pub records: Vec<Range<u64>>,
+    pub records: Vec<Place>,
     /// The end of the last seal.
     pub sealed: usize,
     /// The end of the last record or seal.
@@ -60,10 +91,11 @@ impl Format {
         xxh3_64_with_seed(bytes, self.first.rotate_left(32) ^ offset).to_le_bytes()
     }
 
-    pub fn put_record(self, offset: u64, record: &[u8], out: &mut Vec<u8>) {
-        out.extend((record.len() as u32).to_le_bytes());
-        out.extend(self.checksum(offset, record));
-        out.extend(record);
+    pub fn put_record(self, offset: u64, record: Stored<'_>, out: &mut Vec<u8>) {
+        let checksum = self.checksum(offset, record.bytes);
+        out.extend((record.bytes.len() as u32).to_le_bytes());
+        out.extend(if record.unpacked_len.is_some() { checksum.map(|byte| !byte) } else { checksum });
+        out.extend(record.bytes);
     }
 
     pub fn seal(self, offset: u64) -> Vec<u8> {
@@ -71,10 +103,16 @@ impl Format {
     }
 
     /// The intact record that `bytes`, read from `offset`, start with.
-    pub fn record(self, offset: u64, bytes: &[u8]) -> Option<&[u8]> {
+    pub fn record(self, offset: u64, bytes: &[u8]) -> Option<Stored<'_>> {
         let (len, rest) = bytes.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
-        rest.get(..u32::from_le_bytes(*len) as usize).filter(|record| self.checksum(offset, record) == *checksum)
+        let bytes = rest.get(..u32::from_le_bytes(*len) as usize)?;
+        let unpacked_len = match self.checksum(offset, bytes) {
+            own if own == *checksum => None,
+            own if own.map(|byte| !byte) == *checksum => Some(packing::unpacked_len(bytes)?),
+            _ => return None,
+        };
+        Some(Stored { bytes, unpacked_len })
     }
 
     fn has_seal(self, file: &[u8], at: usize) -> bool {
@@ -82,7 +120,7 @@ impl Format {
     }
 
     /// Every record that can be found, with a new list after each bad spot.
-    pub fn intact_records(self, file: &[u8]) -> Vec<Vec<&[u8]>> {
+    pub fn intact_records(self, file: &[u8]) -> Vec<Vec<Stored<'_>>> {
         let is_intact =
             |&at: &usize| at < file.len() && (self.has_seal(file, at) || self.record(at as u64, &file[at..]).is_some());
         let mut lists = Vec::new();
@@ -92,7 +130,7 @@ impl Format {
             if self.has_seal(file, at) {
                 at += PREFIX_BYTES;
             } else if let Some(record) = self.record(at as u64, &file[at..]) {
-                at += PREFIX_BYTES + record.len();
+                at += PREFIX_BYTES + record.bytes.len();
                 records.push(record);
             } else {
                 lists.push(std::mem::take(&mut records));
@@ -118,8 +156,8 @@ impl Format {
                 scan.intact += PREFIX_BYTES;
                 scan.sealed = scan.intact;
             } else if let Some(record) = self.record(at as u64, &file[at..]) {
-                scan.intact += PREFIX_BYTES + record.len();
-                scan.records.push(at as u64..scan.intact as u64);
+                scan.intact += PREFIX_BYTES + record.bytes.len();
+                scan.records.push(record.at(at as u64));
             } else if (at..file.len()).any(|later| self.has_seal(file, later)) {
                 return Err(damage(format!("synced bytes at offset {at} do not match their checksum")));
             } else {

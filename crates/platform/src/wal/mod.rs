@@ -1,6 +1,7 @@
 //! A write-ahead log: records are appended and synced at one end, and trimmed a file at a time from the other.
 
 mod format;
+mod packing;
 mod preallocation;
 mod salvage;
 mod scrub;
@@ -14,7 +15,8 @@ use bytes::Bytes;
 use epochal_events::{Event, emit};
 use parking_lot::Mutex;
 
-use self::format::{Format, HEADER_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES};
+use self::format::{Format, HEADER_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, Place};
+use self::packing::Packer;
 pub use self::salvage::Stretch;
 use crate::Dir;
 use crate::damage::damage;
@@ -35,6 +37,8 @@ struct Shared {
     trimming: Mutex<()>,
     /// Oldest first. Lists only synced records, and is never held during I/O.
     files: Mutex<VecDeque<LogFile>>,
+    /// While records are being packed.
+    packer: Mutex<Option<Packer>>,
 }
 
 struct LogFile {
@@ -44,8 +48,7 @@ struct LogFile {
     len: u64,
     /// With the zeros of its [`preallocation`]. Only the last file has any.
     allocated: u64,
-    /// Where each record is, prefix included.
-    records: Vec<Range<u64>>,
+    records: Vec<Place>,
 }
 
 impl Wal {
@@ -72,8 +75,14 @@ impl Wal {
     }
 
     fn of(dir: Dir, file_bytes: u64, files: VecDeque<LogFile>) -> Wal {
-        let files = Mutex::new(files);
-        Wal(Arc::new(Shared { dir, file_bytes, appending: Mutex::new(None), trimming: Mutex::new(()), files }))
+        let (appending, trimming, packer) = Default::default();
+        Wal(Arc::new(Shared { dir, file_bytes, appending, trimming, files: Mutex::new(files), packer }))
+    }
+
+    /// Says whether the records that are appended from now on are to be compressed. Not before cluster version 8.
+    pub fn pack(&self, is_wanted: bool) {
+        let mut packer = self.0.packer.lock();
+        *packer = is_wanted.then(|| packer.take().unwrap_or_default());
     }
 
     /// The numbers of the records held, all of which are durable.
@@ -110,8 +119,10 @@ impl Wal {
         let mut places = Vec::with_capacity(records.len());
         for record in records {
             let offset = start + bytes.len() as u64;
+            let frame = self.0.packer.lock().as_mut().and_then(|it| it.pack(record, |usual| self.0.dir.limit(usual)));
+            let record = packing::stored(record, frame.as_deref());
             format.put_record(offset, record, &mut bytes);
-            places.push(offset..start + bytes.len() as u64);
+            places.push(record.at(offset));
         }
         let mut allocated = self.0.files.lock().back().map_or(0, |last| last.allocated);
         let len = self.0.dir.at(&format.name(), |_| {
@@ -189,16 +200,17 @@ impl Wal {
     pub fn read(&self, from: u64, max_bytes: usize) -> io::Result<Vec<Bytes>> {
         let mut records = Vec::new();
         for (format, file, places) in self.locate(from, max_bytes) {
-            let start = places[0].start;
-            let end = places[places.len() - 1].end;
+            let start = places[0].bytes.start;
+            let end = places[places.len() - 1].bytes.end;
             self.0.dir.at(&format.name(), |_| {
                 let bytes = Bytes::from(file.read_at(start, (end - start) as usize)?);
-                for place in places {
+                for Place { bytes: place, .. } in places {
                     let record = format.record(place.start, &bytes[(place.start - start) as usize..]);
+                    let record = record.and_then(|record| record.open(&bytes));
                     let number = from + records.len() as u64;
                     let record =
                         record.ok_or_else(|| damage(format!("record {number} does not match its checksum")))?;
-                    records.push(bytes.slice_ref(record));
+                    records.push(record);
                 }
                 Ok(())
             })?;
@@ -209,7 +221,7 @@ impl Wal {
     /// The size of a record, if the log holds it.
     pub fn record_len(&self, number: u64) -> Option<usize> {
         let (_, _, places) = self.locate(number, 0).into_iter().next()?;
-        places.first().map(|place| (place.end - place.start) as usize - PREFIX_BYTES)
+        places.first().map(|place| place.len)
     }
 
     /// Where the records of a read are: a run of one or more in each of some files.
@@ -223,7 +235,7 @@ impl Wal {
             }
             let mut places = Vec::new();
             for place in &file.records[(next - file.format.first) as usize..] {
-                bytes += (place.end - place.start) as usize - PREFIX_BYTES;
+                bytes += place.len;
                 if bytes > max_bytes && next > from {
                     break;
                 }
@@ -263,11 +275,11 @@ impl Wal {
     }
 }
 
-type Run = (Format, Arc<dyn File>, Vec<Range<u64>>);
+type Run = (Format, Arc<dyn File>, Vec<Place>);
 
 /// Syncs the records up to `end`, and seals them. The seal rides with the next sync. Returns the new length.
 fn sync_and_seal(format: Format, file: &dyn File, end: u64) -> io::Result<u64> {
-    file.sync()?;
+    file.sync_log()?;
     file.write_at(end, &format.seal(end))?;
     Ok(end + PREFIX_BYTES as u64)
 }

@@ -12,7 +12,7 @@ use crate::Dir;
 pub struct Stretch {
     /// The number of the first. It is unknown after damage in the same file.
     pub first: Option<u64>,
-    /// They are mapped, and take no memory of their own.
+    /// They are mapped, and take no memory of their own unless they were packed.
     pub records: Vec<Bytes>,
 }
 
@@ -27,9 +27,13 @@ impl Wal {
         let mut stretches = Vec::new();
         for format in dir.list()?.iter().filter_map(|name| Format::from_name(name)) {
             let file = dir.map(&format.name())?;
-            for (place, records) in format.intact_records(&file).into_iter().enumerate() {
-                let records = records.into_iter().map(|record| file.slice_ref(record)).collect();
-                stretches.push(Stretch { first: (place == 0).then_some(format.first), records });
+            let mut first = Some(format.first);
+            for stored in format.intact_records(&file) {
+                let opened = Vec::from_iter(stored.into_iter().map(|record| record.open(&file)));
+                for records in opened.split(Option::is_none) {
+                    stretches
+                        .push(Stretch { first: first.take(), records: records.iter().flatten().cloned().collect() });
+                }
             }
         }
         Ok(stretches)

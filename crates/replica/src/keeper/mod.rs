@@ -333,6 +333,7 @@ impl Keeper<'_> {
             let log = self.replica.log.clone();
             let last = Epoch(first.0 + records.len() as u64 - 1);
             let began = self.context.host.now();
+            log.pack(self.context.packs_logs());
             self.replica.jobs.run(move || log.append(first.0, &records)).await?;
             let took = (self.context.host.now() - began).as_micros();
             tracing::trace!(target: "epochs", set = %self.set, epoch = last.0, took, "logged");

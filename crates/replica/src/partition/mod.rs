@@ -64,6 +64,7 @@ use records::Record;
 use second_look::SecondLook;
 use staging::Staging;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::Instant;
 use transfer::Packer;
@@ -353,6 +354,7 @@ impl Partition {
 
     pub async fn stage(&self, context: &Context, stage: Stage) -> Result<Incarnation, Refusal> {
         self.staging.throttle.hurry(context.has_memory_to_spare(self.incarnation.node));
+        self.staging.packs_slices.store(context.packs_logs(), Relaxed);
         let is_vouched = self.screen(&stage).await?;
         let batch = stage.batch;
         let room = match self.staging.slice(batch) {

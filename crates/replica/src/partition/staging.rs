@@ -15,6 +15,7 @@ use epochal_model::LogTime;
 use epochal_platform::{Dir, Host, Wal, copying, is_damage};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, time::Duration};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
@@ -32,6 +33,8 @@ pub(crate) struct Staging {
     to_sync: mpsc::Sender<Unsynced>,
     pub arrived: Notify,
     pub throttle: WriteThrottle,
+    /// Whether the log is to compress them.
+    pub packs_slices: AtomicBool,
     /// Slices that nobody seals must not fill the memory while they wait for their deadline.
     pub max_bytes: usize,
 }
@@ -90,6 +93,7 @@ impl Staging {
             to_sync,
             arrived: Notify::new(),
             throttle: WriteThrottle::new(usize::MAX),
+            packs_slices: AtomicBool::new(false),
             max_bytes: 0,
         }
     }
@@ -115,6 +119,7 @@ impl Staging {
             to_sync,
             arrived: Notify::new(),
             throttle: WriteThrottle::new(max_bytes),
+            packs_slices: AtomicBool::new(false),
             max_bytes,
         };
         Ok((staging, StagingLog { log, unsynced, records }))
@@ -265,6 +270,7 @@ impl StagingLog {
             }
             let (stages, waiters): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
             let began = host.now();
+            log.pack(staging.packs_slices.load(Relaxed));
             self.append(jobs, stages.into_iter().flatten().collect()).await?;
             tracing::trace!(target: "epochs", slices = waiters.len(), took = (host.now() - began).as_micros(), "staged");
             for waiter in waiters {

@@ -1,0 +1,84 @@
+//! Tells when the disk is *congested*: it is being sent all that it can take, so that the logs' syncs wait in its queue.
+//!
+//! An edit waits for three of those in a row. So merges then give way to them, much as a background transfer gives way on a
+//! network (LEDBAT, RFC 6817). Each process goes by its own logs, so those that share a disk need not know of each other.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// What a log's sync may take beyond twice the quickest. A thread that waits for a core takes less.
+const MAX_QUEUEING: Duration = Duration::from_millis(8);
+/// The mean goes by about so many of the latest syncs.
+const SYNCS_IN_THE_MEAN: u32 = 16;
+/// A log that has not been synced for so long is not waiting.
+const IDLE: Duration = Duration::from_millis(900);
+/// The quickest sync is that of this period and the one before, since a disk can change.
+const PERIOD: Duration = Duration::from_secs(300);
+/// What relieves the disk goes on for so long, or it would only make the congestion come and go.
+const AFTERMATH: Duration = Duration::from_secs(10);
+/// A merge rests for so many times as long as its own sync took. The more merges there are, the longer each thus rests.
+const RESTS_FOR_A_SYNC: u32 = 10;
+/// So it always gets on, at some 8 MB a second.
+const MAX_REST: Duration = Duration::from_millis(250);
+
+pub(super) static DISK: Mutex<Congestion> = Mutex::new(Congestion::new());
+
+pub(super) struct Congestion {
+    mean: Duration,
+    /// Of the last period and of this one, and when that began.
+    quickest: [Duration; 2],
+    period_began: Option<Instant>,
+    /// When it was last found congested, and whether it was by the latest sync.
+    found: Option<(Instant, bool)>,
+}
+
+impl Congestion {
+    const fn new() -> Congestion {
+        Congestion { mean: Duration::ZERO, quickest: [Duration::MAX; 2], period_began: None, found: None }
+    }
+
+    pub fn note_sync_of_a_log(&mut self, took: Duration, now: Instant) {
+        if now > *self.period_began.get_or_insert(now) + PERIOD {
+            (self.quickest, self.period_began) = ([self.quickest[1], Duration::MAX], Some(now));
+        }
+        self.quickest[1] = self.quickest[1].min(took);
+        let usual = 2 * self.quickest[0].min(self.quickest[1]) + MAX_QUEUEING;
+        // One stall, as when the process was paused, is not a queue.
+        self.mean = (self.mean * (SYNCS_IN_THE_MEAN - 1) + took.min(8 * usual)) / SYNCS_IN_THE_MEAN;
+        self.found = if self.mean > usual { Some((now, true)) } else { self.found.map(|(at, _)| (at, false)) };
+    }
+
+    pub fn has_lately_been_found(&self, now: Instant) -> bool {
+        self.found.is_some_and(|(at, _)| now < at + AFTERMATH)
+    }
+
+    /// For a merge, whose last step took so long to sync.
+    pub fn rest_after(&self, took: Duration, now: Instant) -> Duration {
+        match self.found {
+            Some((at, true)) if now < at + IDLE => (took * RESTS_FOR_A_SYNC).min(MAX_REST),
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+#[test]
+fn a_disk_is_congested_while_syncs_take_far_longer_than_they_can_however_slow_it_is() {
+    let millis = Duration::from_millis;
+    for quickest in [1, 40] {
+        let (mut disk, mut now) = (Congestion::new(), Instant::now());
+        let mut after = |syncs, took| {
+            for _ in 0..syncs {
+                now += millis(took);
+                disk.note_sync_of_a_log(millis(took), now);
+            }
+            assert!(disk.rest_after(millis(5), now + IDLE).is_zero());
+            (disk.rest_after(millis(5), now), disk.has_lately_been_found(now))
+        };
+        assert_eq!(after(100, quickest), (Duration::ZERO, false));
+        assert_eq!(after(1, 3000), (Duration::ZERO, false));
+        assert_eq!(after(30, 4 * quickest + 20), (millis(50), true));
+        assert_eq!(after(30, quickest), (Duration::ZERO, true));
+        assert_eq!(after(10_000, quickest), (Duration::ZERO, false));
+    }
+}
