@@ -53,6 +53,14 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// The length of a value in another notation, which `write` makes. It is run again whenever a field needs a newer version.
+pub fn measure<E>(mut write: impl FnMut() -> Result<Vec<u8>, E>) -> usize {
+    let mut len = 0;
+    let write = |_: &mut Vec<u8>| write().map(|text| len = text.len()).map_err(|_| postcard::Error::SerdeSerCustom);
+    encode_with(&mut Vec::new(), write).expect("plain data always encodes");
+    len
+}
+
 /// Like [`encode`], for a caller that has a buffer and its own way to `write` postcard to the end of that. It is run
 /// again whenever a field needs a newer version.
 pub fn encode_with(out: &mut Vec<u8>, write: impl FnMut(&mut Vec<u8>) -> postcard::Result<()>) -> postcard::Result<()> {

@@ -20,7 +20,7 @@ mod since;
 mod version;
 
 pub use encoding::{
-    DecodeError, decode, decode_with, encode, encode_from, encode_with, encoded_size, take_newest_written,
+    DecodeError, decode, decode_with, encode, encode_from, encode_with, encoded_size, measure, take_newest_written,
 };
 pub use since::Since;
 pub use version::{ClusterVersion, Supported};

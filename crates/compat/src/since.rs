@@ -16,8 +16,7 @@ pub struct Since<const VERSION: u16, T>(pub T);
 impl<const VERSION: u16, T: Serialize + Default + PartialEq> Serialize for Since<VERSION, T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         const { assert!(VERSION <= ClusterVersion::NEWEST.0 || cfg!(test), "no such version has been declared") };
-        // JSON is written only to measure a value, and cannot be read back.
-        if serializer.is_human_readable() || version_in_use().ok_or_else(|| ser::Error::custom(OUTSIDE))?.0 >= VERSION {
+        if version_in_use().ok_or_else(|| ser::Error::custom(OUTSIDE))?.0 >= VERSION {
             self.0.serialize(serializer)
         } else if self.0 == T::default() {
             serializer.serialize_unit()

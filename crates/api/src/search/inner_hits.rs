@@ -139,9 +139,9 @@ impl<'a> List<'a> {
         let highlighter = body.highlight.clone().map(|it| Highlighter::parse(schema, &asked.nested.query, it, meter));
         Ok(List {
             asked,
-            scans: serde_json::to_vec(&(&nested, Vec::from_iter(plan.search.sort.iter().map(|key| &key.by))))
-                .expect("plain values serialize")
-                .len(),
+            scans: epochal_compat::measure(|| {
+                serde_json::to_vec(&(&nested, Vec::from_iter(plan.search.sort.iter().map(|key| &key.by))))
+            }),
             nested,
             plan,
             named,

@@ -3,6 +3,7 @@
 //! Any reader can change the catalog, by opening a point in time. That must not have every mapping sent to every gateway.
 
 use super::{Catalog, Entry, Link};
+use epochal_compat::Since;
 use epochal_model::{Epoch, IndexId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ pub struct Omitted {
     has_templates: bool,
     /// The epochs that added the links, ascending.
     links: Vec<Epoch>,
-    has_keys: epochal_compat::Since<8, bool>,
+    has_keys: Since<8, bool>,
 }
 
 /// One member's notes of the versions since which it has seen each part unchanged. They may be later than the truth.
@@ -64,7 +65,7 @@ impl Abridger {
         if has_templates {
             abridged.templates.clear();
         }
-        let has_keys = epochal_compat::Since(!catalog.keys.0.is_empty() && self.keys_since <= known);
+        let has_keys = Since(!catalog.keys.0.is_empty() && self.keys_since <= known);
         if !has_keys.0 {
             abridged.keys = catalog.keys.clone();
         }

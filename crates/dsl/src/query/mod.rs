@@ -199,8 +199,7 @@ impl<'a> Compiler<'a> {
     }
 
     fn pay_for_copy(&self, query: &Query) -> Result<()> {
-        let text = serde_json::to_vec(query).expect("plain values serialize");
-        self.meter.spend(text.len() * NAMED_EXPANSION)
+        self.meter.spend(epochal_compat::measure(|| serde_json::to_vec(query)) * NAMED_EXPANSION)
     }
 
     fn boosted(&self, query: Query, boost: f32) -> Query {
