@@ -126,6 +126,14 @@ impl DeleteEpochs {
         self.run(row).deletes.try_lock().inspect(|deletes| prefetch(deletes, deletes.len()));
     }
 
+    /// For a walk through the runs that has come to this row's.
+    #[inline]
+    pub fn prefetch_ahead(&self, row: RowId) {
+        const AHEAD: usize = 8;
+        let later = self.runs.get((row / RUN_ROWS) as usize + AHEAD);
+        later.and_then(|run| run.deletes.try_lock()).inspect(|deletes| prefetch(deletes, 0));
+    }
+
     /// Nothing after this epoch may have been forgotten yet.
     pub fn hold(&self, from: Epoch) -> Hold {
         let from = Arc::new(from);
@@ -136,7 +144,8 @@ impl DeleteEpochs {
     /// Forgets the deletes that all readers see.
     pub fn forget(&self) {
         let Some(oldest) = self.oldest_hold() else { return };
-        for run in &self.runs {
+        for (run, first) in self.runs.iter().zip((0..).step_by(RUN_ROWS as usize)) {
+            self.prefetch_ahead(first);
             let mut deletes = run.deletes.lock();
             deletes.retain(|delete| delete.epoch() > oldest);
             if deletes.len() * 4 < deletes.capacity() {

@@ -76,6 +76,13 @@ impl RowSet {
         })
     }
 
+    /// Those of its rows that another set lacks, ascending.
+    pub fn difference<'a>(&'a self, other: &'a RowSet) -> impl Iterator<Item = RowId> {
+        let of_word =
+            move |place: usize| ones(self.word(place) & !other.word(place)).map(move |bit| place as u32 * 64 + bit);
+        (0..self.words.len()).flat_map(of_word)
+    }
+
     /// A bit for each of the 64 rows from this one on.
     #[inline]
     pub fn bits_from(&self, row: RowId) -> u64 {
@@ -201,6 +208,7 @@ impl Deletes {
             if unsettled == [0; RUN_WORDS] {
                 continue;
             }
+            self.epochs.prefetch_ahead(first as RowId * 64);
             let later = self.epochs.run_after(first as RowId * 64, epoch);
             for (at, (unsettled, later)) in unsettled.into_iter().zip(later).enumerate() {
                 ones(unsettled & !later).for_each(|bit| dead.insert((first + at) as RowId * 64 + bit));

@@ -8,7 +8,7 @@
 use super::live_bitmap::LiveBitmap;
 use crate::RowId;
 use crate::checked::{Checked, Mirrored};
-use crate::codec::{prefetch, read_ahead};
+use crate::codec::{gallop, prefetch, read_ahead};
 use crate::damage::{evened, unevened};
 use crate::deletes::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
@@ -182,17 +182,18 @@ impl LiveDocs {
     /// Takes note of the rows that were dead at a checkpoint, given those that it was told of before.
     pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
         self.gone_by.fetch_max(epoch.0, Relaxed);
-        for (word, ranks) in self.words.iter().map(Word::ranks).enumerate() {
-            let present = ranks & u64::from(u32::MAX);
-            let first_row = rank::rows_before(ranks, 0);
-            let news = dead.bits_from(first_row) & !known.bits_from(first_row) & ((1 << present.count_ones()) - 1);
-            if news == 0 {
-                continue;
+        // Few rows die between two checkpoints, so this goes from one of those to the next.
+        let mut word = 0;
+        for row in dead.difference(known) {
+            let first_row = |word: usize| rank::rows_before(self.words[word].ranks(), 0);
+            word = gallop(word + 1, self.words.len() - 1, |later| first_row(later) <= row) - 1;
+            let bit = ones(self.words[word].ranks() & u64::from(u32::MAX)).nth((row - first_row(word)) as usize);
+            let Some(bit) = bit else { break };
+            // As a rule it has been gone for some time.
+            if !self.words[word].gone.contains(bit) {
+                self.live.remove(word as u32 * WORD_SPAN, 1 << bit);
+                self.mark_gone(word, 1 << bit);
             }
-            let rows = ones(present).zip(0..);
-            let gone = rows.fold(0, |gone, (bit, place)| gone | (news as u32 >> place & 1) << bit);
-            self.live.remove(word as u32 * WORD_SPAN, gone);
-            self.mark_gone(word, gone);
         }
     }
 
