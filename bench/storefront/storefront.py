@@ -3,12 +3,15 @@
 
 import argparse
 import collections
+import http.client
 import json
+import multiprocessing
 import random
 import re
 import statistics
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "testing/differential"))
@@ -41,28 +44,43 @@ class Timed(Server):
         return wasted
 
 
-def load(servers, catalogue):
-    for server, shards in zip(servers, [{}, {"number_of_shards": 1, "number_of_replicas": 0, "requests.cache.enable": False}]):
-        if server.send("GET", "/listings/_count").get("count") == catalogue.size:
-            continue
-        server.send("DELETE", "/listings")
-        answer = server.send("PUT", "/listings", {"settings": {"analysis": ANALYSIS, **shards}, "mappings": {"properties": MAPPING}})
-        assert answer.get("acknowledged"), answer
-        before = server.cpu()
-        for first in range(0, catalogue.size, 1000):
-            numbers = range(first, min(catalogue.size, first + 1000))
-            lines = [line for it in numbers for line in ({"index": {"_id": it}}, catalogue.product(it))]
-            while (answer := server.send("POST", "/listings/_bulk?timeout=60s", lines)).get("status") == 429:
-                time.sleep(1)
+def bulk_body(first):
+    """For the processes that `load` forks."""
+    numbers = range(first, min(CATALOGUE.size, first + 1000))
+    return "".join(f'{{"index":{{"_id":"{it}"}}}}\n{json.dumps(CATALOGUE.product(it))}\n' for it in numbers).encode()
+
+
+def send_bulk(server, body):
+    connection = http.client.HTTPConnection(server.connection.host, server.connection.port)
+    while True:
+        connection.request("POST", "/listings/_bulk?timeout=60s", body, {"Content-Type": "application/json"})
+        answer = json.load(connection.getresponse())
+        if not any(it.get("status") == 429 for it in [answer, *(item["index"] for item in answer.get("items", []))]):
             assert answer.get("errors") is False, str(answer)[:1000]
-        if shards:
-            # It completes a phrase's prefix segment by segment. One segment is also its quickest.
-            server.connection.timeout = None
-            server.connection.close()
-            server.send("POST", "/listings/_forcemerge?max_num_segments=1")
-        server.send("POST", "/listings/_refresh")
-        server.wait_until_idle(15)
-        print(f"loaded {catalogue.size} products with {server.cpu() - before:.0f} s of CPU", file=sys.stderr)
+            return connection.close()
+        time.sleep(1)
+
+
+def load(server, catalogue, settings):
+    if server.send("GET", "/listings/_count").get("count") == catalogue.size:
+        return
+    server.send("DELETE", "/listings")
+    definition = {"settings": {"analysis": ANALYSIS, **settings}, "mappings": {"properties": MAPPING}}
+    answer = server.send("PUT", "/listings", definition)
+    assert answer.get("acknowledged"), answer
+    global CATALOGUE
+    CATALOGUE, before, firsts = catalogue, server.cpu(), range(0, catalogue.size, 1000)
+    with multiprocessing.get_context("fork").Pool(4) as makers, ThreadPoolExecutor(3) as senders:
+        for some in range(0, len(firsts), 48):
+            list(senders.map(lambda body: send_bulk(server, body), makers.imap(bulk_body, firsts[some : some + 48])))
+    server.connection.timeout = None
+    server.connection.close()
+    if settings:
+        # OpenSearch completes a phrase's prefix segment by segment. One segment is also its quickest.
+        server.send("POST", "/listings/_forcemerge?max_num_segments=1")
+    server.send("POST", "/listings/_refresh")
+    server.wait_until_idle(15)
+    print(f"loaded {catalogue.size} products with {server.cpu() - before:.0f} s of CPU", file=sys.stderr)
 
 
 def requests_of(name, catalogue, seed):
@@ -126,7 +144,10 @@ def main():
     servers = [Timed(url, int(pid)) for url, pid in [options.epochal, options.opensearch]]
     catalogue = Catalogue(options.products, options.catalogue)
     names = [name for name in SEARCHES | OTHER_READS | ({} if options.no_writes else WRITES) if re.search(options.kinds, name)]
-    load(servers, catalogue)
+    load(servers[0], catalogue, {})
+    load(servers[1], catalogue, {"number_of_shards": 1, "number_of_replicas": 0, "requests.cache.enable": False})
+    # A connection that has been idle for so long may have been closed.
+    servers[0].connection.close()
     for round in range(options.warm_ups):
         for name in filter(lambda name: name not in WRITES, names):
             measure(servers, requests_of(name, catalogue, f"warm-up {options.seed} {round}"), options, False)

@@ -42,6 +42,7 @@ pub struct Indexer {
     short_texts: ShortTexts,
     shards: Vec<Shard>,
     distinct_keywords: usize,
+    texts_with_phrases: Vec<FieldId>,
     /// How many numbers the rows have in their columns of positions.
     position_numbers: usize,
 }
@@ -105,6 +106,7 @@ impl Indexer {
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
             short_texts: ShortTexts::new(index, version >= ClusterVersion::V8),
             distinct_keywords: 0,
+            texts_with_phrases: positions::texts_with_phrases(&index.schema),
             position_numbers: 0,
             shards: (0..index.shards).map(shard).collect(),
         }
@@ -194,7 +196,7 @@ impl Indexer {
         }
         self.tell_of_texts(analysis);
         self.holders.iter().for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
-        if self.version >= ClusterVersion::V8 && positions::are_worthwhile(analysis) {
+        if self.version >= ClusterVersion::V8 && positions::are_worthwhile(analysis, &self.texts_with_phrases) {
             self.add_positions(seq, analysis);
         }
 

@@ -1,16 +1,21 @@
 //! Gives each of a version's rows the [positions](epochal_model::PositionCode) of the words that it has.
 
-use epochal_model::{ColumnId, PositionCode, TaggedWord};
+use epochal_model::{ColumnId, FieldId, FieldOption, PositionCode, Schema, TaggedWord};
 use epochal_source::Analysis;
 
 /// A version with no more words than this, in all of its texts, gets none. Its source is about as quick to read as they
 /// would be, and an index of such versions is spared their bytes.
 const MAX_WORDS_WITHOUT: usize = 32;
 
-/// Whether a version is long enough to get positions.
+/// Those of an index's texts for which any version gets positions.
+pub(crate) fn texts_with_phrases(schema: &Schema) -> Vec<FieldId> {
+    schema.iter().filter(|(_, field)| field.has(&FieldOption::IndexPhrases)).map(|(id, _)| id).collect()
+}
+
+/// Whether a version is long enough to get positions, or has one of those texts.
 #[inline]
-pub(crate) fn are_worthwhile(analysis: &Analysis) -> bool {
-    analysis.word_count() > MAX_WORDS_WITHOUT
+pub(crate) fn are_worthwhile(analysis: &Analysis, texts_with_phrases: &[FieldId]) -> bool {
+    analysis.word_count() > MAX_WORDS_WITHOUT || texts_with_phrases.iter().any(|&text| analysis.length(text).is_some())
 }
 
 /// The numbers for a version's columns of positions, each after the group whose row gets it. Those of each group and column

@@ -395,6 +395,8 @@ pub enum FieldOption {
     NoGaps,
     /// The name of a completion's context, and the path of the field that it is taken from, if there is one.
     Context(String, Option<String>),
+    /// A version with this text gets [positions](crate::PositionCode), however short it is.
+    IndexPhrases,
 }
 
 impl Field {

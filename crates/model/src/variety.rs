@@ -81,7 +81,13 @@ impl Field {
 
 impl FieldOption {
     fn is_for_searches(&self) -> bool {
-        matches!(self, FieldOption::SearchAnalyzer(_) | FieldOption::NoNorms | FieldOption::Similarity(_))
+        matches!(
+            self,
+            FieldOption::SearchAnalyzer(_)
+                | FieldOption::NoNorms
+                | FieldOption::Similarity(_)
+                | FieldOption::IndexPhrases
+        )
     }
 
     /// Whether a node of cluster version 7 could not read it.

@@ -59,9 +59,11 @@ impl Wildcard {
             last <<= u32::from(*symbol != Symbol::Any);
         }
         let automaton = self.automaton.clone();
+        let takes = move |letter: char| takes_any | letters.get(&fold(letter)).unwrap_or(&0);
+        let ascii_takes: [u128; 128] = std::array::from_fn(|code| takes(char::from(code as u8)));
         move |word| {
             let read = |states: u128, letter: char| {
-                let takes = takes_any | letters.get(&fold(letter)).unwrap_or(&0);
+                let takes = ascii_takes.get(letter as usize).copied().unwrap_or_else(|| takes(letter));
                 Some((states & takes) << 1 | states & loops).filter(|&states| states != 0)
             };
             word.chars().try_fold(1, read).is_some_and(|states| states & last != 0)

@@ -65,6 +65,7 @@ pub(crate) fn read_parameter(schema: &Schema, field: &mut Field, parameter: &str
         ("ignore_malformed", _) if may_be_malformed(field) => Some((FieldOption::IgnoreMalformed, true)),
         ("coerce", _) if is_number(field) => Some((FieldOption::NoCoercion, false)),
         ("norms", _) if is_text => Some((FieldOption::NoNorms, false)),
+        ("index_phrases", _) if is_text => Some((FieldOption::IndexPhrases, true)),
         ("positive_score_impact", Some(Variety::RankFeature | Variety::RankFeatures)) => {
             Some((FieldOption::NegativeImpact, false))
         }
@@ -154,6 +155,7 @@ pub(crate) fn render_parameters(schema: &Schema, field: &Field, definition: &mut
         ("ignore_malformed", FieldOption::IgnoreMalformed, true),
         ("coerce", FieldOption::NoCoercion, false),
         ("norms", FieldOption::NoNorms, false),
+        ("index_phrases", FieldOption::IndexPhrases, true),
         ("positive_score_impact", FieldOption::NegativeImpact, false),
     ];
     for (parameter, option, meant) in switches.iter().filter(|(_, it, _)| field.has(it) != usual.has(it)) {

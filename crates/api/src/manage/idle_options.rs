@@ -71,7 +71,7 @@ fn remove_from_field(field: &mut Map<String, Json>, context: Context) {
         let warning = match (option.as_str(), text_of(value).as_str()) {
             _ if is_among(&FIELD_DEFAULTS, option, value) => return false,
             _ if !context.has_defaults && is_among(&INHERITED_DEFAULTS, option, value) => return false,
-            ("norms", "false") if is_text && context.has_norms => return true,
+            ("norms", "false") | ("index_phrases", "true") if is_text && context.has_norms => return true,
             ("norms", given @ ("true" | "false")) if (given == "true") == is_text => return false,
             ("norms", "true" | "false") => {
                 "[norms] has no effect on this type, or before the upgrade to cluster version 8 is finished".into()

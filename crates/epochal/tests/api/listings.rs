@@ -138,3 +138,29 @@ fn a_profile_shows_the_shards_of_the_words_and_what_was_read() {
     assert_eq!((phrase["shards"].as_array().unwrap().len(), &phrase["documents_checked"]), (2, &json!(2)));
     assert_eq!(profile(json!({"match_all": {}}))["shards_touched"], 240);
 }
+
+#[test]
+fn a_phrase_reads_only_the_documents_that_are_too_short_to_have_positions() {
+    let server = Server::start();
+    let client = server.client();
+    let text = |options: Value| json!({"properties": {"title": options}});
+    client.put("/phrases", json!({"mappings": text(json!({"type": "text"}))})).ok();
+    let search = |slop: u32| {
+        let query = json!({"match_phrase": {"title": {"query": "oak table", "slop": slop}}});
+        let answer = client.post("/phrases/_search", json!({"query": query, "profile": true})).ok();
+        json!([answer["hits"]["total"]["value"], answer["profile"]["documents_checked"]])
+    };
+    let long = "and so on ".repeat(11);
+    client.put("/phrases/_doc/in-a-row", json!({"title": format!("{long} oak table")})).ok();
+    client.put("/phrases/_doc/apart", json!({"title": format!("oak dining table {long}")})).ok();
+    client.put("/phrases/_doc/in-two-values", json!({"title": [format!("{long} oak"), "table"]})).ok();
+    assert_eq!([search(0), search(1000)], [json!([1, 0]), json!([2, 0])]);
+
+    client.put("/phrases/_doc/short", json!({"title": "oak table"})).ok();
+    assert_eq!(search(0), json!([2, 1]));
+    let with_phrases = text(json!({"type": "text", "index_phrases": true}));
+    client.put("/phrases/_mapping", with_phrases.clone()).ok();
+    assert_eq!(client.get("/phrases/_mapping").ok()["phrases"]["mappings"], with_phrases);
+    client.put("/phrases/_doc/short", json!({"title": "an oak table"})).ok();
+    assert_eq!(search(0), json!([2, 0]));
+}

@@ -165,11 +165,14 @@ impl<G: Groups> Searcher<'_, G> {
     /// Answers a search that needs no rewriting, among some versions.
     async fn run(&self, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
         let mut query = self.compile(search).await?;
-        if query.is_cheaper_apart(search) {
-            let page = Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
-            let counts = Search { size: 0, ..search.clone() };
-            // Both want the same statistics, and the second finds them among the estimates.
-            self.measure_if_needed(&mut query, &page).await?;
+        let limits = self.groups.limits();
+        let page = || Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
+        if query.is_cheaper_apart(search, limits) {
+            // Both would want the same statistics, and those may show that the lists are short.
+            self.measure_if_needed(&mut query, &page()).await?;
+        }
+        if query.is_cheaper_apart(search, limits) {
+            let (page, counts) = (page(), Search { size: 0, ..search.clone() });
             let counting = async { self.run_compiled(self.compile(&counts).await?, &counts, seqs.clone()).await };
             let (page, counts) =
                 futures::future::try_join(self.run_compiled(query, &page, seqs.clone()), counting).await?;

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use std::collections::BTreeSet;
 
 /// Terms are named if they fill no more than this share of a step.
-const STEPS_PER_NAMED_TERM: u32 = 64;
+const STEPS_PER_NAMED_TERM: u32 = 32;
 /// It is too wide if all the groups together would have to look at so many steps' worth of terms. A look takes about 50 ns.
 const MAX_STEPS: u32 = 1024;
 /// So many, if a column or reading documents can decide it too,
@@ -43,7 +43,7 @@ impl<G: Groups> Searcher<'_, G> {
         let looks = self.groups.limits().expanded_terms.saturating_mul(steps) / u32::from(self.index.groups.count);
         let range = TermRange::of(query).expect("it is a range or a pattern").or_former();
         let max_named = self.groups.limits().expanded_terms / STEPS_PER_NAMED_TERM;
-        let pattern = range.expansion(max_named + 1, looks);
+        let pattern = range.expansion(2 * max_named / u32::from(self.index.groups.count) + 4, looks);
         let ask = async |group| {
             let reply = self.ask(group, Request::Survey(pattern.clone().into())).await?;
             self.groups.account().charge(reply.bytes())?;

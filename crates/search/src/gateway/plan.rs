@@ -28,6 +28,9 @@ const MAX_FURTHER_CLAUSES: usize = 3;
 /// Each of thousands of lists may be weighed as a driver, so each is compared with only so many.
 const MAX_COMPARED_LISTS: usize = 32;
 
+/// Each pass that scores its matches and counts them all is probed for in the earlier ones' lists too.
+const MAX_DRIVERS_TOGETHER: usize = 4;
+
 /// How a search is to be run.
 pub struct Plan<'a> {
     pub(super) index: &'a Index,
@@ -365,12 +368,18 @@ impl Compiled {
 
     /// Whether the page and the counts are better found by a search each. Scoring a match takes a probe of every optional
     /// word, and counting it takes none. Apart, the count moves fewer candidates, and the page can skip most.
-    pub fn is_cheaper_apart(&self, search: &Search) -> bool {
+    pub fn is_cheaper_apart(&self, search: &Search, limits: Limits) -> bool {
         let mut has_optional_words = false;
         self.score.for_each_term(&mut |term| {
             has_optional_words |= self.condition.clauses().iter().all(|clause| clause.as_list() != Some(term.list));
         });
-        is_exhaustive(search) && has_optional_words
+        // A few short lists cost less than the steps of a second search.
+        let are_few_postings = || {
+            let drivers = self.driver_set(limits);
+            let postings: Option<u64> = drivers.iter().map(|&driver| self.list(driver).estimate).sum();
+            drivers.len() <= MAX_DRIVERS_TOGETHER && postings.is_some_and(|it| it <= limits.short_list.into())
+        };
+        is_exhaustive(search) && has_optional_words && !are_few_postings()
     }
 
     /// In postings scanned.

@@ -6,7 +6,7 @@ use crate::condition::ListId;
 use crate::order::NormalizedKey;
 use crate::step::List;
 use epochal_model::{ColumnId, Seq, SortMode};
-use epochal_store::{Frequency, Masks, Part, Postings, RowId};
+use epochal_store::{Frequency, Masks, Numbers, Part, Postings, RowId};
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
@@ -34,6 +34,8 @@ pub struct Candidates<'a> {
     pub scores: Values<f64>,
     /// It is empty until they are wanted.
     pub keys: Vec<NormalizedKey>,
+    /// Some columns that have been read together, while the candidates are being counted.
+    pub read_ahead: Vec<(Numbers<'a>, Vec<Option<i64>>)>,
 }
 
 /// Whether a list must be probed for what the search wants to know of a frequency.
@@ -67,6 +69,7 @@ impl<'a> Candidates<'a> {
             is_filtered: Values::Same(true),
             scores: Values::Same(0.0),
             keys: Vec::new(),
+            read_ahead: Vec::new(),
         }
     }
 
@@ -191,6 +194,7 @@ impl<'a> Candidates<'a> {
             is_filtered: self.is_filtered.pick(places),
             scores: self.scores.pick(places),
             keys: if self.keys.is_empty() { Vec::new() } else { pick(&self.keys, places) },
+            read_ahead: Vec::new(),
             ..*self
         }
     }

@@ -157,6 +157,9 @@ pub fn distances(of: &Candidates, sort: &DistanceSort) -> Vec<Option<i64>> {
 }
 
 pub fn pick<'a>(numbers: Numbers<'a>, mode: SortMode, of: &Candidates<'a>) -> Vec<Option<i64>> {
+    if let Some((_, values)) = of.read_ahead.iter().find(|(column, _)| column.is(&numbers)) {
+        return values.clone();
+    }
     let mut picked = Vec::with_capacity(of.len());
     match mode {
         _ if of.postings.covers(numbers) => of.part.append_values(&of.postings, numbers, &of.places, &mut picked),
@@ -164,6 +167,16 @@ pub fn pick<'a>(numbers: Numbers<'a>, mode: SortMode, of: &Candidates<'a>) -> Ve
         SortMode::Max => numbers.highest(of.rows(), &mut picked),
     }
     picked
+}
+
+/// Reads some columns from the rows at once, if there are several that the candidates' list does not cover.
+pub fn read_ahead<'a>(of: &mut Candidates<'a>, columns: &[ColumnId]) {
+    let part = of.part;
+    let numbers = columns.iter().filter_map(|&it| part.numbers(it).or_else(|| Some(part.keywords(it)?.ordinals())));
+    let in_rows = numbers.filter(|&numbers| !of.postings.covers(numbers));
+    if columns.len() > 1 && !part.is_memtable() && in_rows.clone().nth(1).is_some() {
+        of.read_ahead = Numbers::of_several(in_rows, of.rows());
+    }
 }
 
 /// Each candidate's lowest or highest value, of whichever kind the column holds.

@@ -172,7 +172,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             scans: Scans::new(tests),
             presence: Presence::new(&tests.lists),
             pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), pass),
-            counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint, memory),
+            counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint && reader.shares_parts(), memory),
             top_k,
             sample: Vec::new(),
             deferred: Vec::new(),

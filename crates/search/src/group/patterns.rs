@@ -36,11 +36,18 @@ pub fn lists<'a>(
 
 /// A pattern's terms if they are within its budget, and about how many postings they have.
 pub fn survey(snapshot: &Snapshot, pattern: &Expansion) -> Reply {
-    let lists = lists(snapshot, pattern, pattern.looks as usize);
-    let postings = lists.map(|lists| lists.iter().map(|(_, postings, _)| postings.len() as u64).sum());
-    let terms = match postings.map(|_| dictionary::expand(snapshot, pattern)) {
-        Some(Reply::Expanded { terms, resume_after: None }) => Some(terms),
-        _ => None,
+    // This walk ends as soon as the terms are too many.
+    let briefly = Expansion { looks: pattern.looks / snapshot.parts().len().max(1) as u32, ..pattern.clone() };
+    let (terms, postings) = match dictionary::expand(snapshot, &briefly) {
+        Reply::Expanded { terms, resume_after: None } => {
+            let lists = terms.iter().flat_map(|term| snapshot.postings(term.as_bytes()));
+            let postings = lists.filter_map(|(_, postings)| Some(postings?.len() as u64)).sum();
+            (Some(terms), Some(postings))
+        }
+        _ => {
+            let lists = lists(snapshot, pattern, pattern.looks as usize);
+            (None, lists.map(|lists| lists.iter().map(|(_, postings, _)| postings.len() as u64).sum()))
+        }
     };
     Reply::Surveyed { terms, postings }
 }

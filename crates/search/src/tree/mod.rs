@@ -14,8 +14,8 @@ pub use tally::{Table, Tally, grown};
 
 use crate::condition::Condition;
 use epochal_model::{
-    Aggregation, Arithmetic, Branch, FieldId, FieldKind, Fork, NestedId, NestedLevel, Query, Schema, TermsAggregation,
-    Value,
+    Aggregation, Arithmetic, Branch, ColumnId, FieldId, FieldKind, Fork, NestedId, NestedLevel, Query, Schema,
+    TermsAggregation, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +104,14 @@ impl Tree {
         self.conditions.iter().take(MAX_COMPARED).position(|other| *other == condition).unwrap_or_else(|| {
             self.conditions.push(condition);
             self.conditions.len() - 1
+        })
+    }
+
+    /// Those that its nodes read, unless they are of nested objects.
+    pub fn columns(&self) -> impl Iterator<Item = ColumnId> {
+        self.nodes.iter().filter_map(|node| match node.rule {
+            Rule::Values(field, _) | Rule::Numbers(field, ..) => Some(field.column()),
+            _ => None,
         })
     }
 

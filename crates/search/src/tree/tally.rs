@@ -4,14 +4,17 @@ use crate::arithmetic::Summary;
 use crate::buckets::Buckets;
 use epochal_model::{Aggregated, Aggregation, Arithmetic, Branch, Subtree, Value};
 use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
+use std::hash::BuildHasher;
 
 /// The cells of the first so many parents and keywords are found without hashing.
 const FEW_PARENTS: u32 = 32;
 const FEW_KEYWORDS: i64 = 2048;
 /// With its place in the index.
 const CELL_BYTES: usize = 48;
-const KEYWORD_BYTES: usize = 64;
+const KEYWORD_BYTES: usize = 24;
 const SUMMARY_BYTES: usize = 384;
 
 /// A table for each node, or none if the tree was abandoned.
@@ -26,11 +29,26 @@ pub struct Table {
     parent: usize,
     cells: Vec<Cell>,
     /// If there are any, keys are places among these.
-    keywords: Vec<String>,
+    keywords: Keywords,
     /// For statistics, that of each cell.
     summaries: Vec<Summary>,
     #[serde(skip)]
     index: Index,
+}
+
+/// One after another, so that none takes an allocation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Keywords {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Keywords {
+    #[inline]
+    fn get(&self, key: i64) -> Option<&[u8]> {
+        let end = *self.ends.get(key as usize)?;
+        self.bytes.get((key as usize).checked_sub(1).map_or(0, |before| self.ends[before])..end)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,13 +60,20 @@ struct Cell {
 }
 
 /// Finds the cells and keywords of a table that was begun empty.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 struct Index {
     /// By parent and key, one more than the place of the cell.
     few: Vec<Vec<u32>>,
     others: HashMap<(u32, i64), u32>,
-    keywords: HashMap<Vec<u8>, u32>,
-    keyword_bytes: usize,
+    keywords: HashTable<u32>,
+    hasher: RandomState,
+}
+
+/// It adds nothing to its table.
+impl PartialEq for Index {
+    fn eq(&self, _: &Index) -> bool {
+        true
+    }
 }
 
 impl Table {
@@ -62,17 +87,18 @@ impl Table {
 
     /// How many have keys.
     pub fn keywords(&self) -> usize {
-        self.keywords.len()
+        self.keywords.ends.len()
     }
 
     /// The key that stands for a keyword.
     pub fn key_of(&mut self, keyword: &[u8]) -> u32 {
-        self.index.keywords.get(keyword).copied().unwrap_or_else(|| {
-            let key = self.keywords.len() as u32;
-            self.keywords.push(String::from_utf8_lossy(keyword).into());
-            self.index.keywords.insert(keyword.into(), key);
-            self.index.keyword_bytes += keyword.len();
-            key
+        let (Index { keywords: keys, hasher, .. }, keywords) = (&mut self.index, &mut self.keywords);
+        let hash = hasher.hash_one(keyword);
+        keys.find(hash, |&key| keywords.get(key.into()) == Some(keyword)).copied().unwrap_or_else(|| {
+            keywords.bytes.extend_from_slice(keyword);
+            keywords.ends.push(keywords.bytes.len());
+            let hash_of = |&key: &u32| hasher.hash_one(keywords.get(key.into()).unwrap_or_default());
+            *keys.insert_unique(hash, keywords.ends.len() as u32 - 1, hash_of).get()
         })
     }
 
@@ -102,16 +128,14 @@ impl Table {
     }
 
     fn bytes(&self) -> usize {
-        let of_keywords = match self.index.keywords.len() {
-            0 => self.keywords.iter().map(String::len).sum(),
-            _ => 2 * self.index.keyword_bytes,
-        };
         let of_cells = CELL_BYTES * self.cells.len() + SUMMARY_BYTES * self.summaries.len();
-        of_cells + of_keywords + KEYWORD_BYTES * self.keywords.len()
+        of_cells + self.keywords.bytes.len() + KEYWORD_BYTES * self.keywords()
     }
 
     fn value(&self, key: i64) -> Value {
-        self.keywords.get(key as usize).map_or(Value::Number(key), |keyword| Value::Keyword(keyword.clone()))
+        self.keywords
+            .get(key)
+            .map_or(Value::Number(key), |keyword| Value::Keyword(String::from_utf8_lossy(keyword).into()))
     }
 }
 
@@ -143,7 +167,8 @@ impl Tally {
         // For each of the other's tables, our place for each of its cells.
         let mut places: Vec<Vec<u32>> = Vec::new();
         for (ours, theirs) in self.tables.iter_mut().zip(other.tables) {
-            let keys = Vec::from_iter(theirs.keywords.iter().map(|keyword| ours.key_of(keyword.as_bytes())));
+            let keys =
+                Vec::from_iter((0..).map_while(|key| theirs.keywords.get(key)).map(|keyword| ours.key_of(keyword)));
             let parents = places.get(theirs.parent).map_or(&[0][..], |places| places);
             let mut summaries = theirs.summaries.into_iter();
             let add = |cell: &Cell| {
@@ -219,10 +244,8 @@ impl Results<'_> {
         let cells = places.iter().map(|&place| table.cells[place as usize]);
         let mut counts = Vec::from_iter(cells.map(|cell| (cell.key, cell.count)));
         counts.sort_unstable();
-        let spell = |key: i64, out: &mut Vec<u8>| {
-            out.extend(table.keywords.get(key as usize).into_iter().flat_map(|it| it.bytes()))
-        };
-        match table.keywords.is_empty() {
+        let spell = |key: i64, out: &mut Vec<u8>| out.extend(table.keywords.get(key).unwrap_or_default());
+        match table.keywords.ends.is_empty() {
             true => Buckets::of_numbers(counts).result(aggregation),
             false => Buckets::of_keywords(counts, spell).result(aggregation),
         }

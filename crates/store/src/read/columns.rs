@@ -78,6 +78,38 @@ impl<'a> Numbers<'a> {
         self.pick(rows, out, false);
     }
 
+    /// Whether it is the same column as another of its part.
+    pub fn is(&self, other: &Numbers) -> bool {
+        match (self.0, other.0) {
+            (Of::Segment(ours), Of::Segment(theirs)) => std::ptr::eq(ours.layout, theirs.layout),
+            (Of::Memtable(_, ours, _), Of::Memtable(_, theirs, _)) => ours == theirs,
+            _ => false,
+        }
+    }
+
+    /// Each row's number in those of some columns of one segment that have no more, with the column. A record is loaded and
+    /// verified once for all of them.
+    pub fn of_several(
+        columns: impl Iterator<Item = Numbers<'a>>,
+        rows: &[RowId],
+    ) -> Vec<(Numbers<'a>, Vec<Option<i64>>)> {
+        const RECORDS_AHEAD: usize = 16;
+        let mut cells =
+            Vec::from_iter(columns.filter_map(|it| it.in_segment()).filter(|it| it.layout.list().is_none()));
+        cells.sort_unstable_by_key(|cells| (cells.layout.field.first_bit(), cells.layout.key));
+        cells.dedup_by_key(|cells| cells.layout.key);
+        let Some(first) = cells.first() else { return Vec::new() };
+        ROWS_READ.set(ROWS_READ.get() + (rows.len() * cells.len()) as u64);
+        let mut values = Vec::from_iter(cells.iter().map(|_| Vec::with_capacity(rows.len())));
+        let mut window = first.window();
+        rows.iter().take(RECORDS_AHEAD).for_each(|&row| first.prefetch_record(row));
+        for (place, &row) in rows.iter().enumerate() {
+            rows.get(place + RECORDS_AHEAD).into_iter().for_each(|&ahead| first.prefetch_record(ahead));
+            cells.iter().zip(&mut values).for_each(|(cells, values)| values.push(cells.single(&mut window, row)));
+        }
+        cells.into_iter().map(|cells| Numbers(Of::Segment(cells))).zip(values).collect()
+    }
+
     /// Replaces `out` with each row's last number.
     pub fn highest(&self, rows: &[RowId], out: &mut Vec<Option<i64>>) {
         self.pick(rows, out, true);
@@ -87,14 +119,12 @@ impl<'a> Numbers<'a> {
     pub fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
         match self.0 {
             Of::Segment(cells) => {
+                if let Some(list) = cells.layout.list() {
+                    return cells.each_listed(list, prefetched(cells, rows), each);
+                }
                 let mut window = cells.window();
                 for (place, row) in prefetched(cells, rows).enumerate() {
-                    let mut values = 0;
-                    cells.each_value(&mut window, row, |value| {
-                        values += 1;
-                        each(place, value);
-                    });
-                    count_values(values);
+                    cells.single(&mut window, row).into_iter().for_each(|value| each(place, value));
                 }
             }
             Of::Memtable(memtable, column, _) => {

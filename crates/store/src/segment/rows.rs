@@ -32,6 +32,8 @@ use std::{io, ops::Range, sync::Arc};
 
 /// Among so many, a column is found sooner by looking at each than by bisecting.
 const FEW_COLUMNS: usize = 16;
+/// So many rows' arrays are loaded ahead of the one that is read.
+const ARRAYS_AHEAD: usize = 12;
 
 #[derive(Serialize, Deserialize)]
 pub struct Footer {
@@ -432,16 +434,41 @@ impl<'a> Cells<'a> {
         !places.is_empty()
     }
 
+    /// Starts loading a row's whole record.
+    #[inline]
+    pub fn prefetch_record(&self, row: RowId) {
+        let start = self.position(row) - self.layout.field.at;
+        self.file.prefetch(start, self.record_bytes.div_ceil(CONTENT_BYTES).min(3) + 1);
+    }
+
+    /// Visits the rows' values in order, each with its row's place. All records are read first, so that the values can be
+    /// loaded ahead.
+    pub fn each_listed(&self, list: &Array, rows: impl Iterator<Item = RowId>, mut each: impl FnMut(usize, i64)) {
+        let mut window = self.window();
+        let mut start = |row| self.field(&mut window, row) as usize;
+        let ranges = Vec::from_iter(rows.map(|row| start(row)..start(row + 1)));
+        for (place, range) in ranges.iter().enumerate() {
+            ranges.get(place + ARRAYS_AHEAD).into_iter().for_each(|it| self.file.prefetch(list.position(it.start), 1));
+            crate::count_values(range.len());
+            range.clone().for_each(|at| {
+                each(place, self.layout.bounds.min.wrapping_add_unsigned(list.get_near(&mut window, at)))
+            });
+        }
+    }
+
     /// Shows each row's values at once, with its place. `rows` reads the records, and may be ahead of that.
     pub fn each_array(&self, list: &Array, rows: impl Iterator<Item = RowId>, mut each: impl FnMut(usize, &[i64])) {
-        const AHEAD: usize = 8;
         let mut window = self.window();
         let mut start = |row| list.position(self.field(&mut window, row) as usize);
         let ranges = Vec::from_iter(rows.map(|row| start(row)..start(row + 1)));
+        ranges.iter().take(ARRAYS_AHEAD).for_each(|range| self.file.prefetch(range.start, 1));
         let (min, mask) = (self.layout.bounds.min, u64::MAX >> (u64::BITS as usize - 8 * list.width));
         let (mut buffer, mut values) = (Vec::new(), Vec::new());
         for (place, range) in ranges.iter().enumerate() {
-            ranges.get(place + AHEAD).into_iter().for_each(|ahead| self.file.prefetch_range(ahead.clone()));
+            ranges
+                .get(place + ARRAYS_AHEAD)
+                .into_iter()
+                .for_each(|ahead| self.file.prefetch(ahead.start, ahead.len().div_ceil(CONTENT_BYTES).min(4) + 1));
             // A number is read by way of a whole word, and the records always follow the arrays.
             let bytes = self.file.read_into(range.start..range.end + size_of::<u64>(), &mut buffer);
             values.clear();
@@ -456,6 +483,10 @@ impl<'a> Cells<'a> {
         // Some fields lie across two cache lines, and to wait for those would cost more than all the rest.
         self.file.prefetch_among_many(self.position(row));
         self.file.prefetch_among_many(self.position(row) + self.layout.field.width - 1);
+        if self.layout.list().is_some() {
+            // The next record tells where its values end.
+            self.file.prefetch_among_many(self.position(row + 1));
+        }
     }
 
     pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {

@@ -11,11 +11,16 @@ pub use meter::Memory;
 pub use top_k::{KthBest, TopK};
 
 use super::candidates::Candidates;
+use super::columns;
 use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
+use epochal_model::ColumnId;
 use epochal_store::{Masks, Sieve, Snapshot};
 use total::TotalCount;
 use tree::TreeCounter;
+
+/// No account is charged for their values.
+const MAX_COLUMNS_READ_AHEAD: usize = 16;
 
 /// Takes matches a batch at a time, in any order.
 pub trait Collector<'a> {
@@ -31,13 +36,24 @@ pub struct Counters<'a> {
     aggregators: Vec<Aggregator<'a>>,
     /// Each after the place of its aggregation, whose aggregator counts nothing.
     trees: Vec<(usize, TreeCounter<'a>)>,
+    /// The first that they all read, if they are several.
+    columns: Vec<ColumnId>,
 }
 
 impl<'a> Counters<'a> {
     /// `has_duplicates` says that the driver may give a version more than once.
     pub fn new(snapshot: &'a Snapshot, pass: &'a Pass, has_duplicates: bool, memory: &'a Memory) -> Counters<'a> {
         let trees = pass.goal.aggregations.iter().enumerate().filter_map(|(at, it)| Some((at, it.tree.0.as_ref()?)));
+        let mut columns = Vec::new();
+        if pass.goal.aggregations.len() > 1 || trees.clone().next().is_some() {
+            columns.extend(pass.goal.aggregations.iter().map(|counted| counted.column));
+            columns.extend(trees.clone().flat_map(|(_, tree)| tree.columns()));
+            columns.sort_unstable();
+            columns.dedup();
+            columns.truncate(MAX_COLUMNS_READ_AHEAD);
+        }
         Counters {
+            columns,
             trees: trees.map(|(place, tree)| (place, TreeCounter::new(tree, pass, memory))).collect(),
             total: TotalCount::new(pass, has_duplicates, memory),
             aggregators: pass
@@ -54,8 +70,10 @@ impl<'a> Counters<'a> {
         self.total.drop_duplicates(matches);
         if !matches.is_empty() && !self.total.is_known {
             self.total.collect(matches);
+            columns::read_ahead(matches, &self.columns);
             self.aggregators.iter_mut().for_each(|aggregator| aggregator.collect(matches));
             self.trees.iter_mut().for_each(|(_, tree)| tree.collect(matches));
+            matches.read_ahead = Vec::new();
         }
     }
 

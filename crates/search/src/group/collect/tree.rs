@@ -56,6 +56,7 @@ pub struct TreeCounter<'a> {
 struct KeysOfOrdinals {
     few: Vec<Option<i64>>,
     others: HashMap<i64, Option<i64>>,
+    keyword: Vec<u8>,
 }
 
 /// The tree is not worth going on with.
@@ -311,9 +312,9 @@ impl KeysOfOrdinals {
         }
         let known = self.few.get_mut(ordinal as usize).unwrap_or_else(|| self.others.entry(ordinal).or_default());
         *known.get_or_insert_with(|| {
-            let mut keyword = Vec::new();
-            keywords.keyword(ordinal as u32, &mut keyword);
-            key_of(&keyword)
+            self.keyword.clear();
+            keywords.keyword(ordinal as u32, &mut self.keyword);
+            key_of(&self.keyword)
         })
     }
 }
