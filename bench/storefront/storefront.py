@@ -136,7 +136,7 @@ def main():
     parser.add_argument("--kinds", default="", help="a regular expression for their names")
     parser.add_argument("--requests", type=int, default=200, help="the most of each kind")
     parser.add_argument("--seconds", type=float, default=2, help="about the most for each kind and server")
-    parser.add_argument("--warm-ups", type=int, default=1, help="untimed rounds of all the reads, with other requests")
+    parser.add_argument("--warm-ups", type=int, default=1, help="untimed rounds of all the reads (a write has one), with other requests")
     parser.add_argument("--settle", type=int, default=10, help="writes are done after so many seconds of idleness")
     parser.add_argument("--no-writes", action="store_true", help="leave the indexes fit for another run")
     parser.add_argument("--no-comparison", action="store_true", help="of the answers")
@@ -154,6 +154,9 @@ def main():
 
     rows, differences = [], 0
     for name in names:
+        if name in WRITES:
+            # Not earlier, since writes leave OpenSearch with more segments.
+            measure(servers, requests_of(name, catalogue, f"warm-up {options.seed}"), options, True)
         sent, results = measure(servers, requests_of(name, catalogue, options.seed), options, name in WRITES)
         unlike = [] if options.no_comparison else list(disagreements(servers, sent, results))
         differences += len(unlike)
@@ -162,6 +165,7 @@ def main():
         ours, theirs = (1000 * it["cpu"] / len(sent) for it in results)
         p50s = [f"{1000 * statistics.median(it['latencies']):.1f}" for it in results]
         rows.append((ours / theirs, name, len(sent), *p50s, f"{ours:.1f}", f"{theirs:.1f}", f"{ours / theirs:.2f}", len(unlike)))
+        print(*rows[-1][1:], sep="\t", file=sys.stderr, flush=True)
 
     print("| Kind | Requests | Epochal p50, ms | OpenSearch p50, ms | Epochal CPU, ms | OpenSearch CPU, ms | CPU ratio | Differences |")
     print("| --- |" + " --: |" * 7)

@@ -2,6 +2,8 @@
 
 > **In short.** An aggregation inside another, and a further page of a `collapse`, is the same search again with one more filter, at the same epoch.
 > Groups know nothing of either.
+>
+> **Replaced** for most aggregations by [trees-of-aggregations.md](../search/trees-of-aggregations.md).
 
 **The problem.** Faceted navigation sends a `filter` around each facet, and shops ask for the cheapest offer or the best hit in each bucket.
 Epochal refused all of it, since groups count only flat aggregations.

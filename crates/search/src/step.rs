@@ -112,6 +112,8 @@ pub struct PositionsWanted {
     pub field: FieldId,
     pub terms: Vec<Term>,
     pub seqs: PackedSeqs,
+    /// The most occurrences to tell of, unless there is just one version.
+    pub max: u32,
 }
 
 /// The answer to that.
@@ -194,12 +196,15 @@ pub enum Reply {
         /// Likewise, it may be unset.
         all: bool,
     },
-    Positions(WordPositions),
+    /// `None` if they are too many.
+    Positions(Option<WordPositions>),
     Surveyed {
         /// Unless they are more than the budget.
         terms: Option<Vec<Term>>,
         /// `None` if the looks ran out.
         postings: Option<u64>,
+        /// The memory that a step takes to hold those that are merged.
+        bytes: u64,
     },
     Scored(Vec<Option<(PackedSeqs, Vec<f32>)>>),
 }

@@ -84,8 +84,8 @@ pub use interner::Key;
 pub use maintain::ByHand;
 pub use mask::{Mask, Masks, Verdict};
 pub use read::{
-    Companion, Frequency, GlobalOrdinals, Interval, Keywords, Letters, Liveness, Numbers, OrdinalMap, Part, Postings,
-    Row, Sieve, Snapshot, TermCursor, TermSet,
+    Companion, Frequency, GlobalOrdinals, Interval, Keywords, Letters, Liveness, MAX_MERGED_POSTINGS, Numbers,
+    OrdinalMap, Part, Postings, Row, Sieve, Snapshot, TermCursor, TermSet,
 };
 pub use read::{OutOfTime, count_values, read_within, rows_read};
 pub use segment::{Footprint, Soundness, check_file};

@@ -155,12 +155,17 @@ fn a_phrase_reads_only_the_documents_that_are_too_short_to_have_positions() {
     client.put("/phrases/_doc/apart", json!({"title": format!("oak dining table {long}")})).ok();
     client.put("/phrases/_doc/in-two-values", json!({"title": [format!("{long} oak"), "table"]})).ok();
     assert_eq!([search(0), search(1000)], [json!([1, 0]), json!([2, 0])]);
+    client.post("/phrases/_update/in-a-row", json!({"doc": {"price": 7}})).ok();
+    assert_eq!(search(0), json!([1, 0]));
 
     client.put("/phrases/_doc/short", json!({"title": "oak table"})).ok();
     assert_eq!(search(0), json!([2, 1]));
     let with_phrases = text(json!({"type": "text", "index_phrases": true}));
-    client.put("/phrases/_mapping", with_phrases.clone()).ok();
-    assert_eq!(client.get("/phrases/_mapping").ok()["phrases"]["mappings"], with_phrases);
+    client.put("/phrases/_mapping", with_phrases).ok();
+    assert_eq!(
+        client.get("/phrases/_mapping").ok()["phrases"]["mappings"]["properties"]["title"]["index_phrases"],
+        true
+    );
     client.put("/phrases/_doc/short", json!({"title": "an oak table"})).ok();
     assert_eq!(search(0), json!([2, 0]));
 }

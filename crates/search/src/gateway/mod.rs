@@ -94,8 +94,7 @@ pub async fn search(
     if is_plain {
         return searcher.run(search, 0..Seq::MAX).await;
     }
-    // Boxed, lest every search's future be larger.
-    Box::pin(two_phase::search(&searcher, search)).await
+    two_phase::search(&searcher, search).await
 }
 
 /// A query that means the same at this epoch, with its fuzzy words and required phrases looked up. It is for running several times.
@@ -184,7 +183,7 @@ impl<G: Groups> Searcher<'_, G> {
     async fn run_compiled(&self, query: Compiled, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
         let rare = self.rare_words(&query, search);
         if !rare.is_empty() {
-            return Box::pin(self.run_with_rare_words_apart(query, rare, search, seqs)).await;
+            return self.run_with_rare_words_apart(query, rare, search, seqs).await;
         }
         self.run_as_planned(query, search, seqs).await
     }

@@ -47,16 +47,20 @@ impl<G: Groups> Searcher<'_, G> {
         let ask = async |group| {
             let reply = self.ask(group, Request::Survey(pattern.clone().into())).await?;
             self.groups.account().charge(reply.bytes())?;
-            let Reply::Surveyed { terms, postings } = reply else { return Err(unexpected(group)) };
-            Ok((group, terms, postings))
+            let Reply::Surveyed { terms, postings, bytes } = reply else { return Err(unexpected(group)) };
+            Ok((group, terms, postings, bytes))
         };
         let shares = try_join_all(Vec::from_iter(self.searched_groups().map(ask))).await?;
-        let named = shares.iter().map(|(_, terms, _)| terms.as_ref()).collect::<Option<Vec<_>>>();
+        let named = shares.iter().map(|(_, terms, ..)| terms.as_ref()).collect::<Option<Vec<_>>>();
         let words = named.map(|named| BTreeSet::from_iter(named.into_iter().flatten().filter_map(word_of)));
         if let Some(words) = words.filter(|words| words.len() <= max_named as usize) {
             return Ok(Some(Query::Terms(pattern.field, words.into_iter().map(String::from).collect())));
         }
-        let postings = shares.iter().map(|&(group, _, postings)| Some((group, postings?))).collect::<Option<Vec<_>>>();
+        let postings =
+            shares.iter().map(|&(group, _, postings, _)| Some((group, postings?))).collect::<Option<Vec<_>>>();
+        // One step may hold its group's lists of all the search's patterns, so the search pays for the largest of each.
+        let bytes = shares.iter().filter(|_| postings.is_some()).map(|&(.., bytes)| bytes).max();
+        self.groups.account().charge(bytes.unwrap_or(0) as usize)?;
         Ok(postings.map(|postings| Query::Surveyed(Box::new(Surveyed { query: query.clone(), postings }))))
     }
 }

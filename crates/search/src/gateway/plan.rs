@@ -373,9 +373,14 @@ impl Compiled {
         self.score.for_each_term(&mut |term| {
             has_optional_words |= self.condition.clauses().iter().all(|clause| clause.as_list() != Some(term.list));
         });
-        // A few short lists cost less than the steps of a second search.
+        // No list covers the words of several texts, so either search would probe. A few short lists cost less than that.
         let are_few_postings = || {
-            let drivers = self.driver_set(limits);
+            let (mut first, mut has_several_texts) = (None, false);
+            self.score.for_each_term(&mut |term| has_several_texts |= *first.get_or_insert(term.field) != term.field);
+            if !has_several_texts {
+                return false;
+            }
+            let drivers = self.drivers(search, limits).lists;
             let postings: Option<u64> = drivers.iter().map(|&driver| self.list(driver).estimate).sum();
             drivers.len() <= MAX_DRIVERS_TOGETHER && postings.is_some_and(|it| it <= limits.short_list.into())
         };

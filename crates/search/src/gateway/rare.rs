@@ -14,7 +14,7 @@ use crate::step::{Reply, Request, Terms, unexpected};
 use crate::tuning::rare::{RARE_LISTS_PER_SHORT_LIST, SHORT_LISTS_IN_ALL, SHORT_POSTINGS_PER_PASS};
 use epochal_model::{Error, Found, GroupId, Search, Seq, Total};
 use foldhash::HashMap;
-use futures::future::{try_join, try_join_all};
+use futures::future::{BoxFuture, FutureExt, try_join, try_join_all};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -57,7 +57,18 @@ impl<G: Groups> Searcher<'_, G> {
         Some(Vec::from_iter(fitting)).filter(|rare| rare.len() >= fewest).unwrap_or_default()
     }
 
-    pub(super) async fn run_with_rare_words_apart(
+    /// Boxed, lest every search's future be larger, and its type deeper.
+    pub(super) fn run_with_rare_words_apart<'a>(
+        &'a self,
+        query: Compiled,
+        rare: Vec<Bm25>,
+        search: &'a Search,
+        seqs: Range<Seq>,
+    ) -> BoxFuture<'a, Result<Found, Error>> {
+        self.rank_and_count(query, rare, search, seqs).boxed()
+    }
+
+    async fn rank_and_count(
         &self,
         query: Compiled,
         rare: Vec<Bm25>,

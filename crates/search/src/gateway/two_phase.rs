@@ -17,7 +17,7 @@ use super::rewrite::{Setting, bare_search, is_text};
 use super::{Groups, Searcher};
 use crate::order::{TopHits, compare_hits, compare_values};
 use epochal_model::{Bool, Error, ErrorKind, Found, Hit, Index, Query, Search, Seq, SortBy, SortKey, Total};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, FutureExt, try_join_all};
 
 /// The most documents that one search may read, which takes some seconds.
 const MAX_READS: usize = 1_000_000;
@@ -28,8 +28,15 @@ const PAGE_GROWTH: usize = 8;
 /// How many checks are prepared at a time.
 const CHECKS_AT_ONCE: usize = 6;
 
-/// Answers a search that needs rewriting.
-pub(super) async fn search(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
+/// Answers a search that needs rewriting. Boxed, lest every search's future be larger, and its type deeper.
+pub(super) fn search<'a>(
+    searcher: &'a Searcher<'_, impl Groups>,
+    search: &'a Search,
+) -> BoxFuture<'a, Result<Found, Error>> {
+    rewrite_and_run(searcher, search).boxed()
+}
+
+async fn rewrite_and_run(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
     let mut setting = Setting::of(search);
     loop {
         let rewritten = Search { query: searcher.rewrite(&search.query, setting).await?, ..search.clone() };

@@ -3,8 +3,10 @@
 use super::dictionary::{self, Bounds};
 use crate::step::{Expansion, Reply};
 use epochal_model::{Term, Wildcard};
-use epochal_store::{Part, Postings, Snapshot, TermSet};
+use epochal_store::{MAX_MERGED_POSTINGS, Part, Postings, Snapshot, TermSet};
 use std::sync::LazyLock;
+
+const OFFSET_BYTES: usize = size_of::<u32>();
 
 /// Stands for the terms of a list that several have been united in. It is of no field, so that list tells of no other word.
 pub static SEVERAL_TERMS: LazyLock<Term> = LazyLock::new(Term::every_document);
@@ -38,16 +40,16 @@ pub fn lists<'a>(
 pub fn survey(snapshot: &Snapshot, pattern: &Expansion) -> Reply {
     // This walk ends as soon as the terms are too many.
     let briefly = Expansion { looks: pattern.looks / snapshot.parts().len().max(1) as u32, ..pattern.clone() };
-    let (terms, postings) = match dictionary::expand(snapshot, &briefly) {
-        Reply::Expanded { terms, resume_after: None } => {
-            let lists = terms.iter().flat_map(|term| snapshot.postings(term.as_bytes()));
-            let postings = lists.filter_map(|(_, postings)| Some(postings?.len() as u64)).sum();
-            (Some(terms), Some(postings))
-        }
-        _ => {
-            let lists = lists(snapshot, pattern, pattern.looks as usize);
-            (None, lists.map(|lists| lists.iter().map(|(_, postings, _)| postings.len() as u64).sum()))
-        }
-    };
-    Reply::Surveyed { terms, postings }
+    if let Reply::Expanded { terms, resume_after: None } = dictionary::expand(snapshot, &briefly) {
+        let lists = terms.iter().flat_map(|term| snapshot.postings(term.as_bytes()));
+        let postings = lists.filter_map(|(_, postings)| Some(postings?.len() as u64)).sum();
+        // They may yet be merged, if other groups have too many terms.
+        let bytes = OFFSET_BYTES * (MAX_MERGED_POSTINGS * terms.len() * snapshot.parts().len()).min(postings as usize);
+        return Reply::Surveyed { terms: Some(terms), postings: Some(postings), bytes: bytes as u64 };
+    }
+    let lists = lists(snapshot, pattern, pattern.looks as usize);
+    let merged = lists.iter().flatten().filter(|(.., term)| **term == *SEVERAL_TERMS);
+    let bytes = merged.map(|(_, postings, _)| (OFFSET_BYTES * postings.len()) as u64).sum();
+    let postings = lists.map(|lists| lists.iter().map(|(_, postings, _)| postings.len() as u64).sum());
+    Reply::Surveyed { terms: None, postings, bytes }
 }

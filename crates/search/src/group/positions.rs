@@ -22,6 +22,8 @@ use std::collections::BTreeMap;
 const PROBES_PER_TEXT: usize = 4;
 /// So many steps of one phrase to one group are under way at a time.
 const STEPS_AT_ONCE: usize = 4;
+/// If some texts have too many positions for a step, they are asked about in so many times as many steps.
+const SHRINKING: usize = 4;
 /// So many comparisons of words take as long as reading a row.
 const COMPARISONS_PER_ROW: usize = 8;
 /// A position is unpacked, and then gathered with those of the other groups.
@@ -37,8 +39,10 @@ pub fn survey(snapshot: &Snapshot, field: FieldId) -> Reply {
     }
 }
 
-pub fn answer(snapshot: &Snapshot, PositionsWanted { field, terms, seqs }: &PositionsWanted) -> Result<Reply, Error> {
+pub fn answer(snapshot: &Snapshot, wanted: &PositionsWanted) -> Result<Reply, Error> {
+    let PositionsWanted { field, terms, seqs, max } = wanted;
     let seqs = seqs.unpack()?;
+    let max = if seqs.len() > 1 { *max as usize } else { usize::MAX };
     let tagged = Vec::from_iter(terms.iter().map(|term| TaggedWord::new(term.as_bytes())));
     let mut found = Found { counts: vec![0; seqs.len()], terms: Vec::new(), positions: Vec::new() };
     for part in snapshot.parts() {
@@ -52,7 +56,7 @@ pub fn answer(snapshot: &Snapshot, PositionsWanted { field, terms, seqs }: &Posi
             texts.into_iter().zip(rows).filter_map(|(it, row)| Some((it, row?))).unzip();
 
         numbers.each_array(&rows, |text, numbers| {
-            let Some((code, occurrences)) = numbers.split_first() else { return };
+            let Some((code, occurrences)) = numbers.split_first().filter(|_| found.terms.len() <= max) else { return };
             let Some(code) = PositionCode::from_number(*code) else { return };
             for &(seq, term) in texts[text] {
                 let tag = code.tag(tagged[term as usize]);
@@ -69,12 +73,15 @@ pub fn answer(snapshot: &Snapshot, PositionsWanted { field, terms, seqs }: &Posi
                 }
             }
         });
+        if found.terms.len() > max {
+            return Ok(Reply::Positions(None));
+        }
     }
-    Ok(Reply::Positions(WordPositions {
+    Ok(Reply::Positions(Some(WordPositions {
         counts: PackedFrequencies::new(&found.counts),
         terms: PackedFrequencies::new(&found.terms),
         positions: PackedFrequencies::new(&found.positions),
-    }))
+    })))
 }
 
 /// Each posting that a part has of some terms and seqs, as the place of its seq and that of its term. They ascend.
@@ -158,12 +165,16 @@ impl<'a, P: Peers> Execution<'a, P> {
 impl<P: Peers> Site<'_, P> {
     /// A phrase's frequency in each of some ascending candidates, and the steps to other groups that this took.
     async fn frequencies(&self, phrase: &NumberedPhrase, wanted: &[Address]) -> Result<(Vec<f32>, u32), Error> {
-        let in_a_step = (self.pass.limits.probe_candidates as usize / PROBES_PER_TEXT).max(1);
+        let mut in_a_step = (self.pass.limits.probe_candidates as usize / PROBES_PER_TEXT).min(wanted.len()).max(1);
         let (mut frequencies, mut steps) = (Vec::with_capacity(wanted.len()), 0);
-        for some in wanted.chunks(in_a_step.saturating_mul(STEPS_AT_ONCE)) {
-            let shares =
-                Vec::from_iter(some.chunks(in_a_step).map(|share| self.frequencies_in_one_round(phrase, share)));
-            for (found, own_steps) in try_join_all(shares).await? {
+        while frequencies.len() < wanted.len() {
+            let shares = wanted[frequencies.len()..].chunks(in_a_step).take(STEPS_AT_ONCE);
+            let shares = Vec::from_iter(shares.map(|share| self.frequencies_in_one_round(phrase, share)));
+            for share in try_join_all(shares).await? {
+                let Some((found, own_steps)) = share else {
+                    in_a_step = in_a_step.div_ceil(SHRINKING);
+                    break;
+                };
                 frequencies.extend(found);
                 steps += own_steps;
             }
@@ -171,11 +182,12 @@ impl<P: Peers> Site<'_, P> {
         Ok((frequencies, steps))
     }
 
+    /// `None` if their positions are too many for one step.
     async fn frequencies_in_one_round(
         &self,
         phrase: &NumberedPhrase,
         wanted: &[Address],
-    ) -> Result<(Vec<f32>, u32), Error> {
+    ) -> Result<Option<(Vec<f32>, u32)>, Error> {
         let mut words_by_group = BTreeMap::<GroupId, Vec<u32>>::new();
         for (word, (_, place)) in (0..).zip(&phrase.words) {
             place.groups().into_iter().for_each(|group| words_by_group.entry(group).or_default().push(word));
@@ -187,17 +199,19 @@ impl<P: Peers> Site<'_, P> {
             let asked = Vec::from_iter((0..wanted.len()).filter(is_there));
             let mut found = Found::default();
             if asked.is_empty() {
-                return Ok((asked, found));
+                return Ok(Some((asked, found)));
             }
             let seqs = PackedSeqs::new(&Vec::from_iter(asked.iter().map(|&at| wanted[at].0)));
-            let request =
-                PositionsWanted { field: phrase.field, terms: words().map(|it| it.0.clone()).collect(), seqs };
+            let (terms, max) = (words().map(|it| it.0.clone()).collect(), self.pass.limits.chunk_postings);
+            let request = PositionsWanted { field: phrase.field, terms, seqs, max };
             let reply = match group == self.group {
                 true => answer(self.snapshot, &request)?,
                 false => self.peers.ask(group, Step(Request::Positions(request))).await?.0,
             };
-            let Reply::Positions(WordPositions { counts, terms, positions }) = reply else {
-                return Err(unexpected(group));
+            let WordPositions { counts, terms, positions } = match reply {
+                Reply::Positions(Some(positions)) => positions,
+                Reply::Positions(None) if asked.len() > 1 => return Ok(None),
+                _ => return Err(unexpected(group)),
             };
             counts.unpack(asked.len(), &mut found.counts)?;
             let total = found.counts.iter().map(|&count| count as usize).sum::<usize>();
@@ -205,9 +219,10 @@ impl<P: Peers> Site<'_, P> {
             terms.unpack(total, &mut found.terms)?;
             positions.unpack(total, &mut found.positions)?;
             let are_known = found.terms.iter().all(|&term| (term as usize) < words().count());
-            if are_known { Ok((asked, found)) } else { Err(unexpected(group)) }
+            if are_known { Ok(Some((asked, found))) } else { Err(unexpected(group)) }
         };
         let answers = try_join_all(Vec::from_iter(words_by_group.iter().map(ask))).await?;
+        let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
         let is_a_step =
             |(group, (asked, _)): &(&GroupId, &(Vec<usize>, Found))| **group != self.group && !asked.is_empty();
         let steps = words_by_group.keys().zip(&answers).filter(is_a_step).count() as u32;
@@ -233,6 +248,6 @@ impl<P: Peers> Site<'_, P> {
                 self.peers.pause().await;
             }
         }
-        Ok((frequencies, steps))
+        Ok(Some((frequencies, steps)))
     }
 }

@@ -32,7 +32,7 @@ pub use sieve::Sieve;
 pub use term_cache::TermCache;
 pub use term_cursor::TermCursor;
 pub use time_limit::{OutOfTime, count_values, read_within};
-pub use union::TermSet;
+pub use union::{MAX_MERGED_POSTINGS, TermSet};
 pub use values::Interval;
 pub use words::{Companion, Frequency};
 

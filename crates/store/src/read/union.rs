@@ -17,8 +17,8 @@ use std::hash::{Hash, Hasher};
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, OnceLock};
 
-/// A longer list stays by itself. A search may skip most of it, and it covers words and columns.
-const MAX_MERGED_POSTINGS: usize = 8 << 10;
+/// A longer list is not merged with the others of a [`TermSet`]. A search may skip most of it, and it covers words and columns.
+pub const MAX_MERGED_POSTINGS: usize = 8 << 10;
 /// So many postings are merged in the time that it takes to come to a term.
 const POSTINGS_PER_TERM: usize = 16;
 /// Likewise, so many bytes of a word are matched with a pattern.
