@@ -138,11 +138,22 @@ impl<'a> Candidates<'a> {
 
     /// Drops those that were deleted by the snapshot's epoch. They must be in order.
     pub fn drop_deleted(&mut self) {
+        self.drop_deleted_by(!self.is_covering);
+    }
+
+    /// The same, but only if their rows are about to be read for a column.
+    pub fn drop_deleted_before(&mut self, column: ColumnId) {
+        if self.part.numbers(column).is_none_or(|numbers| !self.postings.covers(numbers)) {
+            self.drop_deleted_by(true);
+        }
+    }
+
+    fn drop_deleted_by(&mut self, rows: bool) {
         if std::mem::replace(&mut self.are_alive, true) || self.is_empty() {
             return;
         }
         let mut are_alive = Vec::new();
-        if self.is_covering {
+        if !rows {
             self.part.alive(self.seqs(), &mut are_alive);
         } else {
             // The rows will be wanted, and finding them tells this too.

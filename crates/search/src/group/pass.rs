@@ -409,6 +409,9 @@ impl<'a, P: Peers> Execution<'a, P> {
             }
             return self.collect(matches, Purpose::Rank);
         }
+        if let SortBy::Field(field, _) = self.by.by {
+            matches.drop_deleted_before(field.column());
+        }
         self.score(&mut matches);
         matches.frequencies.clear();
         matches.keys = evaluate::keys(self.by, &matches);

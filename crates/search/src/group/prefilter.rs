@@ -193,7 +193,7 @@ impl<'a> Test<'a> {
     fn apply(&self, list: &DriverList<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
         match self {
             Test::In(test) => presence.of(*test, list, wanted),
-            Test::Within(numbers, interval) if list.sieve.postings.covers(*numbers) => {
+            Test::Within(numbers, interval) if list.is_covering && !numbers.is_multi_valued() => {
                 Verdict::exactly(list.sieve.exactly_within(*numbers, interval, wanted))
             }
             Test::Within(numbers, interval) => list.sieve.within(*numbers, interval, wanted),

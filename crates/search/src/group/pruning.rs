@@ -9,6 +9,7 @@ use crate::condition::{Condition, Predicate};
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::Score;
 use crate::step::Pass;
+use crate::tuning::scan::{GROWTH, MAX_CANDIDATES};
 use epochal_model::{Seq, SortBy, SortKey, number};
 use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK};
 use std::ops::{Range, RangeInclusive};
@@ -121,6 +122,24 @@ impl<'a> Pruner<'a> {
                 None => wanted,
             },
         }
+    }
+
+    /// Takes out some postings to be ranked before the others: so many of the best, if codes tell which those are, and otherwise
+    /// more of the newest.
+    pub fn take_first(&self, list: &DriverList<'a>, postings: &mut Masks, share: usize) -> Masks {
+        if postings.len() / 2 <= share {
+            return std::mem::take(postings);
+        }
+        let most = (GROWTH * share).min(MAX_CANDIDATES);
+        let Some(numbers) = self.sorted_numbers(list.sieve.part).filter(|&it| list.sieve.has_codes_of(it)) else {
+            return postings.take_newest(most);
+        };
+        let newest = postings.take_newest(MAX_CANDIDATES);
+        let mut best =
+            list.sieve.leading(numbers, self.by.descending, &newest, share).unwrap_or_else(|| newest.clone());
+        let best = best.take_newest(most);
+        *postings = std::mem::take(postings) | (newest - &best);
+        best
     }
 
     /// If the nearest come first, the points, and the band of latitudes outside which none is near enough.

@@ -10,6 +10,7 @@ use super::prefilter::{Prefilter, Prefiltered};
 use super::probe::ListReader;
 use super::pruning::Run;
 use super::window::{Companions, DriverList, Tests};
+use crate::limits::HIGH_COUNT_LIMIT;
 use crate::order::NormalizedKey;
 use crate::tuning::scan::{
     CODES_PER_ROW, COUNTED_PER_ROW, GROWTH, LIVE_SHARE, MAX_CANDIDATES, SPARE_SHARE, WINDOWS_PER_RANGE,
@@ -231,7 +232,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     async fn count(&mut self, Source { list, liveness, .. }: &mut Source<'a>, postings: &Masks) -> Masks {
         let sieve = &list.sieve;
         // Only a search that may count the whole list can afford to bring all of its live postings up to date.
-        let alive = match self.counters.total.missing() >= sieve.postings.len() as u64 {
+        let alive = match self.counters.total.missing() >= HIGH_COUNT_LIMIT.max(sieve.postings.len() as u64) {
             true => liveness.alive(sieve, postings),
             false => sieve.alive(postings),
         };
@@ -254,19 +255,17 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// threshold for the rest.
     async fn rank(&mut self, list: &DriverList<'a>, mut postings: Masks, mut least: NormalizedKey, chosen: Chosen<'_>) {
         let purpose = chosen.purpose;
-        let mut share = (2 * self.first_share().min(MAX_CANDIDATES)).max(if purpose == Purpose::Nominate {
-            self.nominees.wanted()
-        } else {
-            0
-        });
+        let mut share =
+            (self.first_share() / 2).max(if purpose == Purpose::Nominate { self.nominees.wanted() } else { 0 });
         while !postings.is_empty() {
             share = share.min(MAX_CANDIDATES);
-            let some = if postings.len() / 2 > share { postings.take_newest(share) } else { take(&mut postings) };
+            let some = self.pruner.take_first(list, &mut postings, share);
             let candidates = self.candidates(list, &some, chosen);
             self.refine(candidates, purpose);
             if postings.is_empty() {
                 break;
             }
+            self.top_k.exact_threshold();
             let before = std::mem::replace(&mut least, self.least_key(list.source, postings.span().end, purpose));
             if least > before {
                 postings = self.pruner.competitive(list, &mut self.presence, least, postings);

@@ -100,6 +100,22 @@ impl<'a> Sieve<'a> {
         possible - &(open - &passing)
     }
 
+    /// The postings with the highest codes in a column, or the lowest: as few as are at least so many. `None` unless the list has
+    /// codes of one byte.
+    pub fn leading(&self, numbers: Numbers<'a>, highest: bool, wanted: &Masks, at_least: usize) -> Option<Masks> {
+        let codes = self.codes(numbers).filter(|codes| codes.stride.bits == 8)?;
+        let mut counts = [0; 1 << u8::BITS];
+        self.count_codes(numbers, wanted, &mut counts);
+        let mut taken = 0;
+        let is_enough = |&code: &u32| {
+            taken += counts[code as usize] as usize;
+            taken >= at_least
+        };
+        let mut all = 1..1 << u8::BITS;
+        let range = if highest { all.rfind(is_enough)?..1 << u8::BITS } else { 1..all.find(is_enough)? + 1 };
+        Some(codes.within(&CodeRanges { certain: range.clone(), possible: range }, false, wanted).possible)
+    }
+
     /// Appends the postings' values in a column where no row has several. No row is read if the list
     /// [covers](super::Postings::covers) it.
     pub fn append_values(&self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<Option<i64>>) {
@@ -170,8 +186,11 @@ impl Codes<'_> {
 
     fn test(&self, numbers: Numbers, interval: &Interval, wanted: &Masks) -> Verdict {
         let encoding = numbers.encoding().expect("a column with codes has an encoding");
-        let CodeRanges { certain, possible } = encoding.codes(numbers.bounds(), &numbers.snap(&interval.values));
-        let takes_missing = interval.or_missing && numbers.bounds().missing;
+        let ranges = encoding.codes(numbers.bounds(), &numbers.snap(&interval.values));
+        self.within(&ranges, interval.or_missing && numbers.bounds().missing, wanted)
+    }
+
+    fn within(&self, CodeRanges { certain, possible }: &CodeRanges, takes_missing: bool, wanted: &Masks) -> Verdict {
         if self.are_sparse(wanted) {
             let mut codes = Vec::new();
             self.append(wanted, &mut codes);
@@ -183,10 +202,10 @@ impl Codes<'_> {
         let mut verdict = Verdict::exactly(Masks::like(wanted));
         self.each_block(wanted, |block, mask, codes| {
             let missing = if takes_missing { codes_within(codes, &(0..1)) } else { 0 };
-            let passing = mask & codes_within(codes, &possible);
+            let passing = mask & codes_within(codes, possible);
             verdict.possible.push(block, passing | mask & missing);
             if certain != possible {
-                verdict.open.push(block, passing & !codes_within(codes, &certain));
+                verdict.open.push(block, passing & !codes_within(codes, certain));
             }
         });
         verdict
