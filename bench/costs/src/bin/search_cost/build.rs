@@ -10,7 +10,8 @@ use epochal_model::{Quota, Seq};
 use epochal_platform::Host;
 use epochal_store::ByHand;
 use rayon::prelude::*;
-use std::{fs, ops::Range, path::Path, time::Duration};
+use std::time::{Duration, Instant};
+use std::{fs, io::ErrorKind, ops::Range, path::Path};
 use tokio::runtime::Handle;
 
 const WRITES_AN_EPOCH: usize = 8192;
@@ -21,6 +22,7 @@ const MAX_LEARNT_FROM: u64 = 10_000_000;
 const MAX_RANGES: u64 = 128;
 /// What is being merged is on the disk twice.
 const MAX_BYTES_MERGED_AT_ONCE: u64 = 25 << 30;
+const PATIENCE_FOR_ROOM: Duration = Duration::from_secs(60);
 
 /// Leaves a directory for each store in `path`. Gives what loading took the groups that are held.
 pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Result<Upkeep> {
@@ -91,7 +93,7 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
 /// Gives the CPU that it took the first so many stores.
 fn merge(stores: &[Kept], timed: usize) -> Result<Duration> {
     let of_store = |store: &Kept| {
-        let mut time = Duration::ZERO;
+        let (mut time, mut last_merge) = (Duration::ZERO, Instant::now());
         loop {
             let merges = store.jobs.shortcuts();
             if merges.is_empty() {
@@ -101,7 +103,18 @@ fn merge(stores: &[Kept], timed: usize) -> Result<Duration> {
                 let began = cpu_time();
                 merge().map(|()| cpu_time() - began)
             });
-            time += times.sum::<Result<Duration, _>>()?;
+            let (done, refused): (Vec<_>, Vec<_>) = times.partition(Result::is_ok);
+            if !done.is_empty() {
+                last_merge = Instant::now();
+            }
+            time += done.into_iter().flatten().sum();
+            // The others make room for those that found none, as their sources are deleted.
+            for error in refused.into_iter().filter_map(Result::err) {
+                if error.kind() != ErrorKind::StorageFull || last_merge.elapsed() > PATIENCE_FOR_ROOM {
+                    return Err(error.into());
+                }
+                std::thread::sleep(Duration::from_millis(100));
+            }
         }
     };
     let bytes: u64 = stores.iter().map(|store| store.jobs.store().export().space().current_bytes).sum();
