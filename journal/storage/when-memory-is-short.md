@@ -17,7 +17,7 @@ At 400 million, with a little too much, the cluster took over 200,000 such fault
 
 - A list is asked of the disk whole when it is opened, up to 256 KB, and so are the records and sources of a page of hits. These are system calls, which is why they are not always made.
 - A fetch leaves the workers. Steps already did, once they were slow.
-- A merge asks for its sources a megabyte ahead. What it writes is verified on the disk, and not mapped in, so the kernel evicts that first.
+- A merge asks for its sources a megabyte ahead. What it writes is verified on the disk, so what the kernel has evicted of that meanwhile stays out.
 - After a merge its sources are marked as cold, and as many bytes as they held are read back in sequence, rows first. A budget by free memory would have read for ever in a container.
 - The scrub checks the disk alone, and turns to the map only if that is bad. Every read of the map is verified anyway.
 

@@ -167,7 +167,7 @@ impl Dir {
         self.at(name, |path| self.open_at(path)?.map_resident(true))
     }
 
-    /// Likewise, but all of it comes into memory in that way.
+    /// Likewise, but nothing is read from the disk until it is touched.
     pub fn map_on_demand(&self, name: &str) -> io::Result<Bytes> {
         self.at(name, |path| self.open_at(path)?.map_resident(false))
     }

@@ -110,7 +110,7 @@ fn advise(bytes: &[u8], advice: libc::c_int) {
 
 /// Those of its pages that are not in memory, as far as the system says.
 #[allow(unsafe_code)]
-fn missing_bytes(bytes: &[u8]) -> usize {
+pub(crate) fn missing_bytes(bytes: &[u8]) -> usize {
     let (start, len) = pages_of(bytes);
     let mut pages = vec![1_u8; len.div_ceil(page_size())];
     // SAFETY: it writes one byte for each page of the range, and there is room for those.

@@ -267,14 +267,19 @@ impl File for RealFile {
         use memmap2::Advice;
         /// Nothing else can be mapped while one step is read.
         const STEP_BYTES: usize = 16 << 20;
+        const HUGE_PAGE_BYTES: usize = 2 << 20;
 
         let len = self.len()?;
         let Some(permit) = Permit::for_file(len) else { return self.read_at(0, len as usize).map(Bytes::from) };
         // These are only hints. If a page cannot be read, whoever touches it finds out.
         let owner = self.new_map(permit)?;
         let map = &owner.map;
-        for start in (0..map.len()).step_by(STEP_BYTES).filter(|_| at_once) {
-            let _ = map.advise_range(Advice::PopulateRead, start, STEP_BYTES.min(map.len() - start));
+        let step_bytes = if at_once { STEP_BYTES } else { HUGE_PAGE_BYTES };
+        for (step, start) in map.chunks(step_bytes).zip((0..).step_by(step_bytes)) {
+            // Only now can what is in memory be mapped in huge pages.
+            if at_once || crate::paging::missing_bytes(step) == 0 {
+                let _ = map.advise_range(Advice::PopulateRead, start, step.len());
+            }
         }
         // The huge pages that it has stay. But to read one back for a few bytes would evict another, and so on without
         // end.
