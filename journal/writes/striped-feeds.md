@@ -1,8 +1,8 @@
 # Feeds in the order of a memtable's stripes
 
-> **In short.** From cluster version 8 a feed's terms are not sorted. A cache brings most repeats together, and they are written in the order of the
+> **In short.** From cluster version 8 a large feed's terms are not sorted. A cache brings most repeats together, and they are written in the order of the
 > stripes that will take them. With shorter loops in the indexer and the analysis, a partition's part of an edit fell from 16.7 to 13.6 µs.
-> **Feeds grew by a fifth,** and [bytes turned out to matter](a-congested-disk.md). The budget of 97 µs for an edit on three replicas is missed: it takes 200.
+> **Those feeds grew by a fifth,** and [bytes turned out to matter](a-congested-disk.md). The budget of 97 µs for an edit on three replicas is missed: it takes 200.
 
 **The problem.** In a profile of twelve nodes, making feeds, decoding them and sorting them by stripe were 15% of an edit without its flushes, and analysing both versions another 6%.
 
@@ -28,7 +28,10 @@ Shares are of that program's samples, loading included. They cannot be compared 
 [Terms that were not brought together at all](../storage/companions.md#what-it-costs-an-edit) had lost before, since the memtable then looks up every mention. A full hash table would
 find every repeat, but would need a secret hash against chosen collisions, and a branch for each probe. The cache has one slot for each hash, so a collision only repeats a term, and replicas agree on the bytes.
 
-The price is that a reader can no longer check that each term comes once and in its place. It relies on the checksum that two replicas of the partition have agreed on.
+Small feeds stay sorted. With all of them striped, the test of counts had 4,276 bytes between the nodes for each edit, against 3,499. So the layout is used from 2,048 mentions on, which
+twelve nodes reach at some 16,000 edits a second, and many groups seldom do. That number was reasoned and not tuned.
+
+Another price is that a reader can no longer check that each term comes once and in its place. It relies on the checksum that two replicas of the partition have agreed on.
 
 ## Wrong guesses
 

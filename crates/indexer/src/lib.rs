@@ -28,6 +28,8 @@ const MAX_FORESEEN: usize = 2048;
 /// version depends on its terms alone, however many groups there are.
 pub struct Indexer {
     version: ClusterVersion,
+    /// See [`ChangeWriter::finish_as_feed`].
+    striped_from: usize,
     placer: Placer,
     groups: Vec<GroupChanges>,
     /// Where each term of the version in hand goes.
@@ -97,6 +99,7 @@ impl Indexer {
         let shard = |shard| Shard { group: index.place_of_shard(shard, count), postings_written: 0 };
         Indexer {
             version,
+            striped_from: 0,
             placer: Placer::new(index),
             groups: (0..count).map(group).collect(),
             postings: Vec::new(),
@@ -153,9 +156,8 @@ impl Indexer {
                 self.groups.iter_mut().for_each(|group| group.writer.count(term.as_bytes(), delta));
             }
         }
-        let finish =
-            if self.version >= ClusterVersion::V8 { ChangeWriter::finish_as_feed } else { ChangeWriter::finish };
-        self.groups.into_iter().map(|group| finish(group.writer)).collect()
+        let striped_from = if self.version >= ClusterVersion::V8 { self.striped_from } else { usize::MAX };
+        self.groups.into_iter().map(|group| group.writer.finish_as_feed(striped_from)).collect()
     }
 
     /// The id's term, and its shard.

@@ -34,6 +34,13 @@ impl Indexers {
         }
     }
 
+    /// Has a feed that mentions fewer terms than this sorted, which takes fewer bytes. All replicas must give the same number.
+    pub fn sorting_below(mut self, mentions: usize) -> Indexers {
+        self.searched.striped_from = mentions;
+        self.next.iter_mut().for_each(|(_, next)| next.striped_from = mentions);
+        self
+    }
+
     /// See [`Indexer::add`].
     pub fn add(&mut self, seq: Seq, id: &str, analysis: &Analysis, width: Width) {
         self.add_row(id, None, (seq, analysis), width);

@@ -57,7 +57,13 @@ async fn fingerprint(version: ClusterVersion) -> String {
         Vec::from_iter((0..1000).map(|number| patch("large", json!({"price": number})))),
     ];
     let applied = epochs.map(|items| partition.apply(&[items])).map(|it| (it.digest, it.outcomes));
-    format!("cluster version {version}: {:016x}\n", xxh3_64(format!("{applied:?}").as_bytes()))
+    let mut outcome = format!("{applied:?}");
+    if version >= ClusterVersion::V8 {
+        // Only so many writes make feeds that are striped.
+        let many = Vec::from_iter((100..900).map(|number| put(&number.to_string(), &listing(number + 1))));
+        outcome += &partition.apply(&[many]).digest.to_string();
+    }
+    format!("cluster version {version}: {:016x}\n", xxh3_64(outcome.as_bytes()))
 }
 
 async fn fingerprints() -> String {

@@ -47,11 +47,11 @@ impl Editor {
         budget: &mut Budget,
     ) -> Edited {
         let Some(chunks) = cut(host, head, first_seq, items) else {
-            return self.edit_chunk(index, head, before, first_seq, items, budget);
+            return self.edit_chunk(host, (index, head), before, first_seq, items, budget);
         };
         self.uncertainty.reorder(index.id, chunks.iter().flat_map(|chunk| &chunk.places));
         let apply = |editor: &mut Editor, chunk: &Chunk, budget: &mut Budget| {
-            editor.edit_chunk(index, head, before, chunk.first_seq, &chunk.items, budget)
+            editor.edit_chunk(host, (index, head), before, chunk.first_seq, &chunk.items, budget)
         };
 
         // Together they spend no more than the epoch could, and none begins once one has found its part too small.

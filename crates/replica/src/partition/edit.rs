@@ -23,6 +23,7 @@ use epochal_model::{
     Action, Change, Epoch, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema,
     Seq, Unmappable, Update, Written,
 };
+use epochal_platform::Host;
 use epochal_script::{Context, Edit as ScriptEdit};
 use epochal_source::{Analysis, Discovery, merge_metered};
 use epochal_store::{ChangeWriter, Snapshot};
@@ -37,6 +38,10 @@ const LEEWAY: u64 = 16;
 /// A version whose rows cost more has a wide row, which a node holds once for all of its groups. One that catches up has
 /// several versions waiting for a flush in every group, and the smallest must bear that.
 const MAX_COST_OF_USUAL_ROWS: u64 = MAX_DOCUMENT_COST / 4;
+
+/// A smaller feed, as where groups are many, is sorted within the first level of cache, and its bytes are what it costs. A
+/// simulation shrinks this for all of its nodes alike.
+const MIN_STRIPED_MENTIONS: usize = 2048;
 
 /// How many documents are looked up together, so that their cache misses overlap.
 const LOOKUPS: usize = 64;
@@ -104,8 +109,8 @@ impl Editor {
     /// Like [`Editor::edit`], for the writes of one [chunk](super::chunks).
     pub(super) fn edit_chunk(
         &mut self,
-        index: &Index,
-        head: &EpochHead,
+        host: &Host,
+        (index, head): (&Index, &EpochHead),
         before: &Snapshot,
         next_seq: Seq,
         items: &[(&ItemRef, Payer)],
@@ -123,7 +128,8 @@ impl Editor {
             group_rows: GroupRows::new(index),
             documents,
             recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
-            postings: Indexers::with_capacity(index, head.cluster_version.0, items.len()),
+            postings: Indexers::with_capacity(index, head.cluster_version.0, items.len())
+                .sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
             surcharge: 0,
         };
         let mut outcomes = Vec::with_capacity(items.len());

@@ -179,9 +179,10 @@ impl ChangeWriter {
         self.finish_as(version)
     }
 
-    /// The same in the layout that is cheapest for a group, whether or not they have texts. Not before cluster version 8.
-    pub fn finish_as_feed(self) -> Bytes {
-        self.finish_as(FEED)
+    /// The same for a group. If terms have been mentioned so many times, that is in a layout which takes more bytes and far less
+    /// work than sorting them. That must not happen before cluster version 8.
+    pub fn finish_as_feed(self, striped_from: usize) -> Bytes {
+        if self.terms.len() >= striped_from { self.finish_as(FEED) } else { self.finish() }
     }
 
     /// Makes one row's columns and blob into a *wide row*, which is listed after the changes that have that row and its
