@@ -2,6 +2,8 @@
 //!
 //! `server` takes a request in, `browser` and `access` check who sent it, `connections` finds it a place, and `body`
 //! receives its body.
+// Proving that the future of a request is `Send` goes through every type that a search holds.
+#![recursion_limit = "256"]
 
 mod access;
 mod aside;
