@@ -62,6 +62,24 @@ The others were reasoned, and **no gain is claimed for them**:
 - **A pass that no other step waits for** yields at every fourth pause. The runtime takes a task that has yielded up again only when its worker is idle or has run 61 others.
 - **A hit holds two sort values in place.** Since ties go by `_seq_no`, every hit had taken an allocation where it was made and another where it was decoded.
 
+## A second copy went to a zone that was cut off
+
+`searches_stay_quick_from_the_moment_that_another_zone_is_cut_off` failed on one seed, with a p99 of 60 ms against 50. Long after the cut, a packet to the gateway's own replica was late, and the second copies went
+to the lost zone, so those reads waited twice. There were three causes:
+
+- The replicas were put in order only if the first was in doubt. So a second copy could go to one that was known to be silent.
+- Another zone's replicas are seldom called, so nothing had found them silent. Now a silent member of the coordinator puts its zone last.
+- A member that both others outran was never suspected. Now it is, once a call to it is overdue.
+
+| 100 seeds | The highest p99s, ms | Steps that a silent replica of another zone held up, over 60 ms after the cut |
+| --- | --- | --: |
+| Before | 60, 50, 48 | 188 |
+| With the second cause mended | 68, 60, 48 | |
+| And the third | 61, 60, 53 | 174 |
+| And the first, on a later commit that also has the stragglers | 48, 39, 37 | 38 |
+
+The third row passed the test's own six seeds, by chance. Only the hundred showed that it had mended nothing yet.
+
 ## Tried, and no better
 
 The variants took turns every 2 s, three times each, on a full machine. So they say nothing of one with idle cores.

@@ -187,6 +187,7 @@ impl Routes {
         let mut idle = self.best_first(&roster, set);
         if is_rationed {
             self.pass_over_slow(&roster, set, &mut idle);
+            self.pass_over_silent_zone(&roster, &mut idle);
         }
         let mut untried = idle.len();
         // These three are in step, with an entry for each call under way. Nearly always one replica is asked and
@@ -217,6 +218,11 @@ impl Routes {
                 idle = self.best_first(&roster, set);
             }
             if !idle.is_empty() {
+                if is_rationed && !waiting.is_empty() {
+                    // The order was made for the first call. Another replica may have been silent even then, or be so by now.
+                    self.pass_over_silent_zone(&roster, &mut idle);
+                    idle.sort_by_key(|&node| !self.rpc.is_responsive(roster.peer(node)));
+                }
                 let node = idle.remove(0);
                 sent.push(Instant::now());
                 calls.push(call(roster.peer(node)));
@@ -364,6 +370,24 @@ impl Routes {
             replicas.sort_by_cached_key(doubt);
         }
         replicas
+    }
+
+    /// Of the two other zones' replicas, puts that one last whose zone has a silent member of the coordinator.
+    ///
+    /// Members are called all the time, and those replicas seldom. So when a zone is cut off, a read that needs a second
+    /// replica would otherwise be the one to find that out, and wait twice.
+    fn pass_over_silent_zone(&self, roster: &Roster, replicas: &mut [NodeId]) {
+        let zone = |node: NodeId| &roster.member(node).zone;
+        let mut others = replicas.iter_mut().filter(|node| *zone(**node) != self.zone);
+        let (Some(first), Some(second)) = (others.next(), others.next()) else { return };
+        let Some(seat) = self.coordinator.members().iter().find(|seat| !self.rpc.is_responsive(seat)).cloned() else {
+            return;
+        };
+        let silent = self.rpc.resolve(&seat);
+        let member = roster.members().find(|&(node, _)| roster.peer(node).address() == silent.address());
+        if member.is_some_and(|(node, _)| zone(node) == zone(*first)) && self.rpc.is_responsive(roster.peer(*second)) {
+            std::mem::swap(first, second);
+        }
     }
 
     /// Puts another replica first if that is far quicker. The others take turns at it.

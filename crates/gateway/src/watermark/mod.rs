@@ -442,8 +442,17 @@ impl Watermarks {
         let (answer, answered) = oneshot::channel();
         let (heard, coordinator, is_fetching) =
             (self.heard.clone(), self.coordinator.clone(), self.is_fetching.clone());
+        let (rpc, patience) = (self.rpc.clone(), self.routes.patience());
         let fetch = async move {
-            let mut reply = timeout(MAX_FETCH, call).await.ok().flatten();
+            let mut call = call;
+            let mut reply = match timeout(patience, &mut call).await {
+                Ok(reply) => reply,
+                Err(_) => {
+                    // No round misses a member that the others outrun, but reads keep away from a silent one's zone.
+                    rpc.suspect(&coordinator.members()[member]);
+                    timeout(MAX_FETCH, call).await.ok().flatten()
+                }
+            };
             if let Some(watermark) = &mut reply {
                 watermark.catalog.iter_mut().for_each(|it| Arc::make_mut(it).complete(&watermark.omitted.0, &known));
                 Heard::learn_catalog(&heard, &coordinator, watermark);
