@@ -31,6 +31,7 @@ pub use manage::scripts::for_backup as backup_scripts;
 pub mod shared {
     pub use crate::manage::indexes::create_like;
     pub use crate::manage::selection::Selection;
+    pub use crate::observe::cat::{Cell, Table};
     pub use crate::search::scroll::Begun;
     pub use crate::search::{Scroll, SearchBody, count_documents};
 }

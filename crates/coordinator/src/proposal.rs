@@ -195,6 +195,8 @@ pub enum Intent {
     StoreScript(String, Option<Arc<str>>),
     /// Add or replace the API key of this name, or with `None` revoke it. From version 8.
     ChangeKey(String, Option<Arc<epochal_model::ApiKey>>),
+    /// Keeps a repository's definition under a name, or without one forgets it. From cluster version 8 on.
+    SetRepository(String, Option<Arc<str>>),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

@@ -19,6 +19,7 @@ mod nodes;
 mod security;
 mod settings;
 mod status;
+mod stores;
 mod tasks;
 
 use anyhow::Result;

@@ -59,10 +59,11 @@ pub fn run(settled: Settled) -> Result<()> {
 }
 
 async fn start(
-    Settled { config, dir, http, security, .. }: Settled,
+    Settled { config, dir, http, security, snapshots, .. }: Settled,
     budget: usize,
     has_own_cores: bool,
 ) -> Result<Arc<Node>> {
+    let stores = snapshots.load()?;
     let protection = security.protect(&config.listen, http.as_deref(), &config.member.address)?;
     if security.insecure || security.insecure_http {
         warn!("running insecurely, as told: whoever reaches this node can read, change and delete everything");
@@ -79,7 +80,7 @@ async fn start(
     if let Some((listener, gateway)) = listener.zip(node.gateway()) {
         info!("listening on {}", security.url(&listener.local_addr()?.to_string()));
         gateway.publish_http_address(http_address(listener.local_addr()?, http.as_deref(), &member.address));
-        tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients));
+        tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients, stores));
     }
     Ok(node)
 }

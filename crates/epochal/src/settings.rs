@@ -2,6 +2,7 @@
 
 use crate::memory::Memory;
 use crate::security::Security;
+use crate::stores::Stores;
 use anyhow::{Context, Result, ensure};
 use epochal_model::{Epoch, Member, Roles, Size};
 use serde::{Deserialize, Serialize};
@@ -25,12 +26,13 @@ pub struct Settled {
     pub memory: Option<Memory>,
     pub log_format: LogFormat,
     pub security: Security,
+    pub snapshots: Stores,
 }
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// A TOML file with any of the settings from --name to --insecure-http, the last three under [security]. Flags override it
+    /// A TOML file with any of the settings from --name to --insecure-http, the last three under [security] and the two before under [snapshots]. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -127,6 +129,9 @@ pub struct Settings {
     #[arg(long)]
     pub log_format: Option<LogFormat>,
     #[command(flatten)]
+    #[serde(skip_serializing_if = "Stores::is_empty")]
+    pub snapshots: Stores,
+    #[command(flatten)]
     pub security: Security,
 }
 
@@ -188,12 +193,26 @@ impl Settings {
             memory: self.memory.or(other.memory),
             log_format: self.log_format.or(other.log_format),
             security: self.security.or(other.security),
+            snapshots: self.snapshots.or(other.snapshots),
         }
     }
 
     fn settle(self, found: Option<Size>) -> Result<Settled> {
-        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads, memory, log_format, security } =
-            self;
+        let Settings {
+            name,
+            zone,
+            roles,
+            listen,
+            advertise,
+            seeds,
+            http,
+            dir,
+            threads,
+            memory,
+            log_format,
+            security,
+            snapshots,
+        } = self;
         let missing = |key| format!("give --{key}, or `{key}` in the file of --config");
         let name = name.with_context(|| missing("name"))?;
         let zone = zone.with_context(|| missing("zone"))?;
@@ -220,7 +239,16 @@ impl Settings {
 
         let member = Member { name, zone, roles, address };
         let config = epochal_node::Config { member, listen, seeds, found, without: None, takes_back: false };
-        Ok(Settled { config, dir, http, threads, memory, log_format: log_format.unwrap_or_default(), security })
+        Ok(Settled {
+            config,
+            dir,
+            http,
+            threads,
+            memory,
+            log_format: log_format.unwrap_or_default(),
+            security,
+            snapshots,
+        })
     }
 }
 
@@ -242,6 +270,8 @@ pub struct Standalone {
     /// The memory to keep to, besides the page cache, such as 768M or 8G [default: 8G]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Memory>,
+    #[command(flatten)]
+    snapshots: Stores,
     #[command(flatten)]
     security: Security,
 }
@@ -270,6 +300,7 @@ impl Standalone {
             memory: self.memory,
             log_format: LogFormat::Text,
             security: self.security,
+            snapshots: self.snapshots,
         }
     }
 }

@@ -16,6 +16,7 @@ mod punctual;
 mod read;
 mod regroup;
 mod relay;
+mod repositories;
 mod status;
 mod stored_scripts;
 mod tuning;

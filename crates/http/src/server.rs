@@ -21,6 +21,7 @@ use epochal_jobs::Jobs;
 use epochal_model::{Account, ErrorKind, Holder, Quota};
 use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
+use epochal_snapshots::{Settings, Snapshots};
 use futures::future::{BoxFuture, FutureExt};
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
@@ -67,19 +68,26 @@ struct Server {
     restore_budget: Budget,
     traffic: Traffic,
     census: Census,
-    jobs: Jobs,
+    /// It has the endpoints of the other jobs too.
+    snapshots: Snapshots,
     aside: Aside,
     /// One for each key, if there are several.
     holders: Vec<Holder>,
 }
 
 /// Answers HTTP/1.1 clients for as long as it is polled.
-pub fn serve(listener: TcpListener, gateway: Gateway, node_name: String, access: Access) -> BoxFuture<'static, ()> {
+pub fn serve(
+    listener: TcpListener,
+    gateway: Gateway,
+    node_name: String,
+    access: Access,
+    stores: Settings,
+) -> BoxFuture<'static, ()> {
     // An unboxed future is compiled in the crate that polls it. For the program, that is after all else has been built.
-    accept_clients(listener, gateway, node_name, access).boxed()
+    accept_clients(listener, gateway, node_name, access, stores).boxed()
 }
 
-async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: String, access: Access) {
+async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: String, access: Access, stores: Settings) {
     let keys = match &access {
         Access::Guarded(guard) => guard.keys.count() + keys::SHARES,
         Access::Loopback | Access::Open => 1,
@@ -88,7 +96,7 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
     let budget = Budget::new(gateway.memory(), keys);
     let holders = if keys > 1 { Vec::from_iter((0..keys).map(|_| Holder::default())) } else { Vec::new() };
     let server = Arc::new(Server {
-        jobs: Jobs::start(&gateway),
+        snapshots: Snapshots::start(Jobs::start(&gateway), stores),
         gateway,
         node_name,
         access,
@@ -288,7 +296,7 @@ impl Server {
             &self.node_name,
             &self.traffic,
             &self.census,
-            &self.jobs
+            &self.snapshots
         )));
         let mut reply = self.aside.run(account, deadline, endpoint).await?;
         // It may have joined its cluster only meanwhile.

@@ -38,14 +38,16 @@ pub enum FillPhase {
     Open,
     /// It was complete before, and takes everything. The fill replaces the documents that it had.
     Replacing,
+    /// Clients can neither read it nor write to it, and no pattern finds it. So it appears whole when the fill ends.
+    Hidden,
 }
 
 impl FillPhase {
-    const ALL: [FillPhase; 4] = [Self::Closed, Self::RulesSuspended, Self::Open, Self::Replacing];
+    const ALL: [FillPhase; 5] = [Self::Closed, Self::RulesSuspended, Self::Open, Self::Replacing, Self::Hidden];
 
     /// Whether the index lacks its own rules for unknown fields.
     pub fn suspends_rules(self) -> bool {
-        matches!(self, FillPhase::Closed | FillPhase::RulesSuspended)
+        matches!(self, FillPhase::Closed | FillPhase::RulesSuspended | FillPhase::Hidden)
     }
 
     /// Its name in the HTTP API.
@@ -55,6 +57,7 @@ impl FillPhase {
             FillPhase::RulesSuspended => "rules_suspended",
             FillPhase::Open => "open",
             FillPhase::Replacing => "replacing",
+            FillPhase::Hidden => "hidden",
         }
     }
 

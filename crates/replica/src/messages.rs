@@ -240,6 +240,8 @@ pub struct Scan {
     pub from: Seq,
     /// For a page that is smaller than usual.
     pub max_bytes: Since<8, Option<usize>>,
+    /// The first version that is not wanted.
+    pub below: Since<8, Option<Seq>>,
 }
 
 /// Asks for a partition's part of one volume of a change log. Not sent before cluster version 8.

@@ -80,7 +80,7 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
         source.check(reader)?;
         let mut all = Map::new();
         let unfinished = reader.unfinished();
-        for index in reader.indexes() {
+        for index in reader.indexes().into_iter().filter(|index| !reader.is_hidden(index)) {
             let definition = definition(&index, reader.aliases(), copies);
             let documents = search::count_documents(reader, index.clone()).await?;
             let mut saved = json!({"definition": definition, "documents": documents});

@@ -74,7 +74,10 @@ impl Selection {
             let name = excluded.unwrap_or(part);
             let pattern = Pattern::new(name);
             let fits = |name: &str| (self.expands_wildcards || !is_wildcard) && pattern.fits(name);
-            let named = indexes.iter().filter(|index| fits(&index.name)).map(|index| index.id);
+            let named = indexes
+                .iter()
+                .filter(|index| fits(&index.name) && !(is_wildcard && reader.is_hidden(index)))
+                .map(|index| index.id);
             let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name) && !alias.is_hidden_from(name));
             let filled = FillToken::parse(name).and_then(|_| reader.index(name).ok()).map(|index| index.id);
             let ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)).chain(filled));

@@ -230,7 +230,7 @@ async fn read_indexes(mut request: Request<'_>, name: Option<&str>) -> Result<Re
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Cell {
+pub enum Cell {
     Unknown,
     Text(String),
     Number(u64),
@@ -244,9 +244,9 @@ impl From<&str> for Cell {
 }
 
 #[derive(Clone)]
-struct Table<const N: usize> {
+pub struct Table<const N: usize> {
     heads: [&'static str; N],
-    rows: Vec<[Cell; N]>,
+    pub rows: Vec<[Cell; N]>,
     shown: Vec<usize>,
     /// Columns, and whether each descends.
     order: Vec<(usize, bool)>,
@@ -257,7 +257,7 @@ struct Table<const N: usize> {
 }
 
 impl<const N: usize> Table<N> {
-    fn new(heads: [&'static str; N], request: &mut Request<'_>) -> Result<Table<N>> {
+    pub fn new(heads: [&'static str; N], request: &mut Request<'_>) -> Result<Table<N>> {
         let params = &mut request.params;
         params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
         let column = |name: &str| {
@@ -284,7 +284,7 @@ impl<const N: usize> Table<N> {
         Ok(table)
     }
 
-    fn finish(mut self) -> Reply {
+    pub fn finish(mut self) -> Reply {
         for &(column, descends) in self.order.iter().rev() {
             self.rows.sort_by(|a, b| if descends { b[column].cmp(&a[column]) } else { a[column].cmp(&b[column]) });
         }

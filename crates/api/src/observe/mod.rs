@@ -3,6 +3,7 @@
 //! Only a gateway's own requests are counted as they pass. All else is asked of the nodes when somebody looks, so a
 //! node needs no HTTP port to be seen, and one that is frozen is reported by the others.
 
+#[allow(missing_docs, reason = "only `shared` is for other crates")]
 pub(crate) mod cat;
 pub(crate) mod cluster;
 pub(crate) mod console;

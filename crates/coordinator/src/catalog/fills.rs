@@ -44,6 +44,16 @@ impl Catalog {
         self.phases_at(LATEST).any(|(id, phase, _)| id == index && phase == FillPhase::Closed)
     }
 
+    /// Whether an index is [hidden](FillPhase::Hidden) from clients at an epoch.
+    pub fn hides(&self, index: IndexId, epoch: Epoch) -> bool {
+        self.entry(index).is_some_and(|entry| entry.fills_at(epoch).any(|span| span.fill.phase == FillPhase::Hidden))
+    }
+
+    /// Whether clients' writes to a target are refused, because its index is hidden.
+    pub fn bars_writes(&self, target: &Target) -> bool {
+        self.hides(target.index, LATEST) && FillToken::parse(&target.name).is_none()
+    }
+
     /// See [`EpochHead::being_filled`](epochal_model::EpochHead::being_filled).
     pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Filling> {
         let mut indexes = BTreeMap::<_, Filling>::new();

@@ -59,6 +59,10 @@ pub struct Catalog {
     /// When they last changed.
     pub scripts_changed: Since<8, Epoch>,
     pub(crate) change_logs: Since<8, BTreeMap<IndexId, ChangeLog>>,
+    /// The repositories of snapshots, each with its definition as JSON. They have no history.
+    pub repositories: Since<8, Arc<BTreeMap<String, Arc<str>>>>,
+    /// When they last changed.
+    pub repositories_changed: Since<8, Epoch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ mod pins;
 mod receipts;
 mod regrouping;
 mod repartitioning;
+mod repositories;
 mod scripts;
 mod switch;
 mod templates;
@@ -383,6 +384,7 @@ impl State {
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
             Intent::PutTemplate { template, must_be_new } => self.put_template(template, must_be_new, limits),
             Intent::StoreScript(id, source) => self.store_script(id, source),
+            Intent::SetRepository(name, definition) => self.set_repository(name, definition),
             Intent::DeleteTemplates(kind, names) => Ok(self.delete_templates(kind, &names)),
             Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
             Intent::SetCommonWords(index, words) => self.set_common_words(index, words, draft),

@@ -8,6 +8,7 @@ use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_api::SETTINGS_LEFT_BEHIND;
 use epochal_model::FillPhase;
+use epochal_snapshots::{restore_rules, suspend_rules};
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
@@ -186,29 +187,12 @@ fn restore(
     finish(gateways, &Vec::from_iter(&made), true)
 }
 
-/// The mapping to fill an index under. Documents may have fields from a time when unknown ones were ignored, and those
-/// must neither be refused now nor change the mapping.
-pub fn suspend_rules(mappings: &Value) -> (Value, FillPhase) {
-    let mut lax = mappings.clone();
-    remove_rules_of_objects(&mut lax);
-    if lax == *mappings && (lax["dynamic"] == false || lax["dynamic"] == "false") {
-        return (lax, FillPhase::Open);
-    }
-    lax["dynamic"] = false.into();
-    lax["dynamic_templates"] = json!([]);
-    (lax, FillPhase::RulesSuspended)
-}
-
 /// Undoes [`suspend_rules`].
 pub fn put_rules_back(gateways: &mut Gateways, job: &mut Job, own: &mut OwnIndex, mappings: &Value) -> Result<()> {
     if suspend_rules(mappings).1 == FillPhase::Open {
         return Ok(());
     }
-    let mut mappings = mappings.clone();
-    if mappings.get("dynamic").is_none() {
-        mappings["dynamic"] = true.into();
-    }
-    set_mapping(gateways, job, own, &mappings, FillPhase::Open)
+    set_mapping(gateways, job, own, &restore_rules(mappings), FillPhase::Open)
 }
 
 fn set_mapping(
@@ -221,17 +205,6 @@ fn set_mapping(
     own.ask(gateways, "PUT", "_mapping", &mapping.to_string())?;
     // An attempt that was held up would undo the next mapping, or a client's.
     job.advance(gateways, own, phase)
-}
-
-/// Leaves it to the index to say what becomes of unknown fields.
-fn remove_rules_of_objects(parent: &mut Value) {
-    for child in parent.get_mut("properties").and_then(Value::as_object_mut).into_iter().flat_map(|it| it.values_mut())
-    {
-        if let Some(definition) = child.as_object_mut() {
-            definition.remove("dynamic");
-        }
-        remove_rules_of_objects(child);
-    }
 }
 
 fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex) -> Result<OwnIndex> {

@@ -105,6 +105,7 @@ impl Directory {
                 memory: plan.memory,
                 log_format: None,
                 security: security.clone(),
+                snapshots: plan.snapshots.clone(),
             };
             entries.push(self.enter(&settings, lock)?);
         }

@@ -6,6 +6,7 @@ use crate::memory::Memory;
 use crate::security::Security;
 use crate::settings::Role::{self, Coordinator, Documents, Gateway, Terms};
 use crate::settings::Sets;
+use crate::stores::Stores;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
@@ -43,12 +44,15 @@ pub struct Shape {
     #[command(flatten)]
     pub sets: Sets,
     #[command(flatten)]
+    pub snapshots: Stores,
+    #[command(flatten)]
     pub security: Security,
 }
 
 pub struct Plan {
     pub nodes: Vec<PlannedNode>,
     pub memory: Option<Memory>,
+    pub snapshots: Stores,
 }
 
 pub struct PlannedNode {
@@ -90,7 +94,7 @@ impl Plan {
                 roles,
             }
         });
-        Ok(Plan { nodes: nodes.collect(), memory: shape.memory })
+        Ok(Plan { nodes: nodes.collect(), memory: shape.memory, snapshots: shape.snapshots.absolute()? })
     }
 }
 

@@ -11,6 +11,7 @@ mod proxy;
 mod recordings;
 mod restorable;
 mod salvage;
+mod snapshots;
 mod strangers;
 
 use std::process::Output;

@@ -3,7 +3,7 @@
 use crate::{Gateway, Pin, Reader, deadline};
 use epochal_compat::Since;
 use epochal_coordinator::Intent;
-use epochal_model::{Epoch, Error, Index, IndexTemplate, PartitionId, ReplicaSet, Seq};
+use epochal_model::{Epoch, Error, ErrorKind, Index, IndexTemplate, PartitionId, ReplicaSet, Seq};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Page, Scan};
 use std::{sync::Arc, time::Duration};
@@ -53,8 +53,35 @@ impl Reader {
         from: Seq,
         max_bytes: Option<usize>,
     ) -> Result<Page, Error> {
+        self.scan_between(index, partition, (from, None), max_bytes).await
+    }
+
+    /// The same, of the versions below a second one if that is given. Such a page has no `next` once it has them all.
+    pub async fn scan_between(
+        &self,
+        index: &Index,
+        partition: PartitionId,
+        (from, below): (Seq, Option<Seq>),
+        max_bytes: Option<usize>,
+    ) -> Result<Page, Error> {
         self.require_all_documents("a scan")?;
-        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes: Since(max_bytes) };
+        let (max_bytes, below) = (Since(max_bytes), Since(below));
+        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
+
+    /// Whether a restore had yet to reveal an index.
+    pub fn is_hidden(&self, index: &Index) -> bool {
+        self.catalog.hides(index.id, self.epoch)
+    }
+
+    /// Refuses to read such an index.
+    pub(super) fn check_revealed(&self, index: &Index) -> Result<(), Error> {
+        if self.is_hidden(index) { Err(being_restored(index)) } else { Ok(()) }
+    }
+}
+
+pub(crate) fn being_restored(index: &Index) -> Error {
+    let reason = format!("the index [{}] is being restored, and appears once it is whole; see GET /_tasks", index.name);
+    ErrorKind::Blocked.because(reason)
 }

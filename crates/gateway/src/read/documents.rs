@@ -82,6 +82,7 @@ impl Reader {
         ids: &[String],
         filter: &SourceFilter,
     ) -> Result<Vec<Option<Document>>, Error> {
+        self.check_revealed(index)?;
         let wanted = ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect();
         let mut documents = self.documents(self.account(), index, wanted, filter).await?;
         if self.sight.is_some() {

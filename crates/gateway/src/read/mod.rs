@@ -5,7 +5,7 @@
 //!
 //! An epoch is *collected* once the horizon has passed it, unless it is pinned. Replicas then refuse to answer at it.
 
-mod backup;
+pub(crate) mod backup;
 pub mod changes;
 mod documents;
 pub mod joint_fetch;
@@ -546,6 +546,7 @@ impl Reader {
     /// The best matches, without their documents.
     pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
         let search = &*self.within_sight(index, search)?;
+        self.check_revealed(index)?;
         if self.cluster_version() >= ClusterVersion::V8 {
             self.gateway.work.note_filters(index, &search.query);
         }
@@ -557,6 +558,7 @@ impl Reader {
     pub async fn profile(&self, index: &Index, search: &Search, profile: &Mutex<Profile>) -> Result<Found, Error> {
         self.require_all_documents("[profile]")?;
         let search = &*self.within_sight(index, search)?;
+        self.check_revealed(index)?;
         let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
         self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
     }

@@ -218,6 +218,9 @@ async fn survey(
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
             (Action::Script(_), _) if version < ClusterVersion::V8 => Err(crate::stored_scripts::too_early()),
+            (action, Ok((target, index, _))) if *action != Action::Reissue && catalog.bars_writes(target) => {
+                Err(crate::read::backup::being_restored(index))
+            }
             (action, Ok((_, index, _))) if blocks.contains_key(&index.id) && !matches!(action, Action::Reissue) => {
                 let reason = format!("index [{}] blocked by: [FORBIDDEN/8/index.{}];", index.name, blocks[&index.id]);
                 Err(ErrorKind::WriteBlocked.because(reason))

@@ -518,13 +518,18 @@ impl Partition {
         found.map_err(|_| Refusal::Behind)
     }
 
-    pub async fn scan(self: &Arc<Self>, Scan { index, epoch, from, max_bytes, .. }: Scan) -> Result<Page, Refusal> {
+    pub async fn scan(
+        self: &Arc<Self>,
+        Scan { index, epoch, from, max_bytes, below, .. }: Scan,
+    ) -> Result<Page, Refusal> {
         let snapshot = self.snapshot(index, epoch).await?;
         let host = &self.replica.host;
         // A whole index is not likely to be in memory.
         let max_bytes = host.limit(PAGE_BYTES).min(max_bytes.0.unwrap_or(usize::MAX));
         let store = self.replica.store.clone();
-        Ok(host.blocking(move || store.read(|| documents::scan(&snapshot, from..Seq::MAX, max_bytes))).await?)
+        Ok(host
+            .blocking(move || store.read(|| documents::scan(&snapshot, from..below.0.unwrap_or(Seq::MAX), max_bytes)))
+            .await?)
     }
 }
 

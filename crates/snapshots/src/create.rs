@@ -1,0 +1,508 @@
+//! Takes a snapshot: scans every partition at one pinned epoch, and uploads the documents that its parent lacks.
+//!
+//! An edit gives a document a higher seq, so what a range of seqs holds only ever gets less. Each of the parent's spans is
+//! therefore scanned again, and compared with its objects line by line. An object that still holds enough is named again,
+//! with its gaps. Nothing is taken on trust: a line counts only if the scan has found the very same, and a damaged object is
+//! written anew.
+
+use crate::Settings;
+use crate::format::*;
+use crate::repository::{Repository, check_name, names_in};
+use crate::store::{Store, fault, is_damage};
+use bytes::Bytes;
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_api::shared::{Selection, count_documents};
+use epochal_dsl::failure::{Failure, Result, own_fault};
+use epochal_dsl::json;
+use epochal_gateway::{Pin, PinUse, ReadOptions, Reader};
+use epochal_jobs::{Job, Stage, Step};
+use epochal_model::{Document, Index, IndexId, PartitionId, Seq};
+use epochal_platform::in_proportion_to;
+use futures::stream::{FuturesOrdered, StreamExt};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::{sync::Arc, time::Duration};
+
+const KEEP_ALIVE: Duration = Duration::from_secs(5 * 60);
+/// Half of the most that a partition gives, so that a span's survivors fit in one page when they are scanned again.
+const PAGE_BYTES: usize = 512 << 10;
+const SPANS_FOR_A_STEP: usize = 128;
+/// So many pages are compared, packed and uploaded at once.
+const PAGES_AT_ONCE: usize = 8;
+/// The smallest pieces of a span that has more are written anew as one.
+const MAX_PIECES: usize = 6;
+const MAX_METADATA_BYTES: usize = 1024;
+
+pub struct Create {
+    settings: Arc<Settings>,
+    repository: String,
+    name: String,
+    /// `None` for all.
+    indexes: Option<String>,
+    selection: Selection,
+    has_global_state: bool,
+    metadata: Option<Json>,
+    /// What has been read of the repository.
+    opened: Option<(Store, Begun)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Progress {
+    repository: Repository,
+    uuid: String,
+    pin: Pin,
+    definitions: Object,
+    /// With the number of documents that the groups count, unless the index is hidden.
+    indexes: Vec<(IndexId, Option<u64>)>,
+    partitions: Vec<PartitionId>,
+    /// How many partitions of indexes are done, and where the next goes on.
+    done: usize,
+    from: Seq,
+    last_list: Option<Object>,
+    documents: u64,
+    added_bytes: u64,
+    /// Why it is ending without a manifest.
+    failure: Option<(u16, String)>,
+}
+
+impl Job for Create {
+    const KIND: &'static str = "cluster:admin/snapshot/create";
+
+    type Context = Arc<Settings>;
+    type Cursor = Progress;
+
+    fn parse(settings: &Arc<Settings>, request: &mut Request<'_>) -> Result<Create> {
+        let (repository, name) = names_in(settings, request)?;
+        let name = name.unwrap_or("_".into());
+        if check_name("snapshot", &name).is_err() || name != name.to_lowercase() {
+            let rule =
+                "is in lower case, has at most 200 bytes, no space and none of \\/*?\"<>|,# and does not begin with _";
+            return Err(invalid_name(&repository, &name, &format!("a name {rule}")));
+        }
+        let mut body = request.object("create snapshot")?;
+        // It is whole, or there is none.
+        body.read("partial", json::flag)?;
+        let job = Create {
+            indexes: body
+                .read("indices", json::strings)?
+                .map(|it| it.join(","))
+                .filter(|it| !["", "*", "_all"].contains(&&**it)),
+            selection: Selection::default().overridden_by(&mut body)?,
+            has_global_state: body.read("include_global_state", json::flag)?.unwrap_or(true),
+            metadata: body.read("metadata", json::members)?.map(Json::from),
+            settings: settings.clone(),
+            repository,
+            name,
+            opened: None,
+        };
+        if job.metadata.as_ref().is_some_and(|it| it.to_string().len() > MAX_METADATA_BYTES) {
+            return Err(Failure::illegal("[metadata] must be smaller than 1024 bytes"));
+        }
+        body.finish().map(|()| job)
+    }
+
+    fn description(&self) -> String {
+        description(&self.repository, &self.name)
+    }
+
+    async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
+        let gateway = step.gateway().clone();
+        let repository = Repository::find(&step.request(), &self.repository).await?.writable()?;
+        let store = repository.open(&self.settings, &gateway).await?;
+        if store.has(&manifest_path(&self.name)).await? {
+            return Err(self.name_is_taken());
+        }
+        let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
+        step.note_pin(pin);
+        let (started, this, copies) = (now(), &*self, gateway.copies());
+        let survey = |reader: Reader| async move { own_fault(this.survey(&reader, copies).await) };
+        let (definitions, indexes, partitions) = step.request().read(at(pin, step), survey).await?.value?;
+
+        let uuid = format!("{:016x}{:016x}", gateway.host().random(), gateway.host().random());
+        let head = Head {
+            name: self.name.clone(),
+            uuid: uuid.clone(),
+            cluster: gateway.cluster().ok_or_else(Failure::panic)?,
+            epoch: pin.epoch,
+            started,
+            index_names: definitions.visible().map(|(name, _)| name.clone()).collect(),
+            has_global_state: self.has_global_state,
+            is_base: self.indexes.is_none(),
+            metadata: self.metadata.clone(),
+        };
+        // The newest of those that have the most of these indexes.
+        let shared = |it: &Manifest| indexes.iter().filter(|(id, _)| it.indexes.contains_key(id)).count();
+        let manifests = store.roots().await?.manifests.into_iter();
+        let parent = manifests.filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
+        let (mut begun, path) = (Begun { head, parent, failure: None }, begun_path(&self.name, &uuid));
+        store.replace_root(&path, &begun).await?;
+        // Only a parent that is still there now is sure to have been spared by every sweep.
+        if let Some(Manifest { head, .. }) = &begun.parent
+            && store.root::<Manifest>(&manifest_path(&head.name)).await?.is_none_or(|it| it.head.uuid != head.uuid)
+        {
+            begun.parent = None;
+            store.replace_root(&path, &begun).await?;
+        }
+        let definitions = store.put_json(&folder(&uuid), &definitions).await?;
+        self.opened = Some((store, begun));
+        Ok(Stage::Running(Progress {
+            repository,
+            uuid,
+            pin,
+            definitions,
+            indexes,
+            partitions,
+            done: 0,
+            from: 0,
+            last_list: None,
+            documents: 0,
+            added_bytes: 0,
+            failure: None,
+        }))
+    }
+
+    async fn advance(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
+        let path = begun_path(&self.name, &progress.uuid);
+        let (store, begun) = match self.opened.take() {
+            Some((store, begun)) if store.has(&path).await? => (store, begun),
+            _ => {
+                let store = progress.repository.open(&self.settings, step.gateway()).await?;
+                let Some(begun) = store.root(&path).await? else {
+                    return self.find_manifest(&store, progress).await.map(Some);
+                };
+                (store, begun)
+            }
+        };
+        let (store, begun) = &*self.opened.insert((store, begun));
+        let (store, begun) = (store.clone(), begun.clone());
+        if let Some((_, reason)) = &progress.failure {
+            // The store may have taken the manifest, although it did not say so.
+            if let Ok(end) = self.find_manifest(&store, progress).await {
+                return Ok(Some(end));
+            }
+            store.replace_root(&path, &Begun { parent: None, failure: Some(reason.clone()), ..begun }).await?;
+            return Ok(Some(self.failed(progress)));
+        }
+        let width = progress.partitions.len();
+        while progress.indexes.get(progress.done / width).is_some_and(|&(_, count)| count == Some(0)) {
+            progress.done += width;
+        }
+        if progress.done < progress.indexes.len() * width {
+            return save_some(step, &store, &begun, progress).await.map(|()| None);
+        }
+        let manifest = gather(&store, begun.head, progress).await?;
+        if store.has(&path).await? {
+            store.create_root(&manifest_path(&self.name), &manifest).await?;
+        }
+        let end = self.find_manifest(&store, progress).await;
+        if end.is_ok() || store.has(&manifest_path(&self.name)).await? {
+            // If this fails, the next sweep sees to it.
+            let _ = store.delete(&path).await;
+        }
+        end.map(Some)
+    }
+
+    fn cancel(&self, step: &Step, progress: &Progress) -> Option<Stage<Progress>> {
+        let cancelled = Failure::bad_request("task_cancelled_exception", "it was cancelled");
+        progress.failure.is_none().then(|| self.fail(step, progress, cancelled))
+    }
+
+    fn fail(&self, _: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
+        if progress.failure.is_some() {
+            return self.failed(progress);
+        }
+        tracing::error!("the {} has failed: {}", self.description(), failure.reason);
+        Stage::Running(Progress { failure: Some((failure.status, failure.reason)), ..progress.clone() })
+    }
+
+    fn progress(&self, progress: &Progress) -> Json {
+        let total: u64 = progress.indexes.iter().filter_map(|&(_, count)| count).sum();
+        json!({"total": total, "created": progress.documents, "added_bytes": progress.added_bytes, "epoch": progress.pin.epoch})
+    }
+
+    fn pin(progress: &Progress) -> Option<Pin> {
+        Some(progress.pin)
+    }
+}
+
+type Survey = (Definitions, Vec<(IndexId, Option<u64>)>, Vec<PartitionId>);
+
+impl Create {
+    async fn survey(&self, reader: &Reader, copies: usize) -> Result<Survey> {
+        // A log needs the documents of an index that is still hidden, since it has only the rest.
+        let indexes =
+            self.indexes.as_ref().map_or_else(|| Ok(reader.indexes()), |it| self.selection.select(reader, it))?;
+        let mut counts = Vec::new();
+        for index in &indexes {
+            let is_skipped = self.indexes.is_none() && reader.is_hidden(index);
+            counts
+                .push((index.id, if is_skipped { None } else { Some(count_documents(reader, index.clone()).await?) }));
+        }
+        let definitions = Definitions::read(reader, &indexes, copies, self.has_global_state);
+        Ok((definitions, counts, reader.partitions()?.ids().collect()))
+    }
+
+    /// It has succeeded exactly if the repository has its manifest.
+    async fn find_manifest(&self, store: &Store, progress: &Progress) -> Result<Stage<Progress>> {
+        match store.root::<Manifest>(&manifest_path(&self.name)).await? {
+            Some(manifest) if manifest.head.uuid != progress.uuid => Err(self.name_is_taken()),
+            Some(manifest) if store.has(&manifest.definitions).await? => {
+                Ok(Stage::ended(Reply::ok(&json!({"snapshot": describe(&manifest.head, Ok(&manifest))}))))
+            }
+            found => {
+                // This run was held up until another had ended the job, and the snapshot had been deleted.
+                if found.is_some() {
+                    store.delete(&manifest_path(&self.name)).await?;
+                }
+                Err(fault(&self.repository, "the snapshot has been deleted meanwhile"))
+            }
+        }
+    }
+
+    fn name_is_taken(&self) -> Failure {
+        invalid_name(&self.repository, &self.name, "snapshot with the same name already exists")
+    }
+
+    fn failed(&self, progress: &Progress) -> Stage<Progress> {
+        let (status, reason) = progress.failure.clone().unwrap_or_default();
+        let reason = format!("the {} has failed: {reason}", self.description());
+        Stage::ended(Failure::new(if status < 429 { 400 } else { 500 }, "snapshot_exception", reason).into())
+    }
+}
+
+/// By this, a snapshot that has begun is matched with its task.
+pub fn description(repository: &str, name: &str) -> String {
+    format!("snapshot [{repository}:{name}]")
+}
+
+/// A snapshot as OpenSearch shows it, given its manifest or else why it has failed, if it has.
+pub fn describe(head: &Head, end: std::result::Result<&Manifest, Option<&str>>) -> Json {
+    let (ended, count) = (end.map_or(0, |it| it.ended), head.index_names.len());
+    let mut shown = json!({
+        "snapshot": head.name,
+        "uuid": head.uuid,
+        "epoch": head.epoch,
+        "indices": head.index_names,
+        "data_streams": [],
+        "include_global_state": head.has_global_state,
+        "state": end.map_or_else(|reason| reason.map_or("IN_PROGRESS", |_| "FAILED"), |_| "SUCCESS"),
+        "start_time": iso(head.started),
+        "start_time_in_millis": head.started,
+        "end_time": iso(ended),
+        "end_time_in_millis": ended,
+        "duration_in_millis": (ended - head.started).max(0),
+        "failures": [],
+        "shards": {
+            "total": count,
+            "failed": if matches!(end, Err(Some(_))) { count } else { 0 },
+            "successful": if end.is_ok() { count } else { 0 },
+        },
+    });
+    match end {
+        Ok(manifest) => {
+            shown["documents"] = json!(manifest.indexes.values().map(|it| it.documents).sum::<u64>());
+            shown["size_in_bytes"] = json!(manifest.bytes);
+            shown["added_in_bytes"] = json!(manifest.added_bytes);
+        }
+        Err(Some(reason)) => shown["reason"] = json!(reason),
+        Err(None) => {}
+    }
+    if let Some(metadata) = &head.metadata {
+        shown["metadata"] = metadata.clone();
+    }
+    shown
+}
+
+fn invalid_name(repository: &str, name: &str, why: &str) -> Failure {
+    Failure::bad_request(
+        "invalid_snapshot_name_exception",
+        format!("[{repository}:{name}] Invalid snapshot name [{name}], {why}"),
+    )
+}
+
+fn folder(uuid: &str) -> String {
+    format!("objects/{uuid}")
+}
+
+fn at(pin: Pin, step: &Step) -> ReadOptions {
+    ReadOptions { min_epoch: None, pin: Some(PinUse { pin, keep_alive: None }), timeout: step.time_left() }
+}
+
+/// Saves the next spans of one partition of one index.
+async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut Progress) -> Result<()> {
+    let width = progress.partitions.len();
+    let (id, partition) = (progress.indexes[progress.done / width].0, progress.partitions[progress.done % width]);
+    let (mut old, has_more) = spans_of_parent(store, begun, id, partition, progress.from).await?;
+    let mut list =
+        List { previous: progress.last_list.clone(), index: id, partition, spans: vec![], mappings: Mappings::new() };
+    let (folder, pin, shared) = (folder(&progress.uuid), progress.pin, &*step);
+
+    let (mut from, mut pages, mut saving) = (progress.from, 0, FuturesOrdered::new());
+    let mut added = 0;
+    loop {
+        old.retain(|span| span.below > from);
+        let goes_on = from < Seq::MAX && pages < SPANS_FOR_A_STEP && !(has_more && old.is_empty());
+        if goes_on && saving.len() < PAGES_AT_ONCE {
+            // Spans that have shrunk are joined.
+            let mut bytes = 0;
+            let fits = |span: &&Span| (bytes += span.text_bytes, bytes <= PAGE_BYTES / 2).1;
+            let joined = Vec::from_iter(old.iter().take(old.iter().take_while(fits).count().max(1)));
+            let below = joined.last().map_or(Seq::MAX, |span| span.below);
+            let pieces = Vec::from_iter(joined.into_iter().flat_map(|span| span.pieces.clone()));
+            let (bound, max_bytes) = if below < Seq::MAX { (Some(below), 2 * PAGE_BYTES) } else { (None, PAGE_BYTES) };
+            let scan = |reader: Reader| async move {
+                let index =
+                    reader.indexes().into_iter().find(|index| index.id == id).expect("it is at the pinned epoch");
+                Ok((reader.scan_between(&index, partition, (from, bound), Some(max_bytes)).await?, index))
+            };
+            let account = shared.request().account.part();
+            let (page, index) = shared.gateway().read_for(&account, at(pin, shared), scan).await?.value;
+            account.overdraw(3 * page.documents.iter().map(Document::bytes).sum::<usize>());
+            from = page.next.unwrap_or(below);
+            pages += 1;
+            let (store, folder) = (store.clone(), folder.clone());
+            let (tell, told) = tokio::sync::oneshot::channel();
+            let task = shared.gateway().host().spawn(async move {
+                drop(tell.send(save_page(&store, &folder, &index, page.documents, from, pieces).await));
+                drop(account);
+            });
+            saving.push_back(async move { (told.await, task).0 });
+        } else if let Some(saved) = saving.next().await {
+            let (span, mappings, bytes) = saved.map_err(|_| Failure::panic())??;
+            list.spans.extend((!span.pieces.is_empty()).then_some(span));
+            list.mappings.extend(mappings);
+            added += bytes;
+        } else {
+            break;
+        }
+    }
+
+    let documents = documents_in(&list);
+    if documents > 0 {
+        progress.last_list = Some(store.put_json(&folder, &list).await?);
+    }
+    step.count(documents as usize);
+    progress.documents += documents;
+    progress.added_bytes += added;
+    (progress.done, progress.from) = if from < Seq::MAX { (progress.done, from) } else { (progress.done + 1, 0) };
+    Ok(())
+}
+
+/// The next ones, and whether there are more.
+async fn spans_of_parent(
+    store: &Store,
+    begun: &Begun,
+    index: IndexId,
+    partition: PartitionId,
+    from: Seq,
+) -> Result<(VecDeque<Span>, bool)> {
+    let lists = begun.parent.iter().filter_map(|parent| parent.indexes.get(&index)).flat_map(|it| &it.lists);
+    let lists = Vec::from_iter(lists.filter(|list| list.partition == partition && list.below > from));
+    let mut spans = VecDeque::new();
+    for summary in lists {
+        if spans.len() >= SPANS_FOR_A_STEP {
+            return Ok((spans, true));
+        }
+        let list = unless_damaged(store.json::<List>(&summary.object).await)?;
+        spans.extend(list.into_iter().flat_map(|list| list.spans).filter(|span| span.below > from));
+    }
+    Ok((spans, false))
+}
+
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(failure) if is_damage(&failure) => {
+            tracing::error!("{}; earlier snapshots need it, and the new one will not", failure.reason);
+            Ok(None)
+        }
+        read => read.map(Some),
+    }
+}
+
+/// Also gives how many bytes it has uploaded.
+async fn save_page(
+    store: &Store,
+    folder: &str,
+    index: &Index,
+    documents: Vec<Document>,
+    below: Seq,
+    old: Vec<Piece>,
+) -> Result<(Span, Mappings, u64)> {
+    let (text, mappings) = render(index, &documents)?;
+    let mut candidates = Vec::new();
+    for piece in old.into_iter().filter(|_| !documents.is_empty()) {
+        candidates.extend(unless_damaged(store.text(&piece.object).await)?.map(|text| (piece, text)));
+    }
+    let (mut pieces, rest) = in_proportion_to(text.len(), || share(&text, candidates));
+    let mut added = 0;
+    if !rest.is_empty() {
+        let documents = (documents.len() as u64) - pieces.iter().map(|piece| piece.documents).sum::<u64>();
+        let (object, bytes) = store.put_text(folder, rest).await?;
+        pieces.push(Piece { object, bytes, documents, gaps: Vec::new() });
+        added = bytes;
+    }
+    Ok((Span { below, text_bytes: text.len(), pieces }, mappings, added))
+}
+
+/// The old objects of which at least half is still in a text, and the lines that those lack.
+fn share(text: &[u8], mut old: Vec<(Piece, Bytes)>) -> (Vec<Piece>, Vec<u8>) {
+    if old.is_empty() {
+        return (Vec::new(), text.to_vec());
+    }
+    let mut is_lacking: HashMap<&[u8], bool> = lines(text).map(|line| (line, true)).collect();
+    old.sort_by_key(|(piece, _)| std::cmp::Reverse(piece.bytes));
+    let mut pieces = Vec::new();
+    for (piece, old_text) in &old {
+        let counts = Vec::from_iter(lines(old_text).map(|line| (line, is_lacking.get(line) == Some(&true))));
+        let live = || counts.iter().filter(|it| it.1).map(|it| it.0);
+        if pieces.len() < MAX_PIECES && 2 * live().map(<[u8]>::len).sum::<usize>() >= old_text.len() {
+            let mut gaps = Vec::from_iter(counts.split(|it| !it.1).map(|run| run.len() as u32));
+            gaps.pop();
+            pieces.push(Piece { documents: live().count() as u64, gaps, ..piece.clone() });
+            live().for_each(|line| is_lacking.get_mut(line).into_iter().for_each(|it| *it = false));
+        }
+    }
+    (pieces, Vec::from_iter(lines(text).filter(|line| is_lacking[line])).concat())
+}
+
+fn documents_in(list: &List) -> u64 {
+    list.spans.iter().flat_map(|span| &span.pieces).map(|piece| piece.documents).sum()
+}
+
+/// Reads the lists back, and checks them against the groups' counts.
+async fn gather(store: &Store, head: Head, progress: &Progress) -> Result<Manifest> {
+    let mut indexes = BTreeMap::from_iter(progress.indexes.iter().map(|&(id, _)| (id, Contents::default())));
+    let (mut next, mut bytes) = (progress.last_list.clone(), 0);
+    while let Some(object) = next {
+        let list: List = store.json(&object).await?;
+        let contents = indexes.entry(list.index).or_default();
+        contents.documents += documents_in(&list);
+        bytes += list.spans.iter().flat_map(|span| &span.pieces).map(|piece| piece.bytes).sum::<u64>();
+        let (below, mappings) = (list.spans.last().map_or(0, |span| span.below), list.mappings.into_keys().collect());
+        contents.lists.push(ListSummary { object, partition: list.partition, below, mappings });
+        next = list.previous;
+    }
+    indexes.values_mut().for_each(|contents| contents.lists.reverse());
+    for &(id, count) in &progress.indexes {
+        if let Some(count) = count.filter(|&count| count != indexes[&id].documents) {
+            let reason = format!("an index has {count} documents, but {} were saved", indexes[&id].documents);
+            return Err(fault(&store.name, reason));
+        }
+    }
+    let (definitions, added_bytes) = (progress.definitions.clone(), progress.added_bytes);
+    Ok(Manifest { head, ended: now(), definitions, indexes, bytes, added_bytes })
+}
+
+#[test]
+fn the_shared_pieces_and_the_rest_are_exactly_the_text() {
+    let piece = |text: &'static str| {
+        (Piece { object: text.into(), bytes: text.len() as u64, documents: 0, gaps: vec![] }, Bytes::from(text))
+    };
+    let old = vec![piece("a\nb\nc\nd\ne\nf\n"), piece("g\nh\ni\n"), piece("b\nj\n")];
+    let (pieces, rest) = share(b"b\nc\ne\ng\nj\nk\n", old);
+    let kept = pieces.iter().map(|piece| Vec::from_iter(piece.lines(piece.object.as_bytes())).concat());
+    assert_eq!(Vec::from_iter(kept), [&b"b\nc\ne\n"[..], b"j\n"]);
+    assert_eq!(rest, b"g\nk\n");
+}

@@ -1,0 +1,197 @@
+//! Deletes snapshots, or what has outlived a continuous backup's retention, and then sweeps up what nothing names.
+//!
+//! A sweep may run beside snapshots, even another cluster's. It lists the objects first, and the roots after that. So an
+//! object is deleted only if its writer had ended, and neither a manifest nor the parent of a running snapshot named it.
+//! Nothing can name such an object again.
+
+use crate::Settings;
+use crate::endpoints::{choose_snapshots, running_tasks};
+use crate::format::*;
+use crate::repository::{Repository, names_in};
+use crate::restore::moment::Coverage;
+use crate::store::{AT_ONCE, Roots, Store, is_damage};
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_jobs::{Job, Stage, Step};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A snapshot that has written nothing for so long is taken for dead.
+const MAX_SILENCE: Time = 24 * 60 * 60 * 1000;
+
+pub struct Delete {
+    settings: Arc<Settings>,
+    repository: String,
+    /// `None` for a `_cleanup`.
+    names: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Doomed {
+    repository: Repository,
+    /// Each name with its UUID, or without one if its manifest is damaged.
+    snapshots: Vec<(String, Option<String>)>,
+}
+
+impl Job for Delete {
+    const KIND: &'static str = "cluster:admin/snapshot/delete";
+
+    type Context = Arc<Settings>;
+    type Cursor = Doomed;
+
+    fn parse(settings: &Arc<Settings>, request: &mut Request<'_>) -> Result<Delete> {
+        let (repository, names) = names_in(settings, request)?;
+        request.object("delete snapshot")?.finish()?;
+        if names.is_none() && request.line.0 == "DELETE" {
+            return Err(Failure::illegal("the name of a snapshot does not begin with _"));
+        }
+        Ok(Delete { settings: settings.clone(), repository, names })
+    }
+
+    fn description(&self) -> String {
+        description(&self.repository, self.names.as_deref())
+    }
+
+    async fn begin(&mut self, step: &mut Step) -> Result<Stage<Doomed>> {
+        let repository = Repository::find(&step.request(), &self.repository).await?.writable()?;
+        let store = repository.open(&self.settings, step.gateway()).await?;
+        let mut snapshots = Vec::new();
+        if let Some(names) = &self.names {
+            let roots = store.roots().await?;
+            let chosen = choose_snapshots(&store, &roots, names, false)?;
+            snapshots.extend(
+                roots.heads().filter(|it| chosen.contains(&it.name)).map(|it| (it.name.clone(), Some(it.uuid.clone()))),
+            );
+            snapshots.extend(roots.damaged_names().filter(|it| chosen.contains(*it)).map(|name| (name.into(), None)));
+        }
+        Ok(Stage::Running(Doomed { repository, snapshots }))
+    }
+
+    async fn advance(&mut self, step: &mut Step, doomed: &mut Doomed) -> Result<Option<Stage<Doomed>>> {
+        let store = doomed.repository.open(&self.settings, step.gateway()).await?;
+        for (name, uuid) in &doomed.snapshots {
+            delete_snapshot(&store, name, uuid.as_deref()).await?;
+        }
+        if self.names.is_none() && doomed.repository.is_continuous {
+            expire(&store, now().saturating_sub(doomed.repository.retention.as_millis() as Time)).await?;
+        }
+        let answer = match (sweep(step, &store).await, &self.names) {
+            (Ok((blobs, bytes)), None) => json!({"results": {"deleted_bytes": bytes, "deleted_blobs": blobs}}),
+            (Ok(_), Some(_)) => json!({"acknowledged": true}),
+            (Err(failure), None) => return Err(failure),
+            (Err(failure), Some(_)) => json!({"acknowledged": true, "not_swept": failure.reason}),
+        };
+        Ok(Some(Stage::ended(Reply::ok(&answer))))
+    }
+
+    fn cancel(&self, _: &Step, _: &Doomed) -> Option<Stage<Doomed>> {
+        None
+    }
+
+    fn fail(&self, _: &Step, _: &Doomed, failure: Failure) -> Stage<Doomed> {
+        tracing::error!("the task to {} has failed: {}", self.description(), failure.reason);
+        Stage::ended(failure.into())
+    }
+
+    fn progress(&self, _: &Doomed) -> Json {
+        json!({})
+    }
+}
+
+pub fn description(repository: &str, names: Option<&str>) -> String {
+    names.map_or(format!("clean up [{repository}]"), |names| format!("delete [{repository}:{names}]"))
+}
+
+/// One that is running stops when it finds that.
+async fn delete_snapshot(store: &Store, name: &str, uuid: Option<&str>) -> Result<()> {
+    if let Some(uuid) = uuid {
+        store.delete(&begun_path(name, uuid)).await?;
+    }
+    match store.root::<Manifest>(&manifest_path(name)).await {
+        Ok(manifest) if manifest.as_ref().is_none_or(|it| Some(it.head.uuid.as_str()) != uuid) => Ok(()),
+        Err(failure) if !is_damage(&failure) => Err(failure),
+        _ => store.delete(&manifest_path(name)).await,
+    }
+}
+
+/// Keeps what it takes to restore every moment from some time on. It deletes no snapshot that a client has made.
+async fn expire(store: &Store, cutoff: Time) -> Result<()> {
+    let Roots { mut manifests, begun, .. } = store.roots().await?;
+    manifests.retain(|it| it.head.name.starts_with(AUTOMATIC));
+    let coverages = Coverage::all(store, &manifests).await?;
+    let bases = coverages.iter().flat_map(|it| it.bases.iter().map(move |base| (&base.head, &it.stream)));
+    let Some((kept, its_stream)) = bases.filter(|it| it.0.started <= cutoff).max_by_key(|it| it.0.started) else {
+        return Ok(());
+    };
+    let heads = manifests.iter().map(|it| &it.head).chain(begun.iter().map(|it| &it.head));
+    for head in heads.filter(|it| it.name.starts_with(AUTOMATIC) && it.started < kept.started) {
+        delete_snapshot(store, &head.name, Some(&head.uuid)).await?;
+    }
+    for (stream, afters) in store.streams().await? {
+        let last: Segment = store.required(&segment_path(&stream, afters[afters.len() - 1])).await?;
+        let count = match stream == *its_stream {
+            true => afters.partition_point(|&after| after <= kept.epoch).saturating_sub(1),
+            false if last.time < kept.started => afters.len(),
+            false => continue,
+        };
+        // One at a time from the oldest, so that what is left has no gap.
+        for &after in &afters[..count] {
+            store.delete(&segment_path(&stream, after)).await?;
+        }
+        let first_kept = afters.get(count).map(|after| format!("changes/{stream}/{:020}", after.0));
+        let files = store.list(&format!("changes/{stream}")).await?.into_iter().map(|it| it.location.to_string());
+        store.delete_all(files.filter(|path| first_kept.as_ref().is_none_or(|first| path < first)).collect()).await?;
+    }
+    Ok(())
+}
+
+/// Gives how many objects it has deleted, and their bytes.
+async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
+    let objects = store.list("objects").await?;
+    let writer = |path: &str| path.split('/').nth(1).unwrap_or_default().to_owned();
+    let mut last_written = BTreeMap::<_, Time>::new();
+    for object in &objects {
+        let last = last_written.entry(writer(object.location.as_ref())).or_default();
+        *last = object.last_modified.timestamp_millis().max(*last);
+    }
+    let mut roots = store.roots().await?;
+    let tasks = running_tasks(&step.request()).await?;
+    let is_dead = |Begun { head, failure, .. }: &Begun| {
+        let last = last_written.get(&head.uuid).map_or(head.started, |&last| last.max(head.started));
+        let has_ended = roots.manifests.iter().any(|it| it.head.uuid == head.uuid);
+        let is_running = tasks.contains_key(&crate::create::description(&store.name, &head.name));
+        has_ended || failure.is_none() && !is_running && now() - last > MAX_SILENCE
+    };
+    let dead =
+        Vec::from_iter(roots.begun.iter().filter(|it| is_dead(it)).map(|it| begun_path(&it.head.name, &it.head.uuid)));
+    // Whoever has lost that file writes no manifest from now on, but may just have.
+    let damaged = roots.damaged.keys().filter(|path| path.ends_with(".begun")).cloned();
+    let dead = Vec::from_iter(dead.into_iter().chain(damaged));
+    if !dead.is_empty() {
+        store.delete_all(dead).await?;
+        roots = store.roots().await?;
+    }
+    // There is no telling what a damaged manifest names.
+    if let Some(failure) = roots.damaged.into_values().next() {
+        return Err(failure);
+    }
+
+    let running = Vec::from_iter(roots.begun.iter().filter(|it| it.failure.is_none()));
+    let manifests = Vec::from_iter(roots.manifests.iter().chain(running.iter().filter_map(|it| it.parent.as_ref())));
+    let lists = manifests.iter().flat_map(|it| it.indexes.values()).flat_map(|it| &it.lists);
+    let lists = BTreeSet::from_iter(lists.map(|it| it.object.clone()));
+    let mut named = BTreeSet::from_iter(manifests.iter().map(|it| it.definitions.clone()).chain(lists.iter().cloned()));
+    let mut lists =
+        stream::iter(lists).map(|object| async move { store.json::<List>(&object).await }).buffer_unordered(AT_ONCE);
+    while let Some(list) = lists.next().await {
+        named.extend(list?.spans.into_iter().flat_map(|span| span.pieces).map(|piece| piece.object));
+    }
+    let is_needed = |path: &str| named.contains(path) || running.iter().any(|it| it.head.uuid == writer(path));
+    let garbage = Vec::from_iter(objects.iter().filter(|it| !is_needed(it.location.as_ref())));
+    store.delete_all(Vec::from_iter(garbage.iter().map(|it| it.location.to_string()))).await?;
+    Ok((garbage.len(), garbage.iter().map(|it| it.size).sum()))
+}

@@ -1,0 +1,243 @@
+//! What a repository holds, in format 1.
+//!
+//! | Path | Contents |
+//! | --- | --- |
+//! | `repository.json` | The format's number |
+//! | `snapshots/NAME.json` | A [`Manifest`]. It is written last, and only if there is none |
+//! | `snapshots/NAME.UUID.begun` | A [`Begun`], until that snapshot has its manifest |
+//! | `objects/UUID/SHA256` | What the snapshot of that UUID has added: documents, [`List`]s and its [`Definitions`] |
+//! | `log/STREAM/EPOCH` | The [`Segment`] of a continuous backup that follows this epoch. It too is written last |
+//! | `changes/STREAM/EPOCH/SHA256` | Its changes |
+//! | `changes/STREAM/definitions/SHA256` | [`Definitions`] that segments share |
+//!
+//! An *object* is Zstandard, and is named by the hash of its bytes. The other files are *roots*: JSON in an envelope with the
+//! format's number and a hash. Documents are lines of JSON, as in the files of `epochal backup`.
+//!
+//! A snapshot names all that it needs, so any other can be deleted. An object lies under its writer's UUID, so one that
+//! is being deleted can never be written anew by a later snapshot.
+
+use epochal_api::{backup_definition, backup_page, backup_scripts, backup_templates};
+use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::Reader;
+use epochal_model::{Document, Epoch, Index, IndexId, PartitionId, Seq};
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub const FORMAT: u32 = 1;
+/// How the names of the snapshots that a continuous backup takes begin.
+pub const AUTOMATIC: &str = "continuous-";
+
+/// The path of an object.
+pub type Object = String;
+/// Milliseconds since 1970, by a gateway's clock.
+pub type Time = i64;
+/// By numbers that grow with time. A document names one if it has fields that were mapped only after it was written.
+pub type Mappings = BTreeMap<u64, Json>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Head {
+    pub name: String,
+    pub uuid: String,
+    pub cluster: u64,
+    pub epoch: Epoch,
+    /// No earlier than the epoch.
+    pub started: Time,
+    /// Those that can be restored.
+    pub index_names: Vec<String>,
+    pub has_global_state: bool,
+    /// Whether it has the documents of every index, and so a log can go on from it.
+    pub is_base: bool,
+    pub metadata: Option<Json>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub head: Head,
+    pub ended: Time,
+    pub definitions: Object,
+    pub indexes: BTreeMap<IndexId, Contents>,
+    /// Of the documents' objects that it names, and of those that it has added.
+    pub bytes: u64,
+    pub added_bytes: u64,
+}
+
+/// Keeps a snapshot's objects, and those that it may share with its parent, from being swept while it runs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Begun {
+    pub head: Head,
+    pub parent: Option<Manifest>,
+    pub failure: Option<String>,
+}
+
+/// An index's documents in a snapshot.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub documents: u64,
+    /// In the order of their partitions and seqs.
+    pub lists: Vec<ListSummary>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListSummary {
+    pub object: Object,
+    pub partition: PartitionId,
+    /// That of its last span.
+    pub below: Seq,
+    /// The earlier mappings that it has.
+    pub mappings: BTreeSet<u64>,
+}
+
+/// What one step of a snapshot has saved.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct List {
+    /// That of the step before, so that the job's cursor names only one.
+    pub previous: Option<Object>,
+    pub index: IndexId,
+    pub partition: PartitionId,
+    pub spans: Vec<Span>,
+    pub mappings: Mappings,
+}
+
+/// The documents of a partition from the span before up to a seq. They only ever get fewer, unless that is [`Seq::MAX`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Span {
+    pub below: Seq,
+    /// Of the lines that count.
+    pub text_bytes: usize,
+    pub pieces: Vec<Piece>,
+}
+
+/// An object of documents, less those that had been replaced or deleted by the snapshot's epoch.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    pub object: Object,
+    pub bytes: u64,
+    /// How many lines count.
+    pub documents: u64,
+    /// For each line that does not, how many that do come just before it.
+    pub gaps: Vec<u32>,
+}
+
+impl Piece {
+    /// The lines of its object that count.
+    pub fn lines<'a>(&self, text: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        let counts = self.gaps.iter().flat_map(|&gap| std::iter::repeat_n(true, gap as usize).chain([false]));
+        lines(text).zip(counts.chain(std::iter::repeat(true))).filter_map(|(line, counts)| counts.then_some(line))
+    }
+}
+
+/// All changes of all indexes after one epoch and up to another.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Segment {
+    pub after: Epoch,
+    pub epoch: Epoch,
+    /// No earlier than the epoch.
+    pub time: Time,
+    /// At the epoch.
+    pub definitions: Object,
+    /// In order, for each index.
+    pub changes: Vec<Changes>,
+}
+
+/// Lines like those of documents, which begin with their `_epoch`. A deletion's `_source` is `null`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Changes {
+    pub index: IndexId,
+    pub object: Object,
+    pub mappings: Mappings,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Definitions {
+    pub indexes: BTreeMap<String, Definition>,
+    pub templates: Json,
+    pub scripts: Json,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    pub id: IndexId,
+    /// The body of a request that makes the index, as text, since it may be nested as deeply as a parser allows.
+    pub body: String,
+    /// A copy or `epochal restore` had not completed it.
+    pub is_unfinished: bool,
+    /// A restore had yet to reveal it, so it serves only for a later epoch.
+    pub is_hidden: bool,
+}
+
+impl Definitions {
+    pub fn read(reader: &Reader, indexes: &[Arc<Index>], copies: usize, has_global_state: bool) -> Definitions {
+        let unfinished = reader.unfinished();
+        let define = |index: &Arc<Index>| {
+            let body = backup_definition(index, reader.aliases(), copies).to_string();
+            let (is_unfinished, is_hidden) = (unfinished.contains(&index.id), reader.is_hidden(index));
+            (index.name.clone(), Definition { id: index.id, body, is_unfinished, is_hidden })
+        };
+        let indexes = indexes.iter().map(define).collect();
+        let global =
+            has_global_state.then(|| (backup_templates(reader.templates()), backup_scripts(reader.stored_scripts())));
+        let (templates, scripts) = global.unwrap_or_default();
+        Definitions { indexes, templates, scripts }
+    }
+
+    pub fn visible(&self) -> impl Iterator<Item = (&String, &Definition)> {
+        self.indexes.iter().filter(|(_, it)| !it.is_hidden)
+    }
+
+    pub fn of(&self, id: IndexId) -> Option<&Definition> {
+        self.indexes.values().find(|it| it.id == id)
+    }
+}
+
+impl Definition {
+    pub fn json(&self) -> Result<Json> {
+        self.body.parse().map_err(|error| Failure::illegal(format!("an index's definition cannot be read: {error}")))
+    }
+}
+
+pub fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split_inclusive(|&byte| byte == b'\n')
+}
+
+/// A line for each document, and the earlier mappings that they name.
+pub fn render(index: &Index, documents: &[Document]) -> Result<(Vec<u8>, Mappings)> {
+    #[derive(Deserialize)]
+    struct End {
+        mappings: Mappings,
+    }
+    let mut text = backup_page(index, documents, None);
+    let last_line = text.trim_ascii_end().iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
+    let End { mappings } = serde_json::from_slice(&text.split_off(last_line)).map_err(|_| Failure::panic())?;
+    Ok((text, mappings))
+}
+
+pub fn manifest_path(name: &str) -> String {
+    format!("snapshots/{name}.json")
+}
+
+pub fn begun_path(name: &str, uuid: &str) -> String {
+    format!("snapshots/{name}.{uuid}.begun")
+}
+
+pub fn segment_path(stream: &str, after: Epoch) -> String {
+    format!("log/{stream}/{:020}", after.0)
+}
+
+/// A stream is a log without a gap.
+pub fn stream_name(cluster: u64, first: Epoch) -> String {
+    format!("{cluster:016x}-{:020}", first.0)
+}
+
+pub fn is_stream_of(stream: &str, cluster: u64) -> bool {
+    stream.starts_with(&format!("{cluster:016x}-"))
+}
+
+pub fn now() -> Time {
+    jiff::Timestamp::now().as_millisecond()
+}
+
+pub fn iso(time: Time) -> String {
+    jiff::Timestamp::from_millisecond(time).map_or_else(|_| time.to_string(), |time| format!("{time:.3}"))
+}

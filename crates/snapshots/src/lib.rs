@@ -1,0 +1,24 @@
+//! Snapshots and continuous backups, in a folder or in S3-compatible storage, through OpenSearch's `_snapshot` API.
+//!
+//! `format` says what a repository holds, `settings` where one may lie, and `store` reads and writes it. The jobs are
+//! `create`, `restore`, `delete` and `continuous`, and `endpoints` has the rest of the API.
+//!
+//! The gateway that runs a job does all of its reading and writing. The stores are real, so the simulator runs none of this.
+
+// To show that a job's future is `Send`, the compiler follows it down through a whole search.
+#![recursion_limit = "256"]
+
+mod continuous;
+mod create;
+mod delete;
+mod endpoints;
+mod format;
+mod mappings;
+mod repository;
+mod restore;
+mod settings;
+mod store;
+
+pub use endpoints::Snapshots;
+pub use mappings::{restore_rules, suspend_rules};
+pub use settings::{S3Client, Settings};

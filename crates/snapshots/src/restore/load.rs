@@ -1,0 +1,207 @@
+//! Writes a snapshot's documents and a log's changes to the hidden indexes.
+
+use super::{Origin, Plan};
+use crate::format::*;
+use crate::store::Store;
+use bytes::Bytes;
+use epochal_compat::Since;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_jobs::Step;
+use epochal_model::{
+    Account, Action, Epoch, ErrorKind, Expect, ExternalVersion, Extras, FillToken, Write, WriteOutcome,
+};
+use epochal_platform::in_proportion_to;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+/// A batch is light, so that no client's edit waits long behind it.
+const BATCH_WRITES: usize = 250;
+const BATCH_BYTES: usize = 128 << 10;
+const BATCHES_AT_ONCE: usize = 8;
+const PIECES_AT_ONCE: usize = 8;
+const SPANS_FOR_A_STEP: usize = 64;
+/// A step of the replay begins no further segment after so long.
+const REPLAY_STEP: Duration = Duration::from_secs(1);
+/// How often a batch that a busy cluster has refused is sent, before the whole step is taken again.
+const TRIES: u32 = 8;
+
+/// An index is loaded once for each earlier mapping that its documents name, and then for all the other documents.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Position {
+    index: usize,
+    pass: usize,
+    list: usize,
+    span: usize,
+}
+
+#[derive(Deserialize)]
+struct Line<'a> {
+    #[serde(rename = "_epoch", default)]
+    epoch: Epoch,
+    #[serde(rename = "_id")]
+    id: String,
+    #[serde(rename = "_version")]
+    version: u64,
+    #[serde(rename = "_routing")]
+    routing: Option<String>,
+    #[serde(rename = "_mapping")]
+    mapping: Option<u64>,
+    #[serde(rename = "_source", borrow)]
+    source: Option<&'a RawValue>,
+}
+
+/// Loads some documents, and counts them. Gives where to go on, unless all are loaded.
+pub async fn snapshot(step: &mut Step, plan: &mut Plan, at: Position, count: &mut u64) -> Result<Option<Position>> {
+    let Some((_, definition)) = plan.chosen.get(at.index) else { return Ok(None) };
+    let lists = plan.manifest.indexes.get(&definition.id).map_or(&[][..], |it| &it.lists);
+    let earlier = BTreeSet::from_iter(lists.iter().flat_map(|list| &list.mappings));
+    let number = earlier.into_iter().nth(at.pass).copied();
+    let Some(summary) =
+        lists.iter().filter(|it| number.is_none_or(|number| it.mappings.contains(&number))).nth(at.list)
+    else {
+        let (index, pass) = if number.is_some() { (at.index, at.pass + 1) } else { (at.index + 1, 0) };
+        return Ok(Some(Position { index, pass, list: 0, span: 0 }));
+    };
+    let list: List = plan.store.json(&summary.object).await?;
+    match number.and_then(|number| list.mappings.get(&number)) {
+        Some(mapping) => plan.map(step, at.index, mapping).await?,
+        None => plan.map_as_in(step, at.index, &plan.manifest.definitions.clone()).await?,
+    }
+    let pieces = list.spans.iter().skip(at.span).take(SPANS_FOR_A_STEP).flat_map(|span| &span.pieces);
+    let loads = Vec::from_iter(pieces.map(|piece| load_piece(step, &plan.store, plan.token(at.index), piece, number)));
+    let loaded: Vec<usize> = stream::iter(loads).buffer_unordered(PIECES_AT_ONCE).try_collect().await?;
+    step.count(loaded.iter().sum());
+    *count += loaded.iter().sum::<usize>() as u64;
+    let span = at.span + SPANS_FOR_A_STEP;
+    Ok(Some(if span < list.spans.len() {
+        Position { span, ..at }
+    } else {
+        Position { list: at.list + 1, span: 0, ..at }
+    }))
+}
+
+async fn load_piece(
+    step: &Step,
+    store: &Store,
+    token: FillToken,
+    piece: &Piece,
+    mapping: Option<u64>,
+) -> Result<usize> {
+    let text = store.text(&piece.object).await?;
+    let lines = parse(store, &piece.object, text.len(), piece.lines(&text))?;
+    let writes =
+        Vec::from_iter(lines.into_iter().filter(|it| it.mapping == mapping).map(|it| it.into_write(token, &text)));
+    let count = writes.len();
+    write_all(step, writes).await.map(|()| count)
+}
+
+/// Replays the next segments, and counts their changes. Gives the epoch that the next follows, unless all are replayed.
+pub async fn log(
+    step: &Step,
+    plan: &mut Plan,
+    origin: &Origin,
+    mut after: Epoch,
+    count: &mut u64,
+) -> Result<Option<Epoch>> {
+    let (began, since) = (Instant::now(), plan.manifest.head.epoch);
+    let (stream, _) = origin.log.as_ref().ok_or_else(Failure::panic)?;
+    while after < origin.epoch {
+        if began.elapsed() > REPLAY_STEP {
+            return Ok(Some(after));
+        }
+        let segment: Segment = plan.store.required(&segment_path(stream, after)).await?;
+        if segment.after != after || segment.epoch <= after {
+            return Err(plan.store.damaged(&segment_path(stream, after), "is of other epochs"));
+        }
+        for Changes { index, object, mappings } in &segment.changes {
+            let Some(place) = plan.chosen.iter().position(|(_, it)| it.id == *index) else { continue };
+            let text = plan.store.text(object).await?;
+            let mut changes = parse(&plan.store, object, text.len(), lines(&text))?;
+            changes.retain(|change| since < change.epoch && change.epoch <= origin.epoch);
+            *count += changes.len() as u64;
+            // Only the last change of each document counts, so they may be applied in any order.
+            let last = BTreeMap::from_iter(changes.into_iter().map(|change| (change.id.clone(), change)));
+            let mut by_mapping = BTreeMap::<_, Vec<_>>::new();
+            for change in last.into_values() {
+                by_mapping
+                    .entry(change.mapping.unwrap_or(u64::MAX))
+                    .or_default()
+                    .push(change.into_write(plan.token(place), &text));
+            }
+            for (number, writes) in by_mapping {
+                match mappings.get(&number) {
+                    Some(mapping) => plan.map(step, place, mapping).await?,
+                    None => plan.map_as_in(step, place, &segment.definitions).await?,
+                }
+                write_all(step, writes).await?;
+            }
+        }
+        after = segment.epoch;
+    }
+    Ok(None)
+}
+
+fn parse<'a>(
+    store: &Store,
+    object: &str,
+    bytes: usize,
+    lines: impl Iterator<Item = &'a [u8]>,
+) -> Result<Vec<Line<'a>>> {
+    let parsed = in_proportion_to(bytes, || lines.map(serde_json::from_slice).collect::<serde_json::Result<_>>());
+    parsed.map_err(|error| store.damaged(object, error))
+}
+
+impl Line<'_> {
+    fn into_write(self, token: FillToken, text: &Bytes) -> Write {
+        let version = Some(ExternalVersion { number: self.version, may_repeat: true });
+        let extras =
+            Some(Box::new(Extras { version, routing: self.routing, mirrors: Since(true), ..Extras::default() }));
+        let action =
+            self.source.map_or(Action::Delete, |source| Action::Index(text.slice_ref(source.get().as_bytes())));
+        Write { index: token.to_string(), expect: Expect::Index, id: Some(self.id), action, if_seq: None, extras }
+    }
+}
+
+/// No two of them may be of one document.
+async fn write_all(step: &Step, writes: Vec<Write>) -> Result<()> {
+    let (mut batches, mut bytes) = (Vec::<Vec<Write>>::new(), 0);
+    for write in writes {
+        bytes += write.action.bytes();
+        match batches.last_mut() {
+            Some(batch) if batch.len() < BATCH_WRITES && bytes <= BATCH_BYTES => batch.push(write),
+            _ => {
+                bytes = write.action.bytes();
+                batches.push(vec![write]);
+            }
+        }
+    }
+    let writes = Vec::from_iter(batches.into_iter().map(|batch| write_batch(step, batch)));
+    stream::iter(writes).buffer_unordered(BATCHES_AT_ONCE).try_collect().await
+}
+
+async fn write_batch(step: &Step, batch: Vec<Write>) -> Result<()> {
+    let (gateway, mut tries) = (step.gateway(), 1);
+    let outcomes = loop {
+        let account = step.request().account.part();
+        match gateway.write_for(&account, batch.clone(), step.fresh_key(), step.time_left()).await {
+            Err(error) if error.kind == ErrorKind::Overloaded && tries < TRIES => {
+                tokio::time::sleep(Duration::from_millis(20 << tries)).await;
+                tries += 1;
+            }
+            Err(error) if error.kind == ErrorKind::OverBudget => break Vec::new(),
+            outcomes => break outcomes?,
+        }
+    };
+    let is_done = |place: usize| outcomes.get(place).is_some_and(|outcome| outcome.result.is_ok());
+    // Some cluster has accepted each, so one that is refused is sent alone, and is held to no limit on its cost.
+    for (_, write) in batch.into_iter().enumerate().filter(|&(place, _)| !is_done(place)) {
+        let outcomes = gateway.restore(&Account::unlimited(), write, step.fresh_key(), step.time_left()).await?;
+        for WriteOutcome { id, result, .. } in outcomes {
+            result.map_err(|error| error.kind.because(format!("the document [{id}] cannot be restored: {error}")))?;
+        }
+    }
+    Ok(())
+}

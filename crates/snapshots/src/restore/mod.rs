@@ -1,0 +1,436 @@
+//! Restores indexes: makes them hidden, loads a snapshot, replays the log if a later epoch is wanted, and reveals them all
+//! in one epoch. If it fails or is cancelled, it deletes them.
+//!
+//! It reaches each index by the token of its [fill](epochal_model::Fill), so it can touch no other. Every write takes the
+//! place of whatever has its id, so a step bears repeating.
+
+mod load;
+pub mod moment;
+
+use crate::Settings;
+use crate::endpoints::{call, segment};
+use crate::format::*;
+use crate::mappings::{restore_rules, suspend_rules};
+use crate::repository::{Repository, names_in};
+use crate::store::{Store, fault};
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::json::{self, Object as Body};
+use epochal_gateway::{ReadOptions, Reader};
+use epochal_jobs::{Job, Stage, Step};
+use epochal_model::{Epoch, Error, ErrorKind, FillChange, FillPhase, FillToken, IndexId, Pattern, check_index_name};
+use moment::{Moment, Origin};
+use regex::Regex;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+
+pub struct Restore {
+    settings: Arc<Settings>,
+    repository: String,
+    snapshot: Option<String>,
+    moment: Option<Moment>,
+    indexes: Vec<String>,
+    ignores_missing: bool,
+    renaming: Renaming,
+    /// `None` if they are left out.
+    aliases: Option<Renaming>,
+    has_global_state: bool,
+    plan: Option<Plan>,
+}
+
+struct Renaming(Option<(Regex, String)>);
+
+/// What a run has read of the repository, and done to the indexes.
+struct Plan {
+    store: Store,
+    manifest: Manifest,
+    /// As of the epoch that is restored.
+    definitions: Definitions,
+    /// Each with its new name.
+    chosen: Vec<(String, Definition)>,
+    /// Of the snapshot or the segment that is being loaded.
+    passing: Option<(Object, Arc<Definitions>)>,
+    /// The last that each index has been given.
+    mappings: BTreeMap<usize, Json>,
+    job: u64,
+    renewed: Option<Instant>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Progress {
+    repository: Repository,
+    origin: Origin,
+    /// Of the fills.
+    job: u64,
+    /// How many indexes are to be made, and those that have been.
+    count: usize,
+    made: Vec<IndexId>,
+    phase: Phase,
+    total: u64,
+    documents: u64,
+    changes: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Phase {
+    Creating,
+    Loading(load::Position),
+    /// The segment that follows this epoch.
+    Replaying(Epoch),
+    /// Giving this index its own rules.
+    Closing(usize),
+    Revealing,
+    /// Why it has failed.
+    Discarding(u16, String),
+}
+
+impl Job for Restore {
+    const KIND: &'static str = "cluster:admin/snapshot/restore";
+
+    type Context = Arc<Settings>;
+    type Cursor = Progress;
+
+    fn parse(settings: &Arc<Settings>, request: &mut Request<'_>) -> Result<Restore> {
+        let (repository, snapshot) = names_in(settings, request)?;
+        let mut body = request.object("restore snapshot")?;
+        body.read("partial", json::flag)?;
+        let lists = body.read("indices", json::strings)?.unwrap_or_default();
+        let aliases = Renaming::take(&mut body, "rename_alias_pattern", "rename_alias_replacement")?;
+        let job = Restore {
+            moment: Moment::take(&mut body)?,
+            indexes: lists.iter().flat_map(|it| it.split(',')).filter(|it| !it.is_empty()).map(String::from).collect(),
+            ignores_missing: body.read("ignore_unavailable", json::flag)?.unwrap_or(false),
+            renaming: Renaming::take(&mut body, "rename_pattern", "rename_replacement")?,
+            aliases: body.read("include_aliases", json::flag)?.unwrap_or(true).then_some(aliases),
+            has_global_state: body.read("include_global_state", json::flag)?.unwrap_or(false),
+            settings: settings.clone(),
+            repository,
+            snapshot,
+            plan: None,
+        };
+        body.finish().map(|()| job)
+    }
+
+    fn description(&self) -> String {
+        format!("restore from [{}:{}]", self.repository, self.snapshot.as_deref().unwrap_or("continuous"))
+    }
+
+    async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
+        let repository = Repository::find(&step.request(), &self.repository).await?;
+        let store = repository.open(&self.settings, step.gateway()).await?;
+        let origin = moment::find(&store, self.snapshot.as_deref(), self.moment).await?;
+        let job = step.gateway().host().random();
+        let plan = self.plan(store, &origin, job).await?;
+        if let Some((earlier, reason)) = &origin.doubt {
+            let earlier = self.choose(&plan.store.json(earlier).await?, true)?;
+            if outlines(&earlier)? != outlines(&plan.chosen)? {
+                return Err(self.refusal(reason));
+            }
+        }
+        let chosen = &plan.chosen;
+        let taken = |reader: Reader| async move {
+            let aliases = BTreeSet::from_iter(reader.aliases().map(|(alias, _)| &alias.name));
+            Ok(chosen.iter().map(|it| it.0.clone()).find(|name| aliases.contains(name) || reader.index(name).is_ok()))
+        };
+        if let Some(name) = step.request().read(fresh(step), taken).await?.value {
+            return Err(self.refusal(&format!(
+                "cannot restore index [{name}] because an index or an alias of that name exists; delete it, or give a \
+                 [rename_pattern] and a [rename_replacement]"
+            )));
+        }
+        let total = chosen.iter().filter_map(|(_, it)| plan.manifest.indexes.get(&it.id)).map(|it| it.documents).sum();
+        let (count, made, phase) = (chosen.len(), Vec::new(), Phase::Creating);
+        self.plan = Some(plan);
+        Ok(Stage::Running(Progress { repository, origin, job, count, made, phase, total, documents: 0, changes: 0 }))
+    }
+
+    async fn advance(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
+        if let Phase::Discarding(status, reason) = &progress.phase {
+            discard(step, progress).await?;
+            return Ok(Some(self.failed(*status, &format!("{reason}; no index was restored"))));
+        }
+        if self.plan.as_ref().is_none_or(|plan| plan.job != progress.job) {
+            let store = progress.repository.open(&self.settings, step.gateway()).await?;
+            self.plan = Some(self.plan(store, &progress.origin, progress.job).await?);
+        }
+        // After a failure it is read anew, since it may no longer know what the indexes have been given.
+        let mut plan = self.plan.take().expect("it has just been made");
+        if plan.renewed.is_none_or(|last| last.elapsed() > RENEW_EVERY) {
+            change_fills(step, FillChange::Renew(plan.job)).await?;
+            plan.renewed = Some(Instant::now());
+        }
+        progress.phase = match progress.phase.clone() {
+            Phase::Creating if progress.made.len() < progress.count => {
+                progress.made.push(self.create(step, &plan, progress.made.len()).await?);
+                Phase::Creating
+            }
+            Phase::Creating => Phase::Loading(Default::default()),
+            Phase::Loading(position) => match load::snapshot(step, &mut plan, position, &mut progress.documents).await?
+            {
+                Some(position) => Phase::Loading(position),
+                None if progress.documents != progress.total => {
+                    let reason = format!("has {} documents, where it states {}", progress.documents, progress.total);
+                    return Err(plan.store.damaged(&progress.origin.snapshot, reason));
+                }
+                None => progress.origin.log.as_ref().map_or(Phase::Closing(0), |(_, after)| Phase::Replaying(*after)),
+            },
+            Phase::Replaying(after) => {
+                let next = load::log(step, &mut plan, &progress.origin, after, &mut progress.changes).await?;
+                next.map_or(Phase::Closing(0), Phase::Replaying)
+            }
+            Phase::Closing(place) if place < progress.count => {
+                close(step, &plan, place).await.map(|()| Phase::Closing(place + 1))?
+            }
+            Phase::Closing(_) => {
+                if self.has_global_state {
+                    put_global_state(step, &plan.definitions).await?;
+                }
+                Phase::Revealing
+            }
+            Phase::Revealing | Phase::Discarding(..) => return reveal(step, &plan, progress).await.map(Some),
+        };
+        self.plan = Some(plan);
+        Ok(None)
+    }
+
+    fn cancel(&self, step: &Step, progress: &Progress) -> Option<Stage<Progress>> {
+        let cancelled = Failure::bad_request("task_cancelled_exception", "it was cancelled");
+        (!matches!(progress.phase, Phase::Revealing | Phase::Discarding(..)))
+            .then(|| self.fail(step, progress, cancelled))
+    }
+
+    fn fail(&self, _: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
+        match &progress.phase {
+            Phase::Discarding(status, reason) => {
+                self.failed(*status, &format!("{reason}; delete the hidden indexes that GET /_epochal/fills lists"))
+            }
+            Phase::Revealing if failure.is_outcome_unknown() || [429, 503].contains(&failure.status) => {
+                Stage::Running(progress.clone())
+            }
+            _ => {
+                tracing::error!("the {} has failed: {}", self.description(), failure.reason);
+                Stage::Running(Progress {
+                    phase: Phase::Discarding(failure.status, failure.reason),
+                    ..progress.clone()
+                })
+            }
+        }
+    }
+
+    fn progress(&self, progress: &Progress) -> Json {
+        let phase = match progress.phase {
+            Phase::Creating | Phase::Loading(_) => "loading",
+            Phase::Replaying(_) => "replaying",
+            Phase::Closing(_) | Phase::Revealing => "revealing",
+            Phase::Discarding(..) => "discarding",
+        };
+        json!({"phase": phase, "total": progress.total, "created": progress.documents, "changes": progress.changes})
+    }
+}
+
+impl Restore {
+    async fn plan(&self, store: Store, origin: &Origin, job: u64) -> Result<Plan> {
+        let manifest = store.root::<Manifest>(&manifest_path(&origin.snapshot)).await?;
+        let deleted = || fault(&store.name, format!("the snapshot [{}] has been deleted meanwhile", origin.snapshot));
+        let manifest = manifest.filter(|it| it.head.uuid == origin.uuid).ok_or_else(deleted)?;
+        let definitions = store.json(&origin.definitions).await?;
+        let chosen = self.choose(&definitions, self.ignores_missing)?;
+        Ok(Plan { store, manifest, definitions, chosen, passing: None, mappings: BTreeMap::new(), job, renewed: None })
+    }
+
+    fn choose(&self, definitions: &Definitions, ignores_missing: bool) -> Result<Vec<(String, Definition)>> {
+        let begins_with_all = self.indexes.first().is_none_or(|first| first.starts_with('-'));
+        let mut names = BTreeSet::from_iter(definitions.visible().map(|(name, _)| name).filter(|_| begins_with_all));
+        for part in &self.indexes {
+            let excluded = part.strip_prefix('-');
+            let name = if part == "_all" { "*" } else { excluded.unwrap_or(part) };
+            let pattern = Pattern::new(name);
+            let fitting = BTreeSet::from_iter(definitions.visible().map(|it| it.0).filter(|it| pattern.fits(it)));
+            if fitting.is_empty() && !name.contains('*') && !ignores_missing {
+                return Err(Failure::from(Error::no_such_index(name)).about(name));
+            }
+            names = if excluded.is_some() { &names - &fitting } else { &names | &fitting };
+        }
+        let mut chosen = BTreeMap::new();
+        for name in names {
+            let new = self.renaming.apply(name);
+            check_index_name(&new)?;
+            if chosen.insert(new.clone(), definitions.indexes[name].clone()).is_some() {
+                return Err(self.refusal(&format!("several indexes would be renamed to [{new}]")));
+            }
+        }
+        Ok(chosen.into_iter().collect())
+    }
+
+    async fn create(&self, step: &Step, plan: &Plan, place: usize) -> Result<IndexId> {
+        let ((name, definition), token) = (&plan.chosen[place], plan.token(place).to_string());
+        if let Some(id) = look_up(step, &token).await? {
+            return Ok(id);
+        }
+        let definition = definition.json()?;
+        let mut settings = definition["settings"]["index"].as_object().cloned().unwrap_or_default();
+        // These limits come back after the documents, which may be from before they were lowered.
+        settings.remove("mapping");
+        let saved = definition["aliases"].as_object().into_iter().flatten();
+        let aliases =
+            Json::from_iter(saved.filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(name), it.clone()))));
+        let fill = json!({"token": token, "phase": FillPhase::Hidden.name(), "aliases": aliases});
+        let blank = json!({"settings": settings, "mappings": {"dynamic": false}, "fill": fill});
+        let created = call(step.request(), &(), "PUT", &format!("/{}?ignore_templates", segment(name)), &blank).await;
+        // An earlier try may have come first after all.
+        look_up(step, &token).await?.ok_or_else(|| created.err().unwrap_or(Error::no_such_index(name).into()))
+    }
+
+    fn refusal(&self, reason: &str) -> Failure {
+        Failure::bad_request("snapshot_restore_exception", format!("[{}] {reason}", self.repository))
+    }
+
+    fn failed(&self, status: u16, reason: &str) -> Stage<Progress> {
+        let reason = format!("the {} has failed: {reason}", self.description());
+        Stage::ended(Failure::new(if status < 429 { 400 } else { 500 }, "snapshot_restore_exception", reason).into())
+    }
+}
+
+impl Renaming {
+    fn take(body: &mut Body, pattern: &str, replacement: &str) -> Result<Renaming> {
+        match (body.read(pattern, json::string)?, body.read(replacement, json::string)?) {
+            (None, None) => Ok(Renaming(None)),
+            (Some(text), Some(replacement)) => {
+                let regex = Regex::new(&text).map_err(|error| Failure::illegal(format!("[{pattern}]: {error}")))?;
+                // As in Java, `$1_old` is the first group and then `_old`.
+                let replacement = Regex::new(r"\$([0-9])").expect("it is valid").replace_all(&replacement, "$${${1}}");
+                Ok(Renaming(Some((regex, replacement.into()))))
+            }
+            _ => Err(Failure::illegal(format!("[{pattern}] and [{replacement}] go together"))),
+        }
+    }
+
+    fn apply(&self, name: &str) -> String {
+        self.0.as_ref().map_or(name.into(), |(regex, replacement)| regex.replace_all(name, replacement).into())
+    }
+}
+
+impl Plan {
+    /// The one under which an index is loaded.
+    fn token(&self, place: usize) -> FillToken {
+        FillToken { job: self.job, number: 2 * place as u32 }
+    }
+
+    /// Gives an index a mapping, without its rules for unknown fields.
+    async fn map(&mut self, step: &Step, place: usize, mapping: &Json) -> Result<()> {
+        if self.mappings.get(&place) != Some(mapping) {
+            let path = format!("/{}/_mapping", self.token(place));
+            call(step.request(), &(), "PUT", &path, &suspend_rules(mapping).0).await?;
+            self.mappings.insert(place, mapping.clone());
+        }
+        Ok(())
+    }
+
+    /// The same, with the one that it has in some definitions.
+    async fn map_as_in(&mut self, step: &Step, place: usize, object: &Object) -> Result<()> {
+        if self.passing.as_ref().is_none_or(|(known, _)| known != object) {
+            self.passing = Some((object.clone(), Arc::new(self.store.json(object).await?)));
+        }
+        let definition = self.passing.as_ref().and_then(|(_, all)| all.of(self.chosen[place].1.id));
+        let definition = definition.ok_or_else(|| self.store.damaged(object, "lacks an index"))?.json()?;
+        self.map(step, place, &definition["mappings"]).await
+    }
+}
+
+/// The token that turns away whatever was sent while an index was loaded.
+fn last(token: FillToken) -> FillToken {
+    FillToken { number: token.number + 1, ..token }
+}
+
+/// All but the mappings, which only grow.
+fn outlines(chosen: &[(String, Definition)]) -> Result<Vec<(IndexId, Json)>> {
+    let outline =
+        |(_, it): &(String, Definition)| it.json().map(|json| (it.id, json!([json["aliases"], json["settings"]])));
+    chosen.iter().map(outline).collect()
+}
+
+fn fresh(step: &Step) -> ReadOptions {
+    ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() }
+}
+
+async fn look_up(step: &Step, name: &str) -> Result<Option<IndexId>> {
+    let look = |reader: Reader| async move { Ok(reader.index(name).ok().map(|index| index.id)) };
+    Ok(step.request().read(fresh(step), look).await?.value)
+}
+
+async fn change_fills(step: &Step, change: FillChange) -> Result<()> {
+    Ok(step.gateway().change_fills(change, None, step.time_left()).await?)
+}
+
+async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
+    let (token, saved) = (last(plan.token(place)), &plan.chosen[place].1);
+    // One that was unfinished stays so, and must not stay hidden.
+    let phase = if saved.is_unfinished { FillPhase::RulesSuspended } else { FillPhase::Hidden };
+    change_fills(step, FillChange::Advance(plan.token(place), token, phase)).await?;
+    let definition = saved.json()?;
+    let mappings = &definition["mappings"];
+    let mappings = if saved.is_unfinished { suspend_rules(mappings).0 } else { restore_rules(mappings) };
+    call(step.request(), &(), "PUT", &format!("/{token}/_mapping"), &mappings).await?;
+    if let Some(limits) = definition["settings"]["index"].get("mapping") {
+        call(step.request(), &(), "PUT", &format!("/{token}/_settings"), &json!({"mapping": limits})).await?;
+    }
+    Ok(())
+}
+
+async fn put_global_state(step: &Step, definitions: &Definitions) -> Result<()> {
+    for template in definitions.templates.as_array().into_iter().flatten() {
+        let [api, name] = ["api", "name"].map(|key| template[key].as_str().unwrap_or_default());
+        let api = if api == "_template" { api } else { "_index_template" };
+        call(step.request(), &(), "PUT", &format!("/{api}/{}", segment(name)), &template["definition"]).await?;
+    }
+    for (id, body) in definitions.scripts.as_object().into_iter().flatten() {
+        call(step.request(), &(), "PUT", &format!("/_scripts/{}", segment(id)), body).await?;
+    }
+    Ok(())
+}
+
+async fn reveal(step: &Step, plan: &Plan, progress: &Progress) -> Result<Stage<Progress>> {
+    let tokens = Vec::from_iter((0..progress.count).map(|place| last(plan.token(place))));
+    let unfinished = tokens.iter().zip(&plan.chosen).filter(|(_, it)| it.1.is_unfinished).map(|it| *it.0).collect();
+    if let Err(failure) = change_fills(step, FillChange::Finish { tokens, gives_aliases: true, unfinished }).await {
+        // An earlier try may have done it.
+        let look = |reader: Reader| async move {
+            let revealed = reader.indexes().into_iter().filter(|it| !reader.is_hidden(it));
+            Ok(revealed.filter(|it| progress.made.contains(&it.id)).count())
+        };
+        if !failure.is_final() || step.request().read(fresh(step), look).await?.value < progress.count {
+            return Err(failure);
+        }
+    }
+    let names = Vec::from_iter(plan.chosen.iter().map(|(name, _)| name));
+    let shards = json!({"total": names.len(), "failed": 0, "successful": names.len()});
+    let Origin { snapshot, epoch, .. } = &progress.origin;
+    Ok(Stage::ended(Reply::ok(
+        &json!({"snapshot": {"snapshot": snapshot, "epoch": epoch, "indices": names, "shards": shards}}),
+    )))
+}
+
+async fn discard(step: &Step, progress: &Progress) -> Result<()> {
+    let look = |reader: Reader| async move {
+        Ok(Vec::from_iter(reader.fills().filter_map(|(fill, _)| fill.token).filter(|token| token.job == progress.job)))
+    };
+    for token in step.request().read(fresh(step), look).await?.value {
+        match step.gateway().delete_index(&token.to_string(), None, step.time_left()).await {
+            Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error.into()),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replacement_names_groups_as_in_java() {
+    let mut body = Body::new("restore", json!({"pattern": "(.+)-(.+)", "replacement": "$2_of_$1x"})).unwrap();
+    assert_eq!(Renaming::take(&mut body, "pattern", "replacement").unwrap().apply("shop-7"), "7_of_shopx");
+}
