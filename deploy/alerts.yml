@@ -70,3 +70,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Old pins fill {{ $labels.set }} on {{ $labels.node }}, and new ones will soon be refused."
+
+      - alert: EpochalSnapshotsFail
+        expr: sum(increase(epochal_snapshot_failures_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A snapshot, a restore or a continuous backup has failed, or has found damage. The gateway's log says why.

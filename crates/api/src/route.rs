@@ -24,6 +24,11 @@ pub type Route<'a> = (&'a str, Option<&'a str>, &'a [&'a str]);
 pub trait MoreEndpoints: Sync {
     /// Runs the endpoint of a route, if it has one.
     fn route<'a>(&'a self, route: Route<'a>, request: Request<'a>) -> Option<BoxFuture<'a, Result<Reply>>>;
+
+    /// For the metric of that name.
+    fn snapshot_failures(&self) -> u64 {
+        0
+    }
 }
 
 /// None.
@@ -47,8 +52,8 @@ pub async fn route(
     let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
     match (method.as_str(), &segments[..]) {
         // This hides `GET /{index}` for an index of that name, and nothing else of it.
-        ("GET", ["metrics"]) => return metrics::scrape(request, traffic, Scope::Cluster).await,
-        ("GET", ["metrics", "gateway"]) => return metrics::scrape(request, traffic, Scope::Gateway).await,
+        ("GET", ["metrics"]) => return metrics::scrape(request, traffic, more, Scope::Cluster).await,
+        ("GET", ["metrics", "gateway"]) => return metrics::scrape(request, traffic, more, Scope::Gateway).await,
         _ => {}
     }
     let (index, rest) = split_index(&segments);

@@ -20,7 +20,7 @@ pub fn check(path: &Path) -> Result<()> {
     ensure!(
         !is_address(&path.to_string_lossy()),
         "this looks like a URL or a remote address, but only a local path works here. Mount that storage, or copy the \
-         files to or from it yourself. If you do mean a local path of this name, begin it with ./"
+         files to or from it yourself. A backup reaches S3 by --repository. If you do mean a local path of this name, begin it with ./"
     );
     Ok(())
 }

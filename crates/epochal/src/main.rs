@@ -62,7 +62,7 @@ enum Command {
     Tasks(tasks::Command),
     /// Load a file of NDJSON, JSON or CSV, or copy an index from a running OpenSearch
     Import(import::Options),
-    /// Write one epoch of every index to a directory, while the cluster carries on
+    /// Write one epoch of every index to a directory or a repository, while the cluster carries on
     Backup(backup::Options),
     /// Load a backup into a cluster of any size
     Restore(backup::restore::Options),

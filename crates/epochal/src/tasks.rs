@@ -63,20 +63,23 @@ pub fn run(command: Command) -> Result<()> {
             }
             Ok(())
         }
-        Command::Wait { task, gateways } => {
-            let Lookup { response, error, .. } = wait(&mut gateways.connect()?, &task)?;
-            let cause = [&error, &response["failures"][0]["cause"]].into_iter().find_map(|it| it["reason"].as_str());
-            match cause {
-                Some(reason) => bail!("the task has failed: {reason}"),
-                None if response.get("canceled").is_some() => bail!("the task was cancelled"),
-                None => Ok(()),
-            }
-        }
+        Command::Wait { task, gateways } => succeed(&mut gateways.connect()?, &task).map(drop),
         Command::Cancel { task, gateways } => {
             let mut gateways = gateways.connect()?;
             gateways.ask::<Json>("POST", &format!("/_tasks/{}/_cancel", segment(&task)), "")?;
             wait(&mut gateways, &task).map(drop)
         }
+    }
+}
+
+/// Waits for a task, and gives its answer unless it has failed.
+pub fn succeed(gateways: &mut Gateways, task: &str) -> Result<Json> {
+    let Lookup { response, error, .. } = wait(gateways, task)?;
+    let cause = [&error, &response["failures"][0]["cause"]].into_iter().find_map(|it| it["reason"].as_str());
+    match cause {
+        Some(reason) => bail!("the task has failed: {reason}"),
+        None if response.get("canceled").is_some() => bail!("the task was cancelled"),
+        None => Ok(response),
     }
 }
 

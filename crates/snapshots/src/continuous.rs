@@ -8,7 +8,7 @@ use crate::endpoints::{call, running_tasks, segment};
 use crate::format::*;
 use crate::repository::{Repository, names_in};
 use crate::store::{Store, sha256};
-use crate::{Snapshots, create, delete};
+use crate::{Snapshots, alarm, create, delete};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
@@ -95,7 +95,7 @@ impl Job for Continuous {
         save_segment(step, &store, progress).await?;
         progress.error = None;
         if let Err(failure) = self.see_to_snapshots(step, &store, &repository, progress).await {
-            tracing::error!("the {} has no new snapshot: {}", self.description(), failure.reason);
+            alarm::raise(format_args!("the {} has no new snapshot: {}", self.description(), failure.reason));
             progress.snapshot_error = Some(failure.reason);
         }
         self.store = Some(store);
@@ -108,7 +108,9 @@ impl Job for Continuous {
 
     fn fail(&self, _: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
         if progress.error.is_none() {
-            tracing::error!("the {} is falling behind: {}", self.description(), failure.reason);
+            alarm::raise(format_args!("the {} is falling behind: {}", self.description(), failure.reason));
+        } else {
+            alarm::repeat();
         }
         Stage::Running(Progress { error: Some(failure.reason), ..progress.clone() })
     }
@@ -182,7 +184,10 @@ async fn save_segment(step: &Step, store: &Store, progress: &mut Progress) -> Re
     let read = step.gateway().read_for(&step.request().account.part(), fresh(step), survey).await?;
     let ((definitions, indexes, is_lost), epoch, time) = (read.value, read.epoch, now().max(progress.time));
     if is_lost {
-        tracing::error!("the continuous backup [{}] lacks the changes of epochs {after} to {epoch}", store.name);
+        alarm::raise(format_args!(
+            "the continuous backup [{}] lacks the changes of epochs {after} to {epoch}",
+            store.name
+        ));
         return progress.begin_stream(step, epoch);
     } else if epoch <= after {
         return Ok(());

@@ -5,10 +5,10 @@
 //! with its gaps. Nothing is taken on trust: a line counts only if the scan has found the very same, and a damaged object is
 //! written anew.
 
-use crate::Settings;
 use crate::format::*;
 use crate::repository::{Repository, check_name, names_in};
 use crate::store::{Store, fault, is_damage};
+use crate::{Settings, alarm};
 use bytes::Bytes;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
@@ -213,7 +213,7 @@ impl Job for Create {
         if progress.failure.is_some() {
             return self.failed(progress);
         }
-        tracing::error!("the {} has failed: {}", self.description(), failure.reason);
+        alarm::raise(format_args!("the {} has failed: {}", self.description(), failure.reason));
         Stage::Running(Progress { failure: Some((failure.status, failure.reason)), ..progress.clone() })
     }
 
@@ -414,7 +414,7 @@ async fn spans_of_parent(
 fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
         Err(failure) if is_damage(&failure) => {
-            tracing::error!("{}; earlier snapshots need it, and the new one will not", failure.reason);
+            alarm::raise(format_args!("{}; earlier snapshots need it, and the new one will not", failure.reason));
             Ok(None)
         }
         read => read.map(Some),

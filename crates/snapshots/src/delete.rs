@@ -4,12 +4,12 @@
 //! object is deleted only if its writer had ended, and neither a manifest nor the parent of a running snapshot named it.
 //! Nothing can name such an object again.
 
-use crate::Settings;
 use crate::endpoints::{choose_snapshots, running_tasks};
 use crate::format::*;
 use crate::repository::{Repository, names_in};
 use crate::restore::moment::Coverage;
 use crate::store::{AT_ONCE, Roots, Store, is_damage};
+use crate::{Settings, alarm};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
@@ -93,7 +93,7 @@ impl Job for Delete {
     }
 
     fn fail(&self, _: &Step, _: &Doomed, failure: Failure) -> Stage<Doomed> {
-        tracing::error!("the task to {} has failed: {}", self.description(), failure.reason);
+        alarm::raise(format_args!("the task to {} has failed: {}", self.description(), failure.reason));
         Stage::ended(failure.into())
     }
 

@@ -37,6 +37,10 @@ pub struct Snapshots {
 }
 
 impl MoreEndpoints for Snapshots {
+    fn snapshot_failures(&self) -> u64 {
+        crate::alarm::count()
+    }
+
     fn route<'a>(&'a self, route: Route<'a>, request: Request<'a>) -> Option<BoxFuture<'a, Result<Reply>>> {
         let (method, None, path @ (["_snapshot", ..] | ["_cat", "snapshots", ..])) = route else {
             return self.jobs.route(route, request);

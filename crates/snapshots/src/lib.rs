@@ -8,6 +8,7 @@
 // To show that a job's future is `Send`, the compiler follows it down through a whole search.
 #![recursion_limit = "256"]
 
+mod alarm;
 mod continuous;
 mod create;
 mod delete;

@@ -3,6 +3,7 @@
 use super::{Traffic, role_names, state_name};
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::route::MoreEndpoints;
 use epochal_dsl::failure::Result;
 use epochal_gateway::{Gateway, Guesses, Phase, ReplicaUsage, SearchTimes};
 use epochal_model::{NodeState, NodeStatus, Progress, SetProgress, Status, TableUsage, Usage};
@@ -18,12 +19,15 @@ pub enum Scope {
     Gateway,
 }
 
-pub async fn scrape(request: Request<'_>, traffic: &Traffic, scope: Scope) -> Result<Reply> {
+pub async fn scrape(request: Request<'_>, traffic: &Traffic, more: &dyn MoreEndpoints, scope: Scope) -> Result<Reply> {
     request.finish_without_body()?;
     let gauges = Gauges(Registry::new());
     gauges.of_gateway(request.gateway);
     gauges.of_searches(request.gateway.search_times());
     gauges.of_guesses(request.gateway.guesses());
+    let help =
+        "Failures of the snapshots, restores and continuous backups that it has run, and damage that they have found.";
+    gauges.counters("snapshot_failures_total", help, [])([], more.snapshot_failures() as f64);
     if scope == Scope::Cluster {
         let (status, usage) =
             request.deadline.hear_nodes(join(request.gateway.shared_status(), request.gateway.shared_usage())).await?;

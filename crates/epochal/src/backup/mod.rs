@@ -4,6 +4,7 @@
 //! postings, so it fits a cluster of any size and any later format of the store.
 
 mod archive;
+mod repository;
 pub mod restore;
 pub mod salvage;
 mod survivors;
@@ -26,7 +27,14 @@ const THREADS: usize = 8;
 #[derive(clap::Args)]
 pub struct Options {
     /// A new or empty directory
-    to: PathBuf,
+    #[arg(required_unless_present = "repository")]
+    to: Option<PathBuf>,
+    /// Take a snapshot in this repository of the cluster instead, which adds only what has changed
+    #[arg(long, value_name = "NAME", conflicts_with = "to")]
+    repository: Option<String>,
+    /// The snapshot's name [default: the time]
+    #[arg(long, value_name = "NAME", conflicts_with = "to")]
+    snapshot: Option<String>,
     #[command(flatten)]
     target: Target,
 }
@@ -66,7 +74,10 @@ struct Share {
     file: String,
 }
 
-pub fn run(Options { to, target }: &Options) -> Result<()> {
+pub fn run(Options { to, repository, snapshot, target }: &Options) -> Result<()> {
+    let Some(to) = to else {
+        return repository::back_up(target, repository.as_deref().unwrap_or_default(), snapshot.as_deref());
+    };
     let mut gateways = target.connect()?;
     let archive = Archive::create(to)?;
     let Pin { id, epoch } = gateways.ask("POST", "/_epochal/backup", "")?;

@@ -1,6 +1,7 @@
 //! `epochal restore`: checks a backup from end to end, and only then makes its indexes and loads them.
 
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
+use super::repository::{self, Wanted};
 use crate::client::{Gateways, Target, new_key, segment};
 use crate::fill::{FillOptions, Job, OwnIndex, finish};
 use crate::import::{Lines, Loader, progress_bar, text_of};
@@ -19,7 +20,13 @@ use std::path::PathBuf;
 #[derive(clap::Args)]
 pub struct Options {
     /// The directory that `epochal backup` wrote
-    from: PathBuf,
+    #[arg(required_unless_present = "repository", conflicts_with = "Wanted")]
+    from: Option<PathBuf>,
+    /// Restore from this repository of the cluster instead
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["from", "check"])]
+    repository: Option<String>,
+    #[command(flatten)]
+    wanted: Wanted,
     // Finds a damaged backup before it is needed, in 0.2 s for a million listings. Off, since it restores nothing. Use
     // it after making or moving a backup. See journal/operations/backups.md.
     /// Only check that the backup is whole. This needs no cluster
@@ -31,7 +38,10 @@ pub struct Options {
     fill: FillOptions,
 }
 
-pub fn run(Options { from, check, target, fill }: &Options) -> Result<()> {
+pub fn run(Options { from, repository, wanted, check, target, fill }: &Options) -> Result<()> {
+    let Some(from) = from else {
+        return repository::restore(target, repository.as_deref().unwrap_or_default(), wanted);
+    };
     let (archive, mut manifest) = Archive::open(from)?;
     let bytes = manifest.files().map(|name| archive.len(name)).sum::<Result<u64>>()?;
     let progress = progress_bar("Checking", Some(bytes))?;

@@ -7,12 +7,12 @@
 mod load;
 pub mod moment;
 
-use crate::Settings;
 use crate::endpoints::{call, segment};
 use crate::format::*;
 use crate::mappings::{restore_rules, suspend_rules};
 use crate::repository::{Repository, names_in};
 use crate::store::{Store, fault};
+use crate::{Settings, alarm};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
@@ -214,7 +214,7 @@ impl Job for Restore {
                 Stage::Running(progress.clone())
             }
             _ => {
-                tracing::error!("the {} has failed: {}", self.description(), failure.reason);
+                alarm::raise(format_args!("the {} has failed: {}", self.description(), failure.reason));
                 Stage::Running(Progress {
                     phase: Phase::Discarding(failure.status, failure.reason),
                     ..progress.clone()

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 fn covered(client: &Client) -> Value {
-    client.get("/_snapshot/vault/_continuous").ok()["covered"][0].take()
+    client.get("/_snapshot/vault/_continuous").ok()["covered"][0].clone()
 }
 
 pub fn wait_until_covered(client: &Client, epoch: u64) {

@@ -3,7 +3,7 @@
 mod continuous;
 mod s3;
 
-use crate::harness::{Client, Cluster, Ports, Stopping, epochal, files, wait_until};
+use crate::harness::{Client, Cluster, Ports, Stopping, assert_refused, epochal, files, stdout, wait_until};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,7 +17,7 @@ const WAIT: &str = "wait_for_completion=true&timeout=120s";
 struct Single {
     _process: Stopping,
     client: Client,
-    _home: (Ports, TempDir),
+    home: (Ports, TempDir),
 }
 
 impl Single {
@@ -28,7 +28,7 @@ impl Single {
         let process = Stopping(command.arg(flag).arg(path).stderr(Stdio::null()).spawn().unwrap());
         let client = Client::new(&format!("http://127.0.0.1:{}", ports.first));
         wait_until("it serves", || client.try_send("GET", "/_epochal/ready", "").is_ok_and(|it| it.status == 200));
-        Single { _process: process, client, _home: (ports, dir) }
+        Single { _process: process, client, home: (ports, dir) }
     }
 
     /// With the repository `vault` in a folder.
@@ -207,7 +207,7 @@ fn a_restored_index_is_hidden_until_it_is_whole_and_a_cancelled_one_is_deleted()
     }
     assert_eq!(client.get("/*/_count").ok()["count"], 3000);
     assert_eq!(take(client, "meanwhile")["indices"], json!(["shop"]));
-    client.post(&format!("{task}/_cancel"), json!({})).ok();
+    client.send("POST", &format!("{task}/_cancel"), "").ok();
     assert!(reason(&wait_for(client, &accepted)).contains("no index was restored"));
     client.get("/copy").expect(404);
 
@@ -261,6 +261,7 @@ fn a_store_that_stops_taking_objects_leaves_a_failed_snapshot() {
     assert!(reason(&wait_for(client, &accepted)).contains("has failed"));
     assert_eq!(client.get("/_snapshot/vault/all").ok()["snapshots"][0]["state"], "FAILED");
     client.post("/_snapshot/vault/all/_restore", renamed("copy")).expect(404);
+    assert!(client.get("/metrics/gateway").text.contains("epochal_snapshot_failures_total 1\n"));
 }
 
 #[test]
@@ -290,6 +291,22 @@ fn a_request_reaches_only_the_folders_and_the_stores_in_the_settings() {
     assert_eq!(client.get("/_snapshot").ok(), json!({"vault": {"type": "fs", "settings": {"location": "vault"}}}));
     client.delete("/_snapshot/vault").ok();
     client.get("/_snapshot/vault").expect(404);
+}
+
+#[test]
+fn the_commands_take_and_restore_snapshots() {
+    let folder = TempDir::new().unwrap();
+    let single = Single::with_vault(folder.path(), json!({}));
+    let url = format!("http://127.0.0.1:{}", single.home.0.first);
+    let run =
+        |line: &str| epochal().args(line.split(' ')).args(["--repository", "vault", "--url", &url]).output().unwrap();
+    load(&single.client, 0..100);
+    assert!(stdout(run("backup --snapshot first")).contains("as first: 100 documents"));
+    assert!(stdout(run("backup")).contains("added 0 bytes"));
+    assert!(stdout(run("restore --snapshot first --index shop --as copy")).contains(": copy."));
+    assert_eq!(contents(&single.client, "copy"), contents(&single.client, "shop"));
+    assert_refused(run("restore --snapshot first"), "an index or an alias of that name exists");
+    assert_refused(run("restore --epoch 5"), "covers nothing");
 }
 
 #[test]

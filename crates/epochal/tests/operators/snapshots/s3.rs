@@ -2,7 +2,6 @@
 
 use super::continuous::{restore_at, wait_until_covered};
 use super::*;
-use crate::harness::assert_refused;
 use std::io::Write;
 use std::process::Command;
 
