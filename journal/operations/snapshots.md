@@ -1,0 +1,44 @@
+# Incremental snapshots, and a restore to any epoch
+
+## The problem
+
+A backup was always whole, and went to a local folder: after one edit, the next was as large as the first. The aim was that after 1% of the documents have changed, the next snapshot adds at most 5%.
+
+## What to share between snapshots
+
+Only the last option was built, so the others' numbers are arithmetic.
+
+| Option | After 1% of edits, spread evenly | Why not |
+| --- | --- | --- |
+| Segments, as OpenSearch does | Whatever has been merged since | It ties a backup to the store's format and the cluster's size, and holds postings too. |
+| Chunks of documents cut by their content | A chunk of n documents is new with a chance of 1 - 0.99^n: 5% at n = 5, and all at n = 1,000 | Chunks of five documents are 80 million objects for 400 million listings. |
+| A chain of differences from the feed | 1% | The feed must never have a gap, every restore walks the chain, and no snapshot in it can be deleted. |
+| **Objects with gaps** | **0.96% measured** (8,512 bytes added to 885,641, in the test) | It reads everything for each snapshot. |
+
+An edit moves a document to a higher seq, so what a range of seqs holds only shrinks. A snapshot scans each of its parent's ranges again, and names the old objects with the lines that no longer count.
+An object is written anew once less than half of it counts, so a snapshot names at most twice its own bytes.
+
+It compares whole lines, where seqs would do. That costs a download of the parent. In return no answer depends on the parent being of the same index, partitions or history, and a damaged object is found
+and replaced by the next snapshot. Otherwise one bad object would spoil every later snapshot unseen. A snapshot that takes time only for what has changed needs the partitions to say which rows of a range have died. That is not built.
+
+After a repartitioning, no range has a parent, so one snapshot is whole again. Reissued documents are uploaded again too.
+
+## Deleting without a lock
+
+With names that are only hashes, a gateway that freezes in the middle of a sweep could wake up and delete an object that a later snapshot has just written again. A lease cannot fence a store. So an object lies under its
+writer's UUID as well. The only way to come to name another's object is through a parent, and a running snapshot keeps a copy of its parent's manifest in a file that sweeps respect. Nothing is lost by this, since sharing goes by lines and not by hashes.
+
+## Appearing whole
+
+Loading under another name and renaming would have needed a history of names in the catalog. A fill already has a first and a last epoch, so a hidden phase was enough. The gateway refuses in `Reader::search` and `get`, and not where
+names are resolved, because regrouping must still find the index and reissue its documents.
+
+## The log
+
+A segment is written each second, with a conditional put under the epoch that it follows. A gateway that takes the job over finds what its predecessor wrote, and goes on from that. In the test, a cluster that was killed under load lost its last 0.36 s.
+
+The feed has no changes of the catalog, so definitions are known only at the ends of segments. Mappings only grow, so the later one serves. For any other difference the restore refuses, and names both ends.
+
+## The client
+
+`object_store` would ask a metadata address if it had no keys, and its HTTP client would take a proxy from the environment and follow redirects. So it is given a provider of keys and a client of ours. Its feature `aws` is not used, but the parts of it.
