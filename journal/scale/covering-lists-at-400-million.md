@@ -37,3 +37,12 @@ The busiest term node had 1.4 times the mean.
 We first blamed the document nodes' `--memory`, and raising it from 15G to 36G changed nothing. Bulks of 400 were still large. Bulks of 250 went at 366,000.
 
 The hosts took up to 56 of the 315 cores away, and the round trip rose from 2 to 4.5 ms with that. So the latencies say less than the counts of bytes and faults do.
+
+## The questions for a second run
+
+[Lean segments](../storage/lean-segments.md) should bring a group to some 570 bytes a listing, but that is a reckoning from 2 million listings. Formats are about to be frozen, so it must be known now.
+
+1. Do 13 groups now fit 255 real cores, on disk through the load and in memory after it?
+2. If so, what rate meets the limits, and does the fetch still wait for four round trips?
+
+The cluster is that of the last release's run, with 39 term nodes of 5 cores and 15 document nodes of 4, so that the two can be compared.
