@@ -48,6 +48,8 @@ pub mod counting {
     /// To look for one delete in a list takes as long as to ask the bitmap about so many postings, if the list has no
     /// map.
     pub const POSTINGS_PER_DELETE: usize = 8;
+    /// Or as to wait for so many lines of the bitmap, which is most of what a sparse list takes.
+    pub const LINES_PER_DELETE: usize = 2;
 }
 
 /// What lists have beside their postings.

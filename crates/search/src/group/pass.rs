@@ -305,10 +305,15 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Gives the score's terms their weights, as far as the statistics so far allow.
     pub fn weigh(&mut self) {
         let Some(score) = &mut self.score else { return };
+        // Most scores are of one field.
+        let last = std::cell::Cell::new(None);
         score.weigh(&|term| {
             let list = self.pass.lists.iter().find(|list| list.id == term.list)?;
             let documents = postings_of(list, &self.results.statistics)?;
-            Some((documents, dictionary::field_statistics(self.snapshot, term.field)))
+            let known = last.get().filter(|&(field, _)| field == term.field).map(|(_, totals)| totals);
+            let totals = known.unwrap_or_else(|| dictionary::field_statistics(self.snapshot, term.field));
+            last.set(Some((term.field, totals)));
+            Some((documents, totals))
         });
         if score.is_weighed() {
             self.pruner.set_score(self.pass, score, self.presence.tests);

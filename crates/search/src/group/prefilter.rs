@@ -51,9 +51,10 @@ enum Test<'a> {
 }
 
 impl<'a> Prefilter<'a> {
-    pub fn new(condition: &Condition, presence: &Presence, part: Part<'a>) -> Prefilter<'a> {
+    /// `ordinal` is that of the keyword that was last looked up, in any part.
+    pub fn new(condition: &Condition, presence: &Presence, part: Part<'a>, ordinal: &mut Option<u32>) -> Prefilter<'a> {
         let staged = |clause: &Condition| {
-            let test = Test::new(clause, presence.tests, part);
+            let test = Test::new(clause, presence.tests, part, ordinal);
             match clause.names_lists() {
                 true if test.any(&|it| matches!(it, &Test::In(list) if presence.is_dear(list, part))) => {
                     (Stage::DearLists, test)
@@ -145,19 +146,20 @@ impl Prefiltered {
 }
 
 impl<'a> Test<'a> {
-    fn new(condition: &Condition, lists: &[ListTest], part: Part<'a>) -> Test<'a> {
-        let each = |clauses: &[Condition]| clauses.iter().map(|clause| Test::new(clause, lists, part)).collect();
+    fn new(condition: &Condition, lists: &[ListTest], part: Part<'a>, ordinal: &mut Option<u32>) -> Test<'a> {
+        let mut each =
+            |clauses: &[Condition]| clauses.iter().map(|clause| Test::new(clause, lists, part, ordinal)).collect();
         match condition {
             Condition::In(id) => lists.iter().position(|list| list.id == *id).map_or(Test::Unknown, Test::In),
-            Condition::Column { column, predicate, .. } => Test::of_column(*column, predicate, part),
+            Condition::Column { column, predicate, .. } => Test::of_column(*column, predicate, part, ordinal),
             Condition::Among(_) | Condition::Nested(_) | Condition::Script(_) | Condition::Reaches(..) => Test::Unknown,
-            Condition::Not(inner) => Test::Not(Box::new(Test::new(inner, lists, part))),
+            Condition::Not(inner) => Test::Not(Box::new(Test::new(inner, lists, part, ordinal))),
             Condition::All(clauses) => Test::AtLeast(clauses.len(), each(clauses)),
             Condition::AtLeast(needed, clauses) => Test::AtLeast(*needed, each(clauses)),
         }
     }
 
-    fn of_column(column: ColumnId, predicate: &Predicate, part: Part<'a>) -> Test<'a> {
+    fn of_column(column: ColumnId, predicate: &Predicate, part: Part<'a>, last: &mut Option<u32>) -> Test<'a> {
         let keywords = part.keywords(column);
         let Some(numbers) = part.numbers(column).or(keywords.map(|keywords| keywords.ordinals())) else {
             return Test::AtLeast(1, Vec::new());
@@ -175,7 +177,9 @@ impl<'a> Test<'a> {
             (&Predicate::NumberRange(low, high), None) => within(low..=high),
             (Predicate::Numbers(wanted), None) if wanted.len() <= MAX_TESTED_VALUES => any(&mut wanted.iter().copied()),
             (Predicate::Keywords(wanted), Some(keywords)) if wanted.len() <= MAX_TESTED_VALUES => {
-                any(&mut wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes())).map(i64::from))
+                let ordinal =
+                    |keyword: &String| keywords.ordinal_like(keyword.as_bytes(), *last).inspect(|&it| *last = Some(it));
+                any(&mut wanted.iter().filter_map(ordinal).map(i64::from))
             }
             _ => Test::Unknown,
         }

@@ -74,6 +74,8 @@ pub struct Scans<'a> {
     tests: &'a Tests<'a>,
     /// Those of the term that was opened last.
     companions: Option<(&'a Term, Companions)>,
+    /// See [`Prefilter::new`].
+    ordinal: Option<u32>,
     /// How many postings the counting scan has tested, and how many of them were certain to match, or open.
     tested: f64,
     certain: f64,
@@ -84,7 +86,7 @@ pub struct Scans<'a> {
 
 impl<'a> Scans<'a> {
     pub fn new(tests: &'a Tests<'a>) -> Scans<'a> {
-        Scans { tests, companions: None, tested: 0.0, certain: 0.0, open: 0.0, fetched_blocks: None }
+        Scans { tests, companions: None, ordinal: None, tested: 0.0, certain: 0.0, open: 0.0, fetched_blocks: None }
     }
 
     /// Is told that lists have been fetched, for so many blocks from the cursor on, or else for all.
@@ -391,14 +393,14 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     pub fn open(&mut self, place: usize) -> Source<'a> {
-        let Scans { tests, companions, .. } = &mut self.scans;
+        let Scans { tests, companions, ordinal, .. } = &mut self.scans;
         let (part, postings, term) = self.reader.postings[place];
         companions.take_if(|(of, _)| !std::ptr::eq(*of, term));
         let (_, words) = companions.get_or_insert_with(|| (term, tests.companions(self.snapshot, term)));
         let sieve = Sieve::new(part, postings, Term::field_of(term.as_bytes()));
         Source {
             list: DriverList { source: place, sieve, is_covering: postings.is_covering(), words: words.clone() },
-            prefilter: Prefilter::new(&self.pass.condition, &self.presence, part),
+            prefilter: Prefilter::new(&self.pass.condition, &self.presence, part, ordinal),
             liveness: Liveness::new(self.snapshot),
             places: postings.places_in(&self.pass.seqs),
         }

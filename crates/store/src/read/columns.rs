@@ -288,6 +288,12 @@ impl<'a> Keywords<'a> {
         self.0.either(|cells| cells.ordinal(keyword), in_memtable)
     }
 
+    /// The same, given its ordinal in another part. Large segments mostly have the same keywords of a facet.
+    pub fn ordinal_like(&self, keyword: &[u8], likely: Option<u32>) -> Option<u32> {
+        let is_it = |&ordinal: &u32| self.0.in_segment().is_some_and(|cells| cells.has_keyword(ordinal, keyword));
+        likely.filter(is_it).or_else(|| self.ordinal(keyword))
+    }
+
     /// Appends an ordinal's keyword.
     pub fn keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
         match self.0.0 {

@@ -32,6 +32,9 @@ pub struct Fates {
 }
 
 impl LiveBitmap {
+    /// The offsets that one line of the cache covers.
+    pub const LINE_SPAN: usize = WORDS_PER_LINE * LIVE_SPAN as usize;
+
     pub fn new(present: impl Iterator<Item = u32>) -> LiveBitmap {
         let (mut words, mut pending, mut filled) = (Vec::new(), 0u128, 0);
         for bits in present {

@@ -7,10 +7,10 @@
 //!
 //! It is only a cache. A list that nobody has counted for as long as the log reaches back is forgotten.
 
-use super::{List, rows::Rows};
+use super::{List, LiveBitmap, rows::Rows};
 use crate::checked::Checked;
 use crate::damage::ensure_intact;
-use crate::tuning::counting::{MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
+use crate::tuning::counting::{LINES_PER_DELETE, MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::{Epoch, Seq};
 use parking_lot::Mutex;
@@ -153,8 +153,8 @@ impl LivePostings {
         let mut state = live.state.lock();
         if state.epoch < epoch {
             let behind = self.0.lock().between(state.epoch, epoch).map(|[start, end]| end.deletes - start.deletes);
-            is_in_demand &= behind.is_some_and(|behind| behind <= max_followed(list.len));
-            if is_in_demand && behind > Some(max_followed((list.len as f32 * share * 2.0) as usize)) {
+            is_in_demand &= behind.is_some_and(|behind| behind <= max_followed(&list, 1.0));
+            if is_in_demand && behind > Some(max_followed(&list, 2.0 * share)) {
                 return None;
             }
             match state
@@ -175,7 +175,10 @@ impl LivePostings {
 
     /// The places of a list's postings that were killed after one epoch and up to another, if they are quickly found.
     fn killed(&self, list: &List, after: Epoch, through: Epoch) -> Option<Vec<usize>> {
-        let offsets = self.0.lock().deletes(after, through, max_followed(list.len))?;
+        let mut offsets = self.0.lock().deletes(after, through, max_followed(list, 1.0))?;
+        if offsets.len() > FEW_DELETES {
+            radsort::sort(&mut offsets);
+        }
         Some(list.places_of(offsets.into_iter().map(|offset| list.rows.seq_of_posting(offset)).collect()))
     }
 }
@@ -269,9 +272,11 @@ impl State {
     }
 }
 
-/// To look for more deletes in a list takes longer than to ask the live bitmap about so many of its postings.
-fn max_followed(postings: usize) -> usize {
-    FEW_DELETES.max(postings / POSTINGS_PER_DELETE)
+/// To look for more deletes in a list takes longer than to ask the live bitmap about a share of its postings.
+fn max_followed(list: &List, share: f32) -> usize {
+    let postings = (list.len as f32 * share) as usize;
+    let lines = postings.min(list.rows.len() as usize / LiveBitmap::LINE_SPAN);
+    FEW_DELETES.max(postings / POSTINGS_PER_DELETE + lines / LINES_PER_DELETE)
 }
 
 fn max_logged_deletes(rows: &Rows) -> usize {

@@ -495,6 +495,10 @@ impl<'a> Cells<'a> {
         (place < self.distinct() && compare(place).is_eq()).then_some(place as u32)
     }
 
+    pub fn has_keyword(&self, ordinal: u32, keyword: &[u8]) -> bool {
+        (ordinal as usize) < self.distinct() && self.file.read(self.keyword_range(ordinal), |own| own == keyword)
+    }
+
     fn keyword_range(&self, ordinal: u32) -> Range<usize> {
         let mut window = self.window();
         let mut position = |ordinal: u32| self.layout.keywords.get_near(&mut window, ordinal as usize) as usize;
