@@ -4,6 +4,8 @@
 > memtables. Scores are bounded by classes of frequencies, and a candidate is only a place in its list until more is needed. No message changed.
 > A step's fixed cost did not fall, and a score of several words still takes a round for its weights.
 
+**Since changed.** [Wide windows](wide-windows.md) replaced the scan by superblocks and the gathering, and lists are now fetched by stretches.
+
 **The problem.** At 400 million listings, `b2e1ba4` took 5,040 µs for a search, and two searches in three sent candidates to another group. Covering lists
 hold what those were sent for. But the pass could not have used it: a signature never proved a presence, every candidate had its seq decoded and its row found at once,
 a score's bounds knew only "no repeat, one, or many", and each part was ranked by itself.
