@@ -96,7 +96,7 @@ fn status_request() -> Request {
     Request::new("GET", "/_epochal/status", "")
 }
 
-fn wait_until_serving(gateway: &Node) -> Result<()> {
+pub fn wait_until_serving(gateway: &Node) -> Result<()> {
     let all_serve = || {
         let status: Value = serde_json::from_slice(&gateway.call(&status_request(), CALM).ok()?.body).ok()?;
         Some(status["leader"].is_string() && status["nodes"].as_array()?.iter().all(|node| node["state"] == "serving"))

@@ -4,10 +4,12 @@
 //! space, and a plot.
 
 mod balance;
+mod changes;
 mod curve;
 mod fault;
 mod flash_sale;
 mod hot_group;
+mod reindex;
 mod resize;
 mod shares;
 mod stage;
@@ -54,6 +56,10 @@ enum Scenario {
     Fault(fault::Options),
     /// As many nodes again are added, and then removed, while a point in time is held
     Resize(resize::Options),
+    /// A consumer follows the changes: what that costs, and whether it stays exact under faults and a repartitioning
+    Changes(changes::Options),
+    /// The listings are reindexed and switched, and the task's gateway is killed on the way
+    Reindex(reindex::Options),
     /// Latency at each of several rates, added to a plot of such curves
     Curve(curve::Options),
     /// One system's capacity and its curve, found within a given time, for a comparison
@@ -76,6 +82,8 @@ fn run(cli: Cli) -> Result<bool> {
         Scenario::Sustained(options) => sustained::run(&mut stage, &options),
         Scenario::Fault(options) => fault::run(&mut stage, &options),
         Scenario::Resize(options) => resize::run(&mut stage, &options),
+        Scenario::Changes(options) => changes::run(&mut stage, &options),
+        Scenario::Reindex(options) => reindex::run(&mut stage, &options),
         Scenario::Curve(options) => curve::run(&mut stage, &options),
         Scenario::Turn(options) => turn::run(&mut stage, &options),
     }?;
