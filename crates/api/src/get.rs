@@ -238,7 +238,7 @@ fn write_members(out: &mut Vec<u8>, found: &Found, place: usize, id: &str) {
     emit!(out, r#""_index":"#, Quoted(&found.index.name), r#","_id":"#, Quoted(id));
     let Some(document) = &found.documents[place] else { return emit!(out, r#","found":false"#) };
     emit!(out, r#","_version":"#, document.version, r#","_seq_no":"#, document.seq);
-    emit!(out, r#","_primary_term":"#, PRIMARY_TERM, r#","_epoch":"#, document.epoch.0, r#","found":true"#);
+    emit!(out, r#","_primary_term":"#, PRIMARY_TERM, r#","_epoch":"#, document.shown_epoch().0, r#","found":true"#);
     if let Some(routing) = &document.routing {
         emit!(out, r#","_routing":"#, Quoted(routing));
     }

@@ -5,6 +5,7 @@ use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Sellers, reshape};
 use futures::future::{join, join3};
 use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
 use tokio::time::sleep;
 
 const DOCUMENTS: usize = 150;
@@ -39,6 +40,12 @@ fn no_write_is_lost_or_refused_and_no_deleted_document_comes_back() {
         // Half of the documents are never edited, so only the scan finds them.
         rig.under_faults(join3(sellers.edit(rig, "shop", DOCUMENTS / 2), reshape(rig, &sellers), reindex)).await;
         sellers.assert_made(DOCUMENTS, &rig.contents("shop").await.1);
+        let acknowledged = sellers.acknowledged.take().into_values();
+        for (id, last) in BTreeMap::from_iter(acknowledged.map(|(result, _)| (text(&result["_id"]), result))) {
+            let (status, found) = rig.insist(&format!("GET /shop/_doc/{id}"), "").await;
+            let stamp = |it: &Json| [it["_seq_no"].as_u64(), it["_epoch"].as_u64()];
+            assert!(status == 404 || stamp(&found) == stamp(&last), "{found} was written as {last}");
+        }
     });
 }
 

@@ -79,7 +79,16 @@ pub struct Extras {
     /// Set by the gateway for a patch.
     pub unmappable: Since<8, Option<Unmappable>>,
     /// Set for a live reindex. The write takes the place of whatever has its id, of any version or routing.
-    pub mirrors: Since<8, bool>,
+    pub mirrors: Since<8, Option<Original>>,
+}
+
+/// What clients know a version by in the index that it is copied from. They go on knowing the copy by the same.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Original {
+    /// Its [`Document::seq`].
+    pub seq: Seq,
+    /// Its [`Document::shown_epoch`].
+    pub epoch: Epoch,
 }
 
 /// A version that must not be patched so, because the merged document would have fields that cannot be mapped.
@@ -342,15 +351,22 @@ pub struct Document {
     pub version: u64,
     /// The name that the write gave the version. It stays when the document is reissued.
     pub seq: Seq,
-    /// The epoch of the write that made it.
+    /// The epoch of the write that made it in this index, by whose mapping it is indexed.
     pub epoch: Epoch,
     /// Its [`Extras::routing`].
     pub routing: Option<String>,
     /// Its JSON, as far as the [`SourceFilter`](crate::SourceFilter) let it through.
     pub source: Option<Bytes>,
+    /// The [`Original::epoch`], if a live reindex has written it.
+    pub original_epoch: Since<8, Option<Epoch>>,
 }
 
 impl Document {
+    /// Its `_epoch`: that of the client's write which made it.
+    pub fn shown_epoch(&self) -> Epoch {
+        self.original_epoch.0.unwrap_or(self.epoch)
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         size_of::<Document>() + self.id.len() + self.source.as_ref().map_or(0, Bytes::len)

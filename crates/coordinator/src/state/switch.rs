@@ -36,8 +36,20 @@ impl State {
         let outcome = outcome.and_then(|_| self.change_aliases(changes));
         if outcome.is_err() {
             (self.catalog, draft.indexes) = (catalog, written);
+        } else {
+            self.pass_seqs_of(source, destination);
         }
         outcome.map(drop)
+    }
+
+    /// Clients know the copies by the source's seqs, so no later version may get one of those.
+    fn pass_seqs_of(&mut self, source: IndexId, destination: IndexId) {
+        let least = self.next_seqs.get(&source).copied().unwrap_or(0);
+        let volume = self.catalog.change_log(destination).and_then(|log| log.volumes.back()).map(|&(table, _)| table);
+        for table in volume.into_iter().chain([destination]) {
+            let next = self.next_seqs.entry(table).or_default();
+            *next = least.max(*next);
+        }
     }
 
     fn name_of(&self, id: IndexId) -> Result<String, Error> {

@@ -53,7 +53,12 @@ fn a_reader_that_waits_is_given_the_next_change_however_large() {
 fn a_switch_changes_an_analyzer_keeps_the_rest_and_leaves_the_source_read_only() {
     let (_server, client) = shop();
     client.put("/shop/_alias/live", json!({"is_write_index": true})).ok();
-    client.put("/live/_doc/1?version=7&version_type=external&routing=ann", json!({"title": "chairs", "price": 1})).ok();
+    for _ in 0..3 {
+        client.put("/live/_doc/1?routing=ann", json!({})).ok();
+    }
+    let written = client
+        .put("/live/_doc/1?version=7&version_type=external&routing=ann", json!({"title": "chairs", "price": 1}))
+        .ok();
     let dest =
         json!({"index": "shop-2", "mappings": {"properties": {"title": {"type": "text", "analyzer": "english"}}}});
     let done = client.post("/_reindex/_switch", json!({"source": {"index": "live"}, "dest": dest})).ok();
@@ -61,7 +66,12 @@ fn a_switch_changes_an_analyzer_keeps_the_rest_and_leaves_the_source_read_only()
     assert_eq!(client.get("/_alias/live").ok(), json!({"shop-2": {"aliases": {"live": {"is_write_index": true}}}}));
     assert_eq!(client.get("/live/_mapping").ok()["shop-2"]["mappings"]["properties"]["price"]["type"], "integer");
     assert_eq!(ids(&client.get("/live/_search?q=title:chair").ok()), ["1"]);
-    assert_eq!(client.get("/live/_doc/1?routing=ann").ok()["_version"], 7);
+    let copy = client.get("/live/_doc/1?routing=ann").ok();
+    ["_version", "_seq_no", "_epoch"].into_iter().for_each(|name| assert_eq!(copy[name], written[name], "{name}"));
+    let edit =
+        || client.put(&format!("/live/_doc/1?routing=ann&if_seq_no={}&if_primary_term=1", copy["_seq_no"]), json!({}));
+    assert!(edit().ok()["_seq_no"].as_u64() > written["_seq_no"].as_u64());
+    edit().expect(409);
 
     refused(client.put("/shop/_doc/2", json!({})), 403, "cluster_block_exception", "[shop]");
     client.put("/shop/_settings", json!({"blocks.write": false})).ok();

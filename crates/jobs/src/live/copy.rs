@@ -8,7 +8,7 @@ use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Action, Change, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, ErrorKind, Expect,
-    ExternalVersion, Extras, Index, IndexId, PartitionId, Partitioning, Seq, Write,
+    ExternalVersion, Extras, Index, IndexId, Original, PartitionId, Partitioning, Seq, Write,
 };
 use epochal_platform::in_proportion_to;
 use futures::future::try_join_all;
@@ -166,16 +166,19 @@ fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Docum
         epoch,
         routing,
         source,
+        original_epoch: Since(None),
     });
     let mut batches = Vec::<VecDeque<Copy>>::new();
     let mut bytes = 0;
-    for Document { id, version, epoch, routing, source, .. } in changed.chain(documents) {
+    for document in changed.chain(documents) {
+        let mirrors = Since(Some(Original { seq: document.seq, epoch: document.shown_epoch() }));
+        let Document { id, version, epoch, routing, source, .. } = document;
         if batches.last().is_none_or(|last| last.len() >= BATCH_WRITES || bytes >= BATCH_BYTES) {
             batches.push(VecDeque::new());
             bytes = 0;
         }
         let version = Some(ExternalVersion { number: version, may_repeat: true });
-        let extras = Some(Box::new(Extras { version, routing, mirrors: Since(true), ..Extras::default() }));
+        let extras = Some(Box::new(Extras { version, routing, mirrors, ..Extras::default() }));
         let expect = Expect::Same { index: indexes.destination.1, origin: indexes.source.1 };
         let action = source.map_or(Action::Delete, Action::Index);
         bytes += action.bytes();

@@ -6,6 +6,7 @@
 
 use crate::messages::{OldDocuments, Page, Wanted};
 use bytes::Bytes;
+use epochal_compat::Since;
 use epochal_model::{Change, ColumnId, Document, Epoch, Fill, LogTime, Seq, SourceFilter, Written};
 use epochal_platform::in_proportion_to;
 use epochal_source::Projection;
@@ -18,17 +19,19 @@ const ID_LENGTH: ColumnId = ColumnId(2);
 /// Only a tombstone has this: the log time until which it carries the version on.
 const DELETED_UNTIL: ColumnId = ColumnId(3);
 const ROUTING_LENGTH: ColumnId = ColumnId(4);
-/// Only a reissued document has this: the seq that its write gave it, which is the one that clients know.
+/// Only a reissued or mirrored document has this: the seq that its write gave it, which is the one that clients know.
 const WRITTEN_SEQ: ColumnId = ColumnId(5);
 /// What it [cost](epochal_model::cost) to make the version, which tells what an edit will cost before the blob is read.
 /// Only that of an outgrown version is over the limit of a document.
 const COST: ColumnId = ColumnId(6);
 /// See [`Version::kept_seq`].
 const KEPT_SEQ: ColumnId = ColumnId(7);
+/// See [`Stamp::original_epoch`]. A row with this has a `WRITTEN_SEQ` too.
+const ORIGINAL_EPOCH: ColumnId = ColumnId(8);
 
 /// All of those.
 pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
-    (0..=KEPT_SEQ.0).map(ColumnId)
+    (0..=ORIGINAL_EPOCH.0).map(ColumnId)
 }
 
 /// The ten minutes promised, and some slack.
@@ -61,6 +64,8 @@ pub(super) struct Stamp {
     pub seq: Seq,
     /// It is indexed with the mapping of this epoch.
     pub epoch: Epoch,
+    /// If it mirrors a version of another index, the epoch of that.
+    pub original_epoch: Option<Epoch>,
 }
 
 impl Stamp {
@@ -75,8 +80,11 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
     rows.term(id.as_bytes(), 1);
     rows.number(VERSION, version.stamp.number as i64);
     rows.number(EPOCH, version.stamp.epoch.0 as i64);
-    if version.stamp.seq != version.seq {
+    if version.stamp.seq != version.seq || version.stamp.original_epoch.is_some() {
         rows.number(WRITTEN_SEQ, version.stamp.seq as i64);
+    }
+    if let Some(epoch) = version.stamp.original_epoch {
+        rows.number(ORIGINAL_EPOCH, epoch.0 as i64);
     }
     if let Some(kept_seq) = version.kept_seq {
         rows.number(KEPT_SEQ, kept_seq as i64);
@@ -117,11 +125,12 @@ impl<'a> Stored<'a> {
         let [version, epoch, id_length, routing_length, written_seq, steps, kept_seq] =
             row.numbers([VERSION, EPOCH, ID_LENGTH, ROUTING_LENGTH, WRITTEN_SEQ, COST, KEPT_SEQ]);
         let seq = written_seq.map_or(row.seq(), |seq| seq as Seq);
+        let original_epoch = written_seq.and_then(|_| row.number(ORIGINAL_EPOCH)).map(|epoch| Epoch(epoch as u64));
         // No tombstone has a cost. That spares other rows a search of this sparse column.
         let deleted_until = if steps.is_some() { None } else { row.number(DELETED_UNTIL) };
         Stored {
             row,
-            stamp: Stamp { number: required(version), seq, epoch: Epoch(required(epoch)) },
+            stamp: Stamp { number: required(version), seq, epoch: Epoch(required(epoch)), original_epoch },
             cost: cost_of(steps),
             kept_seq: kept_seq.map(|seq| seq as Seq),
             id_length: required(id_length) as usize,
@@ -197,7 +206,8 @@ pub(super) fn highest_cost(snapshot: &Snapshot) -> u64 {
 
 /// The source of a row that a client's write made. Tombstones and reissued documents have none to give.
 pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a [u8]> {
-    let stored = Some(Stored::of(*row)).filter(|stored| stored.stamp.seq == row.seq())?;
+    let is_mirrored = |stored: &Stored| stored.stamp.original_epoch.is_some() && stored.kept_seq.is_none();
+    let stored = Some(Stored::of(*row)).filter(|stored| stored.stamp.seq == row.seq() || is_mirrored(stored))?;
     Some(stored.texts(blob)?.source)
 }
 
@@ -301,8 +311,9 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
             }
         };
         let source = (*filter != SourceFilter::Nothing).then(|| in_proportion_to(cost, project));
-        let Stamp { number: version, seq, epoch } = stored.stamp;
-        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
+        let Stamp { number: version, seq, epoch, original_epoch } = stored.stamp;
+        let original_epoch = Since(original_epoch);
+        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source, original_epoch })
     }
 }
 

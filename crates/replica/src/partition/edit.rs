@@ -354,14 +354,16 @@ impl<'a> Edit<'a> {
                     && live.is_some_and(|(old, _)| old.routing.is_none())
                     && self.head.cluster_version.0 >= ClusterVersion::V7;
                 let routing = routing(item).filter(|_| !stays_unrouted).map(Cow::Borrowed);
-                (Stamp { number, seq, epoch: self.head.epoch }, routing, costs)
+                let original = extras.and_then(|extras| extras.mirrors.0).filter(|_| source.is_some());
+                let (seq, original_epoch) = (original.map_or(seq, |it| it.seq), original.map(|it| it.epoch));
+                (Stamp { number, seq, epoch: self.head.epoch, original_epoch }, routing, costs)
             }
         };
 
         let is_wide = cost_of_rows as u64 > MAX_COST_OF_USUAL_ROWS && self.head.cluster_version.0 >= ClusterVersion::V7;
         let width = if is_wide { Width::Wide } else { Width::Usual };
 
-        let keeps_seq = stamp.seq != seq && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let keeps_seq = item.action == Action::Reissue && self.head.cluster_version.0 >= ClusterVersion::V7;
         let kept_seq = live.filter(|_| keeps_seq).map(|(old, _)| old.kept_seq.unwrap_or(old.seq));
 
         // It has been paid for, so from here on things change: first the postings, and then the row.
@@ -696,7 +698,7 @@ fn routing<'a>(item: &'a ItemRef) -> Option<&'a [u8]> {
 }
 
 fn mirrors(item: &ItemRef) -> bool {
-    item.extras.as_ref().is_some_and(|extras| extras.mirrors.0)
+    item.extras.as_ref().is_some_and(|extras| extras.mirrors.0.is_some())
 }
 
 fn check_size(source: &[u8]) -> Result<(), Error> {
