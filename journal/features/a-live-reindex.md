@@ -1,0 +1,24 @@
+# A reindex that follows live writes
+
+**The problem.** Changing an analyzer or a type meant stopping the writers. The copy must have every write at the epoch in which the alias moves.
+
+**The switch.**
+
+| Option | For | Against |
+| --- | --- | --- |
+| Partitions write to both indexes | No pause at all | Fields must be discovered for two mappings, and a write could fit one and not the other, inside an apply that cannot fail |
+| The state machine refuses writes while the copy catches up | Simple | Writes are refused, and a dead gateway leaves the index blocked |
+| **The leader holds writes back for a few epochs, and the switch checks that it missed none** | Writes only wait. The hold is a timer on the leader, and no answer depends on it | One pause, of 0.4 s at most at the first try |
+
+The job's own batches must go alone, or they would share a batch with the writes that wait for them. The switch is an effect of a step, in the same epoch as its cursor. Otherwise a runner that resumed
+between the two would replay old changes over new writes.
+
+**The scan has no pin.** A pin for hours would keep a second copy of all that is edited. Each step reads a fresh epoch, takes the changes first, and scans only documents from before the start. A reissued document
+makes no change but moves to a higher seq, so each partition is scanned to its very end.
+
+**Wrong guesses.**
+
+- External versions seemed enough to order the copies. But a version begins again at 1 once its tombstone has expired, while the copy's tombstone is younger. A mirrored write therefore replaces whatever is there.
+- The copies first got new `_epoch`s and `_seq_no`s. The referee reported 91,322 of 105,602 edited listings as lost, since it knows a write by its epoch, and a client's `if_seq_no` would have been refused. A mirrored
+  row now keeps both, and the destination's seqs jump past the source's at the switch.
+- `switch` was first a key of `_reindex`'s body. Rights go by the path, so a key for writes could have moved aliases and deleted an index. It is an endpoint of its own.

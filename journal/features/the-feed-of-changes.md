@@ -1,0 +1,18 @@
+# The feed of changes
+
+**The problem.** Caches, backups and a live reindex need every change in order. The logs hold requests and not outcomes, and are soon trimmed. Only `Edit::write` has both versions in hand.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What is a row? | One for each change; or a block of 16 KB | Blocks. A row for each would double a partition's rows and dictionary. A reader asks all partitions, so a transfer may send a block to any of them |
+| How do changes go? | Rows that expire; or whole tables | Tables. Expired rows are freed only by merges, and a byte limit would need a floor that every replica computes alike. `EpochHead::dropped` frees a table with no work |
+| Who bounds the bytes? | The coordinator; or the replicas | The replicas propose to drop volumes, as they do to refuse pins. The coordinator never learns the size of a patched document |
+| Where is the floor? | At a time; or at the last epoch that wrote to a dropped volume | The latter, so the reader of an idle index is never told that it has fallen behind |
+
+Only the chosen options were built. The others were rejected by reasoning, and have no figures.
+
+**What failed.** A page was first one round of asking all partitions. But an epoch's seqs are dealt out partition by partition, so a round gives little if one partition has the next
+changes. In the simulation, where limits are tiny, a page was one block, and a reader fell 40 s behind and got its 410. A page now takes up to 32 rounds, until it is full.
+
+**Figures.** `bench/scenarios/run changes --rate 500 --edit-rate 10000 --seconds 15`, with a million listings on 6 nodes of a machine whose load average was 60 to 100: one consumer read all 10,000 changes a second,
+and was 41 and 109 ms behind at the end. The nodes took 3.82 cores without it and 3.20 with it. That says only that the cost is below the noise: the first run, without a consumer, followed the load and its merges.
