@@ -117,7 +117,7 @@ fn under_faults(stage: &mut Stage, client: &Target, traffic: &referee::run::Opti
     let mut samples = Vec::new();
     let mut consumed = None;
     let mut script = |_| {
-        let faults = || inflict(&cluster, nodes, || Ok(samples.push(open_sample(client)?)));
+        let faults = || inflict(&cluster, nodes, || open_sample(client).map(|sample| samples.push(sample)));
         consumed = Some(consume(client, &first["epoch"].to_string(), faults));
     };
     stage.record(traffic, Some(&mut script))?;

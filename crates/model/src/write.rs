@@ -79,7 +79,9 @@ pub struct Extras {
     /// Set by the gateway for a patch.
     pub unmappable: Since<8, Option<Unmappable>>,
     /// Set for a live reindex. The write takes the place of whatever has its id, of any version or routing.
-    pub mirrors: Since<8, Option<Original>>,
+    pub mirrors: Since<8, bool>,
+    /// Set if clients are not to tell it from the version that it mirrors.
+    pub original: Since<8, Option<Original>>,
 }
 
 /// What clients know a version by in the index that it is copied from. They go on knowing the copy by the same.

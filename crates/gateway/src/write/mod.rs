@@ -254,8 +254,7 @@ impl Gateway {
             ticket = self.0.admission.enter(Work::Write)?;
         }
         // The leader may be holding back the queue's batches until this one has been applied.
-        let mirrors =
-            writes.first().and_then(|write| write.extras.as_ref()).is_some_and(|extras| extras.mirrors.0.is_some());
+        let mirrors = writes.first().and_then(|write| write.extras.as_ref()).is_some_and(|extras| extras.mirrors.0);
         let claim = Arc::new(Claim::default());
         let (reply, replied) = oneshot::channel();
         let request =

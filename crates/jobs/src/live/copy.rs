@@ -171,14 +171,14 @@ fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Docum
     let mut batches = Vec::<VecDeque<Copy>>::new();
     let mut bytes = 0;
     for document in changed.chain(documents) {
-        let mirrors = Since(Some(Original { seq: document.seq, epoch: document.shown_epoch() }));
+        let original = Since(Some(Original { seq: document.seq, epoch: document.shown_epoch() }));
         let Document { id, version, epoch, routing, source, .. } = document;
         if batches.last().is_none_or(|last| last.len() >= BATCH_WRITES || bytes >= BATCH_BYTES) {
             batches.push(VecDeque::new());
             bytes = 0;
         }
         let version = Some(ExternalVersion { number: version, may_repeat: true });
-        let extras = Some(Box::new(Extras { version, routing, mirrors, ..Extras::default() }));
+        let extras = Some(Box::new(Extras { version, routing, mirrors: Since(true), original, ..Extras::default() }));
         let expect = Expect::Same { index: indexes.destination.1, origin: indexes.source.1 };
         let action = source.map_or(Action::Delete, Action::Index);
         bytes += action.bytes();

@@ -354,7 +354,7 @@ impl<'a> Edit<'a> {
                     && live.is_some_and(|(old, _)| old.routing.is_none())
                     && self.head.cluster_version.0 >= ClusterVersion::V7;
                 let routing = routing(item).filter(|_| !stays_unrouted).map(Cow::Borrowed);
-                let original = extras.and_then(|extras| extras.mirrors.0).filter(|_| source.is_some());
+                let original = extras.and_then(|extras| extras.original.0).filter(|_| source.is_some());
                 let (seq, original_epoch) = (original.map_or(seq, |it| it.seq), original.map(|it| it.epoch));
                 (Stamp { number, seq, epoch: self.head.epoch, original_epoch }, routing, costs)
             }
@@ -698,7 +698,7 @@ fn routing<'a>(item: &'a ItemRef) -> Option<&'a [u8]> {
 }
 
 fn mirrors(item: &ItemRef) -> bool {
-    item.extras.as_ref().is_some_and(|extras| extras.mirrors.0.is_some())
+    item.extras.as_ref().is_some_and(|extras| extras.mirrors.0)
 }
 
 fn check_size(source: &[u8]) -> Result<(), Error> {
