@@ -22,3 +22,12 @@ makes no change but moves to a higher seq, so each partition is scanned to its v
 - The copies first got new `_epoch`s and `_seq_no`s. The referee reported 91,322 of 105,602 edited listings as lost, since it knows a write by its epoch, and a client's `if_seq_no` would have been refused. A mirrored
   row now keeps both, and the destination's seqs jump past the source's at the switch.
 - `switch` was first a key of `_reindex`'s body. Rights go by the path, so a key for writes could have moved aliases and deleted an index. It is an endpoint of its own.
+
+**Figures,** from `bench/scenarios/run reindex` on 6 nodes of a crowded machine, with the task's gateway killed once. The first switch succeeded in both runs, and no request failed from that node's recovery on.
+
+| Listings | Build | Searches and edits a second | Time | Edits' p99, before and during | The referee |
+| --: | --- | --- | --: | --- | --- |
+| 1,000,000 | Release without LTO, before copies kept their epochs | 500 and 1,200 | 86 s | 61 and 126 ms | `broken`, as above, with one inexact count of 2,000 |
+| 250,000 | The tests' | 200 and 480 | 48 s | 81 and 181 ms | `ok` |
+
+The referee dates a write of unknown outcome by the `_epoch` that it reads back, which would explain the count. That was not proved.

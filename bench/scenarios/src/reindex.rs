@@ -88,7 +88,7 @@ fn play(cluster: &Cluster, index: &str, start: Instant) -> Result<Played> {
     let outage = killed..now();
     loop {
         ensure!(start.elapsed().as_secs_f64() < MAX_RUN_SECONDS, "the task has not ended");
-        let task = ask(&spared, Request::new("GET", &format!("/_tasks/{name}"), ""));
+        let task = ask(&spared, Request::new("GET", format!("/_tasks/{name}"), ""));
         if let Some(task) = task.filter(|task| task["completed"] == true) {
             let reindexing = began..now();
             sleep(CALM);

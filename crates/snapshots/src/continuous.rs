@@ -258,6 +258,7 @@ fn render_changes(index: &Index, changes: Vec<DocumentChange>) -> Result<(Vec<u8
         epoch,
         routing,
         source,
+        original_epoch: Default::default(),
     };
     let documents = Vec::from_iter(changes.into_iter().map(as_document));
     let (plain, mappings) = render(index, &documents)?;
