@@ -21,5 +21,5 @@ mod settings;
 mod store;
 
 pub use endpoints::Snapshots;
-pub use mappings::{restore_rules, suspend_rules};
+pub use mappings::{restore_rules, suspend_limits, suspend_rules};
 pub use settings::{S3Client, Settings};

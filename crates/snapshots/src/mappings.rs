@@ -1,7 +1,29 @@
-//! The mappings that an index goes through while it is filled.
+//! The mappings and the limits that an index goes through while it is filled.
 
-use epochal_model::FillPhase;
-use serde_json::{Value as Json, json};
+use epochal_model::{FillPhase, Schema};
+use serde_json::{Map, Value as Json, json};
+
+/// An address or a `search_as_you_type` has multi-fields that no mapping shows.
+const MOST_FIELDS_FOR_A_DEFINITION: usize = 4;
+
+/// The settings to fill an index under, given its saved definition, and the change that then gives it its own, if it needs
+/// one. Its documents and its fields may be from before its limits were lowered. The other `mapping` settings are its
+/// fields' defaults, which a saved mapping does not repeat.
+pub fn suspend_limits(definition: &Json) -> (Map<String, Json>, Option<Json>) {
+    let mut settings = definition["settings"]["index"].as_object().cloned().unwrap_or_default();
+    let mut lax = settings.remove("mapping").and_then(|it| it.as_object().cloned()).unwrap_or_default();
+    let mut limits = Map::from_iter(lax.remove_entry("nested_objects"));
+    if MOST_FIELDS_FOR_A_DEFINITION * objects_in(&definition["mappings"]) > Schema::MAX_FIELDS {
+        let own = lax.insert("total_fields".into(), json!({"limit": Schema::MAX_RAISED_FIELDS}));
+        limits.insert("total_fields".into(), own.unwrap_or(json!({"limit": null})));
+    }
+    settings.extend((!lax.is_empty()).then(|| ("mapping".into(), lax.into())));
+    (settings, (!limits.is_empty()).then(|| json!({"mapping": limits})))
+}
+
+fn objects_in(json: &Json) -> usize {
+    json.as_object().map_or(0, |object| 1 + object.values().map(objects_in).sum::<usize>())
+}
 
 /// The mapping to fill an index under. Documents may have fields from a time when unknown ones were ignored, and those
 /// must neither be refused now nor change the mapping.

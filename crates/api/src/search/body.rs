@@ -66,7 +66,7 @@ pub struct SearchBody {
     pub indices_boost: Vec<(String, f32)>,
     /// The nested objects that it searches, if it is for the inner hits of a `nested` query.
     pub within: Option<NestedId>,
-    /// Whether its matches are to be written, so that a lenient query may leave out none.
+    /// Whether its matches are to be written, so that a lenient query may leave out none, and their sources are whole.
     pub chooses_writes: bool,
     /// A list or a pattern leaves out the index of this name, if that was made after this epoch.
     pub leaves_out: Option<(String, epochal_model::Epoch)>,

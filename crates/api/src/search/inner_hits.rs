@@ -16,7 +16,7 @@ use epochal_dsl::render::{Quoted, emit, escaped_len};
 use epochal_gateway::{matches_object, rank_objects};
 use epochal_model::{Document, Nested, NestedId, Query, Reduction, Schema, SortBy, SourceFilter};
 use epochal_platform::in_proportion_to;
-use epochal_source::{Location, NestedObject, Objects, Projection, locate_nested};
+use epochal_source::{Location, NestedObject, Objects, Projection, hide_source, locate_nested};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -216,6 +216,8 @@ impl Listing<'_> {
             None => Vec::new(),
         };
         for document in &mut documents {
+            let schema = &self.searcher.index.schema;
+            in_proportion_to(document.bytes() * schema.options.0.source.scans(), || hide_source(schema, document));
             document.source = document.source.take().and_then(|source| list.shown(&source, &opening));
         }
         let answer = Answer {

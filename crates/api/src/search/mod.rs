@@ -396,7 +396,9 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     if body.explain && !found.hits.is_empty() {
         Box::pin(explain::of_hits(&searcher, &search.query, &rescorers, &found.hits, &mut extras)).await?;
     }
-    documents.iter_mut().for_each(|document| epochal_source::hide_source(&index.schema, document));
+    if !body.chooses_writes {
+        documents.iter_mut().for_each(|document| epochal_source::hide_source(&index.schema, document));
+    }
     meter.account.charge(searcher.room_for_profile())?;
     let profile = searcher.into_profile();
     let answer = Answer {

@@ -43,6 +43,9 @@ struct Cursor {
     after: Option<Vec<Option<Value>>>,
     /// Of all matches. The first page counts them.
     total: Option<u64>,
+    /// The names that it began with, if an alias among them has a filter, which every page must keep to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    names: Option<String>,
 }
 
 /// What an id holds besides its pin. Clients can forge one, so it is trusted no more than a request.
@@ -274,6 +277,14 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
     if is_first {
         let indexes = body.indexes(reader)?;
         cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
+        if let Target::Index(names) = &body.target {
+            for index in &indexes {
+                if crate::sight::filter_of_aliases(reader, index, names)?.is_some() {
+                    cursor.names = Some(names.clone());
+                    break;
+                }
+            }
+        }
         if indexes.len() > 1 {
             body.check_scroll_of_several()?;
             cursor.total = Some(count(reader, body, &indexes).await?);
@@ -368,7 +379,7 @@ pub async fn resume(mut request: Request<'_>, in_path: Option<&str>) -> Result<R
     let id = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_an_id)?;
     let (parameters, body) = id.search(&request, pit.pin).await?;
     let mut original = Request { params: Params::parse(&parameters)?, body: body.into(), ..request };
-    let (mut body, typed_keys) = parse_search(&mut original, None)?;
+    let (mut body, typed_keys) = parse_search(&mut original, id.cursor.names.as_deref())?;
     body.total_as_number = total_as_number;
     let mut scroll = Scroll { pit, now: id.now, cursor: id.cursor };
     let page = scroll.next(&original, original.account, &body, min_epoch).await?;

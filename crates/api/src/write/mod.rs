@@ -71,6 +71,7 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
     let mut filters = Filters::default();
     filters.add(0, filter);
     let mut outcomes = request.gateway.write_for(request.account, vec![write], key?, request.deadline.left()).await?;
+    filters.add_mappings(request.gateway, [index], &mut outcomes);
     filters.apply(&mut outcomes, request.meter().deadline)?;
     let WriteOutcome { id, epoch, result, aliased, shown } =
         outcomes.into_iter().next().expect("each write has an outcome");
@@ -110,13 +111,14 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
         request.idempotency_key(&[b"bulk", index.unwrap_or_default().as_bytes(), &meaning_of(&shared), &request.body])
     });
     let parse = |meter: Meter| bulk::parse(&request.body, index, &shared, meter);
-    let (mut writes, labels, filters) = with_stored_scripts(&request, parse).await?;
+    let (mut writes, labels, mut filters) = with_stored_scripts(&request, parse).await?;
     spare_what_clients_made(&request, &mut writes);
     let time_left = request.deadline.left();
     let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
     let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
+    filters.add_mappings(request.gateway, labels.iter().map(|(_, index)| index), &mut outcomes);
     filters.apply(&mut outcomes, request.meter().deadline)?;
     let copies = request.gateway.copies();
     let bytes = (outcomes.len() + 1) * RESULT_BYTES;

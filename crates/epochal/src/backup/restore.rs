@@ -9,7 +9,7 @@ use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_api::SETTINGS_LEFT_BEHIND;
 use epochal_model::FillPhase;
-use epochal_snapshots::{restore_rules, suspend_rules};
+use epochal_snapshots::{restore_rules, suspend_limits, suspend_rules};
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
@@ -183,9 +183,8 @@ fn restore(
         } else {
             put_rules_back(gateways, job, own, &definition["mappings"])?;
         }
-        if let Some(limits) = definition["settings"]["index"].get("mapping") {
-            let body = json!({"mapping": limits}).to_string();
-            own.ask(gateways, "PUT", "_settings", &body)?;
+        if let (_, Some(limits)) = suspend_limits(definition) {
+            own.ask(gateways, "PUT", "_settings", &limits.to_string())?;
         }
         own.report_deleted(gateways, arrived)?;
         if arrived != *documents {
@@ -218,11 +217,9 @@ fn set_mapping(
 }
 
 fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex) -> Result<OwnIndex> {
-    let mut settings = index.definition["settings"]["index"].as_object().cloned().unwrap_or_default();
+    let (mut settings, _) = suspend_limits(&index.definition);
     // Earlier releases saved them.
     settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
-    // These limits come back after the documents, which may be from before they were lowered.
-    settings.remove("mapping");
     let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
     let (_, mapping, phase) = mappings(index).next().expect("it has its last mapping");
     let aliases = index.definition["aliases"].as_object().cloned().unwrap_or_default();

@@ -204,3 +204,24 @@ fn a_filter_holds_for_writes_by_a_query_and_what_cannot_keep_to_it_is_refused() 
     assert_eq!(client.post("/dear/_delete_by_query", json!({"query": {"match_all": {}}})).ok()["deleted"], 1);
     assert_eq!(ids(&client.get("/shop-1/_search").ok()), ["1"]);
 }
+
+#[test]
+fn every_page_of_a_scroll_keeps_to_the_filter_of_its_alias() {
+    let (_server, client) = shop();
+    let lines = (0..20).flat_map(|n| [json!({"index": {"_id": n}}), json!({"price": n, "tags": (["a", "b"][n % 2])})]);
+    client.post_lines("/shop/_bulk", lines).ok();
+    client.put("/other/_doc/x", json!({"price": 1})).ok();
+    let filter = |tag: &str| client.put("/shop/_alias/some", json!({"filter": {"term": {"tags": tag}}})).ok();
+    for (names, others) in [("some", 0), ("other,so*", 1)] {
+        filter("a");
+        let mut page = client.post(&format!("/{names}/_search?scroll=1m"), json!({"size": 3})).ok();
+        filter("b");
+        let mut found = Vec::new();
+        while !hits(&page).is_empty() {
+            found.extend(ids(&page).into_iter().map(|id| id.parse::<u64>().ok()));
+            page = client.post("/_search/scroll", json!({"scroll_id": page["_scroll_id"]})).ok();
+        }
+        found.sort();
+        assert_eq!(found, Vec::from_iter(vec![None; others].into_iter().chain((0..20).step_by(2).map(Some))));
+    }
+}

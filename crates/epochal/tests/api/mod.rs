@@ -12,6 +12,7 @@ mod costly_writes;
 mod definitions;
 mod epochs;
 mod fields;
+mod hidden_source;
 mod indexes;
 mod java;
 mod listings;

@@ -486,3 +486,26 @@ fn a_null_value_that_an_earlier_release_rounded_out_of_its_range_is_restored() {
     run("restore", dir.path(), &client);
     assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"], properties);
 }
+
+/// Makes three indexes whose mappings rest on their `mapping` settings, now or earlier.
+pub fn create_with_mapping_settings(client: &Client) {
+    let wide = Value::from_iter((0..1200).map(|number| (format!("f{number}"), 1)));
+    for name in ["wide", "lowered"] {
+        client.put(&format!("/{name}"), json!({"settings": {"mapping.total_fields.limit": 2000}})).ok();
+        client.put(&format!("/{name}/_doc/1?timeout=60s"), wide.clone()).ok();
+    }
+    client.put("/lowered/_settings", json!({"mapping.total_fields.limit": null})).ok();
+    let settings = json!({"mapping.ignore_malformed": true, "mapping.coerce": false});
+    client.put("/shop", json!({"settings": settings, "mappings": {"properties": {"n": {"type": "long"}}}})).ok();
+    client.put("/shop/_doc/1", json!({"n": "many"})).ok();
+    client.put("/shop/_doc/2", json!({"n": "7"})).ok();
+}
+
+#[test]
+fn an_index_is_restored_with_the_settings_that_its_mapping_rests_on() {
+    let server = Server::start();
+    let client = server.client();
+    create_with_mapping_settings(&client);
+    assert_restorable(&client);
+    assert_eq!(count(&client, "n:7"), 0);
+}

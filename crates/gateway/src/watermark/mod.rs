@@ -225,11 +225,15 @@ impl Watermarks {
 
     /// The last view if all is well, and otherwise a fresh one. Writes need no better, as the coordinator checks them.
     pub async fn good_enough(&self) -> Result<View, Error> {
-        let last = self.latest.borrow().view.clone();
-        match last.filter(|view| self.is_connected() && self.is_recent(view)) {
+        match self.last_view().filter(|view| self.is_connected() && self.is_recent(view)) {
             Some(view) => Ok(view),
             None => self.fresh().await,
         }
+    }
+
+    /// However old it is.
+    pub fn last_view(&self) -> Option<View> {
+        self.latest.borrow().view.clone()
     }
 
     /// The highest watermark that any member has told of.

@@ -190,6 +190,12 @@ impl Gateway {
         Ok(no_room::classify(second, true))
     }
 
+    /// What an index's mapping shows of a source, by a catalog that is at least as new as this gateway's last write went by.
+    pub fn source_filter_of(&self, name: &str) -> Option<epochal_model::SourceFilter> {
+        let catalog = self.0.watermarks.last_view()?.catalog;
+        catalog.current().find(|index| index.name == name).map(|index| index.schema.options.0.source.clone())
+    }
+
     /// Writes one document of a backup, which may be too costly for a new one in this cluster.
     pub async fn restore(
         &self,

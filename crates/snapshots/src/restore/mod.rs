@@ -9,7 +9,7 @@ pub mod moment;
 
 use crate::endpoints::{call, segment};
 use crate::format::*;
-use crate::mappings::{restore_rules, suspend_rules};
+use crate::mappings::{restore_rules, suspend_limits, suspend_rules};
 use crate::repository::{Repository, names_in};
 use crate::store::{Store, fault};
 use crate::{Settings, alarm};
@@ -274,9 +274,7 @@ impl Restore {
             return Ok(id);
         }
         let definition = definition.json()?;
-        let mut settings = definition["settings"]["index"].as_object().cloned().unwrap_or_default();
-        // These limits come back after the documents, which may be from before they were lowered.
-        settings.remove("mapping");
+        let (settings, _) = suspend_limits(&definition);
         let saved = definition["aliases"].as_object().into_iter().flatten();
         let aliases =
             Json::from_iter(saved.filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(name), it.clone()))));
@@ -377,8 +375,8 @@ async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
     let mappings = &definition["mappings"];
     let mappings = if saved.is_unfinished { suspend_rules(mappings).0 } else { restore_rules(mappings) };
     call(step.request(), &(), "PUT", &format!("/{token}/_mapping"), &mappings).await?;
-    if let Some(limits) = definition["settings"]["index"].get("mapping") {
-        call(step.request(), &(), "PUT", &format!("/{token}/_settings"), &json!({"mapping": limits})).await?;
+    if let (_, Some(limits)) = suspend_limits(&definition) {
+        call(step.request(), &(), "PUT", &format!("/{token}/_settings"), &limits).await?;
     }
     Ok(())
 }

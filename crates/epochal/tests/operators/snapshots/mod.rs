@@ -333,3 +333,20 @@ fn a_snapshot_and_a_restore_outlive_their_gateways() {
     outlive(1, "POST", "/_snapshot/vault/all/_restore", renamed("copy"));
     assert!(contents(client, "copy") == before);
 }
+
+#[test]
+fn a_snapshot_is_restored_with_the_settings_that_its_mappings_rest_on() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
+    super::restorable::create_with_mapping_settings(client);
+    take(client, "all");
+    let renaming = json!({"rename_pattern": "$", "rename_replacement": "-2"});
+    client.post(&format!("/_snapshot/vault/all/_restore?{WAIT}"), renaming).ok();
+    for name in ["wide", "lowered", "shop"] {
+        let [old, new] = [name.to_owned(), format!("{name}-2")].map(|name| {
+            let index = &client.get(&format!("/{name}")).ok()[&name];
+            json!([index["mappings"], index["settings"]["index"]["mapping"], contents(client, &name)])
+        });
+        assert_eq!(old, new);
+    }
+}
