@@ -32,6 +32,7 @@ The scan is linear, so a segment with over 262,144 words in a field is still wal
 | **Score the rare words whole, and deal their documents out** | Exact, and the search for the common words carries none of the rare ones |
 
 It applies to any first page by score with at least eight words of under 1,024 postings. With `search_after` each word is still a pass.
+I took every score to rise with each word's. One that a script makes need not, and the check of promises found wrong hits for that.
 
 ## What it gained
 
