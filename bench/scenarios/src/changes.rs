@@ -23,6 +23,8 @@ const MAX_COST: f64 = 1.10;
 /// How long after the traffic a consumer that has kept up may still be reading.
 const MAX_LAG: Duration = Duration::from_secs(2);
 const FAULT: Duration = Duration::from_secs(8);
+/// In seconds. A request waits for half of it at a frozen gateway, and then tries the next.
+const CLIENT_PATIENCE: f64 = 30.0;
 const PATIENCE: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
@@ -71,7 +73,7 @@ struct Consumed {
 }
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
-    let client = Target::new(target::Options { patience: PATIENCE.as_secs_f64(), ..stage.target.options.clone() })?;
+    let client = Target::new(target::Options { patience: CLIENT_PATIENCE, ..stage.target.options.clone() })?;
     let cluster = stage.cluster()?;
     let cpu = || cluster.nodes.iter().filter_map(|node| node.cpu_time()).sum::<Duration>().as_secs_f64();
     let mut traffic = stage.traffic(options.rate, options.seconds)?;
