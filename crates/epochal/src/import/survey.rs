@@ -183,14 +183,14 @@ fn every_obstacle_is_named_and_the_rest_is_kept() {
             "index.analysis.analyzer.heard.tokenizer": "standard", "index.analysis.analyzer.heard.filter": ["sounds"],
             "index.analysis.analyzer.plain.tokenizer": "standard",
         },
-        "mappings": {"dynamic": "strict", "_routing": {"required": true}, "properties": {
+        "mappings": {"dynamic": "strict", "_size": {"enabled": true}, "properties": {
             "picture": {"type": "knn_vector", "dimension": 8},
             "seller": {"dynamic": "strict", "properties": {"name": {
                 "type": "text", "analyzer": "plain", "similarity": "mine",
                 "fields": {"heard": {"type": "text", "analyzer": "heard"}, "count": {"type": "murmur3"}},
             }}},
         }},
-        "aliases": {"live": {"is_write_index": true}, "mine": {"index_routing": "1"}},
+        "aliases": {"live": {"is_write_index": true}, "mine": {"is_hidden": true}},
     }));
     let survey = survey.unwrap();
     let named = Vec::from_iter(survey.obstacles.iter().map(|obstacle| obstacle.split_once(": ").unwrap().0));
@@ -198,7 +198,7 @@ fn every_obstacle_is_named_and_the_rest_is_kept() {
         "setting index.default_pipeline",
         "filter sounds",
         "analyzer heard",
-        "mapping option _routing",
+        "mapping option _size",
         "field picture",
         "similarity of field seller.name",
         "analyzer of field seller.name.heard",
