@@ -238,6 +238,7 @@ mod tests {
             DELETE /shop/_alias/a, GET /_search/point_in_time/_all, DELETE /_search/point_in_time/_all, \
             DELETE /_epochal/nodes/a1, PUT /_epochal/policy, POST /_epochal/backup, GET /_epochal/backup/1, \
             GET /_new, POST /_epochal/ready, GET /_epochal/ready/../backup/1, GET /shop/_epochal/ready, GET //, \
+            GET /_snapshot, GET /_snapshot/a/_all, PUT /_snapshot/a/b, POST /_snapshot/a/_restore, GET /_cat/snapshots/a, \
             PUT /shop/_settings, PUT /_index_template/a, DELETE /_template/a, POST /shop/_close, \
             POST /_reindex/_switch, POST /_tasks/epochal:1/_cancel";
         let [r, w, a] = Right::ALL.map(Some);

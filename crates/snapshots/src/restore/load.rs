@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 /// A batch is light, so that no client's edit waits long behind it.
 const BATCH_WRITES: usize = 250;
 const BATCH_BYTES: usize = 128 << 10;
-const BATCHES_AT_ONCE: usize = 8;
+const BATCHES_AT_ONCE: usize = 64;
 const PIECES_AT_ONCE: usize = 8;
 const SPANS_FOR_A_STEP: usize = 64;
 /// A step of the replay begins no further segment after so long.
@@ -95,7 +95,7 @@ async fn load_piece(
     let writes =
         Vec::from_iter(lines.into_iter().filter(|it| it.mapping == mapping).map(|it| it.into_write(token, &text)));
     let count = writes.len();
-    write_all(step, writes).await.map(|()| count)
+    write_all(step, writes, BATCHES_AT_ONCE / PIECES_AT_ONCE).await.map(|()| count)
 }
 
 /// Replays the next segments, and counts their changes. Gives the epoch that the next follows, unless all are replayed.
@@ -116,7 +116,7 @@ pub async fn log(
         if segment.after != after || segment.epoch <= after {
             return Err(plan.store.damaged(&segment_path(stream, after), "is of other epochs"));
         }
-        for Changes { index, object, mappings } in &segment.changes {
+        for (number, Changes { index, object, mappings }) in segment.changes.iter().enumerate() {
             let Some(place) = plan.chosen.iter().position(|(_, it)| it.id == *index) else { continue };
             let text = plan.store.text(object).await?;
             let mut changes = parse(&plan.store, object, text.len(), lines(&text))?;
@@ -131,12 +131,15 @@ pub async fn log(
                     .or_default()
                     .push(change.into_write(plan.token(place), &text));
             }
+            // No mapping may be given before the changes that need an earlier one.
+            let later = segment.changes[number + 1..].iter().filter(|it| it.index == *index);
+            let awaited = later.flat_map(|it| it.mappings.values()).next();
             for (number, writes) in by_mapping {
-                match mappings.get(&number) {
+                match mappings.get(&number).or(awaited) {
                     Some(mapping) => plan.map(step, place, mapping).await?,
                     None => plan.map_as_in(step, place, &segment.definitions).await?,
                 }
-                write_all(step, writes).await?;
+                write_all(step, writes, BATCHES_AT_ONCE).await?;
             }
         }
         after = segment.epoch;
@@ -166,7 +169,7 @@ impl Line<'_> {
 }
 
 /// No two of them may be of one document.
-async fn write_all(step: &Step, writes: Vec<Write>) -> Result<()> {
+async fn write_all(step: &Step, writes: Vec<Write>, at_once: usize) -> Result<()> {
     let (mut batches, mut bytes) = (Vec::<Vec<Write>>::new(), 0);
     for write in writes {
         bytes += write.action.bytes();
@@ -179,7 +182,7 @@ async fn write_all(step: &Step, writes: Vec<Write>) -> Result<()> {
         }
     }
     let writes = Vec::from_iter(batches.into_iter().map(|batch| write_batch(step, batch)));
-    stream::iter(writes).buffer_unordered(BATCHES_AT_ONCE).try_collect().await
+    stream::iter(writes).buffer_unordered(at_once).try_collect().await
 }
 
 async fn write_batch(step: &Step, batch: Vec<Write>) -> Result<()> {

@@ -416,10 +416,15 @@ async fn reveal(step: &Step, plan: &Plan, progress: &Progress) -> Result<Stage<P
 
 async fn discard(step: &Step, progress: &Progress) -> Result<()> {
     let look = |reader: Reader| async move {
-        Ok(Vec::from_iter(reader.fills().filter_map(|(fill, _)| fill.token).filter(|token| token.job == progress.job)))
+        let own = reader.fills().filter_map(|(fill, index)| match fill.token {
+            Some(token) => (token.job == progress.job).then(|| token.to_string()),
+            // Its lease has run out.
+            None => (progress.made.contains(&index.id) && reader.is_hidden(index)).then(|| index.name.clone()),
+        });
+        Ok(Vec::from_iter(own))
     };
-    for token in step.request().read(fresh(step), look).await?.value {
-        match step.gateway().delete_index(&token.to_string(), None, step.time_left()).await {
+    for name in step.request().read(fresh(step), look).await?.value {
+        match step.gateway().delete_index(&name, None, step.time_left()).await {
             Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error.into()),
             _ => {}
         }

@@ -138,3 +138,23 @@ fn the_retention_drops_old_epochs_and_an_outage_of_the_store_loses_none() {
     wait_until_covered(client, epoch);
     assert!(restore_at(client, "epoch", epoch, "copy") == expected);
 }
+
+#[test]
+fn a_change_keeps_the_mapping_of_its_time_even_in_a_segment_of_many_pages() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({"continuous": true}));
+    client.put("/shop", json!({"mappings": {"dynamic": false}})).ok();
+    wait_until_covered(client, write(client, 0..1));
+    // While the store is away, all of this gathers for one segment.
+    let (mark, moved) = (folder.path().join("vault/repository.json"), folder.path().join("moved"));
+    std::fs::rename(&mark, &moved).unwrap();
+    let large = |id: u64| [json!({"index": {"_id": id.to_string()}}), json!({"notes": format!("{id:1000}")})];
+    (0..12).for_each(|round| _ = bulk(client, (1000 * round..1000 * (round + 1)).flat_map(large)));
+    client.put("/shop/_doc/early", json!({"price": "free"})).expect(201);
+    client.put("/shop/_mapping", json!({"properties": {"price": {"type": "long"}}})).ok();
+    let epoch = bulk(client, [json!({"index": {"_id": "late"}}), json!({"price": 5})]);
+    std::fs::rename(moved, mark).unwrap();
+    wait_until_covered(client, epoch);
+    assert!(restore_at(client, "epoch", epoch, "copy") == contents(client, "shop"));
+    assert_eq!(client.post("/copy/_count", json!({"query": {"exists": {"field": "price"}}})).ok()["count"], 1);
+}

@@ -109,3 +109,16 @@ fn a_client_without_keys_keeps_its_node_from_starting() {
         assert_refused(command.output().unwrap(), "secret_key");
     }
 }
+
+#[test]
+fn a_store_that_never_answers_is_refused_within_the_timeout() {
+    let (silent, dir) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), TempDir::new().unwrap());
+    let (path, address) = (dir.path().join("clients.toml"), silent.local_addr().unwrap());
+    let keys = format!("access_key = 'tester'\nsecret_key = '{SECRET}'");
+    std::fs::write(&path, format!("[default]\nendpoint = 'http://{address}'\n{keys}")).unwrap();
+    let Single { client, .. } = &Single::start("--s3-clients", &path);
+    assert!(
+        reason(&client.put("/_snapshot/vault?timeout=2s", bucket(json!({}))).expect(500)).contains("has not answered")
+    );
+    client.get("/_snapshot/vault").expect(404);
+}
