@@ -42,3 +42,18 @@ The feed has no changes of the catalog, so definitions are known only at the end
 ## The client
 
 `object_store` would ask a metadata address if it had no keys, and its HTTP client would take a proxy from the environment and follow redirects. So it is given a provider of keys and a client of ours. Its feature `aws` is not used, but the parts of it.
+
+## Figures
+
+One run, on three nodes of one crowded machine, built for release without LTO, with the data in memory and the repository in a folder. The index has a million made-up listings.
+
+| | Time | Bytes |
+| --- | --- | --- |
+| Loading it by `_bulk` | 9.3 s | |
+| The first snapshot | 2.1 s | 57.6 MB |
+| The next, after 1% were edited | 4.1 s | 1.35 MB more, or 2.3% |
+| `epochal backup` to a directory | 1.6 s | 73.6 MB |
+| Restoring the second snapshot | 10.4 s | |
+
+So comparing with the parent takes as long again as the snapshot. Under 49,500 edits a second, the log was at most 1.3 s behind. Restoring a snapshot and those 15 s of edits took 45 s, so the replay ran at roughly 22,000 changes a second,
+which is slower than they were made. Tests were running beside it, and the cause has not been looked for. Each page of changes waits for the one before it, and that is the first thing to try.
