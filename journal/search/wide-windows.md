@@ -1,7 +1,7 @@
 # Wide windows
 
-> **In short.** A test now covers up to 512 blocks at once, and a ranking looks at its best candidates first. At 100 million listings the first of these changes took
-> the mean from 1,157 to 1,019 µs and the p99 from 12.7 to 9.8 ms. Part of that is the instrument's change of allocator. The later changes were timed only on small lists.
+> **In short.** A test now covers up to 512 blocks at once, and a ranking looks at its best candidates first. At 100 million listings the mean fell from 1,157 to 772 µs
+> and the p99 from 12.7 to 6.7 ms. Part of that is the instrument's change of allocator, and part may be a difference between two machines.
 > **Nothing was measured at 400 million,** and the target there (1.0 and 13.3 ms) is very probably still missed.
 
 **The problem.** At 400 million listings a search took 3.47 ms at the mean and 51 at the p99. The prototype takes 0.44 and 5. It runs a tight loop over a whole list, where
@@ -26,19 +26,20 @@
 
 `search_cost DIR --listings 100000000 --seed 36 --searches 8000 --edits 700000 --edit-rate 15000 --check 0`, on `peak.toml` with 500 categories. The machine ran nothing else.
 Each commit ran once, without link-time optimization, and the second under a profiler. `66cba41f` has the first five rows of the table above (but not best codes first), and the last.
+`5ec97b57` has them all, and the day's other changes. It ran later, on another machine of the same kind, with no profiler.
 
-| µs of CPU | `2757c7b5` | `66cba41f` |
-| --- | --: | --: |
-| Mean | 1,157 | 1,019 |
-| p50 | 524 | 488 |
-| p99 | 12,685 | 9,818 |
-| p99.9 | 55,600 | 56,000 |
-| All words: sorted, scored, with a facet | 529, 762, 1,097 | 477, 689, 919 |
-| One word: alone, with a facet | 1,249, 6,425 | 951, 5,288 |
-| Any word: sorted, scored, with a facet | 2,119, 5,209, 18,328 | 1,911, 5,114, 18,264 |
-| No word: alone, with a facet | 774, 3,937 | 674, 3,735 |
-| Topic tags | 2,354 | 2,219 |
-| Candidates moved, rows read (counts) | 1,501, 383 | 710, 537 |
+| µs of CPU | `2757c7b5` | `66cba41f` | `5ec97b57` |
+| --- | --: | --: | --: |
+| Mean | 1,157 | 1,019 | 772 |
+| p50 | 524 | 488 | 379 |
+| p99 | 12,685 | 9,818 | 6,698 |
+| p99.9 | 55,600 | 56,000 | 33,600 |
+| All words: sorted, scored, with a facet | 529, 762, 1,097 | 477, 689, 919 | 384, 553, 676 |
+| One word: alone, with a facet | 1,249, 6,425 | 951, 5,288 | 771, 4,353 |
+| Any word: sorted, scored, with a facet | 2,119, 5,209, 18,328 | 1,911, 5,114, 18,264 | 1,515, 2,222, 14,731 |
+| No word: alone, with a facet | 774, 3,937 | 674, 3,735 | 536, 2,466 |
+| Topic tags | 2,354 | 2,219 | 1,614 |
+| Candidates moved, rows read (counts) | 1,501, 383 | 710, 537 | 544, 287 |
 
 At 2 million listings with 12 categories, all the changes together took the candidates moved from 305 to 193 and the rows read from 20 to 11. Those are exact counts.
 The mean CPU of two rounds went from 413 and 509 µs to 398 and 389, on a machine so crowded that 25% is noise.
@@ -48,7 +49,7 @@ One run at 400 million failed while loading: the instrument began all its merges
 
 ## A wrong guess
 
-We took the setting up of each superblock for most of the gap. Wide windows gave an eighth at most. What is left is flat: sorted searches 29%, facets 26%, scored ones 23%, tags 21%.
+We took the setting up of each superblock for most of the gap. Wide windows gave an eighth at most. What was left at `66cba41f` is flat: sorted searches 29%, facets 26%, scored ones 23%, tags 21%.
 
 ## Not built
 
