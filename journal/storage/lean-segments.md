@@ -28,6 +28,9 @@ Each pair ran side by side, once, on an overloaded machine. The gateway's time, 
 
 In the second, values gave 83 of the 124 bytes, maps 17, codes and marks 13, bounds 3, and their checksums 8. Its segments were too small for any features to go.
 
+Halfway through a load of 400 million on 255 cores, `33c1958c`'s merges had turned lean at a store of 8 GB, by the rule for disks. Going by the sizes of the files, **full segments took about 730 bytes for a listing and lean ones about 545.**
+Neither had any garbage, which adds up to a tenth. **What lean segments cost a search at that size was not measured.**
+
 ## When
 
 | Option | Verdict |
