@@ -316,7 +316,8 @@ impl Compiled {
     }
 
     /// A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
-    fn needs_exact_scores(&self, search: &Search) -> bool {
+    /// A script may make more of a lower score.
+    pub(super) fn needs_exact_scores(&self, search: &Search) -> bool {
         self.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some())
             || crate::scripts::any(&self.condition, &self.score, &[], &mut |it| it.script.reads_score)
     }

@@ -7,7 +7,7 @@
 use super::compile::{Compiled, CompiledList};
 use super::{Groups, Searcher};
 use crate::condition::{Condition, ListId};
-use crate::order::{self, TopHits};
+use crate::order::TopHits;
 use crate::place::Place;
 use crate::score::{Bm25, Score};
 use crate::step::{Reply, Request, Terms, unexpected};
@@ -36,9 +36,8 @@ impl<G: Groups> Searcher<'_, G> {
     pub(super) fn rare_words(&self, query: &Compiled, search: &Search) -> Vec<Bm25> {
         let short = u64::from(self.groups.limits().short_list);
         let fewest = (short / SHORT_POSTINGS_PER_PASS).max(2) as usize;
-        // A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
-        let is_page = order::is_led_by_score(&search.sort) && search.after.is_none() && search.aggregations.is_empty();
-        if query.lists.len() < fewest || !is_page || !query.has_covering_lists {
+        let is_page = || query.is_scored && !query.needs_exact_scores(search) && search.aggregations.is_empty();
+        if query.lists.len() < fewest || !is_page() || !query.has_covering_lists {
             return Vec::new();
         }
         let mut rare = Vec::new();
