@@ -7,6 +7,7 @@ use epochal_dsl::{json, query};
 use epochal_gateway::Reader;
 use epochal_model::{Bool, Error, ErrorKind, Index, Pattern, Query, Schema};
 use serde_json::Value as Json;
+use std::collections::BTreeSet;
 
 const MAX_FILTER_BYTES: usize = 16 << 10;
 
@@ -63,17 +64,22 @@ pub fn filter_of_aliases(reader: &Reader, index: &Index, expression: &str) -> Re
     if own.iter().all(|alias| alias.filter.0.is_none()) {
         return Ok(None);
     }
-    let mut filters = Vec::new();
-    for part in indexes::patterns(expression).filter(|part| !part.starts_with('-')) {
+    // `None` stands for the whole index.
+    let mut filters = BTreeSet::new();
+    let mut has_met_wildcard = false;
+    for part in indexes::patterns(expression) {
         meter_of(reader).check_time()?;
-        let pattern = Pattern::new(part);
-        let named = own.iter().filter(|alias| pattern.fits(&alias.name));
-        match named.map(|alias| alias.filter.0.as_deref()).collect::<Option<Vec<_>>>() {
-            Some(more) if !pattern.fits(&index.name) => filters.extend(more),
-            _ => return Ok(None),
+        let excluded = part.strip_prefix('-').filter(|_| has_met_wildcard);
+        has_met_wildcard |= part.contains('*');
+        let pattern = Pattern::new(excluded.unwrap_or(part));
+        let aliased = own.iter().filter(|alias| pattern.fits(&alias.name)).map(|alias| alias.filter.0.as_deref());
+        let mut named = aliased.chain(pattern.fits(&index.name).then_some(None));
+        if excluded.is_none() {
+            filters.extend(named);
+        } else if named.next().is_some() {
+            filters.clear();
         }
-        filters.sort_unstable();
-        filters.dedup();
     }
-    (!filters.is_empty()).then(|| compile(reader, index, &filters)).transpose()
+    let filters = filters.into_iter().collect::<Option<Vec<_>>>().filter(|filters| !filters.is_empty());
+    filters.map(|filters| compile(reader, index, &filters)).transpose()
 }

@@ -5,7 +5,7 @@ use crate::Bookmark;
 use bytes::Bytes;
 use epochal_model::{Epoch, Error, IndexId, WallTime};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// For so long after its runner was last heard of, nobody else may take a job.
 pub const JOB_LEASE: Duration = Duration::from_secs(4);
@@ -88,8 +88,8 @@ pub enum JobEffect {
 /// The indexes whose changes a job reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Followed {
-    /// These.
-    Indexes(BTreeSet<IndexId>),
+    /// The first, which it copies to the second. No other job may be copying either, or to either.
+    Copied(IndexId, IndexId),
     /// All that there are or come to be.
     All,
 }

@@ -584,3 +584,32 @@ fn a_key_with_a_filter_sees_only_its_documents_in_every_way_until_it_is_revoked(
     with_password(&elsewhere, "epochal.loader.0000").get("/shop/_doc/1").expect(401);
     loader.get("/shop/_doc/1").ok();
 }
+
+#[test]
+fn a_failing_script_tells_a_key_with_a_filter_nothing_of_other_documents() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let admin = secrets.client(&cluster, "admin");
+    let listing = |n| if n == 10 { ("ann", "oak table") } else { ("bob", "table oak") };
+    let lines = (0..21).flat_map(|n| [json!({"index": {}}), json!({"seller": listing(n).0, "title": listing(n).1})]);
+    admin.post_lines("/shop/_bulk", lines).ok();
+    let key = admin.put("/_epochal/keys/ann", json!({"filter": {"match_phrase": {"title": "oak table"}}})).ok();
+    let ann = with_password(&admin, key["key"].as_str().unwrap());
+
+    let parse = "Integer.parseInt(doc['seller.keyword'].value)";
+    let filter = |script: String| json!([{"script": {"script": script}}, {"match_phrase": {"title": "table oak"}}]);
+    for body in [
+        json!({"query": {"script": {"script": format!("{parse} > 0")}}}),
+        json!({"sort": {"_script": {"type": "number", "script": parse}}}),
+    ] {
+        let answer = ann.post("/shop/_search", body).expect(400);
+        assert!(
+            answer["error"]["root_cause"][0]["type"] == "script_exception" && !answer.to_string().contains("bob"),
+            "{answer}"
+        );
+    }
+    // One that fails only for others' documents does not fail at all, even if its phrases are looked up beforehand.
+    let query = json!({"bool": {"filter": filter(format!("doc['seller.keyword'].value == 'ann' || {parse} > 0"))}});
+    let aggs = json!({"all": {"global": {}}, "top": {"top_hits": {}}});
+    ann.post("/shop/_search", json!({"query": query, "post_filter": {"match_all": {}}, "aggs": aggs})).ok();
+}

@@ -38,6 +38,31 @@ pub fn suspend_rules(mappings: &Json) -> (Json, FillPhase) {
     (lax, FillPhase::RulesSuspended)
 }
 
+/// The parameters of a field that can change, or that a mapping states only where they differ from the index's defaults.
+const UNSETTLED: [&str; 6] = ["search_analyzer", "similarity", "norms", "index_phrases", "ignore_malformed", "coerce"];
+
+/// An earlier mapping of an index, as it must be given under the settings that go with its last one. It keeps only what
+/// says how documents were indexed: which fields there were, and what went into them.
+pub fn in_terms_of(last: &Json, earlier: &Json) -> Json {
+    let mut mapping = last.as_object().cloned().unwrap_or_default();
+    mapping.remove("properties");
+    mapping.extend(earlier.get("properties").map(|fields| ("properties".into(), fields.clone())));
+    let mut mapping = mapping.into();
+    settle_children(&mut mapping, last);
+    mapping
+}
+
+fn settle_children(parent: &mut Json, last: &Json) {
+    for key in ["properties", "fields"] {
+        for (name, child) in parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flatten() {
+            let (Some(definition), Some(last)) = (child.as_object_mut(), last[key].get(name)) else { continue };
+            definition.retain(|parameter, _| !UNSETTLED.contains(&parameter.as_str()));
+            definition.extend(UNSETTLED.into_iter().filter_map(|it| Some((it.into(), last.get(it)?.clone()))));
+            settle_children(child, last);
+        }
+    }
+}
+
 /// The change of mapping that undoes [`suspend_rules`].
 pub fn restore_rules(mappings: &Json) -> Json {
     let mut mappings = mappings.clone();

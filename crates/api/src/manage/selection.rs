@@ -7,6 +7,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::Params;
 use epochal_gateway::Reader;
 use epochal_model::{Error, FillToken, Index, Pattern};
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -49,6 +50,14 @@ impl Selection {
             allow_no_indices: options.read("allow_no_indices", json::flag)?.unwrap_or(self.allow_no_indices),
             expands_wildcards: states.as_deref().map_or(Ok(self.expands_wildcards), includes_open)?,
         })
+    }
+
+    /// An expression without the parts that it takes to stand for nothing.
+    pub fn parts_that_count(self, expression: &str) -> Cow<'_, str> {
+        if self.expands_wildcards {
+            return expression.into();
+        }
+        Vec::from_iter(patterns(expression).filter(|part| !part.contains('*'))).join(",").into()
     }
 
     /// In the order of their creation.

@@ -171,7 +171,10 @@ pub async fn of_cluster(mut request: Request<'_>, census: &Census) -> Result<Rep
 
 /// The documents of some indexes together.
 pub async fn count(request: &mut Request<'_>, expression: Option<&str>, census: &Census) -> Result<u64> {
-    Ok(sum(&measure(request, expression, census).await?).0)
+    match expression {
+        Some(names) => Box::pin(crate::search::count_named(request, names)).await,
+        None => Ok(sum(&measure(request, None, census).await?).0),
+    }
 }
 
 /// `GET /_cluster/settings`. A cluster has none of OpenSearch's.

@@ -96,6 +96,14 @@ pub async fn count_documents(reader: &Reader, index: Arc<Index>) -> Result<u64> 
     Ok(run_on(reader, &body, index).await?.total().0)
 }
 
+/// How many some names find, each with the filter of its alias.
+pub async fn count_named(request: &mut Request<'_>, names: &str) -> Result<u64> {
+    let mut body = SearchBody::parse_count(Object::empty("count"), Some(names))?;
+    body.selection = Selection::from_params(&mut request.params)?;
+    request.object("count")?.finish()?;
+    Ok(read_one(request, &body).await?.value?.total().0)
+}
+
 async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<Result<Answer>>> {
     if let Some(timeout) = body.timeout {
         request.deadline.set(timeout);
@@ -278,7 +286,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let narrowed = match &body.target {
         // The hits inside another search have its reader.
         Target::Index(expression) if body.outer.is_none() => {
-            crate::sight::filter_of_aliases(reader, &index, expression)?
+            crate::sight::filter_of_aliases(reader, &index, &body.selection.parts_that_count(expression))?
         }
         _ => None,
     };

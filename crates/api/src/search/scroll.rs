@@ -278,9 +278,10 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
         let indexes = body.indexes(reader)?;
         cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
         if let Target::Index(names) = &body.target {
+            let names = body.selection.parts_that_count(names);
             for index in &indexes {
-                if crate::sight::filter_of_aliases(reader, index, names)?.is_some() {
-                    cursor.names = Some(names.clone());
+                if crate::sight::filter_of_aliases(reader, index, &names)?.is_some() {
+                    cursor.names = Some(names.into());
                     break;
                 }
             }

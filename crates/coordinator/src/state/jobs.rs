@@ -174,7 +174,7 @@ impl State {
 
     pub(super) fn is_followed_by_job(&self, index: IndexId) -> bool {
         self.jobs.0.running.values().filter_map(|job| job.follows.as_ref()).any(|followed| match followed {
-            Followed::Indexes(indexes) => indexes.contains(&index),
+            Followed::Copied(source, _) => *source == index,
             Followed::All => true,
         })
     }
@@ -182,6 +182,18 @@ impl State {
     fn take_effect(&mut self, id: JobId, effect: JobEffect, draft: &mut Draft) -> Result<(), Error> {
         match effect {
             JobEffect::Follow(followed) => {
+                // One that lags would write old versions over what clients have written since the other's switch.
+                let ends = |followed: &Followed| match *followed {
+                    Followed::Copied(source, destination) => vec![source, destination],
+                    Followed::All => Vec::new(),
+                };
+                let is_rival = |job: &Job| {
+                    job.info.id != id && job.follows.iter().flat_map(ends).any(|it| ends(&followed).contains(&it))
+                };
+                if self.jobs.0.running.values().any(is_rival) {
+                    let reason = "another reindex with a switch is using one of these indexes; see GET /_tasks";
+                    return Err(ErrorKind::IllegalArgument.because(reason));
+                }
                 self.jobs.0.running.entry(id).and_modify(|job| job.follows = Some(followed));
                 // Any change to the catalog has the change logs looked at.
                 self.edit_catalog();

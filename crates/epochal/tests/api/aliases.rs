@@ -225,3 +225,20 @@ fn every_page_of_a_scroll_keeps_to_the_filter_of_its_alias() {
         assert_eq!(found, Vec::from_iter(vec![None; others].into_iter().chain((0..20).step_by(2).map(Some))));
     }
 }
+
+#[test]
+fn only_the_names_that_choose_an_index_say_which_filter_holds() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({"tags": "a"})).ok();
+    client.put("/shop/_doc/2", json!({"tags": "b"})).ok();
+    client.put("/shop/_alias/a", json!({"filter": {"term": {"tags": "a"}}})).ok();
+    assert_eq!(client.get("/_cat/count/a?format=json").ok()[0]["count"], "1");
+    for (path, count) in [
+        ("s*,-shop,a/_count", 1),
+        ("a,s*/_count?expand_wildcards=none", 1),
+        ("a,-shop/_count?ignore_unavailable", 1),
+        ("a,s*/_count", 2),
+    ] {
+        assert_eq!(client.get(&format!("/{path}")).ok()["count"], count, "{path}");
+    }
+}

@@ -109,3 +109,23 @@ fn a_switch_that_is_refused_fails_or_is_cancelled_leaves_the_source_as_it_was() 
     client.put("/live/_doc/new", json!({"state": "old"})).ok();
     assert_eq!(count_in(&client, "shop", "old"), 3001);
 }
+
+#[test]
+fn of_two_reindexes_into_one_index_the_second_is_refused() {
+    let (_server, client) = shop();
+    load(&client, "shop", 3000, "old");
+    client.put("/shop/_alias/live", json!({})).ok();
+    client.put("/copy", json!({})).ok();
+    let send = |rate: i32| {
+        let body = json!({"source": {"index": "live"}, "dest": {"index": "copy"}});
+        client.post(&format!("/_reindex/_switch?requests_per_second={rate}&timeout=100s"), body)
+    };
+    let mut replies = std::thread::scope(|scope| {
+        [2000, 1000].map(|rate| scope.spawn(move || send(rate))).map(|sender| sender.join().unwrap())
+    });
+    replies.sort_by_key(|reply| reply.status);
+    let [first, second] = replies;
+    assert_eq!(first.ok()["created"], 3000);
+    let refusal = second.expect(400).to_string();
+    assert!(!refusal.contains("can be deleted"), "{refusal}");
+}

@@ -551,7 +551,8 @@ impl Reader {
             self.gateway.work.note_filters(index, &search.query);
         }
         let groups = IndexAtEpoch::new(self, index, Some(search));
-        self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
+        let found = epochal_search::search(&groups, &self.gateway.estimates, index, search).await;
+        self.keep(found.map_err(|error| self.without_secrets(error))?)
     }
 
     /// The same, adding what it cost to a profile.

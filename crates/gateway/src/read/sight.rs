@@ -74,11 +74,23 @@ impl Reader {
 
     /// Fails if some documents are hidden from it, for what would tell of those too.
     pub fn require_all_documents(&self, what: &str) -> Result<(), Error> {
-        match self.sight.as_ref().is_some_and(|sight| sight.key.filter.is_some()) {
+        match self.has_key_with_filter() {
             true => Err(ErrorKind::Forbidden
                 .because(format!("{what} tells of all documents, so it is refused to an API key with a filter"))),
             false => Ok(()),
         }
+    }
+
+    fn has_key_with_filter(&self) -> bool {
+        self.sight.as_ref().is_some_and(|sight| sight.key.filter.is_some())
+    }
+
+    /// A script may run before the filter is decided, so what it says as it fails may be of any document.
+    pub(super) fn without_secrets(&self, error: Error) -> Error {
+        if error.kind != ErrorKind::Script || !self.has_key_with_filter() {
+            return error;
+        }
+        error.kind.because("a script has failed for a document; an API key with a filter is not told why")
     }
 
     pub(super) fn sees(&self, index: &Index) -> bool {

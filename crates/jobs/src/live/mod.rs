@@ -101,7 +101,7 @@ impl Job for LiveReindex {
         }
         let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader).await) };
         let (indexes, total) = request.read(options(), look).await?.value?;
-        step.ask_for(JobEffect::Follow(Followed::Indexes([indexes.source.1].into())));
+        step.ask_for(JobEffect::Follow(Followed::Copied(indexes.source.1, indexes.destination.1)));
         let (phase, position) = (Phase::Starting, ChangePosition::default());
         Ok(Stage::Running(LiveProgress { indexes, phase, position, total, created: 0, changes: 0, failed_switches: 0 }))
     }
@@ -110,7 +110,13 @@ impl Job for LiveReindex {
         match (&progress.phase, step.effect()) {
             (Phase::Starting, since) => {
                 progress.position = ChangePosition::after(since?);
+                // Another job may have filled the destination since it was looked at, but from now on none can.
+                let this = &*self;
+                let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader).await) };
+                let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
+                step.request().read(options, look).await?.value?;
                 progress.phase = Phase::Scanning(Scan::of_all_before(progress.position.epoch));
+                return Ok(None);
             }
             (Phase::Switching, Ok(epoch)) => return Ok(Some(self.end(step, progress, Some(epoch)))),
             (Phase::Switching, Err(error)) if error.kind != ErrorKind::VersionConflict => return Err(error.into()),
@@ -151,10 +157,12 @@ impl Job for LiveReindex {
         (!has_switched).then(|| self.end(step, progress, None))
     }
 
-    /// Whatever has been copied, no client has been led to it.
-    fn fail(&self, _: &Step, _: &LiveProgress, mut failure: Failure) -> Stage<LiveProgress> {
+    /// Whatever has been copied, no client has been led to it. Until it has started, the destination may be another job's.
+    fn fail(&self, _: &Step, progress: &LiveProgress, mut failure: Failure) -> Stage<LiveProgress> {
         let LiveReindex { source, destination, .. } = self;
-        failure.reason += &format!("; [{source}] has not been switched, and [{destination}] can be deleted");
+        if !matches!(progress.phase, Phase::Starting) {
+            failure.reason += &format!("; [{source}] has not been switched, and [{destination}] can be deleted");
+        }
         Stage::ended(failure.into())
     }
 

@@ -9,7 +9,7 @@ pub mod moment;
 
 use crate::endpoints::{call, segment};
 use crate::format::*;
-use crate::mappings::{restore_rules, suspend_limits, suspend_rules};
+use crate::mappings::{in_terms_of, restore_rules, suspend_limits, suspend_rules};
 use crate::repository::{Repository, names_in};
 use crate::store::{Store, fault};
 use crate::{Settings, alarm};
@@ -324,7 +324,8 @@ impl Plan {
     async fn map(&mut self, step: &Step, place: usize, mapping: &Json) -> Result<()> {
         if self.mappings.get(&place) != Some(mapping) {
             let path = format!("/{}/_mapping", self.token(place));
-            call(step.request(), &(), "PUT", &path, &suspend_rules(mapping).0).await?;
+            let given = in_terms_of(&self.chosen[place].1.json()?["mappings"], mapping);
+            call(step.request(), &(), "PUT", &path, &suspend_rules(&given).0).await?;
             self.mappings.insert(place, mapping.clone());
         }
         Ok(())

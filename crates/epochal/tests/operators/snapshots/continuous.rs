@@ -158,3 +158,29 @@ fn a_change_keeps_the_mapping_of_its_time_even_in_a_segment_of_many_pages() {
     assert!(restore_at(client, "epoch", epoch, "copy") == contents(client, "shop"));
     assert_eq!(client.post("/copy/_count", json!({"query": {"exists": {"field": "price"}}})).ok()["count"], 1);
 }
+
+#[test]
+fn a_log_is_replayed_across_changes_of_what_a_mapping_rests_on() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
+    let title = |name: &str| json!({"title": {"type": "text", "analyzer": "standard", "search_analyzer": name}});
+    let mut properties = title("old");
+    properties["part"] = json!({"properties": {"n": {"type": "keyword", "fields": {"n": {"type": "long"}}}}});
+    let mappings = json!({"_source": {"excludes": ["part"]}, "properties": properties});
+    client.put("/shop", json!({"settings": {"analysis.analyzer.old.tokenizer": "letter"}, "mappings": mappings})).ok();
+    client.put("/shop/_doc/part", json!({"part": {"n": "7"}})).ok();
+    add_vault(client, json!({"continuous": true}));
+    wait_until_covered(client, 1);
+    wait_until_covered(client, write(client, 0..3));
+
+    client.put("/shop/_mapping", json!({"_source": {"excludes": []}, "properties": title("simple")})).ok();
+    client.put("/shop/_settings", json!({"analysis.analyzer.old.tokenizer": null})).ok();
+    client.put("/shop/_settings", json!({"mapping": {"ignore_malformed": true, "coerce": false}})).ok();
+    let last = write(client, 3..6);
+    wait_until_covered(client, last);
+    let last = covered(client)["to_epoch"].take();
+    assert_eq!(restore_at(client, "epoch", last, "copy"), contents(client, "shop"));
+    let mapping = |name: &str| client.get(&format!("/{name}/_mapping")).ok()[name].take();
+    assert_eq!(mapping("copy"), mapping("shop"));
+    assert_eq!(client.get("/copy/_count?q=part.n.n:7").ok()["count"], 1);
+}
