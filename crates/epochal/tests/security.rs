@@ -594,7 +594,7 @@ fn a_failing_script_tells_a_key_with_a_filter_nothing_of_other_documents() {
     let lines = (0..21).flat_map(|n| [json!({"index": {}}), json!({"seller": listing(n).0, "title": listing(n).1})]);
     admin.post_lines("/shop/_bulk", lines).ok();
     let key = admin.put("/_epochal/keys/ann", json!({"filter": {"match_phrase": {"title": "oak table"}}})).ok();
-    let ann = with_password(&admin, key["key"].as_str().unwrap());
+    let ann = with_password(&Client::trusting(&admin.url, &secrets.path("ca.pem")), key["key"].as_str().unwrap());
 
     let parse = "Integer.parseInt(doc['seller.keyword'].value)";
     let filter = |script: String| json!([{"script": {"script": script}}, {"match_phrase": {"title": "table oak"}}]);
