@@ -30,4 +30,12 @@ makes no change but moves to a higher seq, so each partition is scanned to its v
 | 1,000,000 | Release without LTO, before copies kept their epochs | 500 and 1,200 | 86 s | 61 and 126 ms | `broken`, as above, with one inexact count of 2,000 |
 | 250,000 | The tests' | 200 and 480 | 48 s | 81 and 181 ms | `ok` |
 
-The referee dates a write of unknown outcome by the `_epoch` that it reads back, which would explain the count. That was not proved.
+The referee dates a write of unknown outcome by the `_epoch` that it reads back, which would explain the count. That was not proved, and three more runs by someone else, with the same seed and rate, did not repeat it:
+
+| Listings | Copies keep their epochs | Searches compared | Inexact |
+| --: | --- | --: | --: |
+| 1,000,000 | Yes | 2,000 | 0 |
+| 250,000 | Yes | All 43,711 | 0 |
+| 250,000 | No | All 37,918 | 0 |
+
+All three missed the limits on latency, on a machine with a load of about 150. The first two were of the tests' build.

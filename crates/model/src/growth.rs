@@ -295,6 +295,11 @@ impl Schema {
         Schema::WRITE_BLOCKS.into_iter().find(|name| self.settings.get(*name).is_some_and(|value| value == "true"))
     }
 
+    /// Whether it has the one of those that also keeps it from being deleted.
+    pub fn is_read_only(&self) -> bool {
+        self.settings.get(Schema::WRITE_BLOCKS[1]).is_some_and(|value| value == "true")
+    }
+
     /// How many fields and objects it may have.
     pub fn max_fields(&self) -> usize {
         let given = self.settings.get(Schema::FIELDS_LIMIT).and_then(|limit| limit.parse().ok());

@@ -303,7 +303,12 @@ impl Catalog {
                     self.check_number_of_aliases(alias, version)?;
                 }
                 AliasChange::DeleteIndex(name) if version >= ClusterVersion::V8 => {
-                    progress.doomed.insert(self.index_itself(name)?, name);
+                    let id = self.index_itself(name)?;
+                    if self.entry(id).is_some_and(|entry| entry.index.schema.is_read_only()) {
+                        let reason = format!("index [{name}] blocked by: [FORBIDDEN/5/index.blocks.read_only];");
+                        return Err(ErrorKind::WriteBlocked.because(reason));
+                    }
+                    progress.doomed.insert(id, name);
                 }
                 AliasChange::DeleteIndex(name) => self.delete_index(self.index_itself(name)?, epoch),
                 removal => {

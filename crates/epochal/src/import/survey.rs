@@ -65,7 +65,7 @@ impl Survey {
     }
 
     fn take_settings(&mut self, settings: &Object) {
-        // The options of one analyzer, or of one of its parts, stand or fall together.
+        // The options of one similarity, one analyzer or one of its parts stand or fall together.
         let mut pieces: BTreeMap<(usize, String), Object> = BTreeMap::new();
         for (name, value) in settings {
             let parts = Vec::from_iter(name.trim_start_matches("index.").split('.'));
@@ -75,6 +75,7 @@ impl Survey {
                     let rank = ANALYSIS_SECTIONS.iter().position(|known| *known == section).unwrap_or(0);
                     (1 + rank, format!("{section} {item}"))
                 }
+                ["similarity", item, ..] => (0, format!("similarity {item}")),
                 _ => (0, format!("setting {name}")),
             };
             pieces.entry(piece).or_default().insert(name.clone(), value.clone());
@@ -153,7 +154,7 @@ impl Survey {
 
     fn accepts_in_mapping(&mut self, what: &str, key: &str, value: Value) -> bool {
         let mut analysis = self.settings.clone();
-        analysis.retain(|name, _| name.starts_with("index.analysis."));
+        analysis.retain(|name, _| ["index.analysis.", "index.similarity."].iter().any(|it| name.starts_with(it)));
         let mut definition = json!({"settings": analysis, "mappings": self.mappings});
         definition["mappings"][key] = value;
         self.accepts(what, &definition)
@@ -219,4 +220,13 @@ fn every_obstacle_is_named_and_the_rest_is_kept() {
         "aliases": {"live": {"is_write_index": true}},
     });
     assert_eq!(survey.definition(), expected);
+}
+
+#[test]
+fn a_similarity_is_taken_with_its_parameters_and_its_fields() {
+    let survey = Survey::of(&json!({
+        "settings": {"index.similarity.mine.b": "0.3", "index.similarity.mine.type": "BM25"},
+        "mappings": {"properties": {"title": {"type": "text", "similarity": "mine"}}},
+    }));
+    assert_eq!(survey.unwrap().obstacles, [""; 0]);
 }

@@ -111,3 +111,17 @@ fn the_retry_of_a_change_of_settings_names_the_index_that_was_missing() {
     client.delete("/shop").ok();
     assert_eq!(change(), first);
 }
+
+#[test]
+fn an_index_that_is_read_only_cannot_be_deleted_unless_its_block_allows_that() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({})).ok();
+    client.put("/shop/_block/read_only", json!({})).ok();
+    let removal = json!({"actions": [{"remove_index": {"index": "shop"}}]});
+    for reply in [client.delete("/shop"), client.post("/_aliases", removal)] {
+        refused(reply, 403, "cluster_block_exception", "read_only");
+    }
+    assert_eq!(count(&client), 1);
+    client.put("/shop/_settings", json!({"blocks": {"read_only": false, "read_only_allow_delete": true}})).ok();
+    client.delete("/shop").ok();
+}
