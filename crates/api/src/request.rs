@@ -41,6 +41,7 @@ pub(crate) fn meter_of(reader: &Reader) -> Meter<'_> {
         epoch: reader.epoch(),
         cluster_version: reader.cluster_version(),
         lookups: None,
+        hides_documents: reader.has_key_with_filter(),
     }
 }
 

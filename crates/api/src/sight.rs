@@ -26,7 +26,8 @@ pub fn parse_filter(name: &str, filter: Json) -> Result<String> {
 }
 
 fn compile(reader: &Reader, index: &Index, filters: &[&str]) -> Result<Query> {
-    let meter = meter_of(reader);
+    // An admin has written these.
+    let meter = Meter { hides_documents: false, ..meter_of(reader) };
     let filters = filters.iter().map(|filter| json::parse_search(filter.as_bytes(), meter)).collect::<Result<_>>()?;
     let mut should = query::compile_filters(&index.schema, None, filters, meter)?;
     Ok(if should.len() == 1 {

@@ -23,6 +23,8 @@ pub struct Meter<'a> {
     pub lookups: Option<&'a crate::lookups::Lookups>,
     /// A read has them, and a write gets them once it needs them.
     pub stored_scripts: Option<&'a epochal_model::StoredScripts>,
+    /// Whether the query is from a client that may not see all documents.
+    pub hides_documents: bool,
 }
 
 impl<'a> Meter<'a> {
@@ -36,6 +38,7 @@ impl<'a> Meter<'a> {
             cluster_version: ClusterVersion::NEWEST,
             lookups: None,
             stored_scripts: None,
+            hides_documents: false,
         }
     }
 

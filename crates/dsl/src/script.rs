@@ -110,5 +110,12 @@ pub fn for_engine(script: Json, result: ScriptResult, schema: &Schema, meter: Me
             "only the scripts of sorts and of [script_fields] can read [_id] or [_source]; use a field's doc values";
         return Err(ErrorKind::Script.because(reason).into());
     }
+    // A group may run it before the key's filter is decided. It could then tell of a hidden document by running out of steps.
+    let runs_on_hits =
+        matches!(result, ScriptResult::Number | ScriptResult::Text) && (script.reads_documents || script.reads_score);
+    if meter.hides_documents && !runs_on_hits {
+        let reason = "a [script] that filters, scores or sorts by doc values is refused to an API key with a filter";
+        return Err(ErrorKind::Forbidden.because(reason).into());
+    }
     Ok(ScriptUse::new(script, result, OnFailure::Stop))
 }

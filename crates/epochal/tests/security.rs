@@ -597,19 +597,28 @@ fn a_failing_script_tells_a_key_with_a_filter_nothing_of_other_documents() {
     let ann = with_password(&Client::trusting(&admin.url, &secrets.path("ca.pem")), key["key"].as_str().unwrap());
 
     let parse = "Integer.parseInt(doc['seller.keyword'].value)";
-    let filter = |script: String| json!([{"script": {"script": script}}, {"match_phrase": {"title": "table oak"}}]);
-    for body in [
-        json!({"query": {"script": {"script": format!("{parse} > 0")}}}),
-        json!({"sort": {"_script": {"type": "number", "script": parse}}}),
-    ] {
-        let answer = ann.post("/shop/_search", body).expect(400);
-        assert!(
-            answer["error"]["root_cause"][0]["type"] == "script_exception" && !answer.to_string().contains("bob"),
-            "{answer}"
-        );
+    let spin = "int n = 0; while (doc['seller.keyword'].value == 'bob') { n++ } return n";
+    for script in [parse.to_owned(), spin.to_owned()] {
+        let test = json!({"script": {"script": format!("{script} > 0")}});
+        for body in [
+            json!({"query": test}),
+            json!({"aggs": {"some": {"filter": test}}}),
+            json!({"query": {"script_score": {"query": {"match_all": {}}, "script": script}}}),
+            json!({"sort": {"_script": {"type": "number", "script": script}}}),
+        ] {
+            let answer = ann.post("/shop/_search", body).expect(403);
+            assert!(!answer.to_string().contains("bob"), "{answer}");
+        }
     }
-    // One that fails only for others' documents does not fail at all, even if its phrases are looked up beforehand.
-    let query = json!({"bool": {"filter": filter(format!("doc['seller.keyword'].value == 'ann' || {parse} > 0"))}});
-    let aggs = json!({"all": {"global": {}}, "top": {"top_hits": {}}});
-    ann.post("/shop/_search", json!({"query": query, "post_filter": {"match_all": {}}, "aggs": aggs})).ok();
+    // These run only on hits.
+    let body = json!({"sort": "_id", "script_fields": {"n": {"script": spin}}});
+    assert_eq!(ann.post("/shop/_search", body).ok()["hits"]["hits"][0]["fields"]["n"], json!([0]));
+
+    let count_by = |script: String| {
+        let key = admin.put("/_epochal/keys/ann", json!({"filter": {"script": {"script": script}}})).ok();
+        let stranger = Client::trusting(&admin.url, &secrets.path("ca.pem"));
+        with_password(&stranger, key["key"].as_str().unwrap()).get("/shop/_count")
+    };
+    assert_eq!(count_by("doc['seller.keyword'].value == 'ann'".into()).ok()["count"], 1);
+    assert!(!count_by(format!("{parse} > 0")).expect(400).to_string().contains("bob"));
 }

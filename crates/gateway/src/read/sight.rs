@@ -81,11 +81,12 @@ impl Reader {
         }
     }
 
-    fn has_key_with_filter(&self) -> bool {
+    /// Whether some documents are hidden from it.
+    pub fn has_key_with_filter(&self) -> bool {
         self.sight.as_ref().is_some_and(|sight| sight.key.filter.is_some())
     }
 
-    /// A script may run before the filter is decided, so what it says as it fails may be of any document.
+    /// The script of a filter runs on hidden documents too, so what it says as it fails may be of any.
     pub(super) fn without_secrets(&self, error: Error) -> Error {
         if error.kind != ErrorKind::Script || !self.has_key_with_filter() {
             return error;
