@@ -8,6 +8,7 @@
 pub(crate) mod backup;
 pub mod changes;
 mod documents;
+mod groups;
 pub mod joint_fetch;
 mod metering;
 mod origin;
@@ -18,23 +19,22 @@ pub mod timeline;
 
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
-use crate::read::metering::Replies;
+use crate::read::groups::IndexAtEpoch;
 use crate::read::overdue::{Activity, Progress};
 use crate::read::timeline::Timeline;
 use crate::watermark::{Arrival, View};
 use crate::waves::Member;
 use crate::{Gateway, Pin, Shared, deadline};
-use bytes::Bytes;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
-    Account, Alias, Epoch, Error, ErrorKind, Fill, Found, Fuzzy, GroupId, Hit, Index, IndexId, Partitioning, Query,
-    ReplicaSet, Search, Seq, SourceFilter, Term, WallTime,
+    Account, Alias, Epoch, Error, ErrorKind, Fill, Found, Fuzzy, Hit, Index, IndexId, Partitioning, Query, ReplicaSet,
+    Search, Seq, Term, WallTime,
 };
 use epochal_platform::Deadline;
-use epochal_replica::messages::{Insistence, Origin, Refusal, RunStep, StepReply};
+use epochal_replica::messages::Refusal;
 use epochal_replica::{Hedge, Phase, Timing};
-use epochal_search::{Answer, Groups, Limits, Plan, Profile, Spelling, Step, Watched};
+use epochal_search::{Profile, Spelling, Watched};
 use futures::FutureExt;
 use futures::future::{join, try_join};
 use parking_lot::Mutex;
@@ -628,101 +628,6 @@ impl Reader {
     fn outlive(&self) -> Error {
         self.attempt.outlived.store(true, Relaxed);
         collected()
-    }
-}
-
-/// How the `search` crate, which does no I/O, reaches the groups of one index.
-struct IndexAtEpoch<'a> {
-    reader: &'a Reader,
-    index: &'a Index,
-    /// For the search's working memory.
-    account: Account,
-    replies: Replies,
-    origin: Origin,
-}
-
-impl<'a> IndexAtEpoch<'a> {
-    fn new(reader: &'a Reader, index: &'a Index, search: Option<&Search>) -> IndexAtEpoch<'a> {
-        let (account, origin) = (reader.account(), reader.origin(index, search));
-        IndexAtEpoch { reader, index, account: account.part(), replies: Replies::new(account), origin }
-    }
-}
-
-impl Groups for IndexAtEpoch<'_> {
-    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        let Attempt { turn, timeline, .. } = &*self.reader.attempt;
-        let mut effort = step.effort();
-        let mut request = RunStep {
-            group,
-            index: self.index.id,
-            epoch: self.reader.epoch,
-            step,
-            time_left: Duration::ZERO,
-            is_long: false,
-            insistence: Insistence::UnlessOverloaded,
-            silent_nodes: self.reader.gateway.routes.silent_nodes(),
-            origin: Since(self.origin),
-        };
-        loop {
-            let mark = timeline.begin_step();
-            let began = Instant::now();
-            let long_step = turn.step(effort).await?;
-            let is_long = long_step.is_some();
-            request.is_long = is_long;
-            request.time_left = self.reader.deadline().left();
-            request.insistence = Insistence::UnlessOverloaded;
-            let hedge = match request.step.is_pass() {
-                _ if is_long => Hedge::IfSilent,
-                true => Hedge::SoonIfSilent,
-                false => Hedge::Soon,
-            };
-            let reply = self.reader.gateway.routes.run_step(&mut request, hedge).await;
-            let StepReply { answer, timing, work } = reply.ok_or_else(|| self.reader.outlive())?;
-            timeline.add_work(work);
-            self.reader.gateway.work.note_step(self.index, group, &timing);
-            timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
-            match answer {
-                // It has more buckets or hits than a short step may.
-                Err(error) if error.kind == ErrorKind::OverBudget && !is_long => effort = u32::MAX,
-                Err(error) if error.kind == ErrorKind::Overloaded => {
-                    turn.note_refusal(self.reader.gateway.routes.are_most_refusing(self.index.groups));
-                    return Err(error);
-                }
-                answer => return self.replies.admit(answer?),
-            }
-        }
-    }
-
-    fn note_plan(&self, plan: &Plan) {
-        self.reader.attempt.timeline.note_plan(plan);
-    }
-
-    fn account(&self) -> &Account {
-        &self.account
-    }
-
-    async fn give_way(&self) -> Result<(), Error> {
-        self.reader.give_way(1).await
-    }
-
-    fn has_covering_lists(&self) -> bool {
-        self.reader.cluster_version() >= ClusterVersion::V8
-    }
-
-    fn limits(&self) -> Limits {
-        Limits::NORMAL.map(|usual| self.reader.gateway.host.limit(usual))
-    }
-
-    fn count_work(&self, group: GroupId, term: &Term, postings: u64) {
-        self.reader.gateway.work.count(self.index, group, term, postings);
-    }
-
-    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
-        let filter = SourceFilter::Paths { includes: paths.to_vec(), excludes: Vec::new() };
-        // From here on, the search is charged for them.
-        let part = self.reader.account().part();
-        let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
-        Ok(documents.into_iter().map(|document| (document.epoch, document.source.unwrap_or_default())).collect())
     }
 }
 

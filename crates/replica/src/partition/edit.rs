@@ -7,25 +7,21 @@
 use super::budget::{Bill, Budget, Payer};
 use super::change_log::{LoggedChange, Recorder};
 use super::costly::REHEARSAL_SEQ;
+use super::decision::{Effect, check_size, decide, mirrors, next_number, routing};
 use super::documents::{Stamp, Stored, Version, store};
 use super::prices::{self, GroupRows, Quote};
-use super::scripted;
 use super::uncertain::Uncertainty;
 use crate::messages::ItemRef;
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_indexer::{Indexers, Width};
-use epochal_model::cost::{
-    CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_SOURCE_BYTES, is_too_costly, too_costly,
-};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, is_too_costly, too_costly};
 use epochal_model::{
-    Action, Change, Epoch, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema,
-    Seq, Unmappable, Update, Written,
+    Action, Change, EpochHead, Error, ErrorKind, FieldId, GroupId, Index, Provenance, Schema, Seq, Unmappable, Written,
 };
 use epochal_platform::Host;
-use epochal_script::{Context, Edit as ScriptEdit};
-use epochal_source::{Analysis, Discovery, merge_metered};
+use epochal_source::{Analysis, Discovery};
 use epochal_store::{ChangeWriter, Snapshot};
 use hashbrown::{HashMap, HashSet};
 use std::borrow::Cow;
@@ -97,12 +93,6 @@ enum Precedent<'a> {
     /// It replaces a version, which has this source.
     Version(&'a Version<'a>, &'a [u8]),
     Provenance(&'a Provenance),
-}
-
-enum Effect<'a> {
-    Store(Cow<'a, [u8]>),
-    Delete,
-    Leave(Written),
 }
 
 impl Editor {
@@ -597,114 +587,4 @@ impl Price {
 /// An outgrown version keeps as its cost the most that any other may, and its [size](Price::size) on top.
 fn size_if_outgrown(cost: u64) -> Option<u64> {
     cost.checked_sub(MAX_DOCUMENT_COST).filter(|&size| size > 0)
-}
-
-/// A copy may be about to replace the documents from before `copy_began`.
-fn decide<'a>(
-    item: &ItemRef<'a>,
-    old: Option<&Version>,
-    deletion: Option<Stamp>,
-    copy_began: Option<Epoch>,
-    index: &Index,
-    head: &EpochHead,
-    meter: &CostMeter,
-) -> Result<Effect<'a>, Error> {
-    let (id, rules) = (item.id, head.cluster_version.0);
-    let conflict =
-        |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
-    let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
-    let is_elsewhere =
-        |old: &Version| old.routing.is_some() && old.routing.as_deref() != routing(item) && !mirrors(item);
-    let live = old.and_then(|old| Some((old, old.source.as_deref()?)));
-    // Only a restore or a copy gives a version to a create, or together with a seqNo. It passes no deletion but one that it names.
-    let has_version = item.extras.as_ref().is_some_and(|extras| extras.version.is_some());
-    if let Some(stamp) = deletion.filter(|_| has_version && rules >= ClusterVersion::V7) {
-        match item.action {
-            Action::Create(_) => {
-                return conflict(format!(
-                    "the document was deleted (epoch [{}], seqNo [{}])",
-                    stamp.epoch.0, stamp.seq
-                ));
-            }
-            Action::Index(source) if item.if_seq == Some(stamp.seq) => return Ok(Effect::Store(source.into())),
-            _ => {}
-        }
-    }
-    match (item.action.clone(), item.if_seq, live) {
-        (Action::Refuse(error), ..) => Err(error),
-        (Action::Reissue, _, live) => Ok(Effect::Store(live.ok_or_else(missing)?.1.to_vec().into())),
-        (Action::Delete, None, Some((old, _))) if is_elsewhere(old) => {
-            Ok(Effect::Leave(old.stamp.written(Change::NotFound)))
-        }
-        (Action::Update(Update { upsert: None, .. }), _, Some((old, _))) if is_elsewhere(old) => Err(missing()),
-        (Action::Script(update), ..) if update.upsert.is_none() && live.is_none_or(|(old, _)| is_elsewhere(old)) => {
-            Err(missing())
-        }
-        // OpenSearch would make a second document with this id. Replacing the first would lose it.
-        (.., Some((old, _))) if is_elsewhere(old) => conflict("the document exists with another routing".into()),
-        (Action::Update(Update { upsert: None, .. }), _, None) => Err(missing()),
-        (_, Some(wanted), None) => conflict(format!("required seqNo [{wanted}], but no document was found")),
-        (_, Some(wanted), Some((old, _))) if old.stamp.seq != wanted => {
-            conflict(format!("required seqNo [{wanted}], but the current document has seqNo [{}]", old.stamp.seq))
-        }
-        (Action::Create(_), _, Some((old, _))) => {
-            conflict(format!("document already exists (current version [{}])", old.stamp.number))
-        }
-        (Action::Index(source) | Action::Create(source), ..)
-        | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
-        (Action::Update(update), _, Some((old, source))) => {
-            check_size(update.patch)?;
-            // Only a new version tells the copy that a client wants the document as it is.
-            let detects_noop = update.detect_noop && copy_began.is_none_or(|began| old.stamp.epoch >= began);
-            Ok(match merge_metered(source, update.patch, rules, meter)? {
-                Some(merged) => Effect::Store(merged.into()),
-                None if !detects_noop => Effect::Store(source.to_vec().into()),
-                None => Effect::Leave(old.stamp.written(Change::Noop)),
-            })
-        }
-        (Action::Script(update), ..) => {
-            let context = Context {
-                source: live.map_or(&[], |(_, source)| source),
-                id,
-                routing: item.extras.as_ref().and_then(|extras| extras.routing.as_deref()),
-                version: live.map(|(old, _)| old.stamp.number),
-                ..Context::default()
-            };
-            Ok(match (scripted::run(&update, context, index, head, meter)?, live) {
-                (ScriptEdit::Store(source), _) => Effect::Store(source.into()),
-                (ScriptEdit::Delete, _) => Effect::Delete,
-                (ScriptEdit::Leave, Some((old, _))) => Effect::Leave(old.stamp.written(Change::Noop)),
-                (ScriptEdit::Leave, None) => Effect::Leave(Written { change: Change::Noop, version: 0, seq: 0 }),
-            })
-        }
-        (Action::Delete, ..) => Ok(Effect::Delete),
-    }
-}
-
-fn next_number(id: &str, old: Option<&Version>, given: Option<ExternalVersion>) -> Result<u64, Error> {
-    match (old.map(|old| old.stamp.number), given) {
-        (Some(old), Some(ExternalVersion { number, may_repeat })) if old > number || (old == number && !may_repeat) => {
-            Err(ErrorKind::VersionConflict.because(format!(
-                "[{id}]: version conflict, current version [{old}] is higher or equal to the one provided [{number}]"
-            )))
-        }
-        (_, Some(given)) => Ok(given.number),
-        (old, None) => Ok(old.map_or(1, |old| ExternalVersion::MAX.min(old + 1))),
-    }
-}
-
-fn routing<'a>(item: &'a ItemRef) -> Option<&'a [u8]> {
-    Some(item.extras.as_ref()?.routing.as_ref()?.as_bytes())
-}
-
-fn mirrors(item: &ItemRef) -> bool {
-    item.extras.as_ref().is_some_and(|extras| extras.mirrors.0)
-}
-
-fn check_size(source: &[u8]) -> Result<(), Error> {
-    if source.len() <= MAX_SOURCE_BYTES {
-        return Ok(());
-    }
-    let reason = format!("the document is too large: {} bytes, and the limit is {MAX_SOURCE_BYTES}", source.len());
-    Err(ErrorKind::IllegalArgument.because(reason))
 }

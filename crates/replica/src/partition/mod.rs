@@ -11,6 +11,7 @@ mod budget;
 mod change_log;
 mod chunks;
 mod costly;
+mod decision;
 pub mod digests;
 mod documents;
 mod edit;

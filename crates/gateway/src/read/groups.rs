@@ -1,0 +1,106 @@
+//! How the `search` crate, which does no I/O, reaches the groups of one index.
+
+use super::{Attempt, Reader};
+use crate::read::metering::Replies;
+use bytes::Bytes;
+use epochal_compat::{ClusterVersion, Since};
+use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, Index, Search, SourceFilter, Term};
+use epochal_replica::messages::{Insistence, Origin, RunStep, StepReply};
+use epochal_replica::{Hedge, Phase};
+use epochal_search::{Answer, Groups, Limits, Plan, Step};
+use std::time::Duration;
+use tokio::time::Instant;
+
+pub(super) struct IndexAtEpoch<'a> {
+    reader: &'a Reader,
+    index: &'a Index,
+    /// For the search's working memory.
+    account: Account,
+    replies: Replies,
+    origin: Origin,
+}
+
+impl<'a> IndexAtEpoch<'a> {
+    pub fn new(reader: &'a Reader, index: &'a Index, search: Option<&Search>) -> IndexAtEpoch<'a> {
+        let (account, origin) = (reader.account(), reader.origin(index, search));
+        IndexAtEpoch { reader, index, account: account.part(), replies: Replies::new(account), origin }
+    }
+}
+
+impl Groups for IndexAtEpoch<'_> {
+    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
+        let Attempt { turn, timeline, .. } = &*self.reader.attempt;
+        let mut effort = step.effort();
+        let mut request = RunStep {
+            group,
+            index: self.index.id,
+            epoch: self.reader.epoch,
+            step,
+            time_left: Duration::ZERO,
+            is_long: false,
+            insistence: Insistence::UnlessOverloaded,
+            silent_nodes: self.reader.gateway.routes.silent_nodes(),
+            origin: Since(self.origin),
+        };
+        loop {
+            let mark = timeline.begin_step();
+            let began = Instant::now();
+            let long_step = turn.step(effort).await?;
+            let is_long = long_step.is_some();
+            request.is_long = is_long;
+            request.time_left = self.reader.deadline().left();
+            request.insistence = Insistence::UnlessOverloaded;
+            let hedge = match request.step.is_pass() {
+                _ if is_long => Hedge::IfSilent,
+                true => Hedge::SoonIfSilent,
+                false => Hedge::Soon,
+            };
+            let reply = self.reader.gateway.routes.run_step(&mut request, hedge).await;
+            let StepReply { answer, timing, work } = reply.ok_or_else(|| self.reader.outlive())?;
+            timeline.add_work(work);
+            self.reader.gateway.work.note_step(self.index, group, &timing);
+            timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
+            match answer {
+                // It has more buckets or hits than a short step may.
+                Err(error) if error.kind == ErrorKind::OverBudget && !is_long => effort = u32::MAX,
+                Err(error) if error.kind == ErrorKind::Overloaded => {
+                    turn.note_refusal(self.reader.gateway.routes.are_most_refusing(self.index.groups));
+                    return Err(error);
+                }
+                answer => return self.replies.admit(answer?),
+            }
+        }
+    }
+
+    fn note_plan(&self, plan: &Plan) {
+        self.reader.attempt.timeline.note_plan(plan);
+    }
+
+    fn account(&self) -> &Account {
+        &self.account
+    }
+
+    async fn give_way(&self) -> Result<(), Error> {
+        self.reader.give_way(1).await
+    }
+
+    fn has_covering_lists(&self) -> bool {
+        self.reader.cluster_version() >= ClusterVersion::V8
+    }
+
+    fn limits(&self) -> Limits {
+        Limits::NORMAL.map(|usual| self.reader.gateway.host.limit(usual))
+    }
+
+    fn count_work(&self, group: GroupId, term: &Term, postings: u64) {
+        self.reader.gateway.work.count(self.index, group, term, postings);
+    }
+
+    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
+        let filter = SourceFilter::Paths { includes: paths.to_vec(), excludes: Vec::new() };
+        // From here on, the search is charged for them.
+        let part = self.reader.account().part();
+        let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
+        Ok(documents.into_iter().map(|document| (document.epoch, document.source.unwrap_or_default())).collect())
+    }
+}
