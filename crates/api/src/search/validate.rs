@@ -5,6 +5,7 @@ use crate::manage::selection::Selection;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Result, own_fault};
+use epochal_dsl::lookups::Lookups;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::escaped_len;
 use epochal_dsl::url_query;
@@ -54,7 +55,9 @@ fn verdicts(reader: &Reader, body: &SearchBody) -> Result<Vec<Json>> {
 fn judge(indexes: &[Arc<Index>], body: &SearchBody, meter: Meter) -> Result<Vec<Json>> {
     let mut verdicts = Vec::new();
     for index in indexes {
-        let fault = match body.plan(&index.schema, meter.on(&meter.account.part())) {
+        // What the query would look up is only noted, since nothing is run.
+        let (account, lookups) = (meter.account.part(), Lookups::default());
+        let fault = match body.plan(&index.schema, Meter { lookups: Some(&lookups), ..meter.on(&account) }) {
             Ok(_) => None,
             Err(failure) if failure.status == 400 => Some(failure.reason),
             Err(failure) => return Err(failure),

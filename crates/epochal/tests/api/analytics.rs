@@ -151,6 +151,9 @@ fn fields_and_queries_are_judged_in_each_index() {
     let answer = client.post("/_validate/query?explain", query).ok();
     assert_eq!(answer["valid"], false);
     assert!(answer["explanations"][0]["error"].as_str().unwrap().contains("[cheap] is not a number"), "{answer}");
+
+    let lookup = json!({"query": {"terms": {"price": {"index": "old", "id": "1", "path": "price"}}}});
+    assert_eq!(client.post("/_validate/query", lookup).ok()["valid"], true);
 }
 
 #[test]

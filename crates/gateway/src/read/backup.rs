@@ -76,7 +76,7 @@ impl Reader {
     }
 
     /// Refuses to read such an index.
-    pub(super) fn check_revealed(&self, index: &Index) -> Result<(), Error> {
+    pub fn check_revealed(&self, index: &Index) -> Result<(), Error> {
         if self.is_hidden(index) { Err(being_restored(index)) } else { Ok(()) }
     }
 }

@@ -199,6 +199,7 @@ fn a_restored_index_is_hidden_until_it_is_whole_and_a_cancelled_one_is_deleted()
     for refused in [
         client.get("/copy/_count"),
         client.get("/copy/_doc/1"),
+        client.get("/copy/_changes"),
         client.delete("/copy/_doc/1"),
         client.put("/copy/_doc/x", json!({})),
     ] {
