@@ -128,7 +128,12 @@ impl Lines {
     /// What [`number`](Self::number) would probably give. It is unverified, and good only for choosing what to prefetch.
     #[inline]
     pub fn guess(&self, at: usize, width: usize) -> u64 {
-        fixed_at(&self.stored, stored_position(at), width)
+        let in_its_line = width.min(CONTENT_BYTES - at % CONTENT_BYTES);
+        let low = fixed_at(&self.stored, stored_position(at), in_its_line);
+        if in_its_line == width {
+            return low;
+        }
+        low | fixed_at(&self.stored, stored_position(at + in_its_line), width - in_its_line) << (8 * in_its_line)
     }
 
     /// Asks the disk for a range in one go, if memory is short. Otherwise each page of it would be waited for in turn.
@@ -333,6 +338,7 @@ mod tests {
             for width in 0..=8 {
                 assert_eq!(file.number(start, width), fixed_at(&contents, start, width));
                 assert_eq!(window.number(start, width), fixed_at(&contents, start, width));
+                assert_eq!(file.guess(start, width), fixed_at(&contents, start, width));
             }
         }
     }
