@@ -46,3 +46,55 @@ The hosts took up to 56 of the 315 cores away, and the round trip rose from 2 to
 2. If so, what rate meets the limits, and does the fetch still wait for four round trips?
 
 The cluster is that of the last release's run, with 39 term nodes of 5 cores and 15 document nodes of 4, so that the two can be compared.
+
+## The second run
+
+It was of `33c1958c`, and [these are its figures](../../results/cluster-sizes.md#lean-segments-at-400-million-listings).
+
+**13 groups fit, at 544 bytes a listing.** Merges turned lean when a group had 8 GB, by the rule for disks. Before that a listing took some 690 bytes, and its lists then went from 3.3 times its rows to 2.2.
+Under the peak, the groups had over 99% of their pages in memory. The fit is close, though: the largest groups were short of memory at times, when their files took over 17 GB. Bulks of 2,000 loaded 363,000 listings a second, against 190,000.
+
+**The limits were met at 15,000 searches a second, and not at the peak.** That took two changes during the run.
+
+| Change | Searches a second | Answered | Search p99, ms | Mean fetch, ms |
+| --- | --: | --: | --: | --: |
+| None | 12,000 | 54% | 520 | 134 |
+| No long `MADV_WILLNEED` on document nodes, and `--memory 4G` for 6G | 12,000 | All | 62 | 5.0 |
+| The same | 25,000 | 99.75% | 150 | 15.9 |
+| And the gateways moved to term machines | 25,000 | 99.85% | 73 | 6.8 |
+
+The first stands in for [a fix](../bugs/v8-a-fetch-read-far-ahead.md) that could not be built in time. Its two parts came with one restart, so their gains are not known apart.
+But the document nodes were short of memory again at the peak, and `madvise` did not come back to the top of their profile.
+
+**The fetch now waits for two and a half round trips** at a low rate, and is still the longest wait. These are the means over all gateways, in ms:
+
+| Gateways | Searches a second | Round trip | Watermark | Gateway's queue | Network | Replica's queue | Working | Probes | Fetch |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| With the documents | 6,000 | 1.7 | 0.6 | 0 | 3.0 | 0.1 | 1.1 | 1.3 | 4.1 |
+| | 18,000 | 1.5 | 0.7 | 0 | 3.1 | 0.2 | 1.0 | 1.1 | 5.8 |
+| | 25,000 | 1.9 | 2.1 | 2.1 | 5.6 | 0.5 | 1.0 | 1.5 | 15.9 |
+| | Its 11% over 50 ms | | 12.6 | 16.6 | 11.1 | 1.4 | 1.9 | 2.6 | 33.5 |
+| Beside the terms | 25,000 | 1.9 | 0.7 | 0 | 4.7 | 1.3 | 1.3 | 2.1 | 6.8 |
+| | Its 2.2% over 50 ms | | 9.2 | 1.6 | 14.2 | 15.5 | 8.1 | 11.1 | 13.7 |
+
+### What limits it
+
+**The search itself no longer does.** The nodes take 87 cores at the peak, or 3.5 ms for a search with its edits. With `2ea3c07`, on other machines, it was 5.9 ms.
+One zone's term machines were 60% idle. Their profile had `Lines::copy` at 1.7% of the machine, and then an iterator's `fold`, the bitmap of live rows, cached filters, features and `memmove` at 1.0 to 1.3 each.
+
+1. **The document machines' cores.** With the gateways they were 70% busy while the term machines were 40%, and every search and edit passes them twice. Over a third of that was the kernel and the network's tunnel.
+   Our largest function there was `Codebook::decode`, at 2.6% of the machine.
+2. **Memory, which has no slack.** A document machine has 13.8 GB of segments and 2.3 GB of heap in 16.8 GB. Edits added 0.3 GB to that in eight minutes. The cluster's major faults rose from none in the first runs with the stub to 28,000 a second in the last.
+   Garbage had not yet reached its limit, so **half an hour of the peak would be worse than these minutes.**
+3. **Stolen cores.** In the minute at 15,000, the p99 of each 4 s fell from 55 to 31 ms as the hosts' share fell from 13 cores to 2. Even 12,000 missed the limit once.
+   The gateway that gave nearly all of the last peak's 429s was on a machine that had lost 1.7 of its 5 cores.
+
+### What should close the gap
+
+None of this was measured.
+
+- **Spread the gateways over the term machines,** in the launcher's layout. That alone halved the peak's p99 here, for 15 more busy cores. As a role of the term node, a gateway would need no second process.
+- **Give the partitions room.** They may keep 24% of garbage, or 10% once a table is large, whatever the machine has. That limit should fall as memory fills, as a group's style does. Sources are 158 of their 172 bytes.
+- **Let a group's merges fit in what is free.** One may write an eighth of the group, which is 2 GB, where 1.4 GB is free.
+- **Build with `tools/pgo`.** This build lacked even link-time optimization, which is worth about a tenth of the CPU.
+- **Have clients leave a slow gateway,** as a balancer that goes by requests in flight would.

@@ -26,7 +26,9 @@ Each pair ran side by side, once, on an overloaded machine. The gateway's time, 
 | 4 groups; no exact values, in any segment | 756 → 595 | 165 → 191 | 47 → 188 | 6.4 → 5.2 |
 | 13 groups; `--tight`, with about half of the rows merged | 995 → 871 | 200 → 220 | 52 → 292 | 14.2 → 12.5 |
 
-In the second, values gave 83 of the 124 bytes, maps 17, codes and marks 13, bounds 3, and their checksums 8. Its segments were too small for any features to go.
+[At 400 million listings](../scale/covering-lists-at-400-million.md#the-second-run), lean segments took 13 groups from some 690 bytes, a third of the way through the load, to 544.
+
+In the table's second row, values gave 83 of the 124 bytes, maps 17, codes and marks 13, bounds 3, and their checksums 8. Its segments were too small for any features to go.
 
 Halfway through a load of 400 million on 255 cores, `33c1958c`'s merges had turned lean at a store of 8 GB, by the rule for disks. Going by the sizes of the files, **full segments took about 730 bytes for a listing and lean ones about 545.**
 Neither had any garbage, which adds up to a tenth. **What lean segments cost a search at that size was not measured.**
