@@ -12,7 +12,7 @@ use epochal_model::{Found, Index, Schema, Total};
 use serde_json::Value as Json;
 use std::sync::Arc;
 
-/// Any index may have the whole page, so each gives that many documents.
+/// Any index may have the whole page, so each gives up to that many documents.
 const MAX_HITS: usize = 50_000;
 
 const MAX_BOOSTS: usize = 256;
@@ -52,11 +52,6 @@ pub fn boost_of(reader: &Reader, index: &Index, boosts: &[(String, f32)]) -> Res
 
 pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
     let (from, of_each) = body.for_each_index(indexes.len())?;
-    if of_each.size() * indexes.len() > MAX_HITS {
-        return Err(Failure::illegal(format!(
-            "[from] + [size], times the number of indexes, is limited to {MAX_HITS}"
-        )));
-    }
     let mut count = 0;
     let mut is_more = false;
     let (mut rows, mut orders, mut parts) = (Vec::new(), Vec::<Order>::new(), Vec::new());
@@ -78,6 +73,10 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
         let extras = extras.into_iter().chain(std::iter::repeat_with(Vec::new));
         let parts = found.hits.into_iter().zip(documents).zip(highlights.zip(extras));
         rows.extend(parts.map(|((hit, document), (highlights, extras))| (hit, document, highlights, extras, origin)));
+        if rows.len() > MAX_HITS {
+            let reason = format!("the indexes' pages have over {MAX_HITS} hits together; lower [from] + [size]");
+            return Err(Failure::illegal(reason));
+        }
     }
 
     let order =

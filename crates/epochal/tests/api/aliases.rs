@@ -242,3 +242,14 @@ fn only_the_names_that_choose_an_index_say_which_filter_holds() {
         assert_eq!(client.get(&format!("/{path}")).ok()["count"], count, "{path}");
     }
 }
+
+#[test]
+fn a_large_page_of_many_indexes_is_limited_by_the_hits_that_there_are() {
+    let server = Server::start();
+    let client = server.client();
+    for index in 0..6 {
+        client.put(&format!("/model-{index}/_doc/1"), json!({"name": "oak"})).expect(201);
+    }
+    let answer = client.post("/model-*/_search", json!({"size": 10_000})).ok();
+    assert_eq!(answer["hits"]["hits"].as_array().unwrap().len(), 6);
+}
