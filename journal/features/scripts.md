@@ -25,7 +25,19 @@ and is spared if the script names only mapped fields. The partition still checks
 | Load 107, three runs | 379 to 428, p50 68 to 77 ms | 711 to 936, p50 25 to 35 ms |
 | With `--keyed`, each node killed in turn | 341; 8,000 of 8,000 sold, after 65 retries | |
 
-All 32 sales fit in one epoch, so the rate is 32 over the time of a write, and the script has no part in it. Twice OpenSearch with three copies has not been shown. Its earlier figure with three copies was 279.
+All 32 sales fit in one epoch, so the rate is 32 over the time of a write, and the script has no part in it.
+
+**The aim of twice OpenSearch with three copies is missed.** Its earlier figure of 279 was far too low. On an idle machine with 32 cores, three nodes of each took turns, three times, with three copies on both sides.
+Epochal was `f7b42486`, in release without whole-program optimization. Each new cluster ran `buyers.py` three times in a row, with its defaults. All 18 runs sold exactly their 3,000.
+
+| Sales a second in the three clusters, and the median p50 / p99 | Epochal | OpenSearch 3.9 | Ratio of the medians |
+| --- | --- | --- | --: |
+| First run | 2,352; 2,297; 2,289 (13 / 27 ms) | 903; 943; 965 (23 / 361 ms) | 2.44 |
+| Second run | 1,763; 2,015; 1,715 (16 / 39 ms) | 1,902; 1,949; 1,865 (14 / 44 ms) | 0.93 |
+| Third run | 1,710; 1,808; 1,720 (17 / 39 ms) | 2,128; 2,184; 2,176 (13 / 39 ms) | 0.79 |
+
+The lead in the first run is over a JVM that has just started, and OpenSearch was still gaining in the third. Epochal slows by a quarter from its first run to its third, in every cluster. The cause is not known.
+The item's many versions are a guess. The client is one Python process, and how much it limits either side was not measured.
 
 ## Searches
 

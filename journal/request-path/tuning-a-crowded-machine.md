@@ -66,3 +66,43 @@ limit in the same epoch. Both were reasoned from timelines, and not measured apa
 
 Searching the groups 35%; system calls 22%; the gateway's HTTP, planning and sending 16%; applying edits 12%; fetching
 documents 4%. (The second and third overlap.)
+
+## `0c9b8cce` against `b2e1ba4`
+
+This came before [the present comparison](../../results/against-b2e1ba4.md), and had its method, but for three things: both programs had whole-program optimization, the seed was 40516, and 14,000 was not tried.
+It showed no gain in capacity, a load at 0.63 times the speed, and 1.44 times the disk. All 19 verdicts were `ok`. The slow load led to [the work on a congested disk](../writes/a-congested-disk.md).
+
+| Searches a second | Commit | Run | The nodes' cores | Search p50 / p99 / p99.9, ms | Edit p50 / p99, ms | Failed searches, edits | Disk afterwards, MiB | Limits |
+| --: | --- | --: | --: | --- | --- | --- | --: | --- |
+| 8,000 | `b2e1ba4` | 1 | 21.66 | 8.23 / 27.38 / 39.62 | 110.67 / **414.06** | 0; 0 | 18,812 | **missed** |
+| 8,000 | `b2e1ba4` | 2 | 21.73 | 6.15 / 22.80 / 41.48 | 123.02 / **615.04** | 0; 0 | 18,211 | **missed** |
+| 8,000 | `b2e1ba4` | 3 | 22.62 | 6.15 / 17.76 / 24.20 | 83.04 / 130.08 | 0; 0 | 19,378 | met |
+| 8,000 | `0c9b8cce` | 1 | 21.53 | 4.92 / 23.56 / 36.23 | 99.23 / **855.02** | 0; 0 | 28,029 | **missed** |
+| 8,000 | `0c9b8cce` | 2 | 22.13 | 5.46 / 22.44 / 32.37 | 69.85 / **570.88** | 0; 0 | 27,153 | **missed** |
+| 8,000 | `0c9b8cce` | 3 | 21.97 | 3.64 / 16.52 / 24.84 | 60.23 / **324.16** | 0; 0 | 26,720 | **missed** |
+| 12,000 | `b2e1ba4` | 1 | 22.47 | 14.80 / **87.49** / 227.74 | 105.94 / 249.90 | 0; 0 | 19,117 | **missed** |
+| 12,000 | `b2e1ba4` | 2 | 22.49 | 8.43 / 32.67 / 72.60 | 84.55 / 181.56 | 0; 0 | 18,466 | met |
+| 12,000 | `b2e1ba4` | 3 | 23.46 | 9.65 / 38.39 / 101.92 | 87.17 / 201.63 | 0; 0 | 18,398 | met |
+| 12,000 | `0c9b8cce` | 1 | 23.57 | 10.14 / 41.47 / 97.22 | 68.30 / 218.73 | 0; 0 | 27,435 | met |
+| 12,000 | `0c9b8cce` | 2 | 23.33 | 9.30 / 41.81 / 95.01 | 65.37 / 202.51 | 0; 0 | 29,132 | met |
+| 12,000 | `0c9b8cce` | 3 | 23.63 | 8.74 / **86.21** / 150.58 | 60.87 / **363.22** | 0; 0 | 28,293 | **missed** |
+| 16,000 | `b2e1ba4` | 1 | 24.83 | 40.70 / **250.08** / **347.56** | 215.50 / **376.23** | **28,821**; **240** | 19,158 | **missed** |
+| 16,000 | `b2e1ba4` | 2 | 25.63 | 34.70 / **213.68** / **311.21** | 186.06 / **304.04** | **7,761**; 0 | 19,201 | **missed** |
+| 16,000 | `b2e1ba4` | 3 | 26.40 | 33.25 / **193.47** / **272.44** | 191.05 / **292.43** | **2,262**; 0 | 19,216 | **missed** |
+| 16,000 | `0c9b8cce` | 1 | 23.78 | 23.36 / **114.02** / 187.37 | 154.21 / **296.48** | 0; 0 | 28,525 | **missed** |
+| 16,000 | `0c9b8cce` | 2 | 24.00 | 20.28 / **147.81** / **259.19** | 136.40 / **1,138.48** | 0; 0 | 28,071 | **missed** |
+| 16,000 | `0c9b8cce` | 3 | 24.29 | 17.70 / **67.56** / 151.73 | 115.16 / 242.93 | 0; 0 | 26,983 | **missed** |
+| 20,000 | `0c9b8cce` | 3 | 26.83 | 51.42 / **283.91** / **389.13** | 303.43 / **493.67** | **25,431**; **6,210** | 29,950 | **missed** |
+
+| Runs 1, 2 and 3 | `b2e1ba4` | `0c9b8cce` |
+| --- | --- | --- |
+| Listings loaded a second | 144,003; 155,988; 152,506 | 98,118; 96,088; 92,929 |
+| The whole run, s | 158; 152; 154 | 193; 194; 221 |
+| The cores' wait for the host, s | 88; 8; 3 | 20; 14; 5 |
+
+- **At 8,000 the edits' p99 missed its limit in every run of `0c9b8cce`,** and in two of `b2e1ba4`. That measurement began 20 s after the load, whose merges are a likely cause. This was not checked.
+- The first run of `b2e1ba4` waited longest for the host, and is its only miss at 12,000. The miss of `0c9b8cce` there was on a quiet host. Its cause is not known, nor is that of the edits' 1,138 ms at 16,000.
+- Disk is the whole cluster's folder, with its logs and any merge under way, within two minutes of the load. It is not the size that the data settles at. The ratio of 1.44 is of the medians after 8,000.
+
+The next comparison was meant to have whole-program optimization too. With the two builds side by side on 32 idle cores, `b2e1ba4` took 9 min 51 s. `f7b42486` was stopped after 14 minutes, when its last crate had not begun.
+Without that optimization and without line tables, both were built within three and a half minutes. Which crate takes so long was not found out.
