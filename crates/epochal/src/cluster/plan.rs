@@ -113,13 +113,13 @@ impl Shape {
 /// The roles of the node at `place` in a zone of `size` nodes, which are dealt out to its `machines` in turn.
 fn roles(place: usize, size: usize, machines: usize) -> Vec<Role> {
     if size <= MAX_MIXED_NODES && machines >= MIN_MACHINES_TO_PART {
-        // Most messages pass between a gateway and a document node, so there are few of each. That is what their work
-        // needs too, and it leaves the machines with terms to the searches.
-        let documents = size.div_ceil(3);
+        // Documents are a quarter of the bytes. Every search and every edit waits for all of their machines, so those do
+        // nothing else. Every read asks the coordinator's members, so they are no gateways either.
+        let documents = size.div_ceil(4);
         return match place {
-            _ if place < documents => vec![Gateway, Documents],
+            _ if place < documents => vec![Documents],
             _ if place == documents => vec![Coordinator, Terms],
-            _ => vec![Terms],
+            _ => vec![Gateway, Terms],
         };
     }
     if size <= MAX_MIXED_NODES {
@@ -182,7 +182,7 @@ mod tests {
     #[test]
     fn many_machines_part_the_roles_sooner() {
         let in_a_zone = |machines| counts(&spread(machines, machines, 0).unwrap(), |node| node.zone == "b");
-        assert_eq!([24, 27, 51].map(in_a_zone), [[8, 1, 8, 8], [3, 1, 3, 6], [6, 1, 6, 11]]);
+        assert_eq!([24, 27, 51].map(in_a_zone), [[8, 1, 8, 8], [5, 1, 3, 6], [11, 1, 5, 12]]);
     }
 
     #[test]
