@@ -5,7 +5,7 @@
 use super::Reader;
 use crate::{Gateway, deadline, no_majority};
 use epochal_compat::ClusterVersion;
-use epochal_model::{ApiKey, Bool, Document, Error, ErrorKind, Index, Query, Search, SortBy, SortKey, Write};
+use epochal_model::{ApiKey, Bool, Document, Error, ErrorKind, Index, Query, Search, SortBy, SortKey};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -27,11 +27,6 @@ impl Gateway {
         Gateway(self.0.clone(), self.1, Some(Sight { key, compile }))
     }
 
-    /// Whether it is [limited](Gateway::limited_to).
-    pub fn is_limited(&self) -> bool {
-        self.2.is_some()
-    }
-
     /// The API keys of the catalog, with every change that has been acknowledged.
     pub async fn keys(&self, timeout: Duration) -> Result<Arc<BTreeMap<String, Arc<ApiKey>>>, Error> {
         let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
@@ -48,23 +43,11 @@ impl Gateway {
         self.0.decide(epochal_coordinator::Intent::ChangeKey(name, key.map(Arc::new)), by).await.map(drop)
     }
 
-    /// Refuses all of a request if one of its writes leads to an index that the key does not cover.
-    pub(crate) async fn check_writes(&self, writes: &[Write], timeout: Duration) -> Result<(), Error> {
-        let Some(Sight { key, .. }) = &self.2 else { return Ok(()) };
-        let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-        let names = BTreeSet::from_iter(writes.iter().map(|write| write.index.as_str()));
-        if names.len() > MAX_NAMES {
-            return Err(ErrorKind::IllegalArgument.because(format!("a request writes to at most {MAX_NAMES} indexes")));
-        }
-        let is_covered = |name: &&str| key.covers(view.catalog.target(name).map_or(name, |(_, index)| &index.name));
-        match names.into_iter().find(|name| !(key.may_write && is_covered(name))) {
-            Some(name) => Err(ErrorKind::Forbidden.because(format!("this API key may not write to [{name}]"))),
-            None => Ok(()),
-        }
+    /// The key that it is limited to.
+    pub(crate) fn limits(&self) -> Option<&Arc<ApiKey>> {
+        self.2.as_ref().map(|sight| &sight.key)
     }
 }
-
-const MAX_NAMES: usize = 256;
 
 impl Reader {
     /// The same reader, but its searches of one index find only what matches a filter, as those of an alias do.

@@ -225,7 +225,8 @@ impl BatchTask {
         let awaited = std::mem::take(&mut self.requests).into_iter().filter(|request| request.claim.reopen());
         let gateway = &self.gateway;
         let aims = awaited.map(|request| async move {
-            match gateway.aim(&request.writes, request.keyed.as_ref(), &request.account, true, request.deadline).await {
+            let Request { writes, keyed, limits, account, deadline, .. } = &request;
+            match gateway.aim(writes, keyed.as_ref(), limits.as_ref(), account, true, *deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {
                     let shared = gateway.clone();

@@ -34,7 +34,7 @@ use epochal_compat::Since;
 use epochal_coordinator::Roster;
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
-    Account, Action, Error, ErrorKind, Expect, IdempotencyKey, IndexId, Provenance, Quota, Write, WriteOutcome,
+    Account, Action, ApiKey, Error, ErrorKind, Expect, IdempotencyKey, IndexId, Provenance, Quota, Write, WriteOutcome,
 };
 use epochal_platform::in_proportion_to;
 use epochal_replica::ids;
@@ -86,6 +86,8 @@ pub(crate) struct Request {
     pub id_seed: u128,
     pub targets: Targets,
     pub keyed: Option<Keyed>,
+    /// Its API key, if that covers only some indexes.
+    pub limits: Option<Arc<ApiKey>>,
     /// Its first write is granted enough for any document. Any others are refusals.
     pub must_fit: bool,
     pub deadline: Instant,
@@ -130,11 +132,12 @@ impl Gateway {
         let deadline = deadline(timeout);
         let write = Write { index: name.into(), expect, id: None, action: Action::Delete, if_seq: None, extras: None };
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        let mut targets = match self.0.aim(&[write], keyed.as_ref(), &self.0.pool.open(), true, deadline).await {
-            Ok(targets) => targets,
-            Err(Stop::Refused(error)) => return Err(error),
-            Err(Stop::Applied(_)) => return Err(outcome_unknown()),
-        };
+        let mut targets =
+            match self.0.aim(&[write], keyed.as_ref(), self.limits(), &self.0.pool.open(), true, deadline).await {
+                Ok(targets) => targets,
+                Err(Stop::Refused(error)) => return Err(error),
+                Err(Stop::Applied(_)) => return Err(outcome_unknown()),
+            };
         if let Some(refusal) = targets.refusals.remove(&0) {
             return Err(refusal);
         }
@@ -164,9 +167,6 @@ impl Gateway {
         was_decided: &mut bool,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let began = Instant::now();
-        if self.is_limited() {
-            Box::pin(self.check_writes(&writes, timeout)).await?;
-        }
         let first = writes.first().cloned();
         let mut keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let mut outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
@@ -248,7 +248,7 @@ impl Gateway {
         account.charge(memory)?;
         let mut ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
-        let targets = match self.0.aim(&writes, keyed.as_ref(), &account, false, deadline).await {
+        let targets = match self.0.aim(&writes, keyed.as_ref(), self.limits(), &account, false, deadline).await {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
@@ -263,8 +263,19 @@ impl Gateway {
         let mirrors = writes.first().and_then(|write| write.extras.as_ref()).is_some_and(|extras| extras.mirrors.0);
         let claim = Arc::new(Claim::default());
         let (reply, replied) = oneshot::channel();
-        let request =
-            Request { writes, id_seed, targets, keyed, must_fit, deadline, claim: claim.clone(), reply, size, account };
+        let request = Request {
+            writes,
+            id_seed,
+            targets,
+            keyed,
+            limits: self.limits().cloned(),
+            must_fit,
+            deadline,
+            claim: claim.clone(),
+            reply,
+            size,
+            account,
+        };
         if window.is_some() || turn.is_some() || mirrors {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;

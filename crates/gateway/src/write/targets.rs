@@ -13,13 +13,14 @@ use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
 use epochal_model::{
-    Account, Action, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding, Unmappable,
-    Update, Write, check_index_name,
+    Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding,
+    Unmappable, Update, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::time::{Instant, timeout_at};
 
@@ -92,6 +93,7 @@ impl Shared {
         &self,
         writes: &[Write],
         keyed: Option<&Keyed>,
+        limits: Option<&Arc<ApiKey>>,
         account: &Account,
         mut fresh: bool,
         deadline: Instant,
@@ -101,6 +103,17 @@ impl Shared {
             let view =
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
+            // By the very catalog that gives the targets, so the coordinator's check of those covers the key as well.
+            match limits.map_or(Ok(()), |key| check_limits(key, writes, &view.catalog)) {
+                Ok(()) => {}
+                Err(refusal) if fresh => {
+                    return Err(Box::pin(self.refuse_unless_applied(refusal, keyed, deadline)).await);
+                }
+                Err(_) => {
+                    fresh = true;
+                    continue;
+                }
+            }
             let version = self.coordinator.roster().cluster_version;
             let survey = async |patching: &BTreeMap<u32, bool>| {
                 let (scratch, deadline) = (account.part(), Deadline::at(deadline));
@@ -166,6 +179,23 @@ impl Shared {
             _ => Err(error.into()),
         }
     }
+}
+
+/// Refuses all of a request if one of its writes leads to an index that its key does not cover.
+fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(), Error> {
+    let mut names = BTreeSet::new();
+    for name in writes.iter().map(|write| write.index.as_str()) {
+        if !names.insert(name) {
+            continue;
+        } else if names.len() > MAX_INDEXES {
+            return Err(
+                ErrorKind::IllegalArgument.because(format!("a request writes to at most {MAX_INDEXES} indexes"))
+            );
+        } else if !(key.may_write && key.covers(catalog.target(name).map_or(name, |(_, index)| &index.name))) {
+            return Err(ErrorKind::Forbidden.because(format!("this API key may not write to [{name}]")));
+        }
+    }
+    Ok(())
 }
 
 /// Looks the writes up in a catalog. Gives their targets, and the proposals for the indexes and fields that are missing.
