@@ -3,7 +3,7 @@
 
 OpenSearch's JavaScript client then empties its pool, and fails for good, though the cluster is green.
 Promised: CHANGELOG: "A client that sniffs is told of every gateway, so it outlives the one that answered."
-Cause: crates/api/src/observe/nodes.rs, `describe`, looks its own address up among the roster's members, and so takes the client for a proxy's.
+Cause: crates/observe/src/nodes.rs, `describe`, looks its own address up among the roster's members, and so takes the client for a proxy's.
 Control: the same sniff before the removal. A refusal leaves a client's pool as it was.
 """
 from rig import *

@@ -3,7 +3,7 @@
 
 OpenSearch's JavaScript client then empties its pool, and has nobody left to ask: it fails for good, long after the cluster is back.
 Promised: CHANGELOG: "A client that sniffs is told of every gateway"; docs/switching.md: "Your application keeps its client".
-Cause: crates/api/src/observe/nodes.rs, `describe`, lists the members of a roster that is still empty.
+Cause: crates/observe/src/nodes.rs, `describe`, lists the members of a roster that is still empty.
 Control: the same sniff before the power cut and after it. A refusal leaves a client's pool as it was.
 """
 from rig import *

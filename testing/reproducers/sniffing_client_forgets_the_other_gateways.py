@@ -2,7 +2,7 @@
 """A client that sniffs replaces its three gateways by the one that answered, so it fails for as long as that one node is down.
 
 Promised: docs/switching.md: "Your application keeps its client and its requests"; compatibility.md lists sniffing as tested.
-Cause: crates/api/src/observe/nodes.rs:59 gives an `http` address only for the gateway that answers.
+Cause: crates/observe/src/nodes.rs:59 gives an `http` address only for the gateway that answers.
 Control: the same client without sniffing. This script does what the official clients do: the pool becomes the published addresses.
 A refusal of `_nodes/_all/http`, or no address at all, leaves the pool as it was.
 """

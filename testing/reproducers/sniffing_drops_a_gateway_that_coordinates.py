@@ -2,7 +2,7 @@
 """A gateway whose only other role is `coordinator` has the `roles` `["cluster_manager"]` in `_nodes`, so OpenSearch's Python client drops it when it sniffs.
 
 Promised: README: "OpenSearch's clients work with it"; docs/commands.md: `roles` are "any of" the four; sniffing is listed as tested.
-Cause: `describe_member` (crates/api/src/observe/nodes.rs). Python passes over nodes whose roles are just that.
+Cause: `describe_member` (crates/observe/src/nodes.rs). Python passes over nodes whose roles are just that.
 Control: gateways that also hold documents. The script applies that client's filter, so it does not need the client.
 """
 from rig import *

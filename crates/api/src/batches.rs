@@ -15,6 +15,7 @@ impl Batches {
         Batches(Box::new(batches))
     }
 
+    /// Leaves of each what a `filter_path` does.
     pub fn filter(self, filter: FilterPath) -> Batches {
         let account = Account::unlimited();
         // What leaves nothing of one batch leaves nothing of any.

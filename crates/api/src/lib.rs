@@ -1,8 +1,8 @@
 //! The endpoints of OpenSearch 3's REST API, with epochs, over a [`Gateway`](epochal_gateway::Gateway). `docs/api.md`
 //! is the contract.
 //!
-//! [`route`] hands a request whose body has arrived to an endpoint in `search`, `get`, `write`, `pins`, `manage` or
-//! `observe`. The other modules are what the endpoints share. An option that is accepted but has no effect is named in
+//! [`route`] hands a request whose body has arrived to an endpoint in `search`, `get`, `write`, `pins` or
+//! `manage`. The other modules are what the endpoints share. An option that is accepted but has no effect is named in
 //! a `Warning` header. This crate touches no socket.
 
 mod batches;
@@ -10,7 +10,6 @@ pub mod filter_path;
 mod get;
 #[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod manage;
-pub mod observe;
 mod pins;
 pub mod reply;
 pub mod request;
@@ -18,6 +17,8 @@ pub mod route;
 #[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod search;
 pub mod sight;
+#[allow(missing_docs, reason = "only `shared` is for other crates")]
+mod table;
 pub mod warnings;
 mod write;
 
@@ -29,11 +30,13 @@ pub use manage::scripts::for_backup as backup_scripts;
 
 /// What the endpoints of other crates share with those of this one.
 pub mod shared {
+    pub use crate::batches::Batches;
     pub use crate::manage::indexes::create_like;
     pub use crate::manage::selection::Selection;
-    pub use crate::observe::cat::{Cell, Table};
+    pub use crate::manage::{aliases, indexes};
     pub use crate::search::scroll::Begun;
-    pub use crate::search::{Scroll, SearchBody, count_documents};
+    pub use crate::search::{Scroll, SearchBody, count_documents, count_named};
+    pub use crate::table::{Cell, Table};
 }
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.

@@ -32,7 +32,7 @@ const MAY_DIFFER_IN_A_RETRY: &[&str] = &[
 ];
 
 /// The meter for work inside a read, whose charges are refunded if it has to start again.
-pub(crate) fn meter_of(reader: &Reader) -> Meter<'_> {
+pub fn meter_of(reader: &Reader) -> Meter<'_> {
     Meter {
         account: reader.account(),
         deadline: reader.deadline(),

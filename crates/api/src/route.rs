@@ -1,9 +1,8 @@
-//! Which endpoint a method and a path lead to. A new one is for admins alone, until [`crate::access`] says otherwise.
+//! Which endpoint a method and a path lead to. A new one is for admins alone, until `http`'s `access` says otherwise.
 
 use crate::manage::indexes::{self, Part};
 use crate::manage::scripts;
 use crate::manage::{aliases, analyze, backup, field_caps, fills, orders, settings, templates};
-use crate::observe::{self, Census, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes, stats};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::search::scroll;
@@ -39,23 +38,9 @@ impl MoreEndpoints for () {
 }
 
 /// Runs the endpoint that a method and a path name.
-pub async fn route(
-    method: &Method,
-    path: &str,
-    request: Request<'_>,
-    node_name: &str,
-    traffic: &Traffic,
-    census: &Census,
-    more: &dyn MoreEndpoints,
-) -> Result<Reply> {
+pub async fn route(method: &Method, path: &str, request: Request<'_>, more: &dyn MoreEndpoints) -> Result<Reply> {
     let segments = segments(path)?;
     let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
-    match (method.as_str(), &segments[..]) {
-        // This hides `GET /{index}` for an index of that name, and nothing else of it.
-        ("GET", ["metrics"]) => return metrics::scrape(request, traffic, more, Scope::Cluster).await,
-        ("GET", ["metrics", "gateway"]) => return metrics::scrape(request, traffic, more, Scope::Gateway).await,
-        _ => {}
-    }
     let (index, rest) = split_index(&segments);
     // hyper leaves out the body of a reply to HEAD.
     match (method.as_str(), index, rest) {
@@ -92,7 +77,8 @@ pub async fn route(
         ("PUT", Some(index), []) => indexes::create(request, index).await,
         ("DELETE", Some(index), []) => indexes::delete(request, indexes::single(index)?).await,
         ("HEAD", Some(index), []) => indexes::exists(request, index).await,
-        ("GET", Some(_), []) => indexes::describe(request, index, Part::All).await,
+        // `GET /metrics` hides this for an index of that name, and nothing else of it.
+        ("GET", Some(name), []) if name != "metrics" => indexes::describe(request, index, Part::All).await,
         ("GET", _, ["_mapping"]) => indexes::describe(request, index, Part::Mappings).await,
         ("PUT" | "POST", Some(index), ["_mapping"]) => indexes::remap(request, indexes::single(index)?).await,
         ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
@@ -127,42 +113,10 @@ pub async fn route(
         ("GET", _, ["_alias" | "_aliases"]) => aliases::list(request, index, None).await,
         ("GET" | "HEAD", _, ["_alias", names]) => aliases::list(request, index, Some(names)).await,
 
-        ("GET" | "HEAD", None, []) => cluster::greet(request, node_name),
-        ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).await,
-        ("GET", None, ["_cluster", "health", index]) => cluster::health(request, Some(indexes::single(index)?)).await,
-        ("GET", None, ["_epochal", "status"]) => cluster::status(request).await,
         ("DELETE", None, ["_epochal", "nodes", names]) => orders::remove_nodes(request, names).await,
         ("POST", None, ["_epochal", "upgrade", "finish"]) => orders::finish_upgrade(request).await,
         ("PUT", None, ["_epochal", "policy"]) => orders::set_policy(request).await,
-        ("GET" | "HEAD", None, ["_epochal", "live"]) => observe::live(request),
-        ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),
-        ("GET", None, ["_epochal", "console"]) => console::file(request, None),
-        ("GET", None, ["_epochal", "console", name]) => console::file(request, Some(name)),
-        ("GET", _, ["_stats", metrics @ ..]) if metrics.len() < 2 => {
-            Box::pin(stats::of_indexes(request, index, metrics.first().copied(), census)).await
-        }
-        ("GET", None, ["_nodes", "stats", ..]) => Box::pin(stats::of_nodes(request, "*", node_name)).await,
-        ("GET", None, ["_nodes", names, "stats", ..]) => Box::pin(stats::of_nodes(request, names, node_name)).await,
-        ("GET", None, ["_cluster", "stats"]) => Box::pin(stats::of_cluster(request, census)).await,
-        ("GET", None, ["_cluster", "settings"]) => stats::cluster_settings(request),
-        ("GET", _, ["_mapping", "field", names]) => Box::pin(stats::fields(request, index, names)).await,
         ("PUT", Some(index), ["_block", kind]) => Box::pin(settings::block(request, index, kind)).await,
-        ("GET", None, ["_cat", "plugins"]) => cat::plugins(request),
-        ("GET", None, ["_cat", "count", index @ ..]) if index.len() < 2 => {
-            Box::pin(cat::count(request, index.first().copied(), census)).await
-        }
-        ("GET", None, ["_nodes", parts @ ..]) => nodes::describe(request, parts, node_name).await,
-        ("GET", None, ["_cat", "health"]) => cat::health(request).await,
-        ("GET", None, ["_cat", "aliases", names @ ..]) if names.len() < 2 => {
-            cat::aliases(request, names.first().copied()).await
-        }
-        ("GET", None, ["_cat", "nodes"]) => cat::nodes(request).await,
-        ("GET", None, ["_cat", "indices", index @ ..]) if index.len() < 2 => {
-            cat::indices(request, index.first().copied(), census).await
-        }
-        ("GET", None, ["_cat", "shards", index @ ..]) if index.len() < 2 => {
-            cat::shards(request, index.first().copied()).await
-        }
 
         ("POST", None, ["_epochal", "backup"]) => backup::open(request).await,
         ("GET", None, ["_epochal", "backup", id]) => backup::describe(request, id).await,

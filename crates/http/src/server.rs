@@ -8,7 +8,6 @@ use crate::connections::{Connections, Visit};
 use crate::keys;
 use crate::{CLUSTER_HEADER, cluster_uuid};
 use epochal_api::filter_path::FilterPath;
-use epochal_api::observe::{Census, Traffic};
 use epochal_api::reply::{Body, Reply, accepts_gzip, needs_bare_errors};
 use epochal_api::request::{Deadline, Request};
 use epochal_api::route::{route, work};
@@ -19,6 +18,7 @@ use epochal_dsl::params::Params;
 use epochal_gateway::{Gateway, Work};
 use epochal_jobs::Jobs;
 use epochal_model::{Account, ErrorKind, Holder, Quota};
+use epochal_observe::Observatory;
 use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
 use epochal_snapshots::{Settings, Snapshots};
@@ -61,15 +61,12 @@ pub struct Guard {
 
 struct Server {
     gateway: Gateway,
-    node_name: String,
     access: Access,
     connections: Connections,
     budget: Budget,
     restore_budget: Budget,
-    traffic: Traffic,
-    census: Census,
-    /// It has the endpoints of the other jobs too.
-    snapshots: Snapshots,
+    /// All that are not in `api`.
+    more_endpoints: Observatory<Snapshots>,
     aside: Aside,
     /// One for each key, if there are several.
     holders: Vec<Holder>,
@@ -96,15 +93,12 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
     let budget = Budget::new(gateway.memory(), keys);
     let holders = if keys > 1 { Vec::from_iter((0..keys).map(|_| Holder::default())) } else { Vec::new() };
     let server = Arc::new(Server {
-        snapshots: Snapshots::start(Jobs::start(&gateway), stores),
+        more_endpoints: Observatory::new(node_name, Snapshots::start(Jobs::start(&gateway), stores)),
         gateway,
-        node_name,
         access,
         connections,
         budget,
         restore_budget: Budget::for_one_document(),
-        traffic: Traffic::default(),
-        census: Census::default(),
         aside: Aside::default(),
         holders,
     });
@@ -189,7 +183,7 @@ impl Server {
         was_jammed: &AtomicBool,
     ) -> io::Result<hyper::Response<Body>> {
         let deadline = Deadline::start(since_arrival(socket));
-        let passage = self.traffic.begin(request.method(), request.uri().path());
+        let passage = self.more_endpoints.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
         let may_compress = accepts_gzip(request.headers());
         let needs_bare_errors = needs_bare_errors(request.headers());
@@ -289,15 +283,7 @@ impl Server {
         if let Some(name) = keys::endpoint(head.uri.path()) {
             return Box::pin(keys::answer(request, name, self.guard().is_some())).await;
         }
-        let endpoint = pin!(Some(route(
-            &head.method,
-            head.uri.path(),
-            request,
-            &self.node_name,
-            &self.traffic,
-            &self.census,
-            &self.snapshots
-        )));
+        let endpoint = pin!(Some(route(&head.method, head.uri.path(), request, &self.more_endpoints)));
         let mut reply = self.aside.run(account, deadline, endpoint).await?;
         // It may have joined its cluster only meanwhile.
         self.check_cluster(&head)?;

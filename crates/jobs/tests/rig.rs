@@ -1,6 +1,5 @@
 //! Gives each simulated gateway a runner of jobs, sends it requests as the server would, and harms the nodes.
 
-use epochal_api::observe::{Census, Traffic};
 use epochal_api::reply::Reply;
 use epochal_api::request::{Deadline, Request};
 use epochal_api::route::route;
@@ -190,7 +189,6 @@ async fn answer(gateway: Gateway, jobs: Jobs, (method, uri): (Method, Uri), head
         deadline: &deadline,
         warnings: &warnings,
     };
-    let (traffic, census) = (Traffic::default(), Census::default());
-    let outcome = route(&method, uri.path(), request, "", &traffic, &census, &jobs).await;
+    let outcome = route(&method, uri.path(), request, &jobs).await;
     outcome.unwrap_or_else(|failure| failure.for_request(!headers.is_empty()).into())
 }

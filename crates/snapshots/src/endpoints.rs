@@ -8,7 +8,6 @@ use crate::format::{Manifest, iso, manifest_path};
 use crate::repository::{self, Repository, TIMEOUTS};
 use crate::restore::{Restore, moment::Coverage};
 use crate::store::{Roots, Store};
-use epochal_api::observe::{Census, Traffic};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{MoreEndpoints, Route, route};
@@ -312,8 +311,7 @@ pub async fn call(job: Request<'_>, more: &dyn MoreEndpoints, method: &str, url:
         warnings: &warnings,
         ..job
     };
-    let (traffic, census) = (Traffic::default(), Census::default());
-    match route(&method, uri.path(), request, "", &traffic, &census, more).boxed().await?.into_parts() {
+    match route(&method, uri.path(), request, more).boxed().await?.into_parts() {
         (..300, _) => Ok(()),
         (status, body) => Err(Failure::new(status, "snapshot_exception", String::from_utf8_lossy(&body))),
     }

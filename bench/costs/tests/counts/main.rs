@@ -7,7 +7,6 @@
 
 mod allocations;
 
-use epochal_api::observe::{Census, Traffic};
 use epochal_api::request::{Deadline, Request};
 use epochal_api::route::route;
 use epochal_dsl::params::Params;
@@ -19,7 +18,7 @@ use rayon::prelude::*;
 use referee::history::{Outcome, Write};
 use referee::{market::Market, wire, workload::Workload};
 use std::collections::BTreeMap;
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{fs, path::Path, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const GATEWAY: usize = 0;
@@ -106,18 +105,18 @@ fn bulks(market: &Market, rev: u32, size: usize) -> Vec<String> {
 
 /// Sends requests at a steady rate, and waits until all have succeeded.
 async fn offer(cluster: &Cluster, method: Method, path: &'static str, bodies: Vec<String>, per_second: u32) {
-    let (began, meters) = (Instant::now(), Arc::default());
+    let began = Instant::now();
     let mut answers = Vec::new();
     for (number, body) in (0..).zip(bodies) {
         sleep_until(began + Duration::from_secs(1) * number / per_second).await;
-        answers.push(cluster.run_on(GATEWAY, |gateway| send(gateway, Arc::clone(&meters), method.clone(), path, body)));
+        answers.push(cluster.run_on(GATEWAY, |gateway| send(gateway, method.clone(), path, body)));
     }
     for answer in answers {
         answer.unwrap().await.unwrap();
     }
 }
 
-async fn send(gateway: Gateway, meters: Arc<(Traffic, Census)>, method: Method, path: &'static str, body: String) {
+async fn send(gateway: Gateway, method: Method, path: &'static str, body: String) {
     // It goes by the real clock.
     let deadline = &Deadline::start(Duration::ZERO);
     deadline.set(Duration::from_secs(3600));
@@ -133,8 +132,7 @@ async fn send(gateway: Gateway, meters: Arc<(Traffic, Census)>, method: Method, 
         deadline,
         warnings: &Default::default(),
     };
-    let (status, answer) =
-        route(&method, path, request, "gateway", &meters.0, &meters.1, &()).await.unwrap().into_parts();
+    let (status, answer) = route(&method, path, request, &()).await.unwrap().into_parts();
     let answer = str::from_utf8(&answer).unwrap();
     assert!(status == 200 && !answer.contains(r#""errors":true"#), "{answer}");
 }

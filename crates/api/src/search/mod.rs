@@ -43,6 +43,7 @@ use epochal_gateway::{PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Search, SourceFilter};
 use epochal_platform::in_proportion_to;
 use epochal_suggest::{Corpus, Suggestions};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use highlight::Highlighter;
 use narrowing::Narrower;
@@ -90,18 +91,22 @@ pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Repl
     }))
 }
 
-/// How many documents an index has.
-pub async fn count_documents(reader: &Reader, index: Arc<Index>) -> Result<u64> {
-    let body = SearchBody::parse_count(Object::empty("count"), Some(&index.name))?;
-    Ok(run_on(reader, &body, index).await?.total().0)
+/// How many documents an index has. It is boxed, lest each crate that polls it compile a whole search.
+pub fn count_documents(reader: &Reader, index: Arc<Index>) -> BoxFuture<'_, Result<u64>> {
+    Box::pin(async move {
+        let body = SearchBody::parse_count(Object::empty("count"), Some(&index.name))?;
+        Ok(run_on(reader, &body, index).await?.total().0)
+    })
 }
 
 /// How many some names find, each with the filter of its alias.
-pub async fn count_named(request: &mut Request<'_>, names: &str) -> Result<u64> {
-    let mut body = SearchBody::parse_count(Object::empty("count"), Some(names))?;
-    body.selection = Selection::from_params(&mut request.params)?;
-    request.object("count")?.finish()?;
-    Ok(read_one(request, &body).await?.value?.total().0)
+pub fn count_named<'a>(request: &'a mut Request<'_>, names: &'a str) -> BoxFuture<'a, Result<u64>> {
+    Box::pin(async move {
+        let mut body = SearchBody::parse_count(Object::empty("count"), Some(names))?;
+        body.selection = Selection::from_params(&mut request.params)?;
+        request.object("count")?.finish()?;
+        Ok(read_one(request, &body).await?.value?.total().0)
+    })
 }
 
 async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<Result<Answer>>> {

@@ -1,9 +1,9 @@
 //! `/metrics`, in Prometheus's text format. `docs/monitoring.md` lists them.
 
 use super::{Traffic, role_names, state_name};
-use crate::reply::Reply;
-use crate::request::Request;
-use crate::route::MoreEndpoints;
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_api::route::MoreEndpoints;
 use epochal_dsl::failure::Result;
 use epochal_gateway::{Gateway, Guesses, Phase, ReplicaUsage, SearchTimes};
 use epochal_model::{NodeState, NodeStatus, Progress, SetProgress, Status, TableUsage, Usage};

@@ -1,7 +1,7 @@
 //! The console: three files that are built in, and need nothing from outside. They are a client like any other.
 
-use crate::reply::Reply;
-use crate::request::Request;
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 
 /// The page, or one of its parts.

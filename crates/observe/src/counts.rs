@@ -3,7 +3,7 @@
 //! One small request asks for a search of every index, and is never refused for an overload. So a gateway counts once
 //! at a time, for all who were waiting when it began.
 
-use crate::search;
+use epochal_api::shared::count_documents;
 use epochal_gateway::{Gateway, ReadOptions, Reader, Survey};
 use epochal_model::IndexId;
 use futures::future::join_all;
@@ -45,7 +45,7 @@ async fn count_all(gateway: &Gateway, wanted: &BTreeSet<IndexId>) -> Counts {
         let reader = &reader;
         let indexes = reader.indexes().into_iter().filter(|index| wanted.contains(&index.id));
         let counts = indexes.map(|index| async move {
-            (index.id, timeout(PATIENCE, search::count_documents(reader, index)).await.ok().and_then(Result::ok))
+            (index.id, timeout(PATIENCE, count_documents(reader, index)).await.ok().and_then(Result::ok))
         });
         Ok(join_all(counts.collect::<Vec<_>>()).await)
     };

@@ -1,8 +1,8 @@
 //! `_nodes`, which clients read to learn the version, the plugins, and where else they may send requests.
 
 use super::cluster::{API_VERSION, CLUSTER_NAME};
-use crate::reply::Reply;
-use crate::request::Request;
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_model::{ErrorKind, Member, NodeState, Pattern};
 use futures::future::join;

@@ -2,9 +2,9 @@
 //! count Lucene's or Java's doings is left out.
 use super::Census;
 use super::cluster::{API_VERSION, CLUSTER_NAME, Health};
-use crate::manage::indexes;
-use crate::reply::Reply;
-use crate::request::Request;
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
+use epochal_api::shared::indexes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_model::{ErrorKind, Index, NodeState, Pattern, TableUsage};
 use futures::future::join;
@@ -172,7 +172,7 @@ pub async fn of_cluster(mut request: Request<'_>, census: &Census) -> Result<Rep
 /// The documents of some indexes together.
 pub async fn count(request: &mut Request<'_>, expression: Option<&str>, census: &Census) -> Result<u64> {
     match expression {
-        Some(names) => Box::pin(crate::search::count_named(request, names)).await,
+        Some(names) => Box::pin(epochal_api::shared::count_named(request, names)).await,
         None => Ok(sum(&measure(request, None, census).await?).0),
     }
 }

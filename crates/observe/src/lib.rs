@@ -3,21 +3,22 @@
 //! Only a gateway's own requests are counted as they pass. All else is asked of the nodes when somebody looks, so a
 //! node needs no HTTP port to be seen, and one that is frozen is reported by the others.
 
-#[allow(missing_docs, reason = "only `shared` is for other crates")]
-pub(crate) mod cat;
-pub(crate) mod cluster;
-pub(crate) mod console;
+mod cat;
+mod cluster;
+mod console;
 mod counts;
-pub(crate) mod metrics;
-pub(crate) mod nodes;
-pub(crate) mod stats;
+mod metrics;
+mod nodes;
+mod route;
+mod stats;
 mod traffic;
 
-pub use counts::Census;
+pub use route::Observatory;
 pub use traffic::Traffic;
 
-use crate::reply::Reply;
-use crate::request::Request;
+use counts::Census;
+use epochal_api::reply::Reply;
+use epochal_api::request::Request;
 use epochal_dsl::failure::Result;
 use epochal_model::{NodeState, Progress, Roles};
 use serde_json::{Value as Json, json};
