@@ -31,6 +31,29 @@ One machine cannot say what more machines gain, nor run 1,000 nodes under load.
 2. Do 1,000 nodes on 120 cores hold 12,500 searches a second, with a node frozen?
 3. Does one partition on a document node load as fast as three did? The larger run depends on that.
 
+### The answers
+
+[No run met the limits](../../results/cluster-sizes.md#40-million-listings-on-12-and-24-machines-and-on-1000-nodes), so no capacity was found. We had expected the cores to set it, and it was the hosts.
+A bare TCP connection took 6 to 12 ms at the p99 between most machines, and up to 31 ms at the worst. **A gateway's p99 followed what its host took away,** as here with 1,000 nodes at 3,500 searches a second:
+
+| Stolen, of a machine's 8 cores | Machines | The p99 of their gateways, ms |
+| --- | --: | --- |
+| Under 0.5 | 7 | 41 to 120 |
+| 0.6 to 1.8 | 5 | 85 to 140 |
+| 2.7 to 3.9 | 3 | 210 to 520 |
+
+At low rates, a search of over 50 ms spent 20 to 35 of them on the watermark, 11 to 24 on its fetch, and under 4 working. A gateway made one round at a time and asked two members, so one late packet held up all of its reads.
+
+1. The most that is answered grows 1.76 times from 12 machines to 24, if their roles are parted. That is also the better layout below an overload:
+
+   | 24 machines, offered 25,000 a second | Search p50, p99, ms | Mean fetch, ms | Busy cores | Stolen | Failed |
+   | --- | --- | --: | --: | --: | --: |
+   | Every role on each | 38, 180 | 13.3 | 66 | 7 | 3,813 |
+   | Parted | 22, 110 | 6.8 | 53 | 10 | 0 |
+
+2. No. They take 48 cores at 2,000 searches a second, and at 12,500 the edits wait for seconds.
+3. Nearly. Two partitions loaded 67,000 listings a second each, where a node with three had loaded 73,000.
+
 ## The questions at 400 million
 
 The smallest cluster that holds the data is the one above.
