@@ -65,7 +65,9 @@ pub fn times(a: f64, b: f64) -> f64 {
 
 /// The value of a [`Score::Best`], written so that it never falls when a part rises.
 pub fn blend(highest: f64, sum: f64, others: f32) -> f64 {
-    times(highest, 1.0 - f64::from(others)) + times(sum, others.into())
+    // A share is at most the whole, so it needs no cap. A sum or an average may well be above that of a product.
+    let share = |score: f64, share: f64| if share == 0.0 { 0.0 } else { score * share };
+    share(highest, 1.0 - f64::from(others)) + share(sum, others.into())
 }
 
 /// One term's BM25 score, by Lucene's formula.
