@@ -11,6 +11,10 @@ pub mod backlog {
     pub const PERIOD: Duration = Duration::from_millis(100);
     /// The backlog is looked at after each run of so many periods above the limit, and compared with the run before.
     pub const RUN: u32 = 5;
+    /// Reads that take less than so many times their target are still of use, and a machine whose host takes its cores for a
+    /// while makes them so. Such a backlog is given so many runs.
+    pub const MILD: usize = 3;
+    pub const RUNS_IF_MILD: u32 = 10;
     /// A backlog that shrinks to this share in one run will go by itself.
     pub const DRAINING: f64 = 0.95;
     /// After so many periods above the limit, a backlog of so much work that has grown by such a factor in them needs

@@ -3,9 +3,12 @@
 //! By Little's law, the requests in hand divided by the rate at which they finish is how long each takes. So the
 //! *limit* is what finishes within a target time. Every stall exceeds it, and that is no reason to refuse anything.
 //! A backlog is an overload only if it stays above the limit for a second in which work was getting done, and is not
-//! draining, or sooner if it [may surge](Backlog::may_surge) and does. From then on, whatever would exceed the limit is refused, until a second passes without that.
+//! draining, or sooner if it [may surge](Backlog::may_surge) and does. One of reads that stays [`MILD`] has five seconds.
+//! From then on, whatever would exceed the limit is refused, until a second passes without that.
 
-use crate::tuning::backlog::{DRAINING, MAX_WORK, MIN_LIMIT, PERIOD, RATE_MEMORY, RECOVERY, RUN, SHORT_RUN, SURGING};
+use crate::tuning::backlog::{
+    DRAINING, MAX_WORK, MILD, MIN_LIMIT, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING,
+};
 use std::time::Duration;
 
 /// But hundreds of gateways with that many each are seconds of work. So they share this many, down to a few each.
@@ -129,7 +132,9 @@ impl Backlog {
             self.shedding_until = now + RECOVERY;
         }
         if self.standing > 0 && self.standing.is_multiple_of(RUN) {
-            if self.standing > RUN && period.min_in_hand as f64 > DRAINING * self.last_look as f64 {
+            let is_mild = !self.may_surge && period.min_in_hand < MILD * self.limit();
+            let runs = if is_mild { RUNS_IF_MILD } else { 2 };
+            if self.standing >= runs * RUN && period.min_in_hand as f64 > DRAINING * self.last_look as f64 {
                 self.shedding_until = now + RECOVERY;
             }
             self.last_look = period.min_in_hand;

@@ -88,6 +88,21 @@ fn nothing_is_refused_below_capacity_even_after_a_stall() {
 }
 
 #[test]
+fn reads_that_are_a_little_late_for_a_few_seconds_are_no_overload_unless_that_goes_on() {
+    let refuses_within = |millis: u64| {
+        let mut door = Door::new(Duration::ZERO);
+        // A thousand a second finish, each after 150 ms.
+        (0..150).for_each(|_| door.reads.enter());
+        (0..millis).map(Duration::from_millis).any(|now| {
+            door.reads.enter();
+            door.finish(Work::Read, now);
+            !door.admits(Work::Read, now)
+        })
+    };
+    assert_eq!([4000, 6000].map(refuses_within), [false, true]);
+}
+
+#[test]
 fn a_surge_leaves_both_kinds_their_share_and_is_soon_forgotten() {
     for surge in [1.2, 3.0, 8.0] {
         let mut model = Model::at(0.7);
