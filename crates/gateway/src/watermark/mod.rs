@@ -290,14 +290,16 @@ impl Watermarks {
             self.observe_round(self.host.now() - asked);
             // The catalog covers what has been sealed, and no more.
             let guessed = epoch.max(announced.min(sealed));
-            let guess = (!self.wanted_notice().is_zero()).then(|| View { epoch: guessed, ..view.clone() });
+            let guess = self.speculates().then(|| View { epoch: guessed, ..view.clone() });
             self.latest.send_replace(Latest { round, view: Some(view), guess, ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
 
             let partitions =
                 self.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions().count.into());
-            let gap = self.waves.revise_gap(partitions, *self.mean_round.lock());
-            if let Some(rest) = (asked + gap).checked_sub(self.host.now()).filter(|rest| !rest.is_zero()) {
+            self.waves.revise_gap(partitions, *self.mean_round.lock());
+            if let Some(rest) =
+                (asked + self.gap_between_rounds()).checked_sub(self.host.now()).filter(|rest| !rest.is_zero())
+            {
                 sleep(rest).await;
             }
         }
@@ -398,8 +400,9 @@ impl Watermarks {
         let mut calls = FuturesUnordered::new();
         let mut lowest = Epoch(u64::MAX);
         let mut highest = Epoch(0);
-        // A full wave's reads share the cost of a third call, and are spared waiting for the slowest member.
-        let mut to_ask = if asker == Asker::Round && self.waves.are_full() { members.len() } else { needed };
+        // Many reads share the cost of a third call, and are spared waiting for the slowest member.
+        let is_shared = asker == Asker::Round && (self.waves.are_full() || self.speculates());
+        let mut to_ask = if is_shared { members.len() } else { needed };
         loop {
             let request = self.request(highest, least, asker);
             for &member in silent.iter().take(to_ask) {

@@ -22,6 +22,9 @@ use tokio::time::timeout;
 const ROUNDS_WORTH_HIDING: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(10);
 /// A read that arrives during one round takes its guess from the round before, and is checked by the round after.
 const ROUNDS_OF_NOTICE: u32 = 3;
+/// A speculative read needs its round only when it ends, which is two round trips or more after it began. So rounds can be
+/// this far apart, and the members' work does not grow as the network gets quicker.
+const HIDDEN_GAP: Duration = Duration::from_millis(4);
 /// Fewer reads than this do not repay the writes' wait for the notice, and their guesses would be old.
 const MIN_READS_PER_SECOND: usize = 50;
 const MAX_GUESS_AGE: Duration = Duration::from_millis(30);
@@ -46,18 +49,28 @@ impl Watermarks {
         *mean = (*mean * (ROUNDS_REMEMBERED - 1) + took) / ROUNDS_REMEMBERED;
     }
 
-    /// How much notice to ask the members for. It is zero unless reads are to speculate.
+    /// Whether reads are to speculate.
     ///
     /// Speculation takes 2 to 3 ms, or a sixth, off the median search between machines. It starts off, since each edit
     /// then waits about 15 ms longer, and turns itself on only where the conditions below say that it pays. See
     /// journal/scale/speculative-reads.md.
-    pub(super) fn wanted_notice(&self) -> Duration {
+    pub(super) fn speculates(&self) -> bool {
         let round = *self.mean_round.lock();
         // Where nodes share a machine, reads that set out one by one would cost the CPU that waves are there to save.
-        let pays = self.host.has_own_cores()
+        self.host.has_own_cores()
             && ROUNDS_WORTH_HIDING.contains(&round)
-            && self.waves.reads_per_second() >= self.host.limit(MIN_READS_PER_SECOND) as f64;
-        if pays { (round.max(self.waves.gap()) * ROUNDS_OF_NOTICE).min(MAX_NOTICE) } else { Duration::ZERO }
+            && self.waves.reads_per_second() >= self.host.limit(MIN_READS_PER_SECOND) as f64
+    }
+
+    /// The least time from the start of one round to that of the next.
+    pub(super) fn gap_between_rounds(&self) -> Duration {
+        if self.speculates() { HIDDEN_GAP.min(2 * *self.mean_round.lock()) } else { self.waves.gap() }
+    }
+
+    /// How much notice to ask the members for.
+    pub(super) fn wanted_notice(&self) -> Duration {
+        let round = self.gap_between_rounds().max(*self.mean_round.lock());
+        if self.speculates() { (round * ROUNDS_OF_NOTICE).min(MAX_NOTICE) } else { Duration::ZERO }
     }
 
     /// An epoch to start reading at. Nothing that is found there may be shown before [`validate`](Self::validate) allows it.
