@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_platform::Host;
-use epochal_platform::rpc::{Error, Peer, Request, Rpc};
+use epochal_platform::rpc::{Error, Heartbeat, Peer, Request, Rpc};
 use epochal_platform::sim::World;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -206,6 +206,26 @@ fn a_frozen_peer_is_suspect_until_it_answers_and_costs_bounded_memory() {
         assert!(!a.is_responsive(&at(&b)));
         world.machine("b").thaw();
         assert!(time_until(&world, || a.is_responsive(&at(&b))).await < SECOND);
+    });
+}
+
+#[test]
+fn a_call_is_never_long_overdue_while_its_handler_beats_and_is_so_once_that_has_stopped() {
+    /// The simulated network may take half of this, each way.
+    const TRANSIT: Duration = Duration::from_millis(60);
+    with_pair(async |_, a, b| {
+        b.require_version(epochal_compat::ClusterVersion::V8);
+        b.serve(|Note(_)| async {
+            let heartbeat = Heartbeat::new(tokio::time::Instant::now());
+            let _ = tokio::time::timeout(SECOND, heartbeat.keep_beating()).await;
+            pending().await
+        });
+        let (sent, call) = (tokio::time::Instant::now(), a.call(&at(b), &Note(0)));
+        let pulse = call.pulse().unwrap();
+        while pulse.due(sent).elapsed() < TRANSIT {
+            sleep(SECOND / 1000).await;
+        }
+        assert!((SECOND..2 * SECOND).contains(&sent.elapsed()), "{:?}", sent.elapsed());
     });
 }
 

@@ -6,10 +6,11 @@ mod patience;
 mod steps;
 mod stragglers;
 
-use crate::messages::{Fetch, Origin, Refusal};
-use crate::tuning::hedging::{HEDGE_COST, ROUNDS_FOR_THE_BUSY, SHUN};
-use crate::tuning::routing::TRIED_ONE_IN;
+use crate::messages::{Fetch, Origin, Refusal, RunStep};
+use crate::tuning::hedging::{HEDGE_COST, LATE_FETCHES_ONE_IN, LATE_STEPS_ONE_IN, ROUNDS_FOR_THE_BUSY, SHUN};
+use crate::tuning::routing::{TRIED_BETWEEN_MACHINES_ONE_IN, TRIED_ONE_IN};
 use delays::Delays;
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{GroupId, NodeId, ReplicaSet};
@@ -49,9 +50,8 @@ pub struct Routes {
     credits: AtomicU32,
     patience: Patience,
     delays: Delays,
-    stragglers: Stragglers,
-    /// How many requests of reads there have been.
-    reads: AtomicU32,
+    late_fetches: Stragglers,
+    late_steps: Stragglers,
 }
 
 /// Which replica has answered, and when it was asked.
@@ -75,6 +75,9 @@ pub enum Hedge {
     Soon,
     /// Somebody is waiting for it, but it may be much work, which a second replica would only do again.
     SoonIfSilent,
+    /// Likewise, for one of several parts of a pass that run side by side. Between machines, it first goes to the replica that
+    /// is so many places after the nearest, so that the pass has the cores of them all.
+    Beside(usize),
     /// The reply may be large, or take a while to make.
     Late,
     /// Likewise, but the reply may be so large that small writes must not queue behind it.
@@ -103,8 +106,8 @@ impl Routes {
             credits: AtomicU32::new(MAX_CREDITS),
             patience: Patience::default(),
             delays: Delays::default(),
-            stragglers: Stragglers::default(),
-            reads: AtomicU32::new(0),
+            late_fetches: Stragglers::one_in(LATE_FETCHES_ONE_IN),
+            late_steps: Stragglers::one_in(LATE_STEPS_ONE_IN),
         })
     }
 
@@ -149,14 +152,14 @@ impl Routes {
         if matches!(hedge, Hedge::Soon) {
             let now = Instant::now();
             self.patience.observe(now - by.asked);
-            self.delays.observe(by.node, now - by.asked, now);
+            self.note_delay(set, by.node, now - by.asked, now);
         }
         Some(answer)
     }
 
     fn call<R: Request>(&self, replica: &Peer, request: &R, hedge: Hedge) -> Call<R> {
         match hedge {
-            Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(replica, request),
+            Hedge::Soon | Hedge::SoonIfSilent | Hedge::Beside(_) | Hedge::IfSilent => self.rpc.call(replica, request),
             Hedge::Late => self.rpc.call_bulk(replica, request),
             Hedge::LateDownload | Hedge::DownloadIfSilent => self.rpc.download(replica, request),
             Hedge::Feed => self.rpc.call_for_feed(replica, request),
@@ -177,17 +180,21 @@ impl Routes {
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (self.patience(), ROUNDS_FOR_THE_BUSY),
             Hedge::SoonIfSilent => (self.patience(), 3 * ROUNDS_FOR_THE_BUSY),
+            Hedge::Beside(_) => (self.patience(), 100),
             Hedge::Late | Hedge::LateDownload | Hedge::Feed => (self.patience() * 5 / 2, 1),
             Hedge::IfSilent | Hedge::DownloadIfSilent => (self.patience() * 5 / 2, 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
-        let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonIfSilent);
+        let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonIfSilent | Hedge::Beside(_));
         self.earn(is_rationed.into());
         let mut roster = self.coordinator.roster();
         let mut idle = self.best_first(&roster, set);
         if is_rationed {
             self.pass_over_slow(&roster, set, &mut idle);
             self.pass_over_silent_zone(&roster, &mut idle);
+        }
+        if let Hedge::Beside(places) = hedge {
+            self.go_further(&roster, set, &mut idle, places);
         }
         let mut untried = idle.len();
         // These three are in step, with an entry for each call under way. Nearly always one replica is asked and
@@ -196,10 +203,9 @@ impl Routes {
         let mut calls = SmallVec::<[Call<R>; 2]>::new();
         let mut sent = SmallVec::<[Instant; 2]>::new();
         let mut busy = None;
-        // Where nodes share a machine, a late reply means that no core was free, and a second copy would find none either.
-        let may_straggle = R::METHOD == Fetch::METHOD && is_rationed && self.host.has_own_cores();
-        let began = may_straggle.then(Instant::now);
-        let mut is_straggling = false;
+        let is_step = R::METHOD == RunStep::METHOD;
+        let stragglers = self.stragglers::<R>().filter(|_| is_rationed);
+        let (mut was_late, mut is_straggling) = (false, false);
         // Each round asks one more replica, and ends with a reply or when patience runs out.
         loop {
             if let Some(busy) = busy
@@ -222,6 +228,9 @@ impl Routes {
                     // The order was made for the first call. Another replica may have been silent even then, or be so by now.
                     self.pass_over_silent_zone(&roster, &mut idle);
                     idle.sort_by_key(|&node| !self.rpc.is_responsive(roster.peer(node)));
+                    if is_straggling {
+                        idle.sort_by_key(|&node| self.doubt(&roster, set, node).is_some());
+                    }
                 }
                 let node = idle.remove(0);
                 sent.push(Instant::now());
@@ -240,27 +249,35 @@ impl Routes {
                     self.lose_patience(&roster, &waiting, SHUN, rounds_for_the_busy).await;
                 }
             };
+            let pulse = calls.last().filter(|_| is_step && stragglers.is_some()).and_then(Call::pulse);
             let straggles = async {
-                tokio::time::sleep(self.stragglers.bar()).await;
-                idle.first().is_some_and(|&next| self.doubt(&roster, set, next).is_none()) && self.stragglers.pay()
+                // Nothing tells whether a step on this very node is late, or only long.
+                let stragglers = stragglers.filter(|_| !idle.is_empty() && is_step == pulse.is_some())?;
+                stragglers.await_lateness(*sent.last()?, pulse).await;
+                was_late = true;
+                (idle.iter().any(|&next| self.doubt(&roster, set, next).is_none()) && stragglers.pay()).then_some(())
             };
             tokio::select! {
                 biased;
                 (place, reply) = first_reply(&mut calls) => {
                     let node = waiting.remove(place);
-                    let sent = sent.remove(place);
+                    let asked = sent.remove(place);
                     match reply {
                         Ok(Ok(answer)) => {
-                            began.inspect(|began| self.stragglers.observe(began.elapsed()));
+                            stragglers.inspect(|stragglers| stragglers.observe(was_late));
                             if is_straggling {
-                                // It is passed over only until it answers, since most such stalls are brief.
-                                waiting[..place].iter().for_each(|&late| self.rpc.suspect(roster.peer(late)));
+                                let now = Instant::now();
+                                for (&late, &sent) in waiting[..place].iter().zip(&sent) {
+                                    // It is passed over only until it answers, since most such stalls are brief.
+                                    self.rpc.suspect(roster.peer(late));
+                                    self.note_delay(set, late, now - sent, now);
+                                }
                             } else {
                                 self.note_outrun(&roster, set, &waiting[..place]);
                                 // A hedge that wins gets its cost back.
                                 self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
                             }
-                            return Ok((answer, Answerer { node, asked: sent }));
+                            return Ok((answer, Answerer { node, asked }));
                         }
                         Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
                         Ok(Err(refusal @ Refusal::Busy(wait))) => {
@@ -286,9 +303,23 @@ impl Routes {
                     patience = (patience * 2).min(SHUN);
                     is_straggling = false;
                 }
-                true = straggles, if may_straggle && waiting.len() == 1 && !is_straggling => is_straggling = true,
+                Some(()) = straggles => is_straggling = true,
             }
         }
+    }
+
+    /// Where nodes share a machine, a late reply means that no core was free, and a second copy would find none either.
+    fn stragglers<R: Request>(&self) -> Option<&Stragglers> {
+        match R::METHOD {
+            Fetch::METHOD if self.host.has_own_cores() => Some(&self.late_fetches),
+            RunStep::METHOD if self.watches_steps() => Some(&self.late_steps),
+            _ => None,
+        }
+    }
+
+    /// Whether steps have heartbeats, so that one which is stuck on another machine is soon found out.
+    pub(crate) fn watches_steps(&self) -> bool {
+        self.host.has_own_cores() && self.coordinator.roster().cluster_version >= ClusterVersion::V8
     }
 
     /// Takes note of replicas that were asked before the one that answered.
@@ -390,16 +421,38 @@ impl Routes {
         }
     }
 
-    /// Puts another replica first if that is far quicker. The others take turns at it.
+    /// Puts another replica first if that is quicker. The others take turns at it.
     fn pass_over_slow(&self, roster: &Roster, set: ReplicaSet, replicas: &mut [NodeId]) {
         let [first, _, ..] = *replicas else { return };
-        let number = self.reads.fetch_add(1, Relaxed);
-        let other = 1 + number as usize % (replicas.len() - 1);
-        if !number.is_multiple_of(TRIED_ONE_IN)
-            && self.delays.is_far_slower(first, replicas[other])
+        // The lot is a hash of the time, so that a page's calls to one node stay together.
+        let lot = (self.host.now().as_millis() as u32).wrapping_mul(0x9E37_79B9);
+        let other = 1 + (lot >> 16) as usize % (replicas.len() - 1);
+        let is_apart = self.host.has_own_cores();
+        let tried_one_in = if is_apart { TRIED_BETWEEN_MACHINES_ONE_IN } else { TRIED_ONE_IN };
+        let is_in_share =
+            || f64::from(!lot) < f64::from(u32::MAX) * self.delays.share_to_move(set, first, replicas[other]);
+        if lot > u32::MAX / tried_one_in
+            && (self.delays.is_far_slower(first, replicas[other]) || is_apart && is_in_share())
             && self.doubt(roster, set, replicas[other]).is_none()
         {
             replicas.swap(0, other);
+        }
+    }
+
+    /// Puts a later replica first, unless it is in doubt or slow.
+    fn go_further(&self, roster: &Roster, set: ReplicaSet, replicas: &mut [NodeId], places: usize) {
+        if let Some(place) = places.checked_rem(replicas.len())
+            && self.doubt(roster, set, replicas[place]).is_none()
+            && self.delays.share_to_move(set, replicas[place], replicas[0]) < 1.0
+        {
+            replicas[..=place].rotate_right(1);
+        }
+    }
+
+    fn note_delay(&self, set: ReplicaSet, node: NodeId, delay: Duration, now: Instant) {
+        self.delays.observe(node, delay, now);
+        if self.host.has_own_cores() && !self.rpc.is_me(self.coordinator.roster().peer(node)) {
+            self.delays.count_as_usual(set, delay);
         }
     }
 

@@ -106,6 +106,11 @@ impl Timing {
         self
     }
 
+    /// How long a step waited for each of its turns on a core. It has one for about every millisecond of work.
+    pub(crate) fn line_for_a_turn(&self) -> Duration {
+        self.of(Phase::ReplicaQueue) / (1 + self.of(Phase::Working).as_millis() as u32)
+    }
+
     /// A probe's timing, as the pass that waited for it sees it.
     pub(crate) fn of_probe(self) -> Timing {
         let mut seen = Timing::default();

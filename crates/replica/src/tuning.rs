@@ -66,8 +66,9 @@ pub mod hedging {
     pub const HEDGE_COST: u32 = 20;
     pub const MIN_PATIENCE: Duration = Duration::from_millis(20);
     pub const MAX_PATIENCE: Duration = Duration::from_millis(50);
-    /// About one fetch in so many is late enough for a second copy, and credits allow one in so many.
-    pub const STRAGGLERS_ONE_IN: u32 = 12;
+    /// About one fetch in so many is late enough for a second copy, and one step in so many. Credits allow one in so many.
+    pub const LATE_FETCHES_ONE_IN: u32 = 12;
+    pub const LATE_STEPS_ONE_IN: u32 = 20;
     pub const STRAGGLER_COST: u32 = 10;
     /// Timers are no finer than half of this.
     pub const MIN_STRAGGLING: Duration = Duration::from_millis(2);
@@ -87,6 +88,13 @@ pub mod routing {
     pub const DELAY_KEPT: Duration = Duration::from_secs(10);
     /// One call in so many still goes to it, to see if it has recovered. That is too few to set the p99.
     pub const TRIED_ONE_IN: u32 = 256;
+    /// Between machines more do, since one that is late soon has a second copy.
+    pub const TRIED_BETWEEN_MACHINES_ONE_IN: u32 = 32;
+    /// There, a node loses calls once its delay exceeds the usual one by a margin, and all of them at so many margins. The
+    /// margin is this part of the usual delay, and at least so long.
+    pub const MARGINS_TO_LOSE_ALL: f64 = 3.0;
+    pub const MARGINS_IN_A_DELAY: u32 = 4;
+    pub const MIN_MARGIN: Duration = Duration::from_millis(1);
 }
 
 /// Where an epoch is applied, and how far that gives way to searches.

@@ -26,6 +26,7 @@ mod seeds;
 mod sick_nodes;
 mod speculation;
 mod splits;
+mod tail;
 mod timeouts;
 mod traps;
 mod upgrades;

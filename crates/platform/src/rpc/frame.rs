@@ -98,7 +98,8 @@ pub enum Kind {
     Failed,
     Ping,
     Pong,
-    /// A long request is still arriving. A ping would be stuck behind it.
+    /// A request is getting on. Either it is long and still arriving, and a ping would be stuck behind it. Or, from cluster
+    /// version 8 on, the frame names the call and is a beat of its handler's [`Heartbeat`](super::Heartbeat).
     Progress,
     Introduction,
 }
@@ -224,6 +225,11 @@ impl Flavor for Sink<'_> {
 /// A frame that has no body.
 pub fn signal(kind: Kind) -> [u8; HEADER_BYTES] {
     Header::new(kind, 0).encode(&[])
+}
+
+/// Says that a call's handler is getting on.
+pub fn beat(call: u64) -> [u8; HEADER_BYTES] {
+    Header::new(Kind::Progress, call).encode(&[])
 }
 
 pub enum Parsed<'a> {

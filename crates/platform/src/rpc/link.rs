@@ -17,7 +17,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout, timeout_at};
 
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
-use super::{Error, Introduction, Peer, Request, Rpc, WRONG_PEER, body};
+use super::{Error, Introduction, Peer, Pulse, Request, Rpc, WRONG_PEER, body};
 use crate::copying;
 use crate::damage::damage;
 use crate::system::Stream;
@@ -48,11 +48,16 @@ pub struct Link {
 
 #[derive(Default)]
 struct Calls {
-    waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
+    waiting: BTreeMap<u64, Waiting>,
     /// Requests and pings not yet answered, including those that nobody waits for any more.
     owed: usize,
     /// Why calls fail at once, while they do.
     down: Option<Arc<str>>,
+}
+
+struct Waiting {
+    caller: oneshot::Sender<Answer>,
+    last_beat: Option<Instant>,
 }
 
 impl Link {
@@ -82,7 +87,7 @@ impl Link {
             if !self.outbox.has_room(frame.len()) {
                 return Err(self.blame("its send queue is full"));
             }
-            calls.waiting.extend(sender.take().map(|sender| (id, sender)));
+            calls.waiting.extend(sender.take().map(|caller| (id, Waiting { caller, last_beat: None })));
             calls.owed += 1;
             self.outbox.push_or_take(frame);
             Ok(())
@@ -109,6 +114,10 @@ impl Link {
 
     pub fn is_responsive(&self) -> bool {
         self.responsive.load(Relaxed)
+    }
+
+    pub fn last_beat(&self, call: u64) -> Option<Instant> {
+        self.calls.lock().waiting.get(&call)?.last_beat
     }
 
     pub fn awaits_unwanted_replies(&self) -> bool {
@@ -139,7 +148,7 @@ impl Link {
         let failed = std::mem::replace(&mut *calls, Calls { down, ..Calls::default() });
         self.outbox.clear();
         drop(calls);
-        for caller in failed.waiting.into_values() {
+        for Waiting { caller, .. } in failed.waiting.into_values() {
             let _ = caller.send(Err(error.clone()));
         }
     }
@@ -240,7 +249,12 @@ impl Link {
             Kind::Refused => Some(Err(Error::Refused(cause()))),
             Kind::Failed => Some(Err(Error::Lost(cause()))),
             Kind::Pong => None,
-            Kind::Progress => return Ok(()),
+            Kind::Progress => {
+                if let Some(waiting) = self.calls.lock().waiting.get_mut(&header.call) {
+                    waiting.last_beat = Some(Instant::now());
+                }
+                return Ok(());
+            }
             Kind::Request | Kind::Ping | Kind::Introduction => {
                 return Err(damage(format!("the peer answered with a {:?}", header.kind)));
             }
@@ -249,7 +263,7 @@ impl Link {
         let mut calls = self.calls.lock();
         calls.owed = calls.owed.saturating_sub(1);
         if let Some(answer) = answer
-            && let Some(caller) = calls.waiting.remove(&header.call)
+            && let Some(Waiting { caller, .. }) = calls.waiting.remove(&header.call)
         {
             drop(calls);
             let _ = caller.send(answer);
@@ -307,6 +321,12 @@ pub struct Call<R> {
     answer: oneshot::Receiver<Answer>,
     answered: bool,
     request: PhantomData<fn(R)>,
+}
+
+impl<R> Call<R> {
+    pub fn pulse(&self) -> Pulse {
+        Pulse { link: self.link.clone(), call: self.id }
+    }
 }
 
 impl<R: Request> Future for Call<R> {

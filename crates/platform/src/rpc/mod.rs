@@ -9,6 +9,7 @@
 mod body;
 mod connection;
 mod frame;
+mod heartbeat;
 mod identity;
 mod link;
 mod own;
@@ -28,6 +29,7 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::heartbeat::{Heartbeat, Pulse};
 use self::identity::Identity;
 pub use self::identity::{Introduction, Peer, cluster_uuid, keyed_hash};
 use self::link::Link;
@@ -76,6 +78,16 @@ pub struct Call<R: Request>(Way<R>);
 enum Way<R: Request> {
     Own(own::Outcome<R::Reply>),
     Sent(link::Call<R>),
+}
+
+impl<R: Request> Call<R> {
+    /// What tells of its handler's [`Heartbeat`]. `None` if that runs in this process.
+    pub fn pulse(&self) -> Option<Pulse> {
+        match &self.0 {
+            Way::Own(_) => None,
+            Way::Sent(call) => Some(call.pulse()),
+        }
+    }
 }
 
 impl<R: Request> Unpin for Call<R> {}

@@ -37,9 +37,14 @@ pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
     handler: Arc<impl Fn(R) -> F + Send + Sync + 'static>,
 ) -> Handler {
     Arc::new(move |body, caller| {
-        let reply = handler(body::decode(body)?);
+        let reply = CALLER.scope(caller.clone(), handler(body::decode(body)?));
         Ok(Box::pin(reply.then(move |reply| caller.reply(reply))))
     })
+}
+
+tokio::task_local! {
+    /// That of the handler which is running.
+    pub static CALLER: Caller;
 }
 
 /// Where the answer to one request goes.
@@ -73,6 +78,12 @@ impl Caller {
                 &format!("no reply, as {cause}"),
                 send,
             );
+        }
+    }
+
+    pub fn report_progress(&self) {
+        if self.version >= ClusterVersion::V8 {
+            self.outbox.push(&frame::beat(self.call));
         }
     }
 

@@ -13,10 +13,10 @@ use crate::routes::{Hedge, Routes};
 use crate::timing::{Phase, Timing};
 use epochal_events::{Event, emit};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
-use epochal_platform::{Deadline, off_the_workers};
+use epochal_platform::{Deadline, off_the_workers, rpc::Heartbeat};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -51,6 +51,7 @@ pub(crate) async fn run_step(
         account: pool.open_for_step(request.is_long),
         is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
+        heartbeat: (routes.watches_steps() && !request.is_long).then(|| Heartbeat::new(arrived)),
         state: Mutex::new(State::new(admitted, arrived)),
     };
     // By the time of this refusal, the gateway has given up too.
@@ -79,6 +80,8 @@ struct Running<'a> {
     is_long: AtomicBool,
     /// Set when another group says that the epoch has been collected.
     is_collected: AtomicBool,
+    /// Keeps its caller from sending a second copy while it is getting on. `None` where no caller would.
+    heartbeat: Option<Heartbeat>,
     state: Mutex<State<'a>>,
 }
 
@@ -201,10 +204,18 @@ impl Running<'_> {
         self.state.lock().slot = slot;
     }
 
-    async fn send(&self, group: GroupId, step: Step) -> StepReply {
+    /// Sends a step, beside so many that are under way.
+    async fn send(&self, group: GroupId, step: Step, others: usize) -> StepReply {
         let RunStep { index, epoch, is_long, origin, .. } = *self.request;
         let is_range = step.is_pass();
-        let hedge = if is_long || is_range { Hedge::IfSilent } else { Hedge::Soon };
+        let hedge = if is_range && self.heartbeat.is_some() {
+            // Each replica in turn gives half of its workers, which leaves the others to cheap searches.
+            Hedge::Beside(others / self.replica.host.workers().div_ceil(2))
+        } else if is_range || is_long {
+            Hedge::IfSilent
+        } else {
+            Hedge::Soon
+        };
         // To refuse one range would waste the others.
         let insistence = if is_range { Insistence::Always } else { Insistence::UnlessOverloaded };
         let silent_nodes = self.request.silent_nodes.clone();
@@ -224,15 +235,20 @@ impl Peers for Running<'_> {
     /// A pass asks for several steps at once, and goes on only when it has all their answers.
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         emit(Event::GroupProbed);
-        {
+        let others = {
             let mut state = self.state.lock();
             if state.asked == 0 {
                 state.end(Phase::Working);
                 state.slot = None;
             }
             state.asked += 1;
-        }
-        let StepReply { answer, timing, work } = self.send(group, step).await;
+            state.asked - 1
+        };
+        let StepReply { answer, timing, work } = tokio::select! {
+            biased;
+            reply = self.send(group, step, others) => reply,
+            Some(never) = OptionFuture::from(self.heartbeat.as_ref().map(Heartbeat::keep_beating)) => match never {},
+        };
         let is_last = {
             let mut state = self.state.lock();
             state.asked -= 1;
@@ -262,6 +278,7 @@ impl Peers for Running<'_> {
 
     async fn pause(&self) {
         let stretch = self.state.lock().end(Phase::Working);
+        self.heartbeat.iter().for_each(Heartbeat::beat);
         if stretch > MAX_SHORT_STRETCH {
             self.is_long.store(true, Relaxed);
         }

@@ -46,7 +46,9 @@ impl Routes {
                     let now = Instant::now();
                     let in_transit = (now - by.asked).saturating_sub(timing.total());
                     self.patience.observe(in_transit);
-                    self.delays.observe(by.node, in_transit + timing.of(Phase::Epoch), now);
+                    // On a shared machine, a line is as long at any other node a moment later.
+                    let in_line = if self.host.has_own_cores() { timing.line_for_a_turn() } else { Duration::ZERO };
+                    self.note_delay(set, by.node, in_transit + timing.of(Phase::Epoch) + in_line, now);
                     timing.add(Phase::Retries, by.asked - began);
                     return Some(StepReply { answer, timing: timing.fill(Phase::Network, now - began), work });
                 }

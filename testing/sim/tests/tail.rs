@@ -1,0 +1,167 @@
+//! The slowest searches of a cluster whose machines are 3 ms apart, and stall now and then, as when their hosts take the cores.
+//!
+//! Every term node is a gateway. A search whose own gateway stalls is beyond help, so only the others are judged.
+
+use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork, SlowSteps};
+use epochal_sim::{Shape, Simulation};
+use futures::future::{join_all, join4};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::cell::RefCell;
+use std::ops::Range;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const MILLI: Duration = Duration::from_millis(1);
+const WARM_UP: Duration = Duration::from_secs(2);
+const SPAN: Duration = Duration::from_secs(5);
+/// At each gateway.
+const READS_A_SECOND: u32 = 200;
+/// In milliseconds.
+const LONGEST_STALL: u32 = 80;
+const TERM_NODE: usize = 1;
+const DOCUMENT_NODE: usize = 4;
+
+/// What befalls a cluster, beside the stalls of all its nodes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trouble {
+    /// A term node and a document node stall for a third of their time, a few milliseconds at once.
+    BusyHosts,
+    FrozenTermNode,
+    FrozenLeader,
+    KilledDocumentNode,
+    ZoneCutOff,
+}
+
+struct Outcome {
+    /// The p50, p99 and p99.9 in milliseconds, of the reads whose own gateway did not stall.
+    times: [u128; 3],
+    /// Likewise of all reads.
+    all: [u128; 3],
+    bytes_for_a_read: usize,
+}
+
+fn play(seed: u64, trouble: Trouble) -> Outcome {
+    let mut outcome = None;
+    let shape = Shape::new(["gct gt gt gt d d"; 3]).with_own_cores().with_memory(8 << 30);
+    Simulation::run(seed, shape, async |simulation @ Simulation { cluster, .. }| {
+        let nodes = cluster.shape.except(&[]);
+        let leader = cluster.leader(0).await.unwrap();
+        let distance = cluster.impose(&nodes, &[SlowNetwork(MILLI / 2)]);
+        let zone = cluster.shape.zone_of(leader);
+        let (faulty, conditions) = match trouble {
+            Trouble::FrozenTermNode => (vec![TERM_NODE], vec![Frozen]),
+            Trouble::FrozenLeader => (vec![leader], vec![Frozen]),
+            Trouble::KilledDocumentNode => (vec![DOCUMENT_NODE], vec![Down]),
+            Trouble::ZoneCutOff => (zone.clone(), Condition::apart_from(&cluster.shape.except(&zone)).into()),
+            _ => Default::default(),
+        };
+        let gateways = Vec::from_iter(cluster.shape.gateways().into_iter().filter(|node| !faulty.contains(node)));
+        let began = Instant::now();
+        let end = began + WARM_UP + SPAN;
+        let bytes_before = cluster.bytes_sent(&nodes);
+
+        let stalls = &RefCell::new(Vec::<(usize, Range<Instant>)>::new());
+        let stall = async |node: usize| {
+            let mut dice = fastrand::Rng::with_seed(seed << 8 | node as u64);
+            let is_busy = trouble == Trouble::BusyHosts && [TERM_NODE, DOCUMENT_NODE].contains(&node);
+            let (pauses, lengths) = if is_busy { (0..32, 2..14) } else { (0..2400, 5..LONGEST_STALL) };
+            loop {
+                let from = Instant::now() + dice.u32(pauses.clone()) * MILLI;
+                let length = dice.u32(lengths.clone()) * MILLI;
+                if from > end {
+                    return;
+                }
+                sleep_until(from).await;
+                if is_busy || dice.bool() {
+                    stalls.borrow_mut().push((node, from..from + length));
+                    cluster.hold(&[node], &[Frozen], length).await;
+                } else {
+                    // The node answers pings, while the steps that it begins wait as for a disk.
+                    cluster.hold(&[node], &[SlowSteps(length)], length / 2).await;
+                }
+            }
+        };
+        let read = async |gateway: usize, due: Instant| {
+            sleep_until(due).await;
+            let sent = Instant::now();
+            simulation.client().read(gateway).await.unwrap();
+            (gateway, sent..Instant::now())
+        };
+        let mut dice = fastrand::Rng::with_seed(seed);
+        let askers = gateways.repeat(((WARM_UP + SPAN) * READS_A_SECOND).as_secs() as usize);
+        let reads = askers.iter().map(|&gateway| read(gateway, began + (WARM_UP + SPAN).mul_f64(dice.f64())));
+        let reads = FuturesUnordered::from_iter(reads).collect::<Vec<_>>();
+        let writes = async {
+            let mut client = simulation.client();
+            while Instant::now() < end {
+                client.write(gateways[0]).await.unwrap();
+            }
+        };
+        let fault = async {
+            sleep(WARM_UP).await;
+            cluster.hold(&faulty, &conditions, SPAN).await;
+        };
+        let (mut reads, ..) = join4(reads, writes, fault, join_all(nodes.iter().copied().map(stall))).await;
+        cluster.lift(distance);
+
+        reads.retain(|(_, time)| time.start >= began + WARM_UP);
+        let all = percentiles(&reads);
+        reads.retain(|(gateway, time)| {
+            !stalls
+                .borrow()
+                .iter()
+                .any(|(node, stall)| node == gateway && stall.start <= time.end && time.start < stall.end)
+        });
+        let bytes_for_a_read = (cluster.bytes_sent(&nodes) - bytes_before) / askers.len();
+        outcome = Some(Outcome { times: percentiles(&reads), all, bytes_for_a_read });
+    });
+    outcome.unwrap()
+}
+
+fn percentiles(reads: &[(usize, Range<Instant>)]) -> [u128; 3] {
+    let mut times = Vec::from_iter(reads.iter().map(|(_, time)| (time.end - time.start).as_millis()));
+    times.sort();
+    [500, 990, 999].map(|thousandths| times[times.len() * thousandths / 1000])
+}
+
+/// Gives the mean of three seeds' p99, and that of their p99.9.
+fn tail_with(trouble: Trouble) -> [u128; 2] {
+    let runs = [0, 1, 2].map(|seed| {
+        let Outcome { times, all, bytes_for_a_read } = play(seed, trouble);
+        println!(
+            "{trouble:?}: {times:?} ms, {all:?} with the stalled gateways' reads, and {bytes_for_a_read} bytes a read"
+        );
+        times
+    });
+    [1, 2].map(|place| runs.iter().map(|times| times[place]).sum::<u128>() / 3)
+}
+
+/// If only fetches have second copies, the p99 is over 32 ms and the p99.9 over 65.
+fn assert_short_tail(trouble: Trouble) {
+    let [p99, p999] = tail_with(trouble);
+    assert!(p99 <= 30 && p999 <= 60, "{p99} and {p999} ms");
+}
+
+#[test]
+fn searches_do_not_wait_for_other_machines_that_stall() {
+    assert_short_tail(Trouble::BusyHosts);
+}
+
+#[test]
+fn nor_do_they_while_a_term_node_is_frozen() {
+    assert_short_tail(Trouble::FrozenTermNode);
+}
+
+#[test]
+fn nor_do_they_while_a_document_node_is_dead() {
+    assert_short_tail(Trouble::KilledDocumentNode);
+}
+
+/// Both of the other members must then answer, so a search may wait out a stall of each.
+#[test]
+fn without_one_member_a_search_waits_only_for_the_stalls_of_the_others() {
+    for trouble in [Trouble::FrozenLeader, Trouble::ZoneCutOff] {
+        let [p99, p999] = tail_with(trouble);
+        assert!(p99 <= LONGEST_STALL.into() && p999 <= (2 * LONGEST_STALL).into(), "{p99} and {p999} ms");
+    }
+}
