@@ -2,6 +2,7 @@
 //!
 //! Every term node is a gateway. A search whose own gateway stalls is beyond help, so only the others are judged.
 
+use epochal_gateway::Phase;
 use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork, SlowSteps};
 use epochal_sim::{Shape, Simulation};
 use futures::future::{join_all, join4};
@@ -12,6 +13,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const MILLI: Duration = Duration::from_millis(1);
+const SEEDS: [u64; 3] = [0, 1, 2];
 const WARM_UP: Duration = Duration::from_secs(2);
 const SPAN: Duration = Duration::from_secs(5);
 /// At each gateway.
@@ -26,6 +28,8 @@ const DOCUMENT_NODE: usize = 4;
 enum Trouble {
     /// A term node and a document node stall for a third of their time, a few milliseconds at once.
     BusyHosts,
+    /// All that passes between one gateway in six and the rest takes 4 ms longer.
+    DistantGateways,
     FrozenTermNode,
     FrozenLeader,
     KilledDocumentNode,
@@ -38,6 +42,8 @@ struct Outcome {
     /// Likewise of all reads.
     all: [u128; 3],
     bytes_for_a_read: usize,
+    /// The mean search's wait for the watermark, at the gateway where that is longest.
+    wait_for_rounds: Duration,
 }
 
 fn play(seed: u64, trouble: Trouble) -> Outcome {
@@ -47,6 +53,8 @@ fn play(seed: u64, trouble: Trouble) -> Outcome {
         let nodes = cluster.shape.except(&[]);
         let leader = cluster.leader(0).await.unwrap();
         let distance = cluster.impose(&nodes, &[SlowNetwork(MILLI / 2)]);
+        let distant = if trouble == Trouble::DistantGateways { &[TERM_NODE, TERM_NODE + 7][..] } else { &[] };
+        let more_distance = cluster.impose(distant, &[SlowNetwork(9 * MILLI / 2)]);
         let zone = cluster.shape.zone_of(leader);
         let (faulty, conditions) = match trouble {
             Trouble::FrozenTermNode => (vec![TERM_NODE], vec![Frozen]),
@@ -102,7 +110,13 @@ fn play(seed: u64, trouble: Trouble) -> Outcome {
             cluster.hold(&faulty, &conditions, SPAN).await;
         };
         let (mut reads, ..) = join4(reads, writes, fault, join_all(nodes.iter().copied().map(stall))).await;
+        let mut wait_for_rounds = Duration::ZERO;
+        for &gateway in &gateways {
+            let sums = cluster.run_on(gateway, async |gateway| gateway.search_times().all).unwrap().await.unwrap();
+            wait_for_rounds = wait_for_rounds.max(sums.phases[Phase::Watermark as usize] / sums.searches as u32);
+        }
         cluster.lift(distance);
+        cluster.lift(more_distance);
 
         reads.retain(|(_, time)| time.start >= began + WARM_UP);
         let all = percentiles(&reads);
@@ -113,9 +127,11 @@ fn play(seed: u64, trouble: Trouble) -> Outcome {
                 .any(|(node, stall)| node == gateway && stall.start <= time.end && time.start < stall.end)
         });
         let bytes_for_a_read = (cluster.bytes_sent(&nodes) - bytes_before) / askers.len();
-        outcome = Some(Outcome { times: percentiles(&reads), all, bytes_for_a_read });
+        outcome = Some(Outcome { times: percentiles(&reads), all, bytes_for_a_read, wait_for_rounds });
     });
-    outcome.unwrap()
+    let outcome @ Outcome { times, all, bytes_for_a_read, .. } = outcome.unwrap();
+    println!("{trouble:?}: {times:?} ms, {all:?} with the stalled gateways' reads, {bytes_for_a_read} bytes a read");
+    outcome
 }
 
 fn percentiles(reads: &[(usize, Range<Instant>)]) -> [u128; 3] {
@@ -126,13 +142,7 @@ fn percentiles(reads: &[(usize, Range<Instant>)]) -> [u128; 3] {
 
 /// Gives the mean of three seeds' p99, and that of their p99.9.
 fn tail_with(trouble: Trouble) -> [u128; 2] {
-    let runs = [0, 1, 2].map(|seed| {
-        let Outcome { times, all, bytes_for_a_read } = play(seed, trouble);
-        println!(
-            "{trouble:?}: {times:?} ms, {all:?} with the stalled gateways' reads, and {bytes_for_a_read} bytes a read"
-        );
-        times
-    });
+    let runs = SEEDS.map(|seed| play(seed, trouble).times);
     [1, 2].map(|place| runs.iter().map(|times| times[place]).sum::<u128>() / 3)
 }
 
@@ -155,6 +165,15 @@ fn nor_do_they_while_a_term_node_is_frozen() {
 #[test]
 fn nor_do_they_while_a_document_node_is_dead() {
     assert_short_tail(Trouble::KilledDocumentNode);
+}
+
+/// A round takes 11.5 ms there. The mean wait is 16 ms without speculation, and 5 if rounds do not overlap.
+#[test]
+fn a_distant_gateway_waits_for_under_a_third_of_a_round() {
+    for seed in SEEDS {
+        let wait = play(seed, Trouble::DistantGateways).wait_for_rounds;
+        assert!(wait < Duration::from_micros(11_500) / 3, "{wait:?}");
+    }
 }
 
 /// Both of the other members must then answer, so a search may wait out a stall of each.

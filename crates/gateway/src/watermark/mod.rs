@@ -20,7 +20,8 @@ use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
 use futures::future::{join, join_all};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::identity;
@@ -34,6 +35,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 const MAX_STALENESS: Duration = Duration::from_millis(4900);
 /// Rounds go on while nobody reads, so that there is a recent view to fall back on if the gateway is cut off.
 const IDLE_ROUND: Duration = Duration::from_millis(400);
+/// Enough for the longest round trips that speculation hides.
+const MAX_ROUNDS_AT_ONCE: usize = 6;
 const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
 const MAX_HEDGE: Duration = Duration::from_millis(200);
 /// A member that has just restarted answers pings, but holds its watermark back until that is safe. One that both
@@ -255,9 +258,28 @@ impl Watermarks {
 
     async fn run_rounds(self: Arc<Self>) {
         let mut recent = VecDeque::<View>::new();
-        loop {
+        let mut rounds = FuturesOrdered::new();
+        let begin_round = |rounds: &mut FuturesOrdered<_>| {
             let round = self.rounds_begun.fetch_add(1, SeqCst) + 1;
             let asked = self.host.now();
+            rounds.push_back(self.round().map(move |confirmed| (round, asked, confirmed)));
+            asked
+        };
+        let mut last_asked = begin_round(&mut rounds);
+        loop {
+            // Speculative reads' rounds overlap. Otherwise a slow gateway's guesses would be three round trips old when checked.
+            let oldest_round = async {
+                loop {
+                    let may_overlap = rounds.len() < MAX_ROUNDS_AT_ONCE && self.speculates();
+                    tokio::select! {
+                        biased;
+                        Some(ended) = rounds.next() => return ended,
+                        () = self.await_gap(last_asked).then(|()| self.wanted.notified()), if may_overlap => {
+                            last_asked = begin_round(&mut rounds);
+                        }
+                    }
+                }
+            };
             let count_ticks = async {
                 loop {
                     if matches!(self.latest.borrow().ticks + 1, MIN_TICKS_UNTIL_CUT_OFF | TICKS_UNTIL_CUT_OFF) {
@@ -270,11 +292,13 @@ impl Watermarks {
                     self.latest.send_modify(|latest| latest.ticks += 1);
                 }
             };
-            let Heard { epoch, announced, sealed, time, catalog } = tokio::select! {
+            let (round, asked, Heard { epoch, announced, sealed, time, catalog }) = tokio::select! {
                 biased;
-                confirmed = self.round() => confirmed,
+                ended = oldest_round => ended,
                 never = count_ticks => never,
             };
+            // An earlier round may have had its answers later.
+            let epoch = recent.back().map_or(epoch, |last| epoch.max(last.epoch));
             let view = View { epoch, time, catalog, sealed, asked, learnt: Instant::now() };
             if recent.back().is_some_and(|last| last.epoch == epoch) {
                 recent.pop_back();
@@ -292,16 +316,25 @@ impl Watermarks {
             let guessed = epoch.max(announced.min(sealed));
             let guess = self.speculates().then(|| View { epoch: guessed, ..view.clone() });
             self.latest.send_replace(Latest { round, view: Some(view), guess, ticks: 0, held: None });
-            let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
+            if rounds.is_empty() {
+                let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
+            }
 
             let partitions =
                 self.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions().count.into());
             self.waves.revise_gap(partitions, *self.mean_round.lock());
-            if let Some(rest) =
-                (asked + self.gap_between_rounds()).checked_sub(self.host.now()).filter(|rest| !rest.is_zero())
-            {
-                sleep(rest).await;
+            if rounds.is_empty() {
+                self.await_gap(last_asked).await;
+                last_asked = begin_round(&mut rounds);
             }
+        }
+    }
+
+    /// Waits until a round may follow the one that began at this time.
+    async fn await_gap(&self, asked: Duration) {
+        let rest = (asked + self.gap_between_rounds()).saturating_sub(self.host.now());
+        if !rest.is_zero() {
+            sleep(rest).await;
         }
     }
 

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 /// A quicker round is not worth hiding. With a slower one, too many guesses would be wrong, and the cause is probably
 /// a lack of the very CPU that they waste.
-const ROUNDS_WORTH_HIDING: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(10);
+const ROUNDS_WORTH_HIDING: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(25);
 /// A read that arrives during one round takes its guess from the round before, and is checked by the round after.
 const ROUNDS_OF_NOTICE: u32 = 3;
 /// A speculative read needs its round only when it ends, which is two round trips or more after it began. So rounds can be
@@ -27,7 +27,7 @@ const ROUNDS_OF_NOTICE: u32 = 3;
 const HIDDEN_GAP: Duration = Duration::from_millis(4);
 /// Fewer reads than this do not repay the writes' wait for the notice, and their guesses would be old.
 const MIN_READS_PER_SECOND: usize = 50;
-const MAX_GUESS_AGE: Duration = Duration::from_millis(30);
+const MAX_GUESS_AGE: Duration = Duration::from_millis(40);
 /// An announced epoch is confirmed within the notice and a round, unless a member has failed meanwhile.
 const MAX_CONFIRMATION_WAIT: Duration = Duration::from_millis(100);
 const ROUNDS_REMEMBERED: u32 = 64;
