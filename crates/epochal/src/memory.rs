@@ -1,7 +1,8 @@
 //! A memory budget: how an operator writes it, and how the allocator is kept to it.
 
-use epochal_platform::paging;
+use epochal_platform::paging::{self, MemoryUse};
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
@@ -88,7 +89,7 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
     let purge_policy = PurgePolicy::new(budget);
     let mut peaks = Peaks::default();
     let mut looked = Instant::now();
-    let mut looked_at_machine = Instant::now();
+    let mut looked_at_machine = None::<Instant>;
     let (mut paging, mut looked_at_paging) = (paging::Watch::default(), Instant::now());
     loop {
         let bytes = anonymous_bytes().unwrap_or(0);
@@ -99,10 +100,9 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
             looked_at_paging = Instant::now();
             paging.look();
         }
-        if looked_at_machine.elapsed() >= LOOK_AT_MACHINE_EVERY {
-            looked_at_machine = Instant::now();
-            let share = std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| share_in_use(&it)).unwrap_or(0.0);
-            paging::note_share_in_use(share);
+        if looked_at_machine.is_none_or(|looked| looked.elapsed() >= LOOK_AT_MACHINE_EVERY) {
+            looked_at_machine = Some(Instant::now());
+            memory_use(|path| std::fs::read_to_string(path).ok()).unwrap_or(MemoryUse::UNLIMITED).note();
             // A freed page that is kept would push out one that searches read, which costs far more than it saves.
             if paging::is_memory_crowded() {
                 collect();
@@ -119,10 +119,29 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
     }
 }
 
-/// The share of a machine's memory that heaps and mapped segments take, by Linux's account.
-fn share_in_use(meminfo: &str) -> Option<f64> {
-    let in_use = bytes_of(meminfo, "AnonPages:")? + bytes_of(meminfo, "Mapped:")?;
-    Some(in_use as f64 / bytes_of(meminfo, "MemTotal:")? as f64)
+/// By Linux's account, which `read` gives the files of. Where control groups set limits, the lowest counts.
+fn memory_use(read: impl Fn(&Path) -> Option<String>) -> Option<MemoryUse> {
+    let meminfo = read(Path::new("/proc/meminfo"))?;
+    let used_bytes = (bytes_of(&meminfo, "AnonPages:")? + bytes_of(&meminfo, "Mapped:")?) as u64;
+    let machine = MemoryUse { total_bytes: bytes_of(&meminfo, "MemTotal:")? as u64, used_bytes };
+
+    let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
+    let versions = [
+        ("::/", "/sys/fs/cgroup", "memory.max", ["anon ", "file_mapped "]),
+        (":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes", ["total_rss ", "total_mapped_file "]),
+    ];
+    let mut limits = vec![machine];
+    for (marker, root, limit, labels) in versions {
+        let Some((_, own)) = groups.lines().find_map(|line| line.split_once(marker)) else { continue };
+        limits.extend(Path::new(own).ancestors().filter_map(|group| {
+            let group = Path::new(root).join(group);
+            let total_bytes = read(&group.join(limit))?.trim().parse().ok().filter(|&it| it < machine.total_bytes)?;
+            let counts = read(&group.join("memory.stat"))?;
+            let count = |label| counts.lines().find_map(|line| line.strip_prefix(label))?.parse::<u64>().ok();
+            Some(MemoryUse { total_bytes, used_bytes: labels.into_iter().map(count).sum::<Option<u64>>()? })
+        }));
+    }
+    limits.into_iter().min_by_key(|memory| memory.total_bytes)
 }
 
 /// Gives back every page that is free.
@@ -308,5 +327,26 @@ fn pages_are_given_back_at_the_end_of_a_load_that_lasted_long_enough_to_seem_usu
 #[test]
 fn a_machine_is_crowded_by_what_is_mapped_and_not_by_what_is_merely_cached() {
     let meminfo = |mapped| format!("MemTotal: 1000 kB\nCached: 880 kB\nAnonPages:   100 kB\nMapped:  {mapped} kB\n");
-    assert_eq!([600, 750].map(|mapped| share_in_use(&meminfo(mapped))), [Some(0.7), Some(0.85)]);
+    let share = |mapped| memory_use(|path| path.ends_with("meminfo").then(|| meminfo(mapped))).map(MemoryUse::share);
+    assert_eq!([600, 750].map(share), [Some(0.7), Some(0.85)]);
+}
+
+#[test]
+fn a_container_has_the_memory_of_its_lowest_limit() {
+    let of = |groups: &str| {
+        let contents = |path: &Path| match path.to_str()? {
+            "/proc/meminfo" => Some("MemTotal: 1000 kB\nAnonPages: 1 kB\nMapped: 1 kB\n"),
+            "/proc/self/cgroup" => Some(groups),
+            "/sys/fs/cgroup/pod/node/memory.max" => Some("max\n"),
+            "/sys/fs/cgroup/pod/memory.max" | "/sys/fs/cgroup/memory/memory.limit_in_bytes" => Some("900\n"),
+            "/sys/fs/cgroup/pod/memory.stat" => Some("anon 100\nanon_thp 7\nfile 790\nfile_mapped 500\n"),
+            "/sys/fs/cgroup/memory/memory.stat" => Some("total_rss_huge 7\ntotal_rss 200\ntotal_mapped_file 500\n"),
+            _ => None,
+        };
+        memory_use(|path| contents(path).map(String::from)).map(|it| (it.total_bytes, it.used_bytes)).unwrap()
+    };
+    assert_eq!(
+        ["0::/pod/node", "4:memory:/docker/1\n0::/", "0::/"].map(of),
+        [(900, 600), (900, 700), (1_024_000, 2048)]
+    );
 }

@@ -9,9 +9,14 @@ use std::{io, sync::Arc, time::Duration};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-/// For logs, deletes, and the writes that are under way when the news spreads: this share of the disk, up to a limit.
-const SLACK_SHARE: f64 = 0.125;
+/// For logs, deletes, and the writes that are under way when the news spreads: one part in so many of the disk, within
+/// these bounds, but no more than an eighth of a small one.
+const PARTS_FOR_SLACK: u64 = 32;
+const MIN_SLACK_BYTES: u64 = 1 << 30;
 const MAX_SLACK_BYTES: u64 = 2 << 30;
+/// Logs that are kept for a laggard go when the reserve is this near. Any sooner, and a machine whose disk is two thirds full
+/// could not keep its log for as long as it takes to copy it.
+const MAX_MARGIN_FOR_LOGS_BYTES: u64 = 512 << 20;
 /// The disk is looked at again before it could have come down to its reserve at this rate, in bytes a second.
 const FASTEST_FILLING: f64 = 1e9;
 const MIN_PAUSE: Duration = Duration::from_millis(50);
@@ -58,9 +63,9 @@ impl Node {
             *self.disk.lock() = Some(space);
             let DiskSpace { free_bytes, reserve_bytes } = space;
             self.host.disk_claims().keep_free(memtable_bytes);
-            // Logs that are kept for a laggard go well before writes would be refused. Short ones stay, or no replica could
+            // Logs that are kept for a laggard go before writes would be refused. Short ones stay, or no replica could
             // be copied from a full disk.
-            let is_tight = free_bytes < reserve_bytes + slack_bytes;
+            let is_tight = free_bytes < reserve_bytes + slack_bytes.min(MAX_MARGIN_FOR_LOGS_BYTES);
             self.host.disk_claims().limit_spare_logs(is_tight.then_some(slack_bytes / 8));
             // Merges that have yet to begin can wait for room. Flushes cannot, nor can the logs of empty epochs.
             let last_reserve = slack_bytes / 2 + memtable_bytes + self.host.disk_claims().bytes();
@@ -139,7 +144,9 @@ impl Node {
         let dir = self.host.dir();
         let replicas = self.replicas.clone();
         let measure = move || {
-            let slack_bytes = MAX_SLACK_BYTES.min((dir.total_bytes()? as f64 * SLACK_SHARE) as u64);
+            let total_bytes = dir.total_bytes()?;
+            let slack_bytes =
+                (total_bytes / PARTS_FOR_SLACK).clamp(MIN_SLACK_BYTES, MAX_SLACK_BYTES).min(total_bytes / 8);
             let usage = replicas.usage();
             let reserve_bytes = slack_bytes + usage.iter().map(needs).sum::<u64>();
             let memtable_bytes = usage.iter().map(|(_, usage)| usage.memtable_bytes).sum();

@@ -5,9 +5,9 @@
 //! simulation never finds memory short.
 
 use crate::long_work::off_the_workers;
-use crate::real::pool_size;
+use crate::real::{mapped_bytes, pool_size};
 use rustix::param::page_size;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// Memory is short if between two looks the process waited for the disk so often,
 const MIN_FAULTS: u64 = 100;
@@ -16,15 +16,53 @@ const MIN_REFAULTS: u64 = 256;
 /// It is then taken to stay so for so many looks, since reading ahead hides most waits.
 const SHORT_FOR_LOOKS: u32 = 30;
 /// Of a machine's memory. That leaves room for a merge, and for the data to grow while it is being rewritten.
-const MAX_AMPLE_PERCENT: usize = 70;
+const MAX_AMPLE_SHARE: f64 = 0.7;
 /// A merge needs most of the rest.
-const MAX_UNCROWDED_PERCENT: usize = 80;
+const MAX_UNCROWDED_SHARE: f64 = 0.8;
+/// Files of more than so many times the memory will not fit, however little garbage they have.
+const MAX_FILES_THAT_MAY_FIT: f64 = 1.25;
 /// A file is looked at so much at a time.
 const STEP_BYTES: usize = 4 << 20;
 
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
-static PERCENT_IN_USE: AtomicUsize = AtomicUsize::new(0);
+static TOTAL_BYTES: AtomicU64 = AtomicU64::new(MemoryUse::UNLIMITED.total_bytes);
+static USED_BYTES: AtomicU64 = AtomicU64::new(MemoryUse::UNLIMITED.used_bytes);
 static READERS_ASIDE: AtomicUsize = AtomicUsize::new(0);
+
+/// The memory of a machine, or of a container that has a limit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct MemoryUse {
+    /// All that there is.
+    pub total_bytes: u64,
+    /// What heaps and mapped files take.
+    pub used_bytes: u64,
+}
+
+impl MemoryUse {
+    /// What is assumed where nobody has said.
+    pub const UNLIMITED: MemoryUse = MemoryUse { total_bytes: u64::MAX, used_bytes: 0 };
+
+    /// As it was last [noted](Self::note).
+    pub fn now() -> MemoryUse {
+        MemoryUse { total_bytes: TOTAL_BYTES.load(Relaxed), used_bytes: USED_BYTES.load(Relaxed) }
+    }
+
+    /// Makes it known to the whole process.
+    pub fn note(self) {
+        TOTAL_BYTES.store(self.total_bytes, Relaxed);
+        USED_BYTES.store(self.used_bytes, Relaxed);
+    }
+
+    /// The share that is used.
+    pub fn share(self) -> f64 {
+        self.used_bytes as f64 / self.total_bytes as f64
+    }
+
+    /// Whether the process has mapped far more than would fit.
+    pub fn is_outgrown(self) -> bool {
+        mapped_bytes() as f64 > MAX_FILES_THAT_MAY_FIT * self.total_bytes as f64
+    }
+}
 
 /// Whether the process has lately had to read back pages that were evicted.
 #[inline]
@@ -34,17 +72,12 @@ pub fn is_memory_short() -> bool {
 
 /// Whether that is so, or the machine is nearly full. Files should then be small, even if that makes them slower to read.
 pub fn is_memory_tight() -> bool {
-    PERCENT_IN_USE.load(Relaxed) > MAX_AMPLE_PERCENT || is_memory_short()
+    MemoryUse::now().share() > MAX_AMPLE_SHARE || is_memory_short()
 }
 
 /// Whether it is fuller still, so that it is worth some work to free memory.
 pub fn is_memory_crowded() -> bool {
-    PERCENT_IN_USE.load(Relaxed) > MAX_UNCROWDED_PERCENT || is_memory_short()
-}
-
-/// Is told what share of the machine's memory is taken by heaps and mapped files.
-pub fn note_share_in_use(share: f64) {
-    PERCENT_IN_USE.store((100.0 * share) as usize, Relaxed);
+    MemoryUse::now().share() > MAX_UNCROWDED_SHARE || is_memory_short()
 }
 
 /// Runs work that reads mapped files. If it may have to wait for them, it is done [`off_the_workers`], as far as there are
@@ -80,6 +113,19 @@ pub fn release(file: &[u8]) -> usize {
         step.len().saturating_sub(missing_bytes(step))
     };
     file.chunks(STEP_BYTES).map(release_step).sum()
+}
+
+/// Runs work that reads all of some mapped bytes, once. If they were mostly not in memory, they are the first to leave it again.
+pub fn reading_once<T>(bytes: &[u8], work: impl FnOnce() -> T) -> T {
+    let missing = if is_memory_tight() { missing_bytes(bytes) } else { 0 };
+    if missing > 0 {
+        will_need(bytes);
+    }
+    let result = work();
+    if missing > bytes.len() / 2 {
+        release(bytes);
+    }
+    result
 }
 
 /// Reads what is not in memory of a mapped file, and takes that from `room`, until none is left.

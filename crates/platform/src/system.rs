@@ -113,6 +113,8 @@ pub(crate) trait File: Send + Sync {
         self.map()
     }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// A hint that it will not be read soon, and so need not stay in memory.
+    fn uncache(&self) {}
     fn truncate(&self, len: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     /// The same for a log, which somebody waits for.

@@ -11,7 +11,7 @@ use crate::tuning::hedging::BRIEF_WAIT;
 use bytes::Bytes;
 use epochal_coordinator::Fingerprint;
 use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
-use epochal_platform::{Dir, Host, Wal};
+use epochal_platform::{Dir, Host, Wal, off_the_workers};
 use epochal_store::{Commons, Damage, Options, Snapshot, Store, Unreadable, lacks_manifest};
 use parking_lot::Mutex;
 use std::{io, sync::Arc, time::Duration};
@@ -219,7 +219,7 @@ impl Replica {
     }
 
     pub fn read_copy(&self, request: ReadCopy) -> Result<Bytes, Refusal> {
-        self.loans.read(&self.store, &request, self.host.now()).ok_or(Refusal::Collected)
+        off_the_workers(|| self.loans.read(&self.store, &request, self.host.now())).ok_or(Refusal::Collected)
     }
 }
 

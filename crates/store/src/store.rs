@@ -14,6 +14,7 @@ use crate::threads::Threads;
 use crate::vocabulary::Room;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
+use epochal_platform::paging::{MemoryUse, reading_once};
 use epochal_platform::{Dir, Host, is_damage};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -311,7 +312,8 @@ impl Store {
     /// A verified copy of part of one of an export's files, for a peer. Only the checksum that ends a segment's file is
     /// left to the peer to verify.
     pub fn lend(&self, name: &str, file: &Bytes, range: Range<usize>) -> Result<Bytes, Damage> {
-        self.read(|| segment::copy_stored(name, file, range))
+        self.0.maintenance.note_loan(self.0.host.now());
+        reading_once(&file[range.clone()], || self.read(|| segment::copy_stored(name, file, range)))
     }
 
     fn decode<'a>(&self, changes: &'a [(IndexId, Bytes)], threads: Threads) -> io::Result<Vec<(IndexId, Changes<'a>)>> {
@@ -485,7 +487,7 @@ impl Shared {
         if self.maintenance.is_by_hand.load(Relaxed) {
             policy.leisure = 0;
         }
-        policy
+        policy.within(MemoryUse::now())
     }
 }
 

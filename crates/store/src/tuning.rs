@@ -14,6 +14,14 @@ pub mod merging {
     pub const MAX_BESIDE: f64 = 0.3;
     /// The share of a large table's bytes that may be of dead rows, since memory is what such a table is short of.
     pub const MAX_DEAD_IF_LARGE: f64 = 0.1;
+    /// Nor may that share be more than what is free of the machine's memory, less this for merges and the kernel,
+    pub const MEMORY_KEPT_FREE: f64 = 0.07;
+    /// down to this, at which some 16 bytes are merged for each that dies.
+    pub const MIN_MAX_DEAD: f64 = 0.03;
+    /// Garbage that takes less than this share of the memory is not what fills it.
+    pub const NEGLIGIBLE_MEMORY: f64 = 0.005;
+    /// However small the memory, a merge may join this share of its table, or there would be no end of segments.
+    pub const MIN_MAX_JOINED: f64 = 0.04;
     /// The share that may be debts. As much again is the counts that they cancel.
     pub const MAX_DEBT: f64 = 0.2;
     /// A small table costs little to merge, and each segment is two files. So whatever the policy, it may have more
@@ -29,6 +37,13 @@ pub mod merging {
     /// dead rows count for so much.
     pub const LONG_PIN: std::time::Duration = std::time::Duration::from_secs(60);
     pub const WEIGHT_OF_PINNED_GARBAGE: f64 = 0.7;
+    /// Where the disk has no room for a second copy of the store, such a segment is *held*, which is not rewritten at all,
+    /// if it has over so many bytes. That ends once this share of it is dead, or its table has so many segments.
+    pub const MIN_HELD_BYTES: usize = 128 << 20;
+    pub const MAX_DEAD_IF_HELD: f64 = 0.2;
+    pub const MAX_SEGMENTS_IF_HELD: usize = 48;
+    /// A peer is taken to be copying the store for so long after its last read.
+    pub const LOAN: std::time::Duration = std::time::Duration::from_secs(30);
     /// A merge of over so many bytes writes a lean segment if memory is tight, or the disk has less than so many bytes
     /// free for each of the store's. See `journal/storage/lean-segments.md`.
     pub const MIN_LEAN_BYTES: usize = 128 << 20;

@@ -168,6 +168,12 @@ impl Disk for ReadOnlyDisk {
     }
 }
 
+/// Takes those pages of a file out of the page cache that are on the disk and not mapped.
+pub(super) fn uncache(_file: &fs::File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
 struct RealFile {
     file: fs::File,
     in_use: Arc<Use>,
@@ -291,6 +297,10 @@ impl File for RealFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         reaper::count_written(bytes.len());
         self.file.write_all_at(bytes, offset)
+    }
+
+    fn uncache(&self) {
+        uncache(&self.file);
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {

@@ -5,7 +5,7 @@
 //! out, which leaves them to the files that need them most.
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 const DEFAULT_MAX_MAPS: usize = 65_530;
 /// A smaller file would take a whole page if it were mapped.
@@ -14,20 +14,27 @@ const PAGE_BYTES: u64 = 4096;
 const DOUBLINGS: usize = 24;
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
+static MAPPED_BYTES: AtomicU64 = AtomicU64::new(0);
 static MAX_MAPS: LazyLock<usize> = LazyLock::new(|| {
     let setting = std::fs::read_to_string("/proc/sys/vm/max_map_count").ok();
     setting.and_then(|text| text.trim().parse().ok()).unwrap_or(DEFAULT_MAX_MAPS)
 });
 
-/// Leave to map one file, until this is dropped.
-pub struct Permit(());
+/// The size of all the files that the process has mapped.
+pub fn mapped_bytes() -> u64 {
+    MAPPED_BYTES.load(Relaxed)
+}
+
+/// Leave to map one file of so many bytes, until this is dropped.
+pub struct Permit(u64);
 
 impl Permit {
     /// `None` if a file of this size is to be read instead.
     pub fn for_file(bytes: u64) -> Option<Permit> {
         (bytes >= min_mapped_bytes(IN_USE.load(Relaxed), *MAX_MAPS)).then(|| {
             IN_USE.fetch_add(1, Relaxed);
-            Permit(())
+            MAPPED_BYTES.fetch_add(bytes, Relaxed);
+            Permit(bytes)
         })
     }
 }
@@ -35,6 +42,7 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         IN_USE.fetch_sub(1, Relaxed);
+        MAPPED_BYTES.fetch_sub(self.0, Relaxed);
     }
 }
 

@@ -13,6 +13,7 @@ mod reaper;
 mod threads;
 
 pub(crate) use disk::{ReadOnlyDisk, RealDisk};
+pub(crate) use maps::mapped_bytes;
 pub(crate) use process::{RealProcess, tune};
 pub(crate) use threads::pool_size;
 pub use threads::runtime_within;

@@ -14,6 +14,9 @@ use std::{fs, io, path::Path, thread, time::Duration};
 
 use parking_lot::Mutex;
 
+use super::disk::uncache;
+use crate::paging::is_memory_tight;
+
 /// One huge page.
 const STEP_BYTES: u64 = 2 << 20;
 const PAUSE: Duration = Duration::from_millis(30);
@@ -99,7 +102,13 @@ pub fn count_written(bytes: usize) {
 }
 
 fn reap(files: &Receiver<fs::File>) {
-    let with_length = |file: fs::File| (file.metadata().map_or(0, |it| it.len()), file);
+    let with_length = |file: fs::File| {
+        // Its memory need not wait for its turn, and would be taken from files that are in use meanwhile.
+        if is_memory_tight() {
+            uncache(&file);
+        }
+        (file.metadata().map_or(0, |it| it.len()), file)
+    };
     while let Ok(first) = files.recv() {
         WRITTEN.store(0, Relaxed);
         let mut waiting = VecDeque::from([with_length(first)]);

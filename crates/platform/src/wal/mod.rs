@@ -254,6 +254,12 @@ impl Wal {
         self.0.files.lock().iter().rev().skip(1).filter(|file| file.end() <= before).map(|file| file.len).sum()
     }
 
+    /// Takes all files but the last two out of the page cache. Only a peer that is far behind reads those.
+    pub fn uncache(&self) {
+        let older = Vec::from_iter(self.0.files.lock().iter().rev().skip(2).map(|it| it.file.clone()));
+        older.iter().for_each(|file| file.uncache());
+    }
+
     /// Removes the files that hold only records below `before`, but never the last.
     pub fn trim(&self, before: u64) -> io::Result<()> {
         let _trimming = self.0.trimming.lock();

@@ -29,10 +29,14 @@ impl Loans {
         offer
     }
 
+    /// It may wait for the disk.
     pub fn read(&self, store: &Store, request: &ReadCopy, now: Duration) -> Option<Bytes> {
-        let mut checkpoints = self.checkpoints.lock();
-        let (export, last_used) = checkpoints.get_mut(&request.id)?;
-        *last_used = now;
+        let export = {
+            let mut checkpoints = self.checkpoints.lock();
+            let (export, last_used) = checkpoints.get_mut(&request.id)?;
+            *last_used = now;
+            export.clone()
+        };
         let (name, bytes) = export.files().get(request.file)?;
         let rest = bytes.len().checked_sub(request.offset)?;
         store.lend(name, bytes, request.offset..request.offset + rest.min(CHUNK_BYTES)).ok()

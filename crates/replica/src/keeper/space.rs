@@ -7,7 +7,8 @@ use crate::keeper::Keeper;
 use crate::messages::ReadLogged;
 use crate::replica::Replica;
 use epochal_coordinator::{Intent, PIN_REFUSAL, PROPOSAL_TTL, Proposal, ProposalId};
-use epochal_model::{Epoch, IndexId, ReplicaSet, TableUsage};
+use epochal_model::{Epoch, IndexId, ReplicaSet, TableUsage, Usage};
+use epochal_platform::paging::is_memory_tight;
 use epochal_store::Space;
 use futures::future::join_all;
 use std::{collections::VecDeque, io, time::Duration};
@@ -56,6 +57,10 @@ impl Keeper<'_> {
                 let log = log.clone();
                 self.replica.jobs.run(move || log.trim(checkpoint.next().0)).await?;
             }
+            if is_memory_tight() {
+                let log = log.clone();
+                self.replica.jobs.run(move || log.uncache()).await;
+            }
             sleep(TRIM_EVERY).await;
         }
     }
@@ -88,7 +93,7 @@ impl Keeper<'_> {
             sleep(pause).await;
             let space = store.export().space();
             let dir = host.dir();
-            let mut volumes = store.usage().tables;
+            let Usage { tables: mut volumes, merge_bytes, .. } = store.usage();
             volumes.retain(|table| table.index.is_volume());
             if space.pinned_bytes == 0 && volumes.is_empty() {
                 continue;
@@ -107,7 +112,7 @@ impl Keeper<'_> {
                 );
                 propose(Intent::DropVolumes(unwanted)).await;
             }
-            if space.pinned_bytes > 0 && is_pressed(space, free_bytes) {
+            if space.pinned_bytes > 0 && is_pressed(space, merge_bytes, free_bytes) {
                 tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);
                 propose(Intent::RefusePins(self.set)).await;
             }
@@ -128,7 +133,17 @@ impl Keeper<'_> {
     }
 }
 
-/// Another pin may come to keep as much as the checkpoint has now, and a merge needs as much again.
-fn is_pressed(Space { current_bytes, pinned_bytes }: Space, free_bytes: u64) -> bool {
-    pinned_bytes > PINNED_ALLOWANCE_BYTES.max(MAX_PINNED * current_bytes) || free_bytes < 2 * current_bytes
+/// Another pin may come to keep as much as the checkpoint has now, and a merge needs as much again. But on a tight disk, a
+/// large store leaves pinned segments alone, so there a pin keeps little but the sources of the merges that are under way.
+fn is_pressed(Space { current_bytes, pinned_bytes }: Space, merge_bytes: u64, free_bytes: u64) -> bool {
+    let needed = (2 * current_bytes).min(PINNED_ALLOWANCE_BYTES + 2 * merge_bytes);
+    pinned_bytes > PINNED_ALLOWANCE_BYTES.max((MAX_PINNED * current_bytes).min(free_bytes)) || free_bytes < needed
+}
+
+#[test]
+fn a_large_store_refuses_pins_only_once_they_keep_more_than_is_free_or_merges_lack_room() {
+    let is_pressed = |pinned: u64, free: u64| {
+        is_pressed(Space { current_bytes: 16 << 30, pinned_bytes: pinned << 30 }, 2 << 30, free << 30)
+    };
+    assert_eq!([is_pressed(1, 6), is_pressed(1, 4), is_pressed(7, 6), is_pressed(33, 99)], [false, true, true, true]);
 }

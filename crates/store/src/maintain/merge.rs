@@ -2,15 +2,18 @@
 
 use super::Breaks;
 use super::policy::{Candidate, most_written};
-use crate::checkpoint::Settled;
+use crate::checkpoint::{Checkpoint, Settled};
 use crate::deletes::{Handover, RowSet};
 use crate::segment::{self, Input, Segment, Style};
 use crate::store::Shared;
-use crate::tuning::merging::{LONG_PIN, MIN_FREE_FOR_A_BYTE, MIN_LEAN_BYTES, WEIGHT_OF_PINNED_GARBAGE};
+use crate::tuning::merging::{
+    LONG_PIN, MAX_DEAD_IF_HELD, MAX_SEGMENTS_IF_HELD, MIN_FREE_FOR_A_BYTE, MIN_HELD_BYTES, MIN_LEAN_BYTES,
+    WEIGHT_OF_PINNED_GARBAGE,
+};
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
 use epochal_platform::DiskClaim;
-use epochal_platform::paging::{bring_back, is_memory_crowded, is_memory_tight, release};
+use epochal_platform::paging::{MemoryUse, bring_back, is_memory_crowded, is_memory_tight, release};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, ops::Range};
 
@@ -28,6 +31,8 @@ pub(super) struct Claim {
     sources: Vec<Settled>,
     /// What the policy allows their table.
     max_segments: usize,
+    /// Whether another merge of their table is under way.
+    is_beside: bool,
 }
 
 impl Claim {
@@ -40,26 +45,15 @@ impl Claim {
 
     fn within(store: &Arc<Shared>, room: f64) -> Option<Vec<Claim>> {
         let mut claimed = store.maintenance.claimed.lock();
-        let (checkpoint, pinned) = {
-            let state = store.state.read();
-            let bases = state.pinned_snapshots.values().map(|pinned| pinned.base.clone());
-            (
-                state.checkpoint.clone(),
-                Vec::from_iter(bases.filter(|base| base.time + LONG_PIN < state.checkpoint.time)),
-            )
-        };
+        let kept = Kept::of(store);
+        let (checkpoint, policy) = (&kept.checkpoint, store.policy());
         let mut batch = Vec::new();
         let mut bytes = 0;
         for (&index, segments) in &checkpoint.tables {
-            let is_pinned =
-                |id| pinned.iter().filter_map(|base| base.tables.get(&index)).flatten().any(|it| it.segment.id == id);
-            let candidate = |it: &Settled| {
-                let mut candidate = Candidate { claimed: claimed.contains(&it.segment.id), ..Candidate::of(it) };
-                candidate.dead_share *= if is_pinned(it.segment.id) { WEIGHT_OF_PINNED_GARBAGE } else { 1.0 };
-                candidate
-            };
+            let candidate =
+                |it: &Settled| Candidate { claimed: claimed.contains(&it.segment.id), ..kept.candidate(index, it) };
             let table: Vec<Candidate> = segments.iter().map(candidate).collect();
-            let chosen = store.policy().choose(&table, room).or_else(|| store.worth_slimming(segments, &table, room));
+            let chosen = policy.choose(&table, room).or_else(|| store.worth_slimming(segments, &table, room));
             let Some(chosen) = chosen else { continue };
             let sources = segments[chosen].to_vec();
             bytes += sources.iter().map(|source| source.segment.bytes()).sum::<u64>();
@@ -71,7 +65,8 @@ impl Claim {
                 store: store.clone(),
                 index,
                 sources,
-                max_segments: store.policy().max_segments(&table),
+                max_segments: policy.max_segments(&table),
+                is_beside: table.iter().any(|candidate| candidate.claimed),
             });
         }
         (!batch.is_empty()).then_some(batch)
@@ -80,13 +75,19 @@ impl Claim {
     /// A merge that the policy has not chosen.
     pub(super) fn of(store: &Arc<Shared>, index: IndexId, sources: Vec<Settled>) -> Claim {
         store.maintenance.claimed.lock().extend(sources.iter().map(|source| source.segment.id));
-        Claim { store: store.clone(), index, sources, max_segments: 0 }
+        Claim { store: store.clone(), index, sources, max_segments: 0, is_beside: false }
     }
 
     /// About the most that merging holds at once: one column's keywords, and the values of a run of its rows.
     pub(super) fn memory(&self) -> usize {
         let of_source = |Settled { segment, .. }: &Settled| segment.rows.memory_to_rewrite();
         self.sources.iter().map(of_source).sum()
+    }
+
+    /// Whether it must take turns with the node's other such merges, for want of memory for their outputs.
+    pub(super) fn crowds_memory(&self) -> bool {
+        let sources = Vec::from_iter(self.sources.iter().map(Candidate::of));
+        is_memory_crowded() && !self.is_beside && self.store.policy().is_full_sized(most_written(&sources, &[]))
     }
 
     /// Segments are full for as long as the machine has room for that. As it fills, merges make them lean.
@@ -110,6 +111,48 @@ impl Claim {
     }
 }
 
+/// The segments whose files would stay on the disk if they were merged, for the sake of pins or of a peer's copy.
+struct Kept {
+    checkpoint: Arc<Checkpoint>,
+    /// What the pinned snapshots rest on.
+    bases: Vec<Arc<Checkpoint>>,
+    /// All are, while a peer is copying or a pin has yet to be flushed.
+    are_all: bool,
+    is_disk_tight: bool,
+    min_held_bytes: u64,
+}
+
+impl Kept {
+    fn of(store: &Shared) -> Kept {
+        let state = store.state.read();
+        // The other stores of the node have the same pins, and are taken to be as large.
+        let stores = store.commons.stores();
+        let has_new_pin = state.pins.last().is_some_and(|&pin| pin > state.checkpoint.epoch);
+        Kept {
+            checkpoint: state.checkpoint.clone(),
+            bases: state.pinned_snapshots.values().map(|pinned| pinned.base.clone()).collect(),
+            min_held_bytes: store.dir.limit(MIN_HELD_BYTES) as u64,
+            are_all: has_new_pin || store.host.now() < *store.maintenance.lent_until.lock(),
+            is_disk_tight: store.maintenance.spare_bytes.load(Relaxed) < state.export.space().current_bytes * stores,
+        }
+    }
+
+    fn candidate(&self, index: IndexId, settled: &Settled) -> Candidate {
+        let has_it = |table: &Vec<Settled>| table.iter().any(|it| it.segment.id == settled.segment.id);
+        let bases = || self.bases.iter().filter(|base| base.tables.get(&index).is_some_and(has_it));
+        let mut candidate = Candidate::of(settled);
+        candidate.held = self.is_disk_tight
+            && settled.segment.bytes() > self.min_held_bytes
+            && candidate.dead_share < MAX_DEAD_IF_HELD
+            && self.checkpoint.tables[&index].len() < MAX_SEGMENTS_IF_HELD
+            && (self.are_all || bases().next().is_some());
+        if bases().next().is_some_and(|oldest| oldest.time + LONG_PIN < self.checkpoint.time) {
+            candidate.dead_share *= WEIGHT_OF_PINNED_GARBAGE;
+        }
+        candidate
+    }
+}
+
 /// A claim, and the segment that has been made of it.
 type Merged = (Claim, Arc<Segment>);
 
@@ -128,7 +171,10 @@ impl Shared {
         let is_worth_it = |&place: &usize| {
             let segment = &segments[place].segment;
             let is_full = !segment.rows.covered.short.fields.is_empty();
-            is_full && segment.bytes() > self.min_lean_bytes() && most_written(&table[place..=place], table) <= room
+            is_full
+                && !table[place].held
+                && segment.bytes() > self.min_lean_bytes()
+                && most_written(&table[place..=place], table) <= room
         };
         let largest = (0..table.len()).filter(is_worth_it).max_by_key(|&place| segments[place].segment.bytes())?;
         Some(largest..largest + 1)
@@ -150,7 +196,9 @@ impl Shared {
 
     fn merge(&self, claim: Claim) -> io::Result<Merged> {
         let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
-        let leisure = || self.policy().leisure_with(segments(), claim.max_segments);
+        // The sooner it ends, the sooner its sources leave memory. At the usual pace, garbage would come faster than it goes.
+        let haste = u32::from(claim.crowds_memory() && !MemoryUse::now().is_outgrown());
+        let leisure = || self.policy().leisure_with(segments(), claim.max_segments).saturating_sub(haste);
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
         let inputs = claim.sources.iter().map(|Settled { segment, dead, .. }| Input {
             source: &**segment,

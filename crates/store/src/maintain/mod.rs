@@ -25,6 +25,7 @@ use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
 use crate::segment::{self, Input, Segment, Source, Style};
 use crate::store::{Generation, Shared, Store, Table};
+use crate::tuning::merging::LOAN;
 use crate::vocabulary::Vocabulary;
 use breaks::check_open;
 use epochal_events::{Event, emit};
@@ -60,6 +61,8 @@ pub struct Maintenance {
     claimed: Mutex<BTreeSet<u64>>,
     /// The room that the last merge found on the disk.
     spare_bytes: AtomicU64,
+    /// Until when a peer is taken to be copying the store.
+    lent_until: Mutex<Duration>,
     /// See [`ByHand`].
     pub is_by_hand: AtomicBool,
     /// See [`ByHand::spare_bytes`].
@@ -77,6 +80,7 @@ impl Maintenance {
             manifest: Default::default(),
             claimed: Default::default(),
             spare_bytes: u64::MAX.into(),
+            lent_until: Default::default(),
             is_by_hand: Default::default(),
             spares_bytes: Default::default(),
             traffic: Default::default(),
@@ -84,6 +88,10 @@ impl Maintenance {
             next_segment: next_segment.into(),
             closed: Default::default(),
         }
+    }
+
+    pub fn note_loan(&self, now: Duration) {
+        *self.lent_until.lock() = now + LOAN;
     }
 }
 
@@ -121,8 +129,10 @@ impl Store {
             };
             let write =
                 |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
-            let bytes = |generation: &Option<Generation>| generation.as_ref().map_or(0, |it| it.bytes);
-            self.run(lane, next, bytes, Awaited::Yes, write, |store, flushed| match flushed {
+            let turns = |store: &Shared, generation: &Option<Generation>| {
+                store.is_large(generation.as_ref()?.bytes).then(|| store.commons.large_flushes.clone())
+            };
+            self.run(lane, next, turns, Awaited::Yes, write, |store, flushed| match flushed {
                 Some(flushed) => store.commit_flush(flushed),
                 None => store.commit_pins(),
             })
@@ -135,8 +145,14 @@ impl Store {
             let commit = |store: &Shared, merged: Vec<_>| {
                 (!merged.is_empty()).then(|| store.commit_and_release(merged)).transpose()
             };
-            let bytes = |batch: &Vec<Claim>| batch.iter().map(Claim::memory).max().unwrap_or(0);
-            match self.run(lane, || Claim::next(&self.0), bytes, Awaited::No, Shared::merge_all, commit).await? {
+            let turns = |store: &Shared, batch: &Vec<Claim>| {
+                let Commons { large_merges, full_merges, .. } = &*store.commons;
+                if batch.iter().any(Claim::crowds_memory) {
+                    return Some(full_merges.clone());
+                }
+                store.is_large(batch.iter().map(Claim::memory).max()?).then(|| large_merges.clone())
+            };
+            match self.run(lane, || Claim::next(&self.0), turns, Awaited::No, Shared::merge_all, commit).await? {
                 Some(0) => {}
                 Some(released) => {
                     let store = self.0.clone();
@@ -151,19 +167,19 @@ impl Store {
         }
     }
 
-    /// Waits for one job, and does both of its steps. `bytes` is about the memory that writing takes.
+    /// Waits for one job, and does both of its steps. It writes only in its turn, if it has to take `turns`.
     async fn run<Job: Send + 'static, Written: Send + 'static, Done: Send + 'static>(
         &self,
         lane: &Lane,
         next: impl FnMut() -> Option<Job>,
-        bytes: fn(&Job) -> usize,
+        turns: fn(&Shared, &Job) -> Option<Arc<Semaphore>>,
         awaited: Awaited,
         write: fn(&Shared, Job) -> io::Result<Written>,
         commit: fn(&Shared, Written) -> io::Result<Done>,
     ) -> io::Result<Done> {
         let guard = lane.clone().lock_owned().await;
         let job = self.0.until(next).await;
-        let turn = match self.0.turns_for(bytes(&job), &awaited) {
+        let turn = match turns(&self.0, &job) {
             Some(turns) => turns.acquire_owned().await.ok(),
             None => None,
         };
@@ -186,15 +202,10 @@ impl Store {
 }
 
 impl Shared {
-    fn turns_for(&self, job_bytes: usize, awaited: &Awaited) -> Option<Arc<Semaphore>> {
-        let Commons { large_flushes, large_merges, .. } = &*self.commons;
-        let is_large =
-            job_bytes > MIN_LARGE_JOB_BYTES.max(self.options.memtable_bytes.saturating_mul(LARGE_JOB_MEMTABLES));
+    fn is_large(&self, job_bytes: usize) -> bool {
         // No two partitions have the same rows.
-        (is_large && self.options.searched).then(|| match awaited {
-            Awaited::Yes => large_flushes.clone(),
-            Awaited::No => large_merges.clone(),
-        })
+        self.options.searched
+            && job_bytes > MIN_LARGE_JOB_BYTES.max(self.options.memtable_bytes.saturating_mul(LARGE_JOB_MEMTABLES))
     }
 
     fn build<S: Source>(

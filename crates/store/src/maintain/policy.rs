@@ -8,9 +8,10 @@
 
 use crate::checkpoint::Settled;
 use crate::tuning::merging::{
-    FEW_SEGMENTS, MAX_BESIDE, MAX_DEAD_IF_LARGE, MAX_DEBT, MAX_JOINED, MAX_JOINED_IF_LARGE, MIN_AVERAGE_BYTES,
-    SPARE_SEGMENTS, YOUNG_SEGMENTS,
+    FEW_SEGMENTS, MAX_BESIDE, MAX_DEAD_IF_LARGE, MAX_DEBT, MAX_JOINED, MAX_JOINED_IF_LARGE, MEMORY_KEPT_FREE,
+    MIN_AVERAGE_BYTES, MIN_MAX_DEAD, MIN_MAX_JOINED, NEGLIGIBLE_MEMORY, SPARE_SEGMENTS, YOUNG_SEGMENTS,
 };
+use epochal_platform::paging::MemoryUse;
 use std::ops::Range;
 
 pub const MAX_SOURCES: usize = 16;
@@ -26,6 +27,10 @@ pub struct Policy {
     max_dead: f64,
     /// A table is large if half of it is more than this. A merge may then write as much, or [`MAX_JOINED_IF_LARGE`].
     full_segment_bytes: f64,
+    /// A merge's output is in memory beside its sources, so it may be only this share of the memory. That holds even while there
+    /// is plenty, since no segment is ever split.
+    share_of_memory: f64,
+    memory: MemoryUse,
     /// How many times as long as they work its jobs rest, while they keep up.
     pub leisure: u32,
 }
@@ -40,6 +45,8 @@ pub struct Candidate {
     pub dead_share: f64,
     /// Whether it is being merged already.
     pub claimed: bool,
+    /// Whether it is to be left alone, since a pin or a peer's copy would keep its files on a tight disk.
+    pub held: bool,
 }
 
 impl Candidate {
@@ -51,6 +58,7 @@ impl Candidate {
             debt_bytes: segment.debt_bytes() as f64,
             dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
             claimed: false,
+            held: false,
         }
     }
 
@@ -71,6 +79,8 @@ impl Policy {
         young_segments: YOUNG_SEGMENTS,
         max_dead: 0.27,
         full_segment_bytes: 2e9,
+        share_of_memory: 1.0 / 16.0,
+        memory: MemoryUse::UNLIMITED,
         leisure: 1,
     };
     /// For such a store while it is [loaded](super::loading).
@@ -81,8 +91,20 @@ impl Policy {
         young_segments: YOUNG_SEGMENTS,
         max_dead: 0.24,
         full_segment_bytes: 1e9,
+        share_of_memory: 1.0 / 64.0,
+        memory: MemoryUse::UNLIMITED,
         leisure: 3,
     };
+
+    /// For a machine with so much memory.
+    pub fn within(self, memory: MemoryUse) -> Policy {
+        Policy { memory, ..self }
+    }
+
+    /// Whether a merge that writes so much takes more memory than one beside another may.
+    pub fn is_full_sized(&self, bytes: f64) -> bool {
+        bytes > MAX_BESIDE * self.share_of_memory * self.memory.total_bytes as f64
+    }
 
     /// The leisure of a merge in a table of so many segments, given its [`max_segments`](Self::max_segments).
     pub fn leisure_with(&self, segments: usize, max_segments: usize) -> u32 {
@@ -96,9 +118,9 @@ impl Policy {
         let mut fewest = 0;
         let mut room = 0.0;
         for segment in table {
-            if segment.live_bytes() > room {
+            if segment.held || segment.live_bytes() > room {
                 fewest += 1;
-                room = full_bytes;
+                room = if segment.held { 0.0 } else { full_bytes };
             }
             room -= segment.live_bytes();
         }
@@ -115,7 +137,18 @@ impl Policy {
     }
 
     fn full_bytes(&self, table: &[Candidate]) -> f64 {
-        self.full_segment_bytes.max(MAX_JOINED_IF_LARGE * sum(table, Candidate::live_bytes))
+        let live_bytes = sum(table, Candidate::live_bytes);
+        let fitting = (self.share_of_memory * self.memory.total_bytes as f64).max(MIN_MAX_JOINED * live_bytes);
+        self.full_segment_bytes.max(MAX_JOINED_IF_LARGE * live_bytes).min(fitting)
+    }
+
+    /// The share of a table that may be dead, given its living bytes.
+    fn max_dead(&self, live_bytes: f64) -> f64 {
+        // A large table may have as many dead bytes as one that is just short of being large.
+        let by_size = (self.max_dead * self.full_segment_bytes / (MAX_JOINED * live_bytes)).max(MAX_DEAD_IF_LARGE);
+        let negligible = NEGLIGIBLE_MEMORY * self.memory.total_bytes as f64 / live_bytes;
+        let free = if self.memory.is_outgrown() { 1.0 } else { 1.0 - self.memory.share() - MEMORY_KEPT_FREE };
+        self.max_dead.min(by_size).min(free.max(negligible).max(MIN_MAX_DEAD))
     }
 
     /// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
@@ -136,10 +169,10 @@ impl Policy {
             }
         }
         let half = MAX_JOINED * sum(table, Candidate::live_bytes);
-        // A large table may have as many dead bytes as one that is just short of being large.
-        let max_dead = (self.max_dead * self.full_segment_bytes / half).clamp(MAX_DEAD_IF_LARGE, self.max_dead);
+        let max_dead = self.max_dead(sum(table, Candidate::live_bytes));
         let crowded = free().count() + usize::from(busy) > self.max_segments(table);
-        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > max_dead * bytes;
+        let littered =
+            free().filter(|segment| !segment.held).map(Candidate::dead_bytes).sum::<f64>() > max_dead * bytes;
         if !crowded && !littered {
             return None;
         }
@@ -172,7 +205,7 @@ pub fn most_written(sources: &[Candidate], table: &[Candidate]) -> f64 {
 fn best(table: &[Candidate], worth: impl Fn(&[Candidate]) -> Option<f64>) -> Option<Range<usize>> {
     (0..table.len())
         .flat_map(|start| (start + 1..=table.len().min(start + MAX_SOURCES)).map(move |end| start..end))
-        .filter(|run| table[run.clone()].iter().all(|segment| !segment.claimed))
+        .filter(|run| table[run.clone()].iter().all(|segment| !segment.claimed && !segment.held))
         .filter(|run| table[run.clone()].iter().map(|segment| u64::from(segment.rows)).sum::<u64>() <= MAX_ROWS)
         .filter_map(|run| Some((worth(&table[run.clone()])?, run)))
         .max_by(|a, b| a.0.total_cmp(&b.0))
@@ -187,7 +220,8 @@ fn sum(segments: &[Candidate], of: impl Fn(&Candidate) -> f64) -> f64 {
 fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_garbage_low() {
     const FLUSH_BYTES: f64 = 3e7;
     const TABLE_BYTES: f64 = 12e9;
-    let segment = |bytes: f64| Candidate { rows: 1, bytes, debt_bytes: 0.0, dead_share: 0.0, claimed: false };
+    let segment =
+        |bytes: f64| Candidate { rows: 1, bytes, debt_bytes: 0.0, dead_share: 0.0, claimed: false, held: false };
     let flushes_to_load = (TABLE_BYTES / FLUSH_BYTES) as usize;
     for policy in [Policy::SEARCHED, Policy::LOOKED_UP] {
         let mut table: Vec<Candidate> = Vec::new();
@@ -207,5 +241,39 @@ fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_g
             assert!(sum(&table, Candidate::dead_bytes) <= 0.11 * sum(&table, |segment| segment.bytes));
         }
         assert!(written < 22.0 * TABLE_BYTES, "{written} bytes were merged");
+    }
+}
+
+/// Half an hour in which a seventh of a table is edited, with a pin from the tenth minute to the fifteenth.
+#[test]
+fn on_a_machine_that_is_nearly_full_garbage_merges_and_a_pin_fit_in_what_is_free() {
+    const FLUSHES: usize = 180;
+    let segment = |bytes| Candidate { rows: 1, bytes, debt_bytes: 0.0, dead_share: 0.0, claimed: false, held: false };
+    for (policy, table_bytes, total_bytes) in [(Policy::SEARCHED, 16.3e9, 21e9), (Policy::LOOKED_UP, 4.6e9, 16.8e9)] {
+        let policy =
+            policy.within(MemoryUse { total_bytes: total_bytes as u64, used_bytes: (0.9 * total_bytes) as u64 });
+        let flush_bytes = table_bytes / (7 * FLUSHES) as f64;
+        let mut table: Vec<Candidate> = Vec::new();
+        let (mut written, mut pinned, mut peak, mut most_segments) = (0.0, 0.0, 0.0_f64, 0);
+        for flush in 0..8 * FLUSHES {
+            let minute = flush.checked_sub(7 * FLUSHES).map(|flushes| flushes as f64 / 6.0);
+            let is_pinned = minute.is_some_and(|minute| (10.0..15.0).contains(&minute));
+            for older in table.iter_mut().filter(|_| minute.is_some()) {
+                older.dead_share += (1.0 - older.dead_share) * flush_bytes / table_bytes;
+                older.held = if minute == Some(10.0) { older.bytes > 128e6 } else { older.held && is_pinned };
+                pinned += if minute == Some(10.0) && !older.held { older.bytes } else { 0.0 };
+            }
+            table.push(segment(flush_bytes));
+            while let Some(run) = policy.choose(&table, f64::INFINITY) {
+                let bytes = sum(&table[run.clone()], Candidate::live_bytes);
+                assert!(table[run.clone()].iter().all(|source| !source.held));
+                written += minute.map_or(0.0, |_| bytes);
+                peak = peak.max(bytes + sum(&table, |segment| segment.bytes));
+                table.splice(run, [segment(bytes)]);
+            }
+            most_segments = most_segments.max(table.len());
+        }
+        println!("{most_segments} segments, a peak of {peak:.3e}, {pinned:.1e} pinned and {written:.2e} merged");
+        assert!(most_segments <= 32 && peak < 1.14 * table_bytes && pinned < 1e9 && written < 3.5 * table_bytes);
     }
 }

@@ -80,11 +80,15 @@ const SPAN: u64 = u32::MAX as u64;
 /// Where memory is short, so much of a list is read when it is opened. Of a longer one, a search needs only parts.
 const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
 
+/// Live docs take most of a byte for each seq, and one partition of many has few of those. Nor do they save much on a row that is
+/// read for its blob.
+const MAX_SEQS_PER_LIVE_BLOB: u64 = 6;
+
 pub struct Segment {
     pub id: u64,
     pub rows: Rows,
     pub deletes: Deletes,
-    /// Unless the rows are very far apart.
+    /// Unless the rows are far apart.
     pub live_docs: Option<LiveDocs>,
     pub live_postings: LivePostings,
     pub ordinal_maps: OrdinalMaps,
@@ -119,7 +123,9 @@ impl Segment {
     fn new(id: u64, rows: Rows, dictionary: Dictionary) -> Segment {
         let mut deletes = Deletes::default();
         deletes.grow(rows.len());
-        let live_docs = rows.rank_words().map(|words| LiveDocs::new(rows.seqs().start, words));
+        let is_sparse = rows.seqs().end - rows.seqs().start > MAX_SEQS_PER_LIVE_BLOB * u64::from(rows.len());
+        let words = rows.rank_words().filter(|_| !(is_sparse && rows.has_blobs()));
+        let live_docs = words.map(|words| LiveDocs::new(rows.seqs().start, words));
         Segment {
             id,
             live_postings: LivePostings::default(),

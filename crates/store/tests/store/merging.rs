@@ -79,6 +79,41 @@ fn a_segment_that_a_long_pin_keeps_is_rewritten_later() {
 }
 
 #[test]
+fn on_a_tight_disk_no_segment_is_merged_that_a_pin_or_a_copy_would_keep() {
+    let is_merged = |room_for_a_byte: f64, pinned: bool, lent: bool| {
+        World::run(1, async move |world| {
+            world.shrink_limits(10_000);
+            let machine = world.machine("a");
+            let host = machine.boot();
+            let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+            let jobs = ByHand::new(store.clone(), 0);
+            let mut firsts = (0..).step_by(500);
+            let mut crowd = || {
+                while store.usage().tables.is_empty() || segments(&store) < 6 {
+                    let first = firsts.next().unwrap();
+                    apply(&store, 1, false, rows(first..first + 500, 99));
+                    assert!(jobs.flush().unwrap());
+                }
+            };
+            crowd();
+            machine.set_disk_room(Some((room_for_a_byte * store.export().space().current_bytes as f64) as u64));
+            assert!(jobs.merge().unwrap());
+            // The sources are freed a little later.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            crowd();
+            apply(&store, 30, pinned, ChangeWriter::default());
+            while jobs.flush().unwrap() {}
+            for (name, file) in store.export().files().iter().filter(|_| lent) {
+                store.lend(name, file, 0..1).unwrap();
+            }
+            jobs.merge().unwrap()
+        })
+    };
+    let cases = [(10.0, true, true), (1.1, false, false), (1.1, true, false), (1.1, false, true)];
+    assert_eq!(cases.map(|(room, pinned, lent)| is_merged(room, pinned, lent)), [true, true, false, false]);
+}
+
+#[test]
 fn lists_leave_values_to_the_rows_once_the_disk_is_filling() {
     let merge = |room_for_a_byte: u64| {
         World::run(1, async move |world| {
