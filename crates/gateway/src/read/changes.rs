@@ -1,15 +1,22 @@
 //! Reads an index's [changes](DocumentChange), up to the reader's epoch.
+//!
+//! An epoch's seqs are dealt out partition by partition. So the next changes are spread over all partitions if the epochs are
+//! small, and are all at one if the epoch is large. Each partition is first asked for a little, and for more only once that
+//! has been used.
 
 use crate::Reader;
-use epochal_model::{ChangePosition, ChangeSlice, DocumentChange, Epoch, Error, ErrorKind, IndexId, ReplicaSet};
+use epochal_model::{
+    ChangePosition, ChangeSlice, DocumentChange, Epoch, Error, ErrorKind, IndexId, PartitionId, ReplicaSet, Seq,
+};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{ChangeBlocks, ReadChanges};
 use futures::future::try_join_all;
+use std::collections::VecDeque;
 
 /// A few blocks.
-const MIN_BYTES_FOR_A_PARTITION: usize = 64 << 10;
+const FIRST_BYTES: usize = 64 << 10;
 
-/// Of asking all partitions, for one page.
+/// Of asking partitions, for one page.
 const MAX_ROUNDS: usize = 32;
 
 /// Which changes, and how many at most.
@@ -56,64 +63,114 @@ impl Reader {
             let (asked, floor) = (next.epoch, log.floor);
             return gone(format!("the changes after epoch {asked} are no longer kept, but only those after {floor}"));
         }
-        let mut changes = Vec::new();
-        let (mut bytes, mut rounds) = (0, 0);
+        let mut page = Gathered::default();
         for (place, &(volume, first)) in log.volumes.iter().enumerate() {
             let last = log.volumes.get(place + 1).map_or(self.epoch, |(_, next)| Epoch(next.0 - 1).min(self.epoch));
-            // A round gives little if the next changes are all at one partition, as those of a large epoch are.
-            while first <= last && next.epoch < last {
-                if changes.len() >= wanted.max_count || 2 * bytes > wanted.max_bytes || rounds == MAX_ROUNDS {
-                    return Ok(ChangePage { changes, next, has_more: true });
-                }
-                let rest = WantedChanges { from: next, max_count: wanted.max_count - changes.len(), ..wanted };
-                let more;
-                (more, next) = self.read_volume(volume, last, rest).await?;
-                bytes += more.iter().map(DocumentChange::bytes).sum::<usize>();
-                changes.extend(more);
-                rounds += 1;
+            if first <= last && next.epoch < last && !page.is_full(wanted) {
+                next = self.read_volume(volume, last, WantedChanges { from: next, ..wanted }, &mut page).await?;
+            }
+            if first <= last && next.epoch < last {
+                return Ok(ChangePage { changes: page.changes, next, has_more: true });
             }
         }
         next.epoch = next.epoch.max(self.epoch);
-        Ok(ChangePage { changes, next, has_more: false })
+        Ok(ChangePage { changes: page.changes, next, has_more: false })
     }
 
-    /// `last` is the last epoch that the volume can have.
+    /// Goes on until the page is full or the volume ends, and tells where that is. `last` is the last epoch that it can have.
     async fn read_volume(
         &self,
         volume: IndexId,
         last: Epoch,
         wanted: WantedChanges,
-    ) -> Result<(Vec<DocumentChange>, ChangePosition), Error> {
-        let WantedChanges { from, slice, max_count, max_bytes, .. } = wanted;
-        let partitions = self.partitions()?;
-        let max_bytes = MIN_BYTES_FOR_A_PARTITION.max(max_bytes / usize::from(partitions.count));
-        let (epoch, max_bytes) = (self.epoch, self.gateway.host.limit(max_bytes));
-        let read = self.account().part();
-        let ask = async |partition, takes_any_block| {
-            let request = ReadChanges { partition, volume, epoch, from, slice, max_bytes, takes_any_block };
-            let found = self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await?;
-            read.charge(found.changes.iter().map(DocumentChange::bytes).sum())?;
-            Ok::<ChangeBlocks, Error>(found)
-        };
-        let mut all = try_join_all(Vec::from_iter(partitions.ids().map(|partition| ask(partition, false)))).await?;
-        // Of the blocks that are too large, only the one that comes first is of any use.
-        let unfinished = all.iter_mut().zip(partitions.ids()).filter(|(found, _)| found.next.is_some());
-        if let Some((found, partition)) = unfinished.min_by_key(|(found, _)| found.next).filter(|it| it.0.bytes == 0) {
-            *found = ask(partition, true).await?;
-        }
+        page: &mut Gathered,
+    ) -> Result<ChangePosition, Error> {
+        let WantedChanges { mut from, slice, max_count, .. } = wanted;
+        let unread =
+            |partition| Source { partition, changes: VecDeque::new(), fetched: 0, next: Some((from.seq, last)) };
+        let mut sources = Vec::from_iter(self.partitions()?.ids().map(unread));
+        let (read, earlier) = (self.account().part(), page.changes.len());
+        let mut end = None;
+        loop {
+            let needy = Vec::from_iter(sources.iter_mut().filter(|it| it.is_running_out()));
+            let share = wanted.max_bytes.saturating_sub(page.bytes) / (2 * needy.len());
+            let max_bytes = end.map_or(FIRST_BYTES, |_| FIRST_BYTES.max(share));
+            // A reader that keeps up must not wait behind downloads, and no download is to be made twice.
+            let hedge = if end.is_none() { Hedge::Late } else { Hedge::DownloadIfSilent };
+            let (epoch, max_bytes, read) = (self.epoch, self.gateway.host.limit(max_bytes), &read);
+            let mut refills = Vec::new();
+            for source in needy {
+                let from = ChangePosition { seq: source.next.map_or(0, |(seq, _)| seq).max(from.seq), ..from };
+                // Of the blocks that are too large, only the one that comes first is of any use.
+                let (partition, takes_any_block) = (source.partition, source.next == end);
+                let request = ReadChanges { partition, volume, epoch, from, slice, max_bytes, takes_any_block };
+                refills.push(async move {
+                    let ChangeBlocks { changes, next, .. } =
+                        self.ask(ReplicaSet::Partition(partition), &request, hedge).await?;
+                    read.charge(bytes_of(&changes))?;
+                    source.changes.extend(changes);
+                    (source.fetched, source.next) = (source.changes.len(), next);
+                    Ok::<(), Error>(())
+                });
+            }
+            try_join_all(refills).await?;
 
-        let mut end = all.iter().filter_map(|found| found.next).min();
-        let mut changes = Vec::from_iter(all.into_iter().flat_map(|found| found.changes));
-        changes.retain(|change| end.is_none_or(|(seq, _)| change.seq < seq));
-        changes.sort_by_key(|change| change.seq);
-        end = changes.get(max_count).map(|change| (change.seq, change.epoch)).or(end);
-        changes.truncate(max_count);
+            end = sources.iter().filter_map(|source| source.next).min();
+            let merged = page.changes.len();
+            for Source { changes, .. } in &mut sources {
+                let count = changes.partition_point(|change| end.is_none_or(|(seq, _)| change.seq < seq));
+                page.changes.extend(changes.drain(..count));
+            }
+            page.changes[merged..].sort_by_key(|change| change.seq);
+            end = page.changes.get(max_count).map(|change| (change.seq, change.epoch)).or(end);
+            page.changes.truncate(max_count);
+            page.bytes += bytes_of(&page.changes[merged..]);
+            page.rounds += 1;
+            from.seq = page.changes[merged..].last().map_or(from.seq, |change| change.seq + 1);
+            if end.is_none() || page.is_full(wanted) {
+                break;
+            }
+        }
         drop(read);
-        self.account().charge(changes.iter().map(DocumentChange::bytes).sum())?;
-        let next = match end {
+        self.account().charge(bytes_of(&page.changes[earlier..]))?;
+        Ok(match end {
             Some((seq, epoch)) => ChangePosition { epoch: Epoch(epoch.0 - 1), seq: seq.max(from.seq) },
-            None => ChangePosition { epoch: last, seq: changes.last().map_or(from.seq, |change| change.seq + 1) },
-        };
-        Ok((changes, next))
+            None => ChangePosition { epoch: last, ..from },
+        })
     }
+}
+
+/// A page so far.
+#[derive(Default)]
+struct Gathered {
+    changes: Vec<DocumentChange>,
+    bytes: usize,
+    rounds: usize,
+}
+
+impl Gathered {
+    fn is_full(&self, wanted: WantedChanges) -> bool {
+        self.changes.len() >= wanted.max_count || 2 * self.bytes > wanted.max_bytes || self.rounds == MAX_ROUNDS
+    }
+}
+
+/// One partition's part of a volume.
+struct Source {
+    partition: PartitionId,
+    /// Those that have been fetched, and wait for other partitions' earlier ones.
+    changes: VecDeque<DocumentChange>,
+    /// How many there were after the last fetch.
+    fetched: usize,
+    /// The first that has not been fetched, unless all have.
+    next: Option<(Seq, Epoch)>,
+}
+
+impl Source {
+    fn is_running_out(&self) -> bool {
+        self.next.is_some() && 2 * self.changes.len() <= self.fetched
+    }
+}
+
+fn bytes_of(changes: &[DocumentChange]) -> usize {
+    changes.iter().map(DocumentChange::bytes).sum()
 }
