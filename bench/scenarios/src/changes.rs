@@ -198,7 +198,7 @@ fn consume(client: &Target, after: &str, meanwhile: impl FnOnce() -> Result<()>)
 }
 
 /// The hashes of all listings at a point in time, which is then closed.
-fn scan(client: &Target, sample: &Value) -> Result<HashMap<u64, u64>> {
+pub fn scan(client: &Target, sample: &Value) -> Result<HashMap<u64, u64>> {
     #[derive(Deserialize)]
     struct Hits<T> {
         hits: T,
@@ -216,7 +216,7 @@ fn scan(client: &Target, sample: &Value) -> Result<HashMap<u64, u64>> {
     client.insist::<Value>(&close).map(|_| listings)
 }
 
-fn open_sample(client: &Target) -> Result<Value> {
+pub fn open_sample(client: &Target) -> Result<Value> {
     ask(client, "POST", "/_search/point_in_time?keep_alive=1h", "")
 }
 

@@ -3,6 +3,7 @@
 //! The referee sends each scenario's traffic and applies all of its checks. A scenario adds [`verdicts`] on time and
 //! space, and a plot.
 
+mod backup;
 mod balance;
 mod changes;
 mod curve;
@@ -60,6 +61,8 @@ enum Scenario {
     Changes(changes::Options),
     /// The listings are reindexed and switched, and the task's gateway is killed on the way
     Reindex(reindex::Options),
+    /// Snapshots, a restore to an earlier epoch, and one into a new cluster. This destroys the cluster
+    Backup(backup::Options),
     /// Latency at each of several rates, added to a plot of such curves
     Curve(curve::Options),
     /// One system's capacity and its curve, found within a given time, for a comparison
@@ -84,9 +87,11 @@ fn run(cli: Cli) -> Result<bool> {
         Scenario::Resize(options) => resize::run(&mut stage, &options),
         Scenario::Changes(options) => changes::run(&mut stage, &options),
         Scenario::Reindex(options) => reindex::run(&mut stage, &options),
+        Scenario::Backup(options) => backup::run(&mut stage, &options),
         Scenario::Curve(options) => curve::run(&mut stage, &options),
         Scenario::Turn(options) => turn::run(&mut stage, &options),
     }?;
+    stage.verdicts.repeat();
     let missed = stage.verdicts.missed();
     println!("{}", if missed == 0 { "passed".into() } else { format!("FAILED: {missed} missed") });
     Ok(missed == 0)

@@ -81,6 +81,12 @@ impl Stage {
         run::measure(&self.target, &mut self.state, traffic)
     }
 
+    /// Sends traffic that the cluster will not outlive, and checks nothing. No run can follow without a new load.
+    pub fn send_for_the_last_time(&self, traffic: &run::Options, script: Script) -> Result<History> {
+        State::mark_in_use(&self.target.options.state)?;
+        Ok(referee::traffic::drive(&self.target, &self.state, traffic, Some(script)))
+    }
+
     pub fn title(&self, scenario: &str, rate: f64) -> String {
         let nodes = self.target.nodes.len();
         let workload = &self.target.market.workload;

@@ -11,13 +11,15 @@ const FAILED_PERCENT: f64 = 0.01;
 #[derive(Default)]
 pub struct Verdicts {
     missed: usize,
+    lines: Vec<String>,
 }
 
 impl Verdicts {
     pub fn expect(&mut self, holds: bool, what: impl Display) {
         let line = format!("{:6} {what}", if holds { "ok" } else { "MISSED" });
         println!("{line}");
-        results::note(line);
+        results::note(&line);
+        self.lines.push(line);
         self.missed += usize::from(!holds);
     }
 
@@ -38,6 +40,12 @@ impl Verdicts {
             );
             self.expect(within_limits(both), figures);
         }
+    }
+
+    /// Prints them all again, together.
+    pub fn repeat(&self) {
+        println!("in all:");
+        self.lines.iter().for_each(|line| println!("  {line}"));
     }
 
     pub fn missed(&self) -> usize {
