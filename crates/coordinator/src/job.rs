@@ -83,6 +83,8 @@ pub enum JobEffect {
     HoldWrites(IndexId, Duration),
     /// Have a copy take the place of its source.
     Switch(Switch),
+    /// It needs no change up to this epoch any more, so drop those that nobody else follows.
+    Release(Epoch),
 }
 
 /// The indexes whose changes a job reads.

@@ -329,6 +329,8 @@ pub struct Measurement {
     pub until: Option<Seq>,
     /// How long it needs before there is memory for any more.
     pub backlog: Duration,
+    /// The size of those rows.
+    pub bytes: Since<8, Option<usize>>,
 }
 
 /// Asks an old partition for a new one's parcels from an epoch on, and waits a while for the first.

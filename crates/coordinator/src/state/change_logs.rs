@@ -1,10 +1,11 @@
 //! Begins and drops the volumes of the [change logs](epochal_model::DocumentChange).
 //!
 //! A volume's rows have the seqs of its index, and it is allotted the same ones, so a repartitioning takes it along
-//! like an index. Nothing here knows of readers, so none can hold up a write or keep a byte.
+//! like an index. No reader can hold up a write, or keep a change beyond the retention. A job can only let it go sooner.
 
 use super::{Draft, State};
 use crate::catalog::{ChangeLog, Entry};
+use crate::job::JobId;
 use crate::proposal::{Outcome, Share};
 use epochal_model::{Epoch, IndexId, LogTime, Recording};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ pub(super) struct Volumes {
 struct Volume {
     began: LogTime,
     last_written: (Epoch, LogTime),
-    /// Whether a disk needs its room.
+    /// Whether a disk needs its room, or its only follower is done with it.
     is_unwanted: bool,
 }
 
@@ -37,6 +38,24 @@ impl State {
             self.volumes.0.kept.entry(*table).and_modify(|volume| volume.is_unwanted = true);
         }
         Outcome::Done
+    }
+
+    /// Has the volumes dropped that end by an epoch, in the logs that one job alone follows. An index that is never idle
+    /// gets a new volume, so that the present one can go the next time.
+    pub(super) fn release_changes(&mut self, job: JobId, through: Epoch) {
+        let with_feeds = self.catalog.current().filter(|index| index.schema.wanted_changes().is_some());
+        let with_feeds = BTreeSet::from_iter(with_feeds.map(|index| index.id));
+        let (mut released, mut busy) = (Vec::new(), Vec::new());
+        for (&index, log) in &self.catalog.change_logs.0 {
+            if !with_feeds.contains(&index) && self.followers(index).eq([job]) {
+                let count =
+                    log.volumes.partition_point(|(table, _)| self.volumes.0.kept[table].last_written.0 <= through);
+                released.extend(log.volumes.range(..count).map(|&(table, _)| table));
+                busy.extend((count < log.volumes.len()).then_some(index));
+            }
+        }
+        self.give_up_volumes(&released);
+        busy.into_iter().for_each(|index| _ = self.begin_volume(index));
     }
 
     /// The last epoch that has written to a followed index, or one that is no earlier.
@@ -104,16 +123,19 @@ impl State {
         let ChangeLog { ref volumes, keeps_old, retention, .. } = self.catalog.change_logs.0[&index];
         let length = MIN_VOLUME_TIME.max(retention / VOLUMES_FOR_A_RETENTION);
         let open = volumes.back().map(|&(table, _)| table).filter(|it| now < self.volumes.0.kept[it].began + length);
-        let volume = open.unwrap_or_else(|| {
-            self.volumes.0.made = self.volumes.0.made.wrapping_add(1);
-            let table = IndexId::of_volume(self.volumes.0.made);
-            self.next_seqs.insert(table, self.next_seqs.get(&index).copied().unwrap_or(0));
-            self.edit_catalog().change_logs.0.entry(index).and_modify(|log| log.volumes.push_back((table, epoch)));
-            table
-        });
-        let new = Volume { began: now, last_written: (epoch, now), is_unwanted: false };
-        self.volumes.0.kept.entry(volume).or_insert(new).last_written = (epoch, now);
+        let volume = open.unwrap_or_else(|| self.begin_volume(index));
+        self.volumes.0.kept.entry(volume).and_modify(|volume| volume.last_written = (epoch, now));
         Recording { volume, keeps_old }
+    }
+
+    fn begin_volume(&mut self, index: IndexId) -> IndexId {
+        let (epoch, now) = (self.sealed, self.time());
+        self.volumes.0.made = self.volumes.0.made.wrapping_add(1);
+        let table = IndexId::of_volume(self.volumes.0.made);
+        self.next_seqs.insert(table, self.next_seqs.get(&index).copied().unwrap_or(0));
+        self.edit_catalog().change_logs.0.entry(index).and_modify(|log| log.volumes.push_back((table, epoch)));
+        self.volumes.0.kept.insert(table, Volume { began: now, last_written: (epoch, now), is_unwanted: false });
+        table
     }
 
     fn forget_volume(&mut self, table: IndexId) {

@@ -173,10 +173,16 @@ impl State {
     }
 
     pub(super) fn is_followed_by_job(&self, index: IndexId) -> bool {
-        self.jobs.0.running.values().filter_map(|job| job.follows.as_ref()).any(|followed| match followed {
-            Followed::Copied(source, _) => *source == index,
-            Followed::All => true,
-        })
+        self.followers(index).next().is_some()
+    }
+
+    pub(super) fn followers(&self, index: IndexId) -> impl Iterator<Item = JobId> {
+        let follows = move |job: &&Job| match job.follows {
+            Some(Followed::Copied(source, _)) => source == index,
+            Some(Followed::All) => true,
+            None => false,
+        };
+        self.jobs.0.running.values().filter(follows).map(|job| job.info.id)
     }
 
     fn take_effect(&mut self, id: JobId, effect: JobEffect, draft: &mut Draft) -> Result<(), Error> {
@@ -201,6 +207,10 @@ impl State {
             }
             JobEffect::HoldWrites(..) => Ok(()),
             JobEffect::Switch(switch) => self.switch(switch, draft),
+            JobEffect::Release(through) => {
+                self.release_changes(id, through);
+                Ok(())
+            }
         }
     }
 

@@ -44,7 +44,7 @@ async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
         let is_probe = duty_cycle.wants_probe();
         let bytes = if is_probe { 0 } else { STRIDE_BYTES * stretch };
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
-        let (stride, backlog) =
+        let Measured { stride, bytes, backlog } =
             gateway.read(options, |reader| measure(reader, index, before.start, bytes, to)).await?.value;
         left = advance(gateway, Some(stride)).await?;
         match &left {
@@ -52,7 +52,7 @@ async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
             _ => {}
         }
         let copy_rate = gateway.0.coordinator.roster().policy.copy_rate.get();
-        let at_copy_rate = Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES) as u64) / copy_rate;
+        let at_copy_rate = Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES).min(bytes) as u64) / copy_rate;
         duty_cycle.rest(began, at_copy_rate.max(backlog)).await;
     }
     Ok(())
@@ -79,17 +79,18 @@ fn next_stretch(stretch: usize, before: &Range<Seq>, after: &Range<Seq>) -> usiz
     }
 }
 
-/// The next stride, and the time that the partitions need before another.
-async fn measure(
-    reader: Reader,
-    index: IndexId,
-    from: Seq,
+struct Measured {
+    stride: Stride,
+    /// The most that a partition sends or takes. The last stride of a table has less than it might, and many have no other.
     bytes: usize,
-    to: Partitioning,
-) -> Result<(Stride, Duration), Error> {
+    /// The time that the partitions need before another.
+    backlog: Duration,
+}
+
+async fn measure(reader: Reader, index: IndexId, from: Seq, bytes: usize, to: Partitioning) -> Result<Measured, Error> {
     let old = reader.partitions()?;
-    let share = bytes * usize::from(to.count.min(old.count)) / usize::from(old.count);
-    let max_bytes = reader.gateway.host.limit(share);
+    let (senders, fewer) = (usize::from(old.count), usize::from(to.count.min(old.count)));
+    let max_bytes = reader.gateway.host.limit(bytes * fewer / senders);
     let reader = &reader;
     let measurements = old.ids().map(|partition| async move {
         let request = MeasureRows { partition, index, epoch: reader.epoch(), from, max_bytes };
@@ -98,5 +99,6 @@ async fn measure(
     let measurements = try_join_all(Vec::from_iter(measurements)).await?;
     let until = measurements.iter().filter_map(|it| it.until).min();
     let backlog = measurements.iter().map(|it| it.backlog).max().unwrap_or_default();
-    Ok((Stride { index, from, until, measured: reader.epoch() }, backlog))
+    let bytes = measurements.iter().map(|it| it.bytes.0.unwrap_or(STRIDE_BYTES) * senders / fewer).max().unwrap_or(0);
+    Ok(Measured { stride: Stride { index, from, until, measured: reader.epoch() }, bytes, backlog })
 }

@@ -50,7 +50,7 @@ use crate::replica::Replica;
 use bytes::Bytes;
 use costly::{Ceilings, Finding, GREAT_EXCESS, Suspects, ordinary_cost};
 use digests::Digests;
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
 use epochal_model::{
@@ -190,11 +190,13 @@ impl Partition {
         // All that was made stays in memory until the horizon passes it, so new slices have to wait for it. But what is
         // replayed at a start is passed soon.
         if self.replica.durable().is_some() {
-            let documents = changes[..own_changes].iter().map(|(_, documents)| documents);
+            // What is counted takes five times its size in memory. A block of changes takes only its size, and a distinct
+            // keyword far more.
+            let counted = |(table, rows): &(IndexId, Bytes)| rows.len() / if table.is_volume() { 5 } else { 1 };
+            let documents = changes[..own_changes].iter().map(counted);
             let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
             let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
-            let made: usize = documents.chain(postings).chain(shown).map(Bytes::len).sum();
-            // What is counted takes five times its size in memory. A distinct keyword takes far more than that.
+            let made: usize = postings.chain(shown).map(Bytes::len).chain(documents).sum();
             let of_keywords = budget.cost_of_distinct_keywords() / 5;
             let took = self.replica.host.now().saturating_sub(began);
             self.charge(made + of_keywords, took, &sealed, &batches, &slices, &budget);
@@ -503,13 +505,18 @@ impl Partition {
         Ok(host.blocking(move || store.read(|| documents::list_old(&snapshot, seqs, max_ids, max_bytes))).await?)
     }
 
-    pub async fn measure_rows(self: &Arc<Self>, request: MeasureRows) -> Result<Measurement, Refusal> {
+    pub async fn measure_rows(
+        self: &Arc<Self>,
+        context: &Context,
+        request: MeasureRows,
+    ) -> Result<Measurement, Refusal> {
         let snapshot = self.snapshot(request.index, request.epoch).await?;
         let store = self.replica.store.clone();
         let max_bytes = request.max_bytes.min(self.transfer_pace.lock().max_stride());
         let measure = move || store.read(|| transfer::measure(&snapshot, request.from, max_bytes));
-        let until = self.replica.host.blocking(measure).await?;
-        Ok(Measurement { until, backlog: self.transfer_pace.lock().backlog() })
+        let (until, bytes) = self.replica.host.blocking(measure).await?;
+        let bytes = Since((context.coordinator.roster().cluster_version >= ClusterVersion::V8).then_some(bytes));
+        Ok(Measurement { until, backlog: self.transfer_pace.lock().backlog(), bytes })
     }
 
     pub async fn read_changes(self: &Arc<Self>, request: ReadChanges) -> Result<ChangeBlocks, Refusal> {

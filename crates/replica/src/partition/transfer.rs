@@ -199,17 +199,17 @@ pub(super) async fn fetch(
     Some((0..epochs).map(|epoch| runs.iter().map(|run| run[epoch].clone()).collect()).collect())
 }
 
-/// The seq below which the rows from `from` on take about so many bytes, unless all of them take less.
-pub(super) fn measure(snapshot: &Snapshot, from: Seq, max_bytes: usize) -> Option<Seq> {
+/// The seq below which the rows from `from` on take about so many bytes, unless all of them take less, and what they take.
+pub(super) fn measure(snapshot: &Snapshot, from: Seq, max_bytes: usize) -> (Option<Seq>, usize) {
     let mut blob = Vec::new();
     let mut bytes = 0;
     for row in snapshot.rows_from(from) {
         if bytes > max_bytes {
-            return Some(row.seq());
+            return (Some(row.seq()), bytes);
         }
         blob.clear();
         row.blob(&mut blob);
         bytes += ROW_BYTES + blob.len();
     }
-    None
+    (None, bytes)
 }
