@@ -24,3 +24,6 @@ keeps the same cursor under a new number, which turns away whatever an earlier t
 
 **What did not move.** Sweeps, regrouping, conversion and transfers keep their loops. Their state is in the catalog already, they must run at version 7, where there are no records, and they are
 below the crate that parses requests.
+
+A second look did not change that, and found the same of the backup to a directory. It writes on the client's machine, which no gateway can reach, and it is the only backup of a cluster at version 7. Salvage writes its format with no cluster at all.
+As jobs, each of these would need its old loop beside the new one for as long as version 7 is served.

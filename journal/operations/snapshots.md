@@ -57,3 +57,8 @@ One run, on three nodes of one crowded machine, built for release without LTO, w
 
 So comparing with the parent takes as long again as the snapshot. Under 49,500 edits a second, the log was at most 1.3 s behind. Restoring a snapshot and those 15 s of edits took 45 s, so the replay ran at roughly 22,000 changes a second,
 which is slower than they were made. Tests were running beside it, and the cause has not been looked for. Each page of changes waits for the one before it, and that is the first thing to try.
+
+## In the simulation
+
+The crate now takes its time from the `Host`, and the simulator gives it a bucket in memory, whose calls are slow at random, and can fail before or after their effect. The first run failed with seed 1: a pin was still open 130 s after the story's end.
+That had two possible causes, which were not told apart. A gateway that dies between pinning and recording its job left the pin for five minutes, which is now 90 s. And the story left its continuous backup running with nobody to resume it, and now ends it.

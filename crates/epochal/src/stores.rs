@@ -44,7 +44,7 @@ impl Stores {
                     "line {line}: each [client] has an endpoint, an access_key and a secret_key; see docs/snapshots.md"
                 )
             })?;
-            let settings = Settings { folders, clients };
+            let settings = Settings { folders, clients, ..Settings::default() };
             settings.check().map_err(anyhow::Error::msg).map(|()| settings)
         };
         read().with_context(|| format!("reading {}", path.display()))

@@ -39,7 +39,7 @@ fn no_write_is_lost_or_refused_and_no_deleted_document_comes_back() {
         };
         // Half of the documents are never edited, so only the scan finds them.
         rig.under_faults(join3(sellers.edit(rig, "shop", DOCUMENTS / 2), reshape(rig, &sellers), reindex)).await;
-        sellers.assert_made(DOCUMENTS, &rig.contents("shop").await.1);
+        sellers.assert_made(DOCUMENTS, &(u64::MAX, rig.contents("shop").await.1));
         let acknowledged = sellers.acknowledged.take().into_values();
         for (id, last) in BTreeMap::from_iter(acknowledged.map(|(result, _)| (text(&result["_id"]), result))) {
             let (status, found) = rig.insist(&format!("GET /shop/_doc/{id}"), "").await;

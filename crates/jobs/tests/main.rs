@@ -1,7 +1,9 @@
 //! The endpoints of jobs on whole clusters in the simulator, under seeded faults.
 
+mod bucket;
 mod by_query;
 mod changes;
 mod live;
 mod rig;
 mod sellers;
+mod snapshots;

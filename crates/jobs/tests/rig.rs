@@ -1,5 +1,6 @@
-//! Gives each simulated gateway a runner of jobs, sends it requests as the server would, and harms the nodes.
+//! Gives each simulated gateway a runner of jobs and a bucket, sends it requests as the server would, and harms the nodes.
 
+use crate::bucket::Bucket;
 use epochal_api::reply::Reply;
 use epochal_api::request::{Deadline, Request};
 use epochal_api::route::route;
@@ -9,12 +10,14 @@ use epochal_gateway::Gateway;
 use epochal_jobs::Jobs;
 use epochal_model::{Application, WallTime};
 use epochal_sim::{Cluster, Condition, Shape, Simulation};
+use epochal_snapshots::{Settings, Snapshots};
 use hyper::{HeaderMap, Method, Uri};
 use serde_json::{Value as Json, json};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot::{Receiver, error::TryRecvError};
 use tokio::time::{Instant, sleep, timeout};
@@ -25,8 +28,9 @@ const LIMIT: Duration = Duration::from_secs(900);
 
 pub struct Rig<'a> {
     pub cluster: &'a Cluster,
+    pub bucket: Bucket,
     /// Each with a channel that closes when its process dies.
-    runners: RefCell<BTreeMap<usize, (Jobs, Receiver<()>)>>,
+    runners: RefCell<BTreeMap<usize, (Snapshots, Receiver<()>)>>,
     dice: RefCell<fastrand::Rng>,
     keys_made: Cell<u64>,
 }
@@ -37,7 +41,8 @@ pub fn for_seeds(usual: u64, shape: impl Fn() -> Shape, story: impl AsyncFn(&Rig
         Simulation::run(seed, shape(), async |simulation| {
             let offset: u64 = std::env::var("SEED_OFFSET").map_or(0, |offset| offset.parse().unwrap());
             let dice = fastrand::Rng::with_seed(seed + offset).into();
-            let rig = Rig { cluster: &simulation.cluster, runners: Default::default(), dice, keys_made: Cell::new(0) };
+            let (cluster, bucket) = (&simulation.cluster, Bucket::new(seed + offset));
+            let rig = Rig { cluster, bucket, runners: Default::default(), dice, keys_made: Cell::new(0) };
             tokio::select! {
                 biased;
                 never = rig.start_runners() => match never {},
@@ -63,7 +68,9 @@ impl Rig<'_> {
             for node in self.cluster.shape.gateways().into_iter().filter(|it| !self.runners.borrow().contains_key(it)) {
                 let mut jobs = None;
                 let life = self.cluster.run_on(node, |gateway| {
-                    jobs = Some(Jobs::start(&gateway));
+                    let open_buckets = [(Bucket::NAME.into(), Arc::new(self.bucket.clone()) as _)].into();
+                    jobs =
+                        Some(Snapshots::start(Jobs::start(&gateway), Settings { open_buckets, ..Settings::default() }));
                     pending()
                 });
                 self.runners.borrow_mut().extend(jobs.zip(life).map(|runner| (node, runner)));
@@ -94,6 +101,7 @@ impl Rig<'_> {
         loop {
             match self.send(self.any_gateway(), line, Some(&key), body).await {
                 Some(answer @ (..429, _)) => return answer,
+                Some(answer @ (500, _)) if self.bucket.is_failing() => return answer,
                 Some((500, answer)) => panic!("{line}: {answer}"),
                 _ => sleep(SECOND / 10).await,
             }
@@ -128,12 +136,18 @@ impl Rig<'_> {
         (answer["epoch"].as_u64().unwrap(), answer["hits"]["hits"].as_array().unwrap().iter().map(entry).collect())
     }
 
+    /// The response of a task that must succeed.
     pub async fn wait_for(&self, task: &Json) -> Json {
+        let mut task = self.end_of(task).await;
+        assert_eq!(task["error"], Json::Null);
+        task["response"].take()
+    }
+
+    pub async fn end_of(&self, task: &Json) -> Json {
         loop {
-            let mut task = self.get(&format!("/_tasks/{}", text(&task["task"]))).await;
+            let task = self.get(&format!("/_tasks/{}", text(&task["task"]))).await;
             if task["completed"] == true {
-                assert_eq!(task["error"], Json::Null);
-                return task["response"].take();
+                return task;
             }
             sleep(SECOND / 2).await;
         }
@@ -172,7 +186,13 @@ pub fn text(json: &Json) -> String {
     json.as_str().unwrap_or_else(|| panic!("{json} is no text")).into()
 }
 
-async fn answer(gateway: Gateway, jobs: Jobs, (method, uri): (Method, Uri), headers: HeaderMap, body: String) -> Reply {
+async fn answer(
+    gateway: Gateway,
+    jobs: Snapshots,
+    (method, uri): (Method, Uri),
+    headers: HeaderMap,
+    body: String,
+) -> Reply {
     let deadline = Deadline::at(WallTime(gateway.host().wall_clock().as_millis() as i64));
     let mut params = Params::parse(uri.query().unwrap_or_default()).unwrap();
     params.duration("timeout").unwrap().inspect(|&timeout| deadline.set(timeout));

@@ -47,10 +47,10 @@ impl Sellers {
         futures::future::join3(seller(), seller(), seller()).await;
     }
 
-    /// Asserts that an index of so many loaded documents has just what the acknowledged writes have made of it.
-    pub fn assert_made(&self, loaded: usize, contents: &Contents) {
+    /// Asserts that an index of so many loaded documents has just what the acknowledged writes had made of it by an epoch.
+    pub fn assert_made(&self, loaded: usize, (epoch, contents): &(u64, Contents)) {
         let mut expected = BTreeMap::from_iter((0..loaded).map(|id| (id.to_string(), (1, id as u64))));
-        for (result, mark) in self.acknowledged.borrow().values() {
+        for (_, (result, mark)) in self.acknowledged.borrow().range(..=(*epoch, u64::MAX)) {
             match result["result"] == "deleted" {
                 true => expected.remove(&text(&result["_id"])),
                 false => expected.insert(text(&result["_id"]), (result["_version"].as_u64().unwrap(), *mark)),
@@ -58,7 +58,7 @@ impl Sellers {
         }
         let found =
             contents.iter().map(|(id, (version, source))| (id.clone(), (*version, source["n"].as_u64().unwrap())));
-        assert_eq!(BTreeMap::from_iter(found), expected);
+        assert_eq!(BTreeMap::from_iter(found), expected, "at epoch {epoch}");
     }
 }
 

@@ -27,6 +27,8 @@ const BETWEEN_SEGMENTS: Duration = Duration::from_secs(1);
 const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
 /// After a snapshot that has failed, the next begins no sooner.
 const BETWEEN_TRIES: Time = 30_000;
+/// The cluster is told this often which changes are saved, so that it need not keep them.
+const BETWEEN_RELEASES: Duration = Duration::from_secs(10);
 const PAGE_BYTES: usize = 8 << 20;
 
 pub struct Continuous {
@@ -36,6 +38,7 @@ pub struct Continuous {
     run: u64,
     store: Option<Store>,
     next_turn: Instant,
+    next_release: Instant,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -64,7 +67,8 @@ impl Job for Continuous {
     fn parse(snapshots: &Snapshots, request: &mut Request<'_>) -> Result<Continuous> {
         let run = request.params.number("run")?.unwrap_or_default();
         let (repository, _) = names_in(&snapshots.settings, request)?;
-        Ok(Continuous { snapshots: snapshots.clone(), repository, run, store: None, next_turn: Instant::now() })
+        let (next_turn, next_release) = (Instant::now(), Instant::now());
+        Ok(Continuous { snapshots: snapshots.clone(), repository, run, store: None, next_turn, next_release })
     }
 
     fn description(&self) -> String {
@@ -94,6 +98,10 @@ impl Job for Continuous {
         };
         save_segment(step, &store, progress).await?;
         progress.error = None;
+        if Instant::now() >= self.next_release {
+            step.ask_for(JobEffect::Release(progress.epoch));
+            self.next_release = Instant::now() + BETWEEN_RELEASES;
+        }
         if let Err(failure) = self.see_to_snapshots(step, &store, &repository, progress).await {
             alarm::raise(format_args!("the {} has no new snapshot: {}", self.description(), failure.reason));
             progress.snapshot_error = Some(failure.reason);
@@ -143,7 +151,7 @@ impl Continuous {
     ) -> Result<()> {
         let path = format!("/_snapshot/{}", segment(&repository.name));
         let interval = repository.interval.as_millis() as Time;
-        progress.next_snapshot = progress.next_snapshot.min(now().saturating_add(interval));
+        progress.next_snapshot = progress.next_snapshot.min(store.now().saturating_add(interval));
         if let Some(name) = progress.awaited.clone() {
             let tasks = running_tasks(&step.request()).await?;
             if tasks.contains_key(&create::description(&repository.name, &name)) {
@@ -158,9 +166,9 @@ impl Continuous {
                 let path = format!("{path}/_cleanup?wait_for_completion=false");
                 call(step.request(), &self.snapshots, "POST", &path, &json!({})).await?;
             }
-        } else if now() >= progress.next_snapshot && progress.definitions.is_some() {
-            let name = format!("{AUTOMATIC}{}", now());
-            progress.next_snapshot = now() + BETWEEN_TRIES;
+        } else if store.now() >= progress.next_snapshot && progress.definitions.is_some() {
+            let name = format!("{AUTOMATIC}{}", store.now());
+            progress.next_snapshot = store.now() + BETWEEN_TRIES;
             call(step.request(), &self.snapshots, "PUT", &format!("{path}/{name}"), &json!({})).await?;
             progress.awaited = Some(name);
         }
@@ -182,8 +190,12 @@ async fn save_segment(step: &Step, store: &Store, progress: &mut Progress) -> Re
         Ok((Definitions::read(&reader, &indexes, copies, true), indexes, is_lost))
     };
     let read = step.gateway().read_for(&step.request().account.part(), fresh(step), survey).await?;
-    let ((definitions, indexes, is_lost), epoch, time) = (read.value, read.epoch, now().max(progress.time));
-    if is_lost {
+    let ((definitions, indexes, is_lost), epoch, time) = (read.value, read.epoch, store.now().max(progress.time));
+    if is_lost && let Some(saved) = store.root::<Segment>(&segment_path(&stream, after)).await? {
+        // This run was held up, and another has saved and released them meanwhile.
+        (progress.epoch, progress.time, progress.definitions) = (saved.epoch, saved.time, None);
+        return Ok(());
+    } else if is_lost {
         alarm::raise(format_args!(
             "the continuous backup [{}] lacks the changes of epochs {after} to {epoch}",
             store.name

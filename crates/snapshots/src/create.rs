@@ -25,7 +25,8 @@ use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 
-const KEEP_ALIVE: Duration = Duration::from_secs(5 * 60);
+/// The job's record keeps its pin open. This is for how long one is left if a gateway dies before there is a record.
+const KEEP_ALIVE: Duration = Duration::from_secs(90);
 /// Half of the most that a partition gives, so that a span's survivors fit in one page when they are scanned again.
 const PAGE_BYTES: usize = 512 << 10;
 const SPANS_FOR_A_STEP: usize = 128;
@@ -116,7 +117,7 @@ impl Job for Create {
         }
         let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
         step.note_pin(pin);
-        let (started, this, copies) = (now(), &*self, gateway.copies());
+        let (started, this, copies) = (store.now(), &*self, gateway.copies());
         let survey = |reader: Reader| async move { own_fault(this.survey(&reader, copies).await) };
         let (definitions, indexes, partitions) = step.request().read(at(pin, step), survey).await?.value?;
 
@@ -492,7 +493,7 @@ async fn gather(store: &Store, head: Head, progress: &Progress) -> Result<Manife
         }
     }
     let (definitions, added_bytes) = (progress.definitions.clone(), progress.added_bytes);
-    Ok(Manifest { head, ended: now(), definitions, indexes, bytes, added_bytes })
+    Ok(Manifest { head, ended: store.now(), definitions, indexes, bytes, added_bytes })
 }
 
 #[test]

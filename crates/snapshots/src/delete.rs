@@ -77,7 +77,7 @@ impl Job for Delete {
             delete_snapshot(&store, name, uuid.as_deref()).await?;
         }
         if self.names.is_none() && doomed.repository.is_continuous {
-            expire(&store, now().saturating_sub(doomed.repository.retention.as_millis() as Time)).await?;
+            expire(&store, store.now().saturating_sub(doomed.repository.retention.as_millis() as Time)).await?;
         }
         let answer = match (sweep(step, &store).await, &self.names) {
             (Ok((blobs, bytes)), None) => json!({"results": {"deleted_bytes": bytes, "deleted_blobs": blobs}}),
@@ -164,7 +164,7 @@ async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
         let last = last_written.get(&head.uuid).map_or(head.started, |&last| last.max(head.started));
         let has_ended = roots.manifests.iter().any(|it| it.head.uuid == head.uuid);
         let is_running = tasks.contains_key(&crate::create::description(&store.name, &head.name));
-        has_ended || failure.is_none() && !is_running && now() - last > MAX_SILENCE
+        has_ended || failure.is_none() && !is_running && store.now() - last > MAX_SILENCE
     };
     let dead =
         Vec::from_iter(roots.begun.iter().filter(|it| is_dead(it)).map(|it| begun_path(&it.head.name, &it.head.uuid)));

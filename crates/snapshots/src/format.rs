@@ -234,10 +234,6 @@ pub fn is_stream_of(stream: &str, cluster: u64) -> bool {
     stream.starts_with(&format!("{cluster:016x}-"))
 }
 
-pub fn now() -> Time {
-    jiff::Timestamp::now().as_millisecond()
-}
-
 pub fn iso(time: Time) -> String {
     jiff::Timestamp::from_millisecond(time).map_or_else(|_| time.to_string(), |time| format!("{time:.3}"))
 }

@@ -3,7 +3,7 @@
 //! `format` says what a repository holds, `settings` where one may lie, and `store` reads and writes it. The jobs are
 //! `create`, `restore`, `delete` and `continuous`, and `endpoints` has the rest of the API.
 //!
-//! The gateway that runs a job does all of its reading and writing. The stores are real, so the simulator runs none of this.
+//! The gateway that runs a job does all of its reading and writing. The simulator runs all of this, on a bucket in memory.
 
 // To show that a job's future is `Send`, the compiler follows it down through a whole search.
 #![recursion_limit = "256"]

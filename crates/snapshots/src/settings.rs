@@ -24,6 +24,8 @@ pub struct Settings {
     pub folders: Vec<PathBuf>,
     /// By the names that repositories give as their `client`.
     pub clients: BTreeMap<String, S3Client>,
+    /// Buckets that take no client, such as the simulator's, by their names.
+    pub open_buckets: BTreeMap<String, Arc<dyn ObjectStore>>,
 }
 
 /// An S3-compatible store, and the keys to it.
@@ -57,7 +59,7 @@ impl Settings {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.folders.is_empty() && self.clients.is_empty()
+        self.folders.is_empty() && self.clients.is_empty() && self.open_buckets.is_empty()
     }
 
     /// A relative location is in the first folder. This waits for the disk.
@@ -87,6 +89,9 @@ impl Settings {
 
     /// This makes no call.
     pub(crate) fn bucket(&self, client: &str, bucket: &str) -> Result<Arc<dyn ObjectStore>, String> {
+        if let Some(open) = self.open_buckets.get(bucket) {
+            return Ok(open.clone());
+        }
         let unknown =
             || format!("this gateway has no keys for the client [{client}]; name it in the file of --s3-clients");
         self.clients

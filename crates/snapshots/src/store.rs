@@ -1,6 +1,6 @@
 //! Reads and writes a repository's files. Nothing is given out before its hash has been checked.
 
-use crate::format::{Begun, FORMAT, Head, Manifest, Object};
+use crate::format::{Begun, FORMAT, Head, Manifest, Object, Time};
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_model::Epoch;
@@ -61,6 +61,11 @@ pub fn sha256(bytes: &[u8]) -> String {
 impl Store {
     pub fn new(name: &str, files: Arc<dyn ObjectStore>, host: &Host) -> Store {
         Store { name: name.into(), files, host: host.clone() }
+    }
+
+    /// By this gateway's wall clock.
+    pub fn now(&self) -> Time {
+        self.host.wall_clock().as_millis() as Time
     }
 
     pub fn damaged(&self, path: &str, how: impl Display) -> Failure {

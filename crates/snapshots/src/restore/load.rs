@@ -1,11 +1,11 @@
-//! Writes a snapshot's documents and a log's changes to the hidden indexes.
+//! Writes a snapshot's documents to the hidden indexes.
 
-use super::{Origin, Plan};
+use super::Plan;
 use crate::format::*;
 use crate::store::Store;
 use bytes::Bytes;
 use epochal_compat::Since;
-use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::failure::Result;
 use epochal_jobs::Step;
 use epochal_model::{
     Account, Action, Epoch, ErrorKind, Expect, ExternalVersion, Extras, FillToken, Write, WriteOutcome,
@@ -14,17 +14,15 @@ use epochal_platform::in_proportion_to;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// A batch is light, so that no client's edit waits long behind it.
 const BATCH_WRITES: usize = 250;
 const BATCH_BYTES: usize = 128 << 10;
-const BATCHES_AT_ONCE: usize = 64;
+pub const BATCHES_AT_ONCE: usize = 64;
 const PIECES_AT_ONCE: usize = 8;
 const SPANS_FOR_A_STEP: usize = 64;
-/// A step of the replay begins no further segment after so long.
-const REPLAY_STEP: Duration = Duration::from_secs(1);
 /// How often a batch that a busy cluster has refused is sent, before the whole step is taken again.
 const TRIES: u32 = 8;
 
@@ -38,17 +36,17 @@ pub struct Position {
 }
 
 #[derive(Deserialize)]
-struct Line<'a> {
+pub struct Line<'a> {
     #[serde(rename = "_epoch", default)]
-    epoch: Epoch,
+    pub epoch: Epoch,
     #[serde(rename = "_id")]
-    id: String,
+    pub id: String,
     #[serde(rename = "_version")]
     version: u64,
     #[serde(rename = "_routing")]
     routing: Option<String>,
     #[serde(rename = "_mapping")]
-    mapping: Option<u64>,
+    pub mapping: Option<u64>,
     #[serde(rename = "_source", borrow)]
     source: Option<&'a RawValue>,
 }
@@ -91,74 +89,16 @@ async fn load_piece(
     mapping: Option<u64>,
 ) -> Result<usize> {
     let text = store.text(&piece.object).await?;
-    let lines = parse(store, &piece.object, text.len(), piece.lines(&text))?;
+    let parse = || piece.lines(&text).map(serde_json::from_slice).collect::<serde_json::Result<Vec<Line>>>();
+    let lines = in_proportion_to(text.len(), parse).map_err(|error| store.damaged(&piece.object, error))?;
     let writes =
         Vec::from_iter(lines.into_iter().filter(|it| it.mapping == mapping).map(|it| it.into_write(token, &text)));
     let count = writes.len();
     write_all(step, writes, BATCHES_AT_ONCE / PIECES_AT_ONCE).await.map(|()| count)
 }
 
-/// Replays the next segments, and counts their changes. Gives the epoch that the next follows, unless all are replayed.
-pub async fn log(
-    step: &Step,
-    plan: &mut Plan,
-    origin: &Origin,
-    mut after: Epoch,
-    count: &mut u64,
-) -> Result<Option<Epoch>> {
-    let (began, since) = (Instant::now(), plan.manifest.head.epoch);
-    let (stream, _) = origin.log.as_ref().ok_or_else(Failure::panic)?;
-    while after < origin.epoch {
-        if began.elapsed() > REPLAY_STEP {
-            return Ok(Some(after));
-        }
-        let segment: Segment = plan.store.required(&segment_path(stream, after)).await?;
-        if segment.after != after || segment.epoch <= after {
-            return Err(plan.store.damaged(&segment_path(stream, after), "is of other epochs"));
-        }
-        for (number, Changes { index, object, mappings }) in segment.changes.iter().enumerate() {
-            let Some(place) = plan.chosen.iter().position(|(_, it)| it.id == *index) else { continue };
-            let text = plan.store.text(object).await?;
-            let mut changes = parse(&plan.store, object, text.len(), lines(&text))?;
-            changes.retain(|change| since < change.epoch && change.epoch <= origin.epoch);
-            *count += changes.len() as u64;
-            // Only the last change of each document counts, so they may be applied in any order.
-            let last = BTreeMap::from_iter(changes.into_iter().map(|change| (change.id.clone(), change)));
-            let mut by_mapping = BTreeMap::<_, Vec<_>>::new();
-            for change in last.into_values() {
-                by_mapping
-                    .entry(change.mapping.unwrap_or(u64::MAX))
-                    .or_default()
-                    .push(change.into_write(plan.token(place), &text));
-            }
-            // No mapping may be given before the changes that need an earlier one.
-            let later = segment.changes[number + 1..].iter().filter(|it| it.index == *index);
-            let awaited = later.flat_map(|it| it.mappings.values()).next();
-            for (number, writes) in by_mapping {
-                match mappings.get(&number).or(awaited) {
-                    Some(mapping) => plan.map(step, place, mapping).await?,
-                    None => plan.map_as_in(step, place, &segment.definitions).await?,
-                }
-                write_all(step, writes, BATCHES_AT_ONCE).await?;
-            }
-        }
-        after = segment.epoch;
-    }
-    Ok(None)
-}
-
-fn parse<'a>(
-    store: &Store,
-    object: &str,
-    bytes: usize,
-    lines: impl Iterator<Item = &'a [u8]>,
-) -> Result<Vec<Line<'a>>> {
-    let parsed = in_proportion_to(bytes, || lines.map(serde_json::from_slice).collect::<serde_json::Result<_>>());
-    parsed.map_err(|error| store.damaged(object, error))
-}
-
 impl Line<'_> {
-    fn into_write(self, token: FillToken, text: &Bytes) -> Write {
+    pub fn into_write(self, token: FillToken, text: &Bytes) -> Write {
         let version = Some(ExternalVersion { number: self.version, may_repeat: true });
         let extras =
             Some(Box::new(Extras { version, routing: self.routing, mirrors: Since(true), ..Extras::default() }));
@@ -169,7 +109,7 @@ impl Line<'_> {
 }
 
 /// No two of them may be of one document.
-async fn write_all(step: &Step, writes: Vec<Write>, at_once: usize) -> Result<()> {
+pub async fn write_all(step: &Step, writes: Vec<Write>, at_once: usize) -> Result<()> {
     let (mut batches, mut bytes) = (Vec::<Vec<Write>>::new(), 0);
     for write in writes {
         bytes += write.action.bytes();

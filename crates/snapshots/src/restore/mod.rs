@@ -6,6 +6,7 @@
 
 mod load;
 pub mod moment;
+mod replay;
 
 use crate::endpoints::{call, segment};
 use crate::format::*;
@@ -26,7 +27,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
@@ -181,7 +183,7 @@ impl Job for Restore {
                 None => progress.origin.log.as_ref().map_or(Phase::Closing(0), |(_, after)| Phase::Replaying(*after)),
             },
             Phase::Replaying(after) => {
-                let next = load::log(step, &mut plan, &progress.origin, after, &mut progress.changes).await?;
+                let next = replay::log(step, &mut plan, &progress.origin, after, &mut progress.changes).await?;
                 next.map_or(Phase::Closing(0), Phase::Replaying)
             }
             Phase::Closing(place) if place < progress.count => {

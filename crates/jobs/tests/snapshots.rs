@@ -1,0 +1,164 @@
+//! Snapshots, a continuous backup and restores, while sellers edit, nodes and the store fail, and the cluster changes.
+
+use crate::bucket::Bucket;
+use crate::changes::shape;
+use crate::rig::{Rig, SECOND, for_seeds, text};
+use crate::sellers::{Contents, Sellers, reshape};
+use futures::future::{join, join3};
+use serde_json::{Value as Json, json};
+use std::cell::Cell;
+use tokio::time::sleep;
+
+const DOCUMENTS: usize = 60;
+
+async fn add_vault(rig: &Rig<'_>) {
+    let settings = json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "30s"});
+    rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+    await_coverage(rig, 0).await;
+}
+
+/// Nobody resumes a task once the story has ended.
+async fn remove_vault(rig: &Rig<'_>) {
+    rig.insist("DELETE /_snapshot/vault", "").await;
+    rig.until("no task runs", async || rig.get("/_tasks").await == json!({"nodes": {}})).await;
+}
+
+async fn await_coverage(rig: &Rig<'_>, epoch: u64) {
+    let is_covered = async || {
+        let covered = rig.get("/_snapshot/vault/_continuous").await["covered"].take();
+        assert!(covered[1].is_null(), "the backup has a gap: {covered}");
+        covered[0]["to_epoch"].as_u64() >= Some(epoch)
+    };
+    rig.until("the epoch is covered", is_covered).await;
+}
+
+/// The response of a task, unless it has failed, which only a failing store may cause.
+async fn run(rig: &Rig<'_>, line: &str, body: Json) -> Option<Json> {
+    let (status, answer) = rig.insist(line, &body.to_string()).await;
+    let mut end = if status == 200 { rig.end_of(&answer).await } else { answer };
+    let error = end["error"].take();
+    assert!(error.is_null() || error.to_string().contains("the connection was lost"), "{line}: {error}");
+    error.is_null().then(|| end["response"].take())
+}
+
+/// Restores a snapshot or an epoch under another name, and watches that no part of it shows before the whole.
+async fn restore(rig: &Rig<'_>, from: Result<&str, u64>) -> Option<(u64, Contents)> {
+    let mut body = json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"});
+    let snapshot =
+        from.map(|name| format!("/{name}")).map_err(|epoch| body["epoch"] = epoch.into()).unwrap_or_default();
+    let (line, has_ended) = (format!("POST /_snapshot/vault{snapshot}/_restore"), Cell::new(false));
+    let watch = async {
+        let mut first_seen = None;
+        loop {
+            let is_last = has_ended.get();
+            let (status, answer) = rig.insist("GET /copy/_count", "").await;
+            assert!(status != 400 || !is_last, "a hidden index is left: {answer}");
+            if status == 200 {
+                let contents = rig.contents("copy").await.1;
+                assert_eq!(*first_seen.get_or_insert(contents.clone()), contents);
+            }
+            if is_last {
+                return first_seen;
+            }
+            sleep(SECOND / 10).await;
+        }
+    };
+    let (done, contents) = join(async { (run(rig, &line, body).await, has_ended.set(true)).0 }, watch).await;
+    assert_eq!(done.is_some(), contents.is_some(), "{line}");
+    let epoch = done?["snapshot"]["epoch"].as_u64().unwrap();
+    assert!(from.err().is_none_or(|wanted| wanted == epoch));
+    rig.must("DELETE /copy", "").await;
+    Some((epoch, contents?))
+}
+
+#[test]
+fn each_snapshot_and_each_epoch_of_the_log_is_restored_exactly() {
+    for_seeds(3, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        add_vault(rig).await;
+        let sellers = Sellers::default();
+        let operate = async {
+            let mut restored = Vec::new();
+            for round in 0..3 {
+                let (before, name) = (rig.contents("shop").await.0, round.to_string());
+                let taken = run(rig, &format!("PUT /_snapshot/vault/{name}"), json!({})).await.unwrap();
+                assert!(taken["snapshot"]["epoch"].as_u64() >= Some(before), "{taken}");
+                let delete_parent = async {
+                    if round > 0 {
+                        let line = format!("DELETE /_snapshot/vault/{}?wait_for_completion=false", round - 1);
+                        run(rig, &line, json!({})).await.unwrap();
+                    }
+                };
+                restored.push(join(restore(rig, Ok(&name)), delete_parent).await.0.unwrap());
+                assert_eq!(taken["snapshot"]["epoch"], restored[2 * round].0);
+                let now = rig.contents("shop").await.0;
+                await_coverage(rig, now).await;
+                restored.push(restore(rig, Err(now - rig.below((now - before) as usize) as u64)).await.unwrap());
+            }
+            sellers.must_stop.set(true);
+            restored
+        };
+        // Half of the documents are never edited, so snapshots share them.
+        let all = join3(sellers.edit(rig, "shop", DOCUMENTS / 2), reshape(rig, &sellers), operate);
+        rig.under_faults(all).await.2.iter().for_each(|restored| sellers.assert_made(DOCUMENTS, restored));
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn a_failing_store_leaves_nothing_that_only_seems_whole_and_no_gap_in_the_log() {
+    for_seeds(3, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        add_vault(rig).await;
+        let (sellers, mut taken, mut restored) = (Sellers::default(), Vec::new(), Vec::new());
+        let operate = async {
+            for failures_in_1000 in [2, 10, 1000, 30, 5] {
+                rig.bucket.fail(failures_in_1000);
+                let done = run(rig, &format!("PUT /_snapshot/vault/{failures_in_1000}"), json!({})).await;
+                taken.extend(done.map(|done| text(&done["snapshot"]["snapshot"])));
+                if let Some(name) = taken.last() {
+                    restored.extend(restore(rig, Ok(name)).await);
+                }
+                sleep(SECOND * failures_in_1000 / 40).await;
+            }
+            sellers.must_stop.set(true);
+        };
+        rig.under_faults(join(sellers.edit(rig, "shop", DOCUMENTS / 2), operate)).await;
+        rig.bucket.fail(0);
+
+        let last = rig.contents("shop").await.0;
+        await_coverage(rig, last).await;
+        restored.push(restore(rig, Err(last)).await.unwrap());
+        let listed = rig.get("/_snapshot/vault/_all").await;
+        for whole in listed["snapshots"].as_array().unwrap().iter().filter(|it| it["state"] == "SUCCESS") {
+            taken.retain(|name| whole["snapshot"] != **name);
+            restored.push(restore(rig, Ok(&text(&whole["snapshot"]))).await.unwrap());
+        }
+        assert_eq!(taken, [""; 0], "these were said to be taken");
+        restored.iter().for_each(|restored| sellers.assert_made(DOCUMENTS, restored));
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn changes_that_are_saved_are_kept_only_for_an_index_that_has_a_feed() {
+    for_seeds(2, shape, async |rig| {
+        add_vault(rig).await;
+        rig.must("PUT /followed", json!({"settings": {"changes": "after"}})).await;
+        let is_kept = async |index: &str| {
+            rig.must(&format!("PUT /{index}/_doc/first"), json!({})).await;
+            sleep(45 * SECOND).await;
+            rig.must(&format!("PUT /{index}/_settings"), json!({"changes": "after"})).await;
+            rig.insist(&format!("GET /{index}/_changes?after=0"), "").await.0 != 410
+        };
+        let is_over = Cell::new(false);
+        let edit = async |gateway| {
+            while !is_over.get() {
+                rig.send(gateway, "PUT /busy/_doc/1", None, "{}").await;
+            }
+        };
+        let look = async { (join3(is_kept("followed"), is_kept("idle"), is_kept("busy")).await, is_over.set(true)).0 };
+        assert_eq!(join(look, join3(edit(0), edit(1), edit(2))).await.0, (true, false, false));
+        remove_vault(rig).await;
+    });
+}
