@@ -138,8 +138,9 @@ pub async fn of_nodes(mut request: Request<'_>, names: &str, own_name: &str) -> 
             let space = json!({"free_in_bytes": disk.free_bytes, "available_in_bytes": disk.free_bytes});
             stats["fs"] = json!({"total": space, "data": [space]});
         }
-        // Tools go through these without asking whether there are any.
-        stats["jvm"] = json!({"gc": {"collectors": {}}, "mem": {"pools": {}}});
+        // Tools go through these without asking whether there are any. There is no garbage collector.
+        let never = json!({"collection_count": 0, "collection_time_in_millis": 0});
+        stats["jvm"] = json!({"gc": {"collectors": {"young": never, "old": never}}, "mem": {"pools": {}}});
         (stats["thread_pool"], stats["breakers"]) = (json!({}), json!({}));
         nodes.insert(name.clone(), stats);
     }
