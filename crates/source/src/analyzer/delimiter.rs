@@ -64,8 +64,10 @@ pub(super) fn delimit(options: &Delimiting, run: &Run, source: Source, sink: Sin
             let parts = piece.parts;
             joined.clear();
             joined.extend(parts.iter().map(|part| &token.word[part.span.clone()]));
+            let in_word = parts[0].span.start..parts[parts.len() - 1].span.end;
             let span = match options.adjusts_offsets {
-                true => token.span_of(parts[0].span.start..parts[parts.len() - 1].span.end, run.text),
+                true if run.rules >= AnalysisRules::V8 => token.span_by_characters(in_word, run.text),
+                true => token.span_of(in_word, run.text),
                 false => token.span.clone(),
             };
             let within = piece.positions.start - std::mem::replace(&mut last_start, piece.positions.start);

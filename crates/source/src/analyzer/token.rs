@@ -59,6 +59,22 @@ impl Token<'_> {
         let is_known = self.word.len() == self.span.len() && text.get(span.clone()).is_some();
         if is_known { span } else { self.span.clone() }
     }
+
+    /// The same, but as in Lucene it is also known if edits have only replaced characters with wider or narrower ones.
+    pub(super) fn span_by_characters(&self, part: Range<usize>, text: &str) -> Range<usize> {
+        const MAX_BYTES: usize = 128;
+        let is_replaced = |original: &&str| {
+            original.len() != self.word.len()
+                && original.len().max(self.word.len()) <= MAX_BYTES
+                && original.chars().count() == self.word.chars().count()
+        };
+        let Some(original) = text.get(self.span.clone()).filter(is_replaced) else { return self.span_of(part, text) };
+        let offset = |at: usize| {
+            let mut pairs = self.word.char_indices().zip(original.char_indices());
+            pairs.find(|((own, _), _)| *own >= at).map_or(self.span.end, |(_, (offset, _))| self.span.start + offset)
+        };
+        offset(part.start)..offset(part.end)
+    }
 }
 
 /// Lucene's types. They decide what is made into bigrams, and are otherwise only shown.
