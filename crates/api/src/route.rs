@@ -5,7 +5,7 @@ use crate::manage::scripts;
 use crate::manage::{aliases, analyze, backup, field_caps, fills, orders, settings, templates};
 use crate::reply::Reply;
 use crate::request::Request;
-use crate::search::scroll;
+use crate::search::{Form, scroll};
 use crate::write::{self, Verb};
 use crate::{get, pins, search};
 use epochal_dsl::failure::{Failure, Result};
@@ -44,7 +44,9 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, more: &dyn
     let (index, rest) = split_index(&segments);
     // hyper leaves out the body of a reply to HEAD.
     match (method.as_str(), index, rest) {
-        ("GET" | "POST", _, ["_search"]) => search::search(request, index).await,
+        ("GET" | "POST", _, ["_search"]) => search::search(request, index, Form::Plain).await,
+        ("GET" | "POST", _, ["_search", "template"]) => Box::pin(search::search(request, index, Form::Template)).await,
+        ("GET" | "POST", None, ["_render", "template"]) => search::render_template(request),
         ("GET" | "POST", None, ["_search", "scroll", id @ ..]) if id.len() < 2 => {
             Box::pin(scroll::resume(request, id.first().copied())).await
         }
@@ -54,7 +56,10 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, more: &dyn
         ("GET" | "POST", _, ["_count"]) => search::count(request, index).await,
         ("GET" | "POST", _, ["_validate", "query"]) => Box::pin(search::validate::validate(request, index)).await,
         ("GET" | "POST", _, ["_field_caps"]) => Box::pin(field_caps::describe(request, index)).await,
-        ("GET" | "POST", _, ["_msearch"]) => search::multi_search(request, index).await,
+        ("GET" | "POST", _, ["_msearch"]) => search::multi_search(request, index, Form::Plain).await,
+        ("GET" | "POST", _, ["_msearch", "template"]) => {
+            Box::pin(search::multi_search(request, index, Form::Template)).await
+        }
         ("GET" | "POST", Some(index), ["_explain", id]) => {
             Box::pin(search::explain::document(request, index, id)).await
         }
@@ -79,8 +84,10 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, more: &dyn
         ("HEAD", Some(index), []) => indexes::exists(request, index).await,
         // `GET /metrics` hides this for an index of that name, and nothing else of it.
         ("GET", Some(name), []) if name != "metrics" => indexes::describe(request, index, Part::All).await,
-        ("GET", _, ["_mapping"]) => indexes::describe(request, index, Part::Mappings).await,
-        ("PUT" | "POST", Some(index), ["_mapping"]) => indexes::remap(request, indexes::single(index)?).await,
+        ("GET", _, ["_mapping" | "_mappings"]) => indexes::describe(request, index, Part::Mappings).await,
+        ("PUT" | "POST", Some(index), ["_mapping" | "_mappings"]) => {
+            indexes::remap(request, indexes::single(index)?).await
+        }
         ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
         ("GET" | "POST", _, ["_analyze"]) => analyze::analyze(request, index).await,
         ("GET", _, ["_settings", names]) => indexes::describe_with(request, index, Part::Settings, Some(names)).await,
@@ -148,7 +155,7 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
         ("_search", Some("point_in_time")) => None,
         ("_search", Some("scroll")) if method == Method::DELETE => None,
         ("_search" | "_count" | "_msearch" | "_mget" | "_explain" | "_source" | "_analyze", _) => Some(Work::Read),
-        ("_validate" | "_field_caps" | "_changes", _) => Some(Work::Read),
+        ("_validate" | "_render" | "_field_caps" | "_changes", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
         ("_delete_by_query" | "_update_by_query" | "_reindex", Some(task)) if !task.is_empty() => None,
         ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_update_by_query" | "_reindex", _) => {

@@ -17,6 +17,7 @@ pub mod lookups;
 pub mod merged;
 pub mod meter;
 pub mod minimum_should_match;
+pub mod mustache;
 pub mod params;
 pub mod query;
 pub mod regexp;

@@ -33,7 +33,7 @@ pub use epochal_coordinator::{
 };
 pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{
-    Profile, Speller, Spelling, is_decided_by_rows, matches_object, occurrences, rank_objects, windows,
+    Frequency, Profile, Speller, Spelling, is_decided_by_rows, matches_object, occurrences, rank_objects, windows,
 };
 pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};

@@ -45,7 +45,11 @@ impl Right {
 
             ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget" | "_analyze"])
             | ("GET" | "POST", Some(_), ["_explain", _])
-            | ("GET" | "POST", _, ["_field_caps"] | ["_validate", "query"])
+            | (
+                "GET" | "POST",
+                _,
+                ["_field_caps"] | ["_validate", "query"] | ["_search" | "_msearch" | "_render", "template"],
+            )
             | ("GET" | "HEAD", Some(_), ["_doc" | "_source", _])
             | ("POST" | "DELETE", _, ["_search", "point_in_time"])
             | ("GET" | "POST" | "DELETE", None, ["_search", "scroll", ..])
@@ -53,7 +57,7 @@ impl Right {
             | (
                 "GET" | "HEAD",
                 _,
-                [] | ["_mapping" | "_settings" | "_alias" | "_aliases"] | ["_alias" | "_settings", _],
+                [] | ["_mapping" | "_mappings" | "_settings" | "_alias" | "_aliases"] | ["_alias" | "_settings", _],
             )
             | (
                 "GET",

@@ -55,6 +55,7 @@ pub fn check_route(method: &Method, path: &str) -> Result<()> {
     match (method.as_str(), index, rest) {
         ("GET" | "HEAD", None, [])
         | ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget" | "_field_caps" | "_refresh"])
+        | ("GET" | "POST", _, ["_search" | "_msearch" | "_render", "template"])
         | ("GET" | "POST", Some(_), ["_explain", _])
         | ("GET" | "HEAD", Some(_), ["_doc" | "_source", _])
         | ("POST" | "DELETE", _, ["_search", "point_in_time"])

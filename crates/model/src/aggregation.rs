@@ -1,7 +1,11 @@
 //! What a search can work out over all of its matches.
 
-use crate::{FieldId, NestedId, NestedLevel, Precision, Query, TermsAggregation, TermsResult, Value, recursive};
+use crate::{
+    FieldId, FieldKind, NestedId, NestedLevel, Precision, Query, SearchScript, TermsAggregation, TermsResult, Value,
+    recursive,
+};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A question about a field with `doc_values`. A match counts once in a bucket, however many of its values are in it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +21,19 @@ pub enum Aggregation {
     Objects(Vec<NestedLevel>, #[serde(deserialize_with = "recursive")] Option<Box<Aggregation>>),
     /// Buckets with aggregations inside them. From cluster version 8.
     Tree(#[serde(deserialize_with = "recursive")] Box<Branch>),
+    /// One of the first three, over what a script gives in place of its field. From cluster version 8.
+    Scripted(Arc<ScriptedValues>, #[serde(deserialize_with = "recursive")] Box<Aggregation>),
+}
+
+/// The values that a script gives for each match.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScriptedValues {
+    /// It may give a value, a list of them, or null.
+    pub script: Arc<SearchScript>,
+    /// If set, it runs for each value of this field, which is its `_value`.
+    pub field: Option<(FieldId, FieldKind)>,
+    /// What the values are taken for: keywords, longs or doubles.
+    pub kind: FieldKind,
 }
 
 /// Some buckets, and what to work out in each.
@@ -24,7 +41,7 @@ pub enum Aggregation {
 pub struct Branch {
     /// Which buckets a match is in.
     pub fork: Fork,
-    /// None is an [`Aggregation::Objects`].
+    /// None is an [`Aggregation::Objects`], or has a script.
     pub inner: Vec<Aggregation>,
 }
 
@@ -63,14 +80,14 @@ impl Aggregation {
         }
     }
 
-    /// The field that it is about, unless it only counts objects, or is a tree.
+    /// The field that it is about, unless it only counts objects, is a tree, or has a script.
     pub fn field(&self) -> Option<FieldId> {
         match self {
             Aggregation::Terms(TermsAggregation { field, .. })
             | Aggregation::Numbers(field, _)
             | Aggregation::Distinct(field) => Some(*field),
             Aggregation::Objects(_, inner) => inner.as_ref()?.field(),
-            Aggregation::Tree(_) => None,
+            Aggregation::Tree(_) | Aggregation::Scripted(..) => None,
         }
     }
 }

@@ -62,12 +62,14 @@ fn numbers_between(south: f64, north: f64) -> RangeInclusive<i64> {
 }
 
 /// A part of the earth's surface, with its edge.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Area {
     /// Within so many metres of a point.
     Circle(GeoPoint, f64),
     /// From a south-western corner to a north-eastern one. If that has the lower longitude, the box crosses the date line.
     Box(GeoPoint, GeoPoint),
+    /// Inside a ring of corners, on a flat map whose sides are the date line. From cluster version 8.
+    Polygon(Vec<GeoPoint>),
 }
 
 impl Area {
@@ -81,6 +83,7 @@ impl Area {
                 let is_between = if low.lon <= high.lon { sides == [true; 2] } else { sides.contains(&true) };
                 is_between && (low.lat..=high.lat).contains(&point.lat)
             }
+            Area::Polygon(ref corners) => is_in_ring(point, corners),
         }
     }
 
@@ -89,8 +92,33 @@ impl Area {
         match *self {
             Area::Circle(center, metres) => center.numbers_within(metres),
             Area::Box(low, high) => numbers_between(low.lat, high.lat),
+            Area::Polygon(ref corners) => {
+                let latitudes = || corners.iter().map(|corner| corner.lat);
+                numbers_between(latitudes().fold(90.0, f64::min), latitudes().fold(-90.0, f64::max))
+            }
         }
     }
+
+    /// Testing a point takes about as long as reading so many values.
+    pub fn work(&self) -> usize {
+        if let Area::Polygon(corners) = self { corners.len() } else { 1 }
+    }
+}
+
+/// Whether the point is on an edge, or an odd number of edges pass to the east of it.
+fn is_in_ring(point: GeoPoint, corners: &[GeoPoint]) -> bool {
+    let is_between = |value, a: f64, b: f64| a.min(b) <= value && value <= a.max(b);
+    let mut is_inside = false;
+    for (a, b) in
+        corners.iter().zip(corners.iter().cycle().skip(1)).filter(|(a, b)| is_between(point.lat, a.lat, b.lat))
+    {
+        let side = (b.lon - a.lon) * (point.lat - a.lat) - (b.lat - a.lat) * (point.lon - a.lon);
+        if side == 0.0 && is_between(point.lon, a.lon, b.lon) {
+            return true;
+        }
+        is_inside ^= (a.lat > point.lat) != (b.lat > point.lat) && (side > 0.0) == (b.lat > a.lat);
+    }
+    is_inside
 }
 
 /// An order by how far a document's points are from an origin.

@@ -46,7 +46,7 @@ mod wildcard;
 mod write;
 
 pub use account::{Account, Holder, MAX_HELD_FOR_EACH_FREE, Pool};
-pub use aggregation::{Aggregated, Aggregation, Arithmetic, Branch, Fork, Stats, Subtree};
+pub use aggregation::{Aggregated, Aggregation, Arithmetic, Branch, Fork, ScriptedValues, Stats, Subtree};
 pub use analyzer::{
     AnalysisRules, Analyzers, CharFilter, CharacterClass, Characters, Decompounding, Delimiting, Grams, Namesakes,
     PartClass, Pipeline, Reading, Replacement, Shingles, Spelling, Stemmer, Stretch, Tokenizer, WordEdit, WordFilter,

@@ -59,6 +59,7 @@ pub struct Program {
     functions: Vec<tree::Function>,
     /// Where each of the [`tree::GLOBALS`] is first used.
     first_uses: [Option<u32>; 4],
+    first_use_of_value: Option<u32>,
     /// The members of `ctx._source` or `doc` that it spells out.
     names: Vec<String>,
     has_computed_names: bool,
@@ -92,9 +93,9 @@ impl Program {
         (!self.has_computed_names).then_some(&self.names)
     }
 
-    /// Refuses it if it uses one of `ctx`, `doc` and `_score` that is not among these.
+    /// Refuses it if it uses one of `ctx`, `doc`, `_score` and `_value` that is not among these.
     pub fn check_variables(&self, given: &[&str]) -> Result<(), Error> {
-        let mut uses = tree::GLOBALS.iter().zip(self.first_uses).skip(1);
+        let mut uses = tree::GLOBALS.iter().zip(self.first_uses).skip(1).chain([(&"_value", self.first_use_of_value)]);
         uses.find_map(|(name, at)| at.filter(|_| !given.contains(name)).map(|at| (name, at))).map_or(
             Ok(()),
             |(name, at)| {

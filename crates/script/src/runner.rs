@@ -5,7 +5,8 @@ use crate::machine::Machine;
 use crate::tree::Method as M;
 use crate::{Fault, MAX_RUN_COST, Program, compile};
 use epochal_model::{
-    Error, ErrorKind, FieldId, FieldKind, GeoPoint, Schema, ScriptField, ScriptResult, SearchScript, WallTime, number,
+    Error, ErrorKind, FieldId, FieldKind, GeoPoint, Schema, ScriptField, ScriptResult, ScriptedValues, SearchScript,
+    WallTime, number,
 };
 use std::sync::Arc;
 
@@ -72,6 +73,19 @@ pub struct Runner {
     params: Value,
     credit: u64,
     is_exhausted: bool,
+    /// The `_value` of the next run, as a field of this kind has it.
+    value: Option<(FieldKind, epochal_model::Value)>,
+    /// What the next run has among its `params` too.
+    metrics: Vec<(String, Option<f64>)>,
+}
+
+/// For a script that reads none.
+struct NoDocument;
+
+impl DocValues for NoDocument {
+    fn numbers(&mut self, _: FieldId, _: &mut dyn FnMut(i64)) {}
+
+    fn keywords(&mut self, _: FieldId, _: &mut dyn FnMut(&[u8])) {}
 }
 
 pub struct Document<'a> {
@@ -88,7 +102,16 @@ impl Runner {
         let mut heap = Heap::new(&program.text, script.params.len(), MAX_RUN_COST);
         let params = heap.read_json(script.params.as_bytes()).map_err(|fault| fault.into_error("runtime", ""))?;
         heap.keep();
-        Ok(Runner { program, script, heap, params, credit: MAX_CREDIT, is_exhausted: false })
+        Ok(Runner {
+            program,
+            script,
+            heap,
+            params,
+            credit: MAX_CREDIT,
+            is_exhausted: false,
+            value: None,
+            metrics: Vec::new(),
+        })
     }
 
     /// What the last run has cost, or else reading the parameters. It holds no more bytes than that.
@@ -146,13 +169,65 @@ impl Runner {
         })
     }
 
+    /// For an aggregation: appends a document's values, and gives what they have cost.
+    pub fn values(
+        &mut self,
+        of: &mut dyn DocValues,
+        wanted: &ScriptedValues,
+        out: &mut Vec<epochal_model::Value>,
+    ) -> Result<u64, Error> {
+        use epochal_model::Value::{Keyword, Number};
+        let mut append = |heap: &mut Heap, given: Value| {
+            let is_list = matches!(given, Value::List(_) | Value::View(..) | Value::Field(_));
+            let items = if is_list { &heap.items(given)?[..] } else { &[given] };
+            for &item in items.iter().filter(|item| !matches!(item, Value::Null | Value::Void)) {
+                out.push(match (wanted.kind, item) {
+                    (FieldKind::Keyword, _) => Keyword(heap.printed(item)?),
+                    (FieldKind::Long, Value::Long(whole) | Value::Date(whole)) => Number(whole),
+                    (FieldKind::Long, _) => Number(as_metric(item)? as i64),
+                    _ => Number(number::from_f64(as_metric(item)?)),
+                });
+            }
+            Ok(())
+        };
+        let Some((field, kind)) = wanted.field else { return self.run(of, 0.0, append).map(|()| self.cost()) };
+        let (mut own, mut cost) = (Vec::new(), 0);
+        match kind {
+            FieldKind::Keyword => of.keywords(field, &mut |it| own.push(Keyword(String::from_utf8_lossy(it).into()))),
+            _ => of.numbers(field, &mut |it| own.push(Number(it))),
+        }
+        for value in own {
+            self.value = Some((kind, value));
+            self.run(of, 0.0, &mut append)?;
+            cost += self.cost();
+            if cost > MAX_CREDIT {
+                return Err(ErrorKind::Script.because("a script is too costly for all the values of one document"));
+            }
+        }
+        Ok(cost)
+    }
+
+    /// For a `bucket_script`, whose `params` also have some of a bucket's metrics.
+    pub fn number_of_bucket(&mut self, metrics: Vec<(String, Option<f64>)>) -> Result<Option<f64>, Error> {
+        self.metrics = metrics;
+        self.run(&mut NoDocument, 0.0, |_, it| {
+            (!matches!(it, Value::Null | Value::Void)).then(|| it.to_double()).transpose()
+        })
+    }
+
+    /// Likewise for a `bucket_selector`.
+    pub fn test_bucket(&mut self, metrics: Vec<(String, Option<f64>)>) -> Result<bool, Error> {
+        self.metrics = metrics;
+        self.test(&mut NoDocument)
+    }
+
     fn run<T>(
         &mut self,
         values: &mut dyn DocValues,
         score: f64,
         finish: impl FnOnce(&mut Heap, Value) -> Outcome<T>,
     ) -> Result<T, Error> {
-        let Runner { program, script, heap, credit, .. } = self;
+        let Runner { program, script, heap, credit, value, metrics, .. } = self;
         let source = values.stored().map(|(_, source)| source).filter(|_| script.reads_source);
         *credit = MAX_CREDIT.min(*credit + COST_OF_A_DOCUMENT);
         heap.begin(MAX_RUN_COST.min(*credit + CREDIT_FOR_A_BYTE * source.map_or(0, |it| it.len() as u64)));
@@ -162,9 +237,20 @@ impl Runner {
             heap.put(params, key, source).map(|_| Value::Map(params))
         });
         let document = Document { fields: &script.fields, values, last: None };
-        let globals = |params| [params, Value::Null, Value::Doc, Value::double(score)];
-        let value =
-            params.and_then(|params| Machine::new(program, heap, Some(document), script.now.0).run(globals(params)));
+        let value = params.and_then(|params| {
+            let params = if metrics.is_empty() { params } else { with_metrics(heap, params, std::mem::take(metrics))? };
+            let value = match value.take() {
+                None => Value::Null,
+                Some((_, epochal_model::Value::Keyword(keyword))) => heap.string(&keyword)?,
+                Some((kind, epochal_model::Value::Number(encoded))) => Value::double(number::decode(kind, encoded)),
+            };
+            Machine::new(program, heap, Some(document), script.now.0).run([
+                params,
+                value,
+                Value::Doc,
+                Value::double(score),
+            ])
+        });
         let result = value.and_then(|value| finish(heap, value));
         *credit = heap.limit.saturating_sub(heap.spent);
         self.is_exhausted = heap.spent > heap.limit;
@@ -247,6 +333,30 @@ impl Machine<'_> {
 impl<'a> Document<'a> {
     fn find(&self, name: &str) -> Option<&'a ScriptField> {
         self.fields.binary_search_by(|field| field.name.as_str().cmp(name)).ok().map(|place| &self.fields[place])
+    }
+}
+
+fn with_metrics(heap: &mut Heap, params: Value, metrics: Vec<(String, Option<f64>)>) -> Outcome<Value> {
+    let all = heap.new_map()?;
+    heap.of_collection(Value::Map(all), M::putAll, &[params])?;
+    for (name, metric) in metrics {
+        let name = heap.string(&name)?;
+        heap.put(all, name, metric.map_or(Value::Null, Value::double))?;
+    }
+    Ok(Value::Map(all))
+}
+
+/// Sums are exact, which they can be only of finite numbers.
+fn as_metric(value: Value) -> Outcome<f64> {
+    let number = match value {
+        Value::Date(millis) => millis as f64,
+        Value::Boolean(flag) => f64::from(flag),
+        _ => value.to_double()?,
+    };
+    if number.is_finite() {
+        Ok(number)
+    } else {
+        Err(Fault::new("an infinite or undefined number cannot be aggregated"))
     }
 }
 

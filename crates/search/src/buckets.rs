@@ -117,6 +117,7 @@ impl Buckets {
                 Aggregated::Stats(self.summary.as_deref().and_then(Summary::stats))
             }
             Aggregation::Tree(branch) => self.of_tree(0, branch),
+            Aggregation::Scripted(_, inner) => self.result(inner),
             Aggregation::Objects(levels, Some(inner)) => match &**inner {
                 Aggregation::Tree(branch) => self.of_tree(2 * levels.len(), branch),
                 inner => self.result(inner),

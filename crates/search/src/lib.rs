@@ -66,8 +66,8 @@ mod tuning;
 
 pub use functions::of_value;
 pub use gateway::{
-    Estimates, Groups, Plan, Profile, Spelling, Watched, field_length, frequencies, holders, holds_throughout,
-    occurrences, rewrite, search, spellings,
+    Estimates, Frequency, Groups, Plan, Profile, Spelling, Watched, field_length, frequencies, holders,
+    holds_throughout, occurrences, rewrite, search, spellings,
 };
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;

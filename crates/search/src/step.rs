@@ -12,7 +12,7 @@ use crate::tree::Tree;
 use epochal_compat::Since;
 use epochal_model::{
     Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, NestedLevel,
-    Schema, Seq, SortBy, SortKey, Term, TermsAggregation, Value, Wildcard, WordWeight,
+    Schema, ScriptedValues, Seq, SortBy, SortKey, Term, TermsAggregation, Value, Wildcard, WordWeight,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -104,6 +104,12 @@ pub enum Request {
         terms: Vec<(Term, Bm25)>,
         max: u32,
     },
+    /// Likewise. How often the live documents have some words. Each is counted from 0, or from where a reply left off.
+    Occurrences {
+        terms: Vec<(Term, Seq)>,
+        /// About how many postings may be read.
+        max: u32,
+    },
 }
 
 /// Asks where some words are in a text, in those of some versions whose postings of them the group has.
@@ -157,6 +163,7 @@ impl Request {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
             Request::Expand(_) | Request::HasPositions(_) | Request::Survey(_) => Box::new([].into_iter()),
             Request::ScoreAll { terms, .. } => Box::new(terms.iter().map(|(term, _)| term)),
+            Request::Occurrences { terms, .. } => Box::new(terms.iter().map(|(term, _)| term)),
             Request::Positions(wanted) => Box::new(wanted.terms.iter()),
             Request::Pass(pass) => Box::new(pass.lists.iter().flat_map(|list| &list.terms)),
             Request::Probe(probes) => {
@@ -207,6 +214,8 @@ pub enum Reply {
         bytes: u64,
     },
     Scored(Vec<Option<(PackedSeqs, Vec<f32>)>>),
+    /// For each term, a part of its count, and where to go on unless that was the last.
+    Occurrences(Vec<(u64, Option<Seq>)>),
 }
 
 impl Reply {
@@ -222,7 +231,7 @@ impl Reply {
                 hits.chain(results.buckets.iter().map(Buckets::bytes)).fold(named, usize::saturating_add)
             }
             Reply::Listed { postings, .. } => postings.unpacked_bytes(),
-            Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } => 0,
+            Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } | Reply::Occurrences(_) => 0,
             Reply::HasPositions { .. } | Reply::Positions(_) | Reply::Surveyed { .. } | Reply::Scored(_) => 0,
         }
     }
@@ -342,6 +351,8 @@ pub struct Counted {
     pub objects: Option<Box<CountedObjects>>,
     /// If set, this is all that there is to count.
     pub tree: Since<8, Option<Box<Tree>>>,
+    /// If set, its values are counted, and `column` means nothing.
+    pub script: Since<8, Option<Arc<ScriptedValues>>>,
 }
 
 /// Some of each match's nested objects.
@@ -356,17 +367,37 @@ impl Counted {
     pub fn new(schema: &Schema, aggregation: &Aggregation, condition: &Condition) -> Counted {
         if let Some((levels, branch)) = aggregation.branch() {
             let tree = Since(Some(Tree::new(schema, levels, branch).expect("the search has been checked").into()));
-            return Counted { column: ColumnId::EMPTY, arithmetic: None, required: None, objects: None, tree };
+            return Counted {
+                column: ColumnId::EMPTY,
+                arithmetic: None,
+                required: None,
+                objects: None,
+                tree,
+                script: Since(None),
+            };
         }
         let (field, arithmetic) = match aggregation {
             Aggregation::Tree(_) => unreachable!("it has a branch"),
             Aggregation::Terms(TermsAggregation { field, .. }) | Aggregation::Distinct(field) => (field, None),
             Aggregation::Numbers(field, arithmetic) => (field, Some((schema.field(*field).kind, arithmetic.clone()))),
+            Aggregation::Scripted(values, inner) => {
+                let arithmetic =
+                    if let Aggregation::Numbers(_, it) = &**inner { Some((values.kind, it.clone())) } else { None };
+                let (tree, script) = (Since(None), Since(Some(values.clone())));
+                return Counted { column: ColumnId::EMPTY, arithmetic, required: None, objects: None, tree, script };
+            }
             Aggregation::Objects(levels, inner) => {
                 let objects = Some(Box::new(CountedObjects { levels: levels.clone(), field: aggregation.field() }));
                 let arithmetic = inner.as_ref().and_then(|inner| Counted::new(schema, inner, condition).arithmetic);
                 // With no codes to count by, no shortcut spares the rows.
-                return Counted { column: ColumnId::EMPTY, arithmetic, required: None, objects, tree: Since(None) };
+                return Counted {
+                    column: ColumnId::EMPTY,
+                    arithmetic,
+                    required: None,
+                    objects,
+                    tree: Since(None),
+                    script: Since(None),
+                };
             }
         };
         let column = field.column();
@@ -377,7 +408,7 @@ impl Counted {
             },
             _ => None,
         });
-        Counted { column, arithmetic, required, objects: None, tree: Since(None) }
+        Counted { column, arithmetic, required, objects: None, tree: Since(None), script: Since(None) }
     }
 
     /// Counting a match takes about as long as reading so many of its values.
@@ -386,7 +417,7 @@ impl Counted {
             return tree.column_reads();
         }
         match &self.arithmetic {
-            _ if self.objects.is_some() => 2 + READS_FOR_A_RECORD,
+            _ if self.objects.is_some() || self.script.0.is_some() => 2 + READS_FOR_A_RECORD,
             Some((_, Arithmetic::Ranges(ranges))) => 2 + ranges.len() / 4,
             Some((_, Arithmetic::Intervals(_))) => 4,
             _ => 2,

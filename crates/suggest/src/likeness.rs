@@ -3,7 +3,8 @@ use crate::{Corpus, analyzer_in, count_in, each_word, number_in};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::minimum_should_match;
-use epochal_model::{Bool, Field, FieldId, FieldKind, Index, Query, SourceFilter};
+use epochal_gateway::Frequency;
+use epochal_model::{Bool, Field, FieldId, FieldKind, Index, Query, Schema, SourceFilter};
 use epochal_source::Analyzer;
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,13 +79,18 @@ fn has_words(field: &Field) -> bool {
     field.indexed && !field.flat && matches!(field.kind, FieldKind::Text | FieldKind::Keyword)
 }
 
+fn fields_with_words(schema: &Schema) -> Vec<FieldId> {
+    let is_fit = |field: &Field| has_words(field) && schema.nested_around(&field.path).is_none();
+    schema.iter().filter(|(_, field)| is_fit(field)).map(|(id, _)| id).collect()
+}
+
 impl<'a> Likeness<'a> {
     fn parse(corpus: Corpus<'a>, mut options: Object) -> Result<Likeness<'a>> {
         let schema = &corpus.index.schema;
         let is_strict = options.read("fail_on_unsupported_field", json::flag)?.unwrap_or(true);
         let mut fields = Vec::new();
         match options.read("fields", json::strings)? {
-            None => fields.extend(schema.iter().filter(|(_, field)| has_words(field)).map(|(id, _)| id)),
+            None => fields = fields_with_words(schema),
             Some(names) if names.len() > MAX_CLAUSES => return Err(Failure::illegal("[fields] has too many names")),
             Some(names) => {
                 for (id, field) in names.iter().filter_map(|name| schema.find(name)) {
@@ -133,7 +139,10 @@ impl<'a> Likeness<'a> {
             let other = item.read("_index", json::string)?.map(|name| reader.index(&name)).transpose()?;
             let other = other.as_deref().unwrap_or(index);
             item.ignore(&["routing"]);
-            let source = match item.take("doc") {
+            let given = item.take("doc");
+            // As in OpenSearch, [fields] does not narrow a document that is spelt out.
+            let fields = if given.is_some() { &fields_with_words(&index.schema) } else { &self.fields };
+            let source = match given {
                 Some(document) => document.to_string().into_bytes().into(),
                 None => {
                     let id = json::string("_id", item.require("_id")?)?;
@@ -143,7 +152,7 @@ impl<'a> Likeness<'a> {
                 }
             };
             item.finish()?;
-            let names = BTreeMap::from_iter(self.fields.iter().map(|&id| (&index.schema.field(id).name, id)));
+            let names = BTreeMap::from_iter(fields.iter().map(|&id| (&index.schema.field(id).name, id)));
             let is_wanted =
                 Vec::from_iter(other.schema.fields.iter().map(|it| has_words(it) && names.contains_key(&it.name)));
             let scratch = meter.account.part();
@@ -199,7 +208,8 @@ impl<'a> Likeness<'a> {
         }
         let mut commonest = vec![(0, FieldId(0)); wanted.len()];
         for &field in fields {
-            let frequencies = self.corpus.reader.frequencies(self.corpus.index, field, &wanted).await?;
+            let frequencies =
+                self.corpus.reader.frequencies(self.corpus.index, field, &wanted, Frequency::OfDocuments).await?;
             commonest
                 .iter_mut()
                 .zip(frequencies)

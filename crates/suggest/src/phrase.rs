@@ -1,8 +1,7 @@
 //! `suggest` with `phrase`: the likeliest corrections of a whole text.
 //!
 //! Each word has some candidates, which a spell checker finds. A way through those is as likely as its words are to be
-//! mistyped so, times how often the field's shingles have them in that order. The formulas are OpenSearch's, but a word
-//! counts once in each document, however often that has it.
+//! mistyped so, times how often the field's shingles have them in that order. The formulas are OpenSearch's.
 use crate::term::{Mode, SpellChecker};
 use crate::{
     Corpus, WORDS_AT_ONCE, analyzer_in, count_in, each_word, entry, field_of_words, number_in, room_for, score_of,
@@ -11,6 +10,7 @@ use crate::{
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::query::compile_filter;
+use epochal_gateway::Frequency::{OfDocuments, OfOccurrences};
 use epochal_model::{FieldId, Schema};
 use epochal_source::Analyzer;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_SIZE: usize = 100;
 const MAX_GENERATORS: usize = 8;
 /// For one word. The shingles that are counted grow with the cube of this.
-const MAX_CANDIDATES: usize = 12;
+const MAX_CANDIDATES: usize = 32;
 const MAX_TOKENS: usize = 32;
 const MAX_AFFIX_BYTES: usize = 256;
 /// A way through the candidates, in its list and in a tree.
@@ -64,7 +64,7 @@ enum Smoothing {
 
 /// A query that tells whether a correction finds anything.
 struct Collate {
-    template: String,
+    template: Json,
     values: Map<String, Json>,
     /// Whether one that finds nothing is marked. Otherwise it is dropped.
     only_marks: bool,
@@ -75,7 +75,9 @@ struct Candidate {
     word: String,
     /// That it was meant, by its spelling alone.
     likelihood: f64,
-    /// In its generator's field.
+    /// The word as its generator found it, and the field of that.
+    origin: (FieldId, String),
+    /// How often that occurs.
     frequency: u64,
 }
 
@@ -86,7 +88,8 @@ struct Way {
     log_score: f64,
 }
 
-/// How common words and shingles are.
+/// How often words and shingles occur.
+#[derive(Default)]
 struct Counts {
     of_shingles: BTreeMap<String, u64>,
     words: f64,
@@ -103,8 +106,8 @@ pub async fn suggest(corpus: Corpus<'_>, options: Object, text: &str, words_left
     if !typed.is_empty() {
         let documents = corpus.documents().await?;
         let each = Vec::from_iter(typed.iter().map(|words| suggester.candidates(corpus, words, documents).boxed()));
-        let places: Vec<_> = stream::iter(each).buffered(WORDS_AT_ONCE).try_collect().await?;
-        let counts = suggester.count(corpus, &places, documents).await?;
+        let mut places: Vec<_> = stream::iter(each).buffered(WORDS_AT_ONCE).try_collect().await?;
+        let counts = suggester.count(corpus, &mut places, documents).await?;
         for way in suggester.best_ways(corpus, &places, &counts)? {
             if options.len() < suggester.size {
                 options.extend(suggester.option(corpus, &places, &way).await?);
@@ -149,7 +152,7 @@ impl<'a> Suggester<'a> {
             max_errors: number_in(&mut options, "max_errors", 0.5)?,
             confidence: number_in(&mut options, "confidence", 1.0)?.into(),
             likelihood: number_in(&mut options, "real_word_error_likelihood", 0.95)?.into(),
-            token_limit: count_in(&mut options, "token_limit", 10, 1)?.min(MAX_TOKENS),
+            token_limit: count_in(&mut options, "token_limit", 10, 1)?,
             skips_shingles: options.read("force_unigrams", json::flag)?.unwrap_or(true),
             separator: options.read("separator", affix)?.unwrap_or(" ".into()),
             smoothing: options.read("smoothing", Smoothing::parse)?.unwrap_or(Smoothing::Backoff(0.4)),
@@ -171,69 +174,104 @@ impl<'a> Suggester<'a> {
             let has_room = typed.len() < self.token_limit;
             match typed.last_mut().filter(|_| is_beside && token.is_synonym()) {
                 _ if self.skips_shingles && token.is_shingle() => {}
-                Some(words) => words.extend((words.len() < MAX_CANDIDATES).then(|| token.word.into())),
+                Some(words) => words.extend((words.len() <= MAX_CANDIDATES).then(|| token.word.into())),
                 None => typed.extend(has_room.then(|| vec![token.word.into()])),
             }
         })?;
-        Ok(if typed.len() < self.token_limit { typed } else { Vec::new() })
+        if typed.len() >= self.token_limit {
+            return Ok(Vec::new());
+        } else if typed.len() > MAX_TOKENS || typed.iter().any(|words| words.len() > MAX_CANDIDATES) {
+            return Err(too_many_ways());
+        }
+        Ok(typed)
     }
 
     /// The word that was typed comes first.
     async fn candidates(&self, corpus: Corpus<'_>, words: &[String], documents: u64) -> Result<Vec<Candidate>> {
         let first = &self.generators[0];
         let filtered = Vec::from_iter(words.iter().map(|word| last_word(first.before, word)));
-        let frequencies = corpus.reader.frequencies(corpus.index, first.checker.field, &filtered).await?;
-        let typed = |(word, frequency): (&String, u64)| Candidate {
-            word: word.clone(),
+        let field = first.checker.field;
+        let holders = corpus.reader.frequencies(corpus.index, field, &filtered, OfDocuments).await?;
+        let typed = |place: usize| Candidate {
+            word: words[place].clone(),
             likelihood: self.likelihood,
-            frequency,
+            origin: (field, filtered[place].clone()),
+            frequency: 0,
         };
-        let mut others = Vec::from_iter(words.iter().zip(frequencies).map(typed));
-        let own = others.remove(0);
-        others.retain(|synonym| synonym.frequency > 0);
+        let mut all = Vec::from_iter((0..words.len()).filter(|&place| place == 0 || holders[place] > 0).map(typed));
+        let holders = holders[0] as f64;
         for &Generator { mut checker, before, after } in &self.generators {
-            if checker.mode == Mode::Missing && own.frequency > 0 && checker.field == first.checker.field {
+            let sought = last_word(before, &words[0]);
+            if checker.mode == Mode::Missing && holders > 0.0 && (checker.field, &sought) == (field, &filtered[0]) {
                 continue;
-            } else if checker.mode != Mode::Always && own.frequency > 0 {
+            } else if checker.mode != Mode::Always && holders > 0.0 {
                 // The commoner a word is, the commoner still must be what takes its place.
                 let plateau = checker.min_doc_freq * if checker.min_doc_freq < 1.0 { documents as f32 } else { 1.0 };
-                let holders = own.frequency as f64;
                 let least = (holders * (holders - f64::from(plateau.trunc())).log(5.0) + 1.0).round();
                 checker.min_doc_freq = checker.min_doc_freq.max(least as f32);
             }
-            for found in checker.correct(corpus, &last_word(before, &own.word), documents).await? {
+            for found in checker.correct(corpus, &sought, documents).await? {
                 let word = last_word(after, &found.word);
-                if word != own.word && others.iter().all(|other| other.word != word) {
+                if all.len() > MAX_GENERATORS * MAX_CANDIDATES {
+                    return Err(too_many_ways());
+                } else if word != words[0] {
+                    // As in OpenSearch, the last generator to find a word counts.
+                    all.retain(|other| other.word != word);
                     let likelihood = if word == found.word { found.score.into() } else { self.likelihood };
-                    others.push(Candidate { word, likelihood, frequency: found.frequency });
+                    all.push(Candidate { word, likelihood, origin: (checker.field, found.word), frequency: 0 });
                 }
             }
         }
-        let promise = |it: &Candidate| it.likelihood * (it.frequency + 1) as f64;
-        others.sort_by(|a, b| promise(b).total_cmp(&promise(a)).then_with(|| a.word.cmp(&b.word)));
-        Ok([own].into_iter().chain(others.into_iter().take(self.kept.min(MAX_CANDIDATES))).collect())
+        Ok(all)
     }
 
-    /// Counts the words and the pairs, and then the triples that end in a pair which some document has.
-    async fn count(&self, corpus: Corpus<'_>, places: &[Vec<Candidate>], documents: u64) -> Result<Counts> {
+    /// Counts the candidates, and keeps the most promising for each word.
+    async fn weigh(&self, corpus: Corpus<'_>, places: &mut [Vec<Candidate>], counts: &mut Counts) -> Result<()> {
+        let mut origins = BTreeMap::<FieldId, BTreeSet<String>>::new();
+        places.iter().flatten().for_each(|it| _ = origins.entry(it.origin.0).or_default().insert(it.origin.1.clone()));
+        for (field, words) in origins {
+            let counts = if field == self.field { &mut *counts } else { &mut Counts::default() };
+            counts.add(corpus, field, words).await?;
+            let own = places.iter_mut().flatten().filter(|it| it.origin.0 == field);
+            own.for_each(|it| it.frequency = counts.of(&it.origin.1) as u64);
+        }
+        let promise = |it: &Candidate| it.likelihood * (it.frequency + 1) as f64;
+        for candidates in places.iter_mut() {
+            candidates[1..].sort_by(|a, b| promise(b).total_cmp(&promise(a)).then_with(|| a.word.cmp(&b.word)));
+            candidates.truncate(1 + self.kept);
+        }
+        if places.iter().any(|it| it.len() > 1 + MAX_CANDIDATES) { Err(too_many_ways()) } else { Ok(()) }
+    }
+
+    /// Counts the words and the pairs, and then the triples with a pair which some document has.
+    async fn count(&self, corpus: Corpus<'_>, places: &mut [Vec<Candidate>], documents: u64) -> Result<Counts> {
         let words = corpus.reader.field_length(corpus.index, self.field).await? as f64;
         let mut counts = Counts { of_shingles: BTreeMap::new(), words, documents: documents.max(1) as f64 };
+        self.weigh(corpus, places, &mut counts).await?;
         let mut wanted = BTreeSet::from_iter(places.iter().flatten().map(|it| it.word.clone()));
-        let pairs = |both: &[Vec<Candidate>]| {
-            Vec::from_iter(both[0].iter().flat_map(|a| both[1].iter().map(move |b| self.join(&[a, b]))))
-        };
         let longest = wanted.iter().map(String::len).max().unwrap_or(0) + self.separator.len();
         let room = |shingles: usize| corpus.meter.spend(shingles * (WAY_BYTES + 9 * longest));
-        room(places.windows(2).map(|both| both[0].len() * both[1].len()).sum())?;
-        wanted.extend(places.windows(2).filter(|_| self.gram_size > 1).flat_map(pairs));
+        room(places.windows(2).map(|both| 2 * both[0].len() * both[1].len()).sum())?;
+        for pair in places.windows(2).filter(|_| self.gram_size > 1).flat_map(pairs) {
+            wanted.insert(self.join(&pair));
+            wanted.extend((self.gram_size > 2).then(|| self.join_in_triple(&pair)));
+        }
         counts.add(corpus, self.field, std::mem::take(&mut wanted)).await?;
         for three in places.windows(3).filter(|_| self.gram_size > 2) {
-            for pair in pairs(&three[1..]).into_iter().filter(|pair| counts.of(pair) > 0.0) {
+            for [second, third] in pairs(&three[1..]).filter(|pair| counts.of(&self.join_in_triple(pair)) > 0.0) {
                 room(three[0].len())?;
-                wanted.extend(three[0].iter().map(|first| [first.word.as_str(), &pair].join(&self.separator)));
+                wanted.extend(three[0].iter().map(|first| self.join_in_triple(&[first, second, third])));
             }
         }
         counts.add(corpus, self.field, wanted).await.map(|()| counts)
+    }
+
+    /// For a triple, or its last two words. OpenSearch's interpolation reads those backwards.
+    fn join_in_triple(&self, words: &[&Candidate]) -> String {
+        match self.smoothing {
+            Smoothing::Interpolation(_) => self.join(&Vec::from_iter(words.iter().rev().copied())),
+            _ => self.join(words),
+        }
     }
 
     fn join(&self, words: &[&Candidate]) -> String {
@@ -248,7 +286,8 @@ impl<'a> Suggester<'a> {
         let Some(before) = words.iter().nth_back(1).map(|it| it.frequency as f64) else {
             return alone(if let Smoothing::Laplace(alpha) = self.smoothing { alpha } else { 1.0 });
         };
-        let (pair, triple) = (count(2), (words.len() == 3).then(|| count(3)));
+        let in_triple = |from: usize| counts.of(&self.join_in_triple(&words[words.len() - from..]));
+        let (pair, triple) = (count(2), (words.len() == 3).then(|| in_triple(3)));
         match (self.smoothing, triple) {
             (Smoothing::Backoff(discount), _) if pair == 0.0 => discount * alone(1.0),
             (Smoothing::Backoff(_), None) => pair / (before + TINY),
@@ -257,7 +296,7 @@ impl<'a> Suggester<'a> {
             (Smoothing::Laplace(alpha), None) => (alpha + pair) / (before + alpha * counts.documents),
             (Smoothing::Laplace(alpha), Some(triple)) => (alpha + triple) / (pair + alpha * counts.documents),
             (Smoothing::Interpolation([one, two, three]), triple) => {
-                one * alone(1.0) + two * pair / (0.5 + before) + three * triple.unwrap_or(0.0) / (1.0 + pair)
+                one * alone(1.0) + two * pair / (0.5 + before) + three * triple.unwrap_or(0.0) / (1.0 + in_triple(2))
             }
         }
     }
@@ -324,6 +363,14 @@ impl<'a> Suggester<'a> {
     }
 }
 
+fn pairs(both: &[Vec<Candidate>]) -> impl Iterator<Item = [&Candidate; 2]> {
+    both[0].iter().flat_map(|first| both[1].iter().map(move |second| [first, second]))
+}
+
+fn too_many_ways() -> Failure {
+    Failure::illegal(format!("[phrase] is limited to {MAX_TOKENS} words, and {MAX_CANDIDATES} candidates for each"))
+}
+
 fn words_of<'a>(places: &'a [Vec<Candidate>], way: &'a Way) -> impl Iterator<Item = &'a str> {
     places.iter().zip(&way.choices).map(|(candidates, &choice)| candidates[usize::from(choice)].word.as_str())
 }
@@ -347,8 +394,8 @@ impl Counts {
     }
 
     async fn add(&mut self, corpus: Corpus<'_>, field: FieldId, shingles: BTreeSet<String>) -> Result<()> {
-        let shingles = Vec::from_iter(shingles);
-        let frequencies = corpus.reader.frequencies(corpus.index, field, &shingles).await?;
+        let shingles = Vec::from_iter(shingles.into_iter().filter(|it| !self.of_shingles.contains_key(it)));
+        let frequencies = corpus.reader.frequencies(corpus.index, field, &shingles, OfOccurrences).await?;
         self.of_shingles.extend(shingles.into_iter().zip(frequencies));
         Ok(())
     }
@@ -384,30 +431,17 @@ impl Collate {
         query.choice("lang", &[("mustache", ())])?;
         query.finish()?;
         let collate = Collate {
-            template: source.as_str().map_or_else(|| source.to_string(), String::from),
+            template: source,
             values: options.read("params", json::members)?.unwrap_or_default(),
             only_marks: options.read("prune", json::flag)?.unwrap_or(false),
         };
         options.finish().map(|()| collate)
     }
 
-    /// Of Mustache, the template may use only plain variables.
     async fn finds(&self, corpus: Corpus<'_>, suggestion: String) -> Result<bool> {
-        let suggestion = Json::from(suggestion);
-        let (mut text, mut rest) = (String::new(), self.template.as_str());
-        while let Some((before, after)) = rest.split_once("{{") {
-            let is_plain =
-                |(name, _): &(&str, &str)| name.trim().chars().all(|it| it.is_alphanumeric() || "_-".contains(it));
-            let name;
-            (name, rest) = after.split_once("}}").filter(is_plain).ok_or_else(|| {
-                Failure::illegal("the template of [collate] supports only variables, such as {{suggestion}}")
-            })?;
-            let value = if name.trim() == "suggestion" { Some(&suggestion) } else { self.values.get(name.trim()) };
-            let value = value.map(Json::to_string).unwrap_or_default();
-            corpus.meter.spend(2 * (before.len() + value.len()))?;
-            text.extend([before, value.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(&value)]);
-        }
-        let query = json::parse_search((text + rest).as_bytes(), corpus.meter)?;
+        let mut values = Json::from(self.values.clone());
+        values["suggestion"] = suggestion.into();
+        let query = epochal_dsl::mustache::render(&self.template, &values, corpus.meter)?;
         Ok(corpus.count(compile_filter(&corpus.index.schema, None, query, corpus.meter)?, 1).await? > 0)
     }
 }

@@ -17,7 +17,7 @@ import urllib.error
 import urllib.request
 
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-COMPARED = "aggregations", "suggest", "tokens", "count", "found", "_source", "errors", "result"
+COMPARED = "aggregations", "suggest", "tokens", "count", "found", "_source", "errors", "result", "terminated_early", "template_output"
 OF_A_HIT = "_index", "_id", "_score", "_source", "sort", "fields", "highlight"
 
 
@@ -39,9 +39,8 @@ def gist(path, answer, is_scored=True):
         return answer
     kept = {key: answer[key] for key in COMPARED if key in answer}
     for entry in (entry for entries in kept.get("suggest", {}).values() for entry in entries):
-        # The scores of a phrase's corrections are not OpenSearch's, though their order is.
-        left_out = lambda option: ["_ignored"] if "freq" in option else ["_ignored", "score"]
-        entry["options"] = [{key: it[key] for key in it if key not in left_out(it)} for it in entry["options"]]
+        for option in entry["options"]:
+            option.pop("_ignored", None)
     if "responses" in answer:
         kept["responses"] = [gist(path, each, is_scored) for each in answer["responses"]]
     if "hits" in answer:
@@ -77,6 +76,9 @@ def replay(url, file, records):
         status, answer = send(url, method, path, body)
         # Searchkick's tests delete documents, which OpenSearch goes on counting in its scores.
         kept = gist(path, answer, is_scored=not file.name.startswith("searchkick"))
+        # OpenSearch says so of some other searches too.
+        if "terminate_after" not in f"{path}{body}":
+            kept.pop("terminated_early", None)
         if records:
             step[3:] = status, kept
         elif status != step[3] or not agree(kept, step[4]):

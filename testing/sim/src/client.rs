@@ -2,11 +2,11 @@
 
 use crate::Simulation;
 use crate::history::{Answer, Lookup, Question, Seen};
-use crate::listing::{CATEGORY, Edit, Item, Listing, MAIN_INDEX, PRICE, Request, TITLE};
+use crate::listing::{CATEGORY, Edit, Item, Listing, MAIN_INDEX, PRICE, Request, TITLE, search_script};
 use epochal_gateway::{Gateway, Pin, Read, ReadOptions, Reader};
 use epochal_model::{
-    Aggregation, Bool, BucketOrder, Epoch, Error, ErrorKind, IdempotencyKey, Query, Search, Seq, SortBy, SortKey,
-    SortMode, TermsAggregation, WallTime,
+    Aggregation, Bool, BucketOrder, Epoch, Error, ErrorKind, FieldKind, IdempotencyKey, OnFailure, Query, ScriptResult,
+    ScriptUse, ScriptedValues, Search, Seq, SortBy, SortKey, SortMode, TermsAggregation, WallTime,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -198,6 +198,7 @@ impl<'a> Client<'a> {
         // Few prices, so that some updates change nothing.
         let price = dice.within(0..3) as i64;
         let edit = match dice.within(0..12) {
+            _ if self.simulation.cluster.shape.has_scripts && dice.one_in(2) => Edit::Sell(dice.within(0..5) as i64),
             0..4 => Edit::Index(self.draw_listing()),
             4 => Edit::Create(self.draw_listing()),
             5..7 => Edit::Reprice { price, upsert: None },
@@ -255,11 +256,20 @@ impl<'a> Client<'a> {
         };
         let categories =
             TermsAggregation { field: CATEGORY, size: 10, min_count: 1, order: BucketOrder::ValueAscending };
+        let mut categories = Aggregation::Terms(categories);
+        if self.simulation.cluster.shape.has_scripts && dice.one_in(2) {
+            let is_even =
+                ScriptUse::new(search_script("doc.price.value % 2 == 0"), ScriptResult::Match, OnFailure::Stop);
+            clauses.filter.push(Query::Script(is_even));
+            let values =
+                ScriptedValues { script: search_script("doc.category.value"), field: None, kind: FieldKind::Keyword };
+            categories = Aggregation::Scripted(values.into(), categories.into());
+        }
         Search {
             query: Query::Bool(clauses),
             sort: vec![SortKey::new(by, descending)],
             size: dice.within(0..8),
-            aggregations: Vec::from_iter(dice.one_in(2).then_some(Aggregation::Terms(categories))),
+            aggregations: Vec::from_iter(dice.one_in(2).then_some(categories)),
             ..everything()
         }
     }

@@ -6,14 +6,23 @@
 
 use bytes::Bytes;
 use epochal_model::{
-    Action, Expect, Field, FieldId, FieldKind, IdempotencyKey, Schema, Seq, UnknownFields, Update, Write,
+    Action, Expect, Field, FieldId, FieldKind, IdempotencyKey, Schema, ScriptedUpdate, SearchScript, Seq,
+    UnknownFields, Update, WallTime, Write,
 };
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 pub(crate) const MAIN_INDEX: &str = "listings";
 pub(crate) const TITLE: FieldId = FieldId(0);
 pub(crate) const CATEGORY: FieldId = FieldId(1);
 pub(crate) const PRICE: FieldId = FieldId(2);
+
+const SELL: &str = "if (ctx._source.price < params.n) { ctx.op = 'none' } else { ctx._source.price -= params.n } \
+                    if (params.n == 0) { ctx._source.price = -1; throw new IllegalArgumentException('none') }";
+
+pub(crate) fn search_script(source: &str) -> Arc<SearchScript> {
+    epochal_script::bind(source, "{}".into(), &["doc"], &schema(), WallTime(0)).expect("it compiles").into()
+}
 
 pub(crate) fn schema() -> Schema {
     let field = |(name, kind): (&str, FieldKind)| {
@@ -42,6 +51,8 @@ pub(crate) enum Edit {
         price: i64,
         upsert: Option<Listing>,
     },
+    /// A script takes the price for a stock, and sells so many if there are enough. It throws if asked for none.
+    Sell(i64),
     Delete,
     /// Indexes a source that does not fit the mapping.
     Garble,
@@ -84,6 +95,16 @@ impl Item {
                 upsert: upsert.as_ref().map(Listing::source),
                 detect_noop: true,
             }),
+            Edit::Sell(count) => Action::Script(
+                ScriptedUpdate {
+                    script: SELL.into(),
+                    params: format!(r#"{{"n":{count}}}"#).into(),
+                    upsert: None,
+                    runs_on_upsert: false,
+                    now: WallTime(0),
+                }
+                .into(),
+            ),
             Edit::Delete => Action::Delete,
             Edit::Garble => Action::Index(Bytes::from_static(br#"{"title":"oak","price":"dear"}"#)),
         };

@@ -65,7 +65,7 @@ impl Reference {
         let old = self.versions.get(id);
         let live = old.and_then(|old| Some((old, old.listing.as_ref()?)));
         let listing = match (&item.edit, live) {
-            (Edit::Reprice { upsert: None, .. }, None) => return Err(ErrorKind::DocumentMissing),
+            (Edit::Reprice { upsert: None, .. } | Edit::Sell(_), None) => return Err(ErrorKind::DocumentMissing),
             _ if item.if_seq.is_some() && item.if_seq != live.map(|(old, _)| old.seq) => {
                 return Err(ErrorKind::VersionConflict);
             }
@@ -76,6 +76,13 @@ impl Reference {
             }
             (&Edit::Reprice { price, .. }, Some((_, listing))) => Some(Listing { price, ..listing.clone() }),
             (Edit::Index(new) | Edit::Create(new) | Edit::Reprice { upsert: Some(new), .. }, _) => Some(new.clone()),
+            (Edit::Sell(0), _) => return Err(ErrorKind::Script),
+            (Edit::Sell(count), Some((old, listing))) if listing.price < *count => {
+                return Ok(Written { change: Change::Noop, version: old.number, seq: old.seq });
+            }
+            (Edit::Sell(count), Some((_, listing))) => {
+                Some(Listing { price: listing.price - count, ..listing.clone() })
+            }
             (Edit::Delete, _) => None,
         };
         let change = match (live, &listing) {
@@ -181,6 +188,7 @@ impl Reference {
             Query::Term(TITLE, word) => self.bm25(word),
             Query::Term(CATEGORY, category) => Box::new(move |listing| (listing.category == *category).then_some(0.0)),
             &Query::NumberRange(_, low, high) => Box::new(move |it| (low..=high).contains(&it.price).then_some(0.0)),
+            Query::Script(_) => Box::new(|listing| (listing.price % 2 == 0).then_some(0.0)),
             Query::Bool(clauses) => {
                 let [must, filter, should, must_not] =
                     [&clauses.must, &clauses.filter, &clauses.should, &clauses.must_not]

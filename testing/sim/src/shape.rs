@@ -24,6 +24,7 @@ pub struct Shape {
     /// Each node's budget, if the story is about that.
     pub(crate) memory: Option<usize>,
     pub(crate) has_varied_titles: bool,
+    pub(crate) has_scripts: bool,
 }
 
 /// Who changes the number of partitions, or of groups.
@@ -60,6 +61,7 @@ impl Shape {
             has_own_cores: false,
             memory: None,
             has_varied_titles: false,
+            has_scripts: false,
         }
     }
 
@@ -82,6 +84,11 @@ impl Shape {
     /// are searched for come into fashion and go out of it.
     pub fn with_varied_titles(self) -> Shape {
         Shape { has_varied_titles: true, ..self }
+    }
+
+    /// Half of the edits are sales by a script, and searches filter and aggregate by scripts.
+    pub fn with_scripts(self) -> Shape {
+        Shape { has_scripts: true, ..self }
     }
 
     /// The cluster chooses the number of its groups, as nodes come and go.

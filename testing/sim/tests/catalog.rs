@@ -2,7 +2,7 @@
 
 use epochal_gateway::{Gateway, Terms};
 use epochal_model::{
-    Action, Alias, AliasChange, ErrorKind, Expect, Field, FieldKind, Fill, FillPhase, FillToken, IndexTemplate,
+    Action, Alias, AliasChange, ApiKey, ErrorKind, Expect, Field, FieldKind, Fill, FillPhase, FillToken, IndexTemplate,
     MappingChange, Schema, Sharding, TemplateKind, UnknownFields, Update, WallTime, Write,
 };
 use epochal_sim::Condition::{Frozen, SlowNetwork};
@@ -449,5 +449,41 @@ fn a_point_in_time_that_is_refused_during_a_long_outage_does_not_stay_open() {
         sleep(30 * SECOND).await;
         let pins = ask(cluster, GATEWAYS[0], async |it| it.pins(5 * SECOND).await).await.unwrap();
         assert!(pins.is_empty(), "a refused point in time is open");
+    });
+}
+
+#[test]
+fn a_limited_key_does_not_follow_an_alias_that_moves_during_its_write() {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        for name in ["ours", "theirs"] {
+            let create = async move |it: Gateway| it.create_index(name, 1, Schema::default(), 5 * SECOND).await;
+            ask(cluster, GATEWAYS[1], create).await.unwrap();
+        }
+        let change = async |changes| {
+            ask(cluster, GATEWAYS[1], async |it| it.change_aliases(changes, None, 5 * SECOND).await).await.unwrap()
+        };
+        let mut ends = Vec::new();
+        for number in 0..80 {
+            let name = format!("alias-{number}");
+            let add = |index: &str| AliasChange::Add(index.into(), Alias::new(name.clone(), None));
+            change(vec![add("ours")]).await;
+            let write = Write { action: Action::Index("{}".into()), ..Write::reissue(&name, "1".into()) };
+            let send = async move |it: Gateway| {
+                let indexes = Some(vec!["ours".into()]);
+                let key = ApiKey { digest: [0; 32], may_write: true, indexes, filter: None, application: "a".into() };
+                sleep(Duration::from_millis(number)).await;
+                let limited = it.limited_to(key.into(), |_, _, _| unreachable!("it has no filter"));
+                limited.write(vec![write], None, 5 * SECOND).await
+            };
+            let switch = async {
+                sleep(Duration::from_millis(40)).await;
+                change(vec![AliasChange::Remove("ours".into(), name.clone()), add("theirs")]).await
+            };
+            let (outcomes, ()) = join(ask(cluster, GATEWAYS[0], send), switch).await;
+            ends.push(outcomes.map(|mut it| it.remove(0).aliased).map_err(|error| error.kind));
+        }
+        let allowed = [Ok(Some("ours".into())), Err(ErrorKind::Forbidden)];
+        assert!(ends.iter().all(|end| allowed.contains(end)), "{ends:?}");
+        assert!(allowed.iter().all(|end| ends.contains(end)), "{ends:?}");
     });
 }

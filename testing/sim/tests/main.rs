@@ -22,6 +22,7 @@ mod probes;
 mod regrouping;
 mod relays;
 mod repartitioning;
+mod scripts;
 mod seeds;
 mod sick_nodes;
 mod speculation;

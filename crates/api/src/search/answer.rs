@@ -20,6 +20,8 @@ pub struct Answer {
     pub origins: Vec<usize>,
     /// Set if the indexes were searched apart, and their answers merged.
     pub several: Option<Box<super::several::Merged>>,
+    /// Set if the search has a `terminate_after`.
+    pub terminated_early: Option<bool>,
     pub order: Order,
     pub aggregations: Aggregations,
     pub found: Found,
@@ -143,6 +145,9 @@ impl Answer {
     }
 
     fn write_shards(&self, out: &mut Vec<u8>) {
+        if let Some(is_early) = self.terminated_early {
+            emit!(out, r#","terminated_early":"#, Quoted(is_early));
+        }
         let shards: u32 = self.indexes.iter().map(|index| index.shards).sum();
         emit!(out, r#","_shards":{"total":"#, shards, r#","successful":"#, shards, r#","skipped":0,"failed":0}"#);
     }

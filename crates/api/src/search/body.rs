@@ -45,6 +45,8 @@ pub struct SearchBody {
     pub fields: Wishes,
     /// `None` leaves the total out.
     pub count_up_to: Option<u64>,
+    /// It takes no more matches than this, unless it is 0.
+    pub terminate_after: u64,
     /// Whether the total is a bare number, as it was before Elasticsearch 7.
     pub total_as_number: bool,
     /// Whether `track_total_hits` was given as a number.
@@ -110,7 +112,16 @@ pub struct Plan {
 
 impl SearchBody {
     pub fn parse(mut body: Object, index: Option<&str>, params: &mut Params<'_>) -> Result<SearchBody> {
-        for name in ["from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term", "explain"] {
+        for name in [
+            "from",
+            "size",
+            "track_total_hits",
+            "track_scores",
+            "version",
+            "seq_no_primary_term",
+            "explain",
+            "terminate_after",
+        ] {
             if let Some(value) = params.take(name) {
                 body.set(name, if value.is_empty() { true.into() } else { value.into() });
             }
@@ -208,6 +219,7 @@ impl SearchBody {
             source: body.read("_source", source_filter::from_json)?.unwrap_or(usual_source),
             fields,
             count_up_to: given_limit.unwrap_or(Some(DEFAULT_COUNT_UP_TO)),
+            terminate_after: body.read("terminate_after", json::count)?.unwrap_or(0),
             track_scores: body.read("track_scores", json::flag)?.unwrap_or(false),
             show_version: body.read("version", json::flag)?.unwrap_or(false),
             show_seq_no: body.read("seq_no_primary_term", json::flag)?.unwrap_or(false),
@@ -276,6 +288,7 @@ impl SearchBody {
             SearchBody { size: 0, .. } => "[size] cannot be [0]",
             SearchBody { search_after: Some(_), .. } => "[search_after] cannot be used",
             SearchBody { collapse: Some(_), .. } => "[collapse] cannot be used",
+            SearchBody { terminate_after: 1.., .. } => "[terminate_after] cannot be used",
             SearchBody { count_up_to: None, .. } => "disabling [track_total_hits] is not allowed",
             _ => return Ok(()),
         };
@@ -308,6 +321,15 @@ impl SearchBody {
 
     pub fn with_size(&self, size: usize) -> SearchBody {
         SearchBody { size, ..self.clone() }
+    }
+
+    /// What is left of its page and of its count by its `terminate_after`.
+    pub fn cut_short(&self) -> Result<SearchBody> {
+        if self.aggregations.is_some() || self.collapse.is_some() || self.search_after.is_some() {
+            return Err(Failure::illegal("[terminate_after] cannot be used with [aggs], [collapse] or [search_after]"));
+        }
+        let size = self.size.min((self.terminate_after as usize).saturating_sub(self.from));
+        Ok(SearchBody { size, count_up_to: Some(self.terminate_after.min(COUNT_ALL)), ..self.clone() })
     }
 
     pub fn for_count(&self) -> SearchBody {

@@ -224,6 +224,7 @@ impl Listing<'_> {
             indexes: vec![self.searcher.index.clone()],
             origins: Vec::new(),
             several: None,
+            terminated_early: None,
             order: list.plan.order.clone(),
             aggregations: Default::default(),
             found,

@@ -23,6 +23,7 @@ mod rescore;
 mod scripts;
 pub mod scroll;
 mod several;
+mod terminate;
 
 pub mod validate;
 
@@ -38,7 +39,7 @@ use epochal_dsl::lookups::Lookups;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::check_preference;
 use epochal_dsl::render::{emit, separated};
-use epochal_dsl::{sort, url_query};
+use epochal_dsl::{mustache, sort, url_query};
 use epochal_gateway::{PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Search, SourceFilter};
 use epochal_platform::in_proportion_to;
@@ -58,12 +59,37 @@ const MAX_SEARCHES: usize = 1024;
 /// How many searches of one `_msearch` run at once.
 const CONCURRENT_SEARCHES: usize = 8;
 
-pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
-    if let Some(keep_alive) = request.params.take("scroll") {
+/// How a request gives its searches.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Form {
+    Plain,
+    Template,
+}
+
+impl Form {
+    fn read(self, given: Object, meter: Meter) -> Result<Object> {
+        match self {
+            Form::Plain => Ok(given),
+            Form::Template => Object::new("search", mustache::search_of(given, meter)?),
+        }
+    }
+}
+
+pub fn render_template(request: Request<'_>) -> Result<Reply> {
+    request.params.finish()?;
+    let search = mustache::search_of(request.search_object("template")?, request.meter())?;
+    Ok(Reply::ok(&serde_json::json!({"template_output": search})))
+}
+
+pub async fn search(mut request: Request<'_>, index: Option<&str>, form: Form) -> Result<Reply> {
+    if form == Form::Plain
+        && let Some(keep_alive) = request.params.take("scroll")
+    {
         return Box::pin(scroll::begin(request, index, &keep_alive)).await;
     }
     let before = request.account.charged();
-    let mut body = SearchBody::parse(request.search_object("search")?, index, &mut request.params)?;
+    let given = form.read(request.search_object("search")?, request.meter())?;
+    let mut body = SearchBody::parse(given, index, &mut request.params)?;
     body.bytes = request.account.charged() - before;
     let typed_keys = take_common_params(&mut request, std::slice::from_mut(&mut body))?;
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
@@ -82,6 +108,7 @@ pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Repl
     let mut body = SearchBody::parse_count(given, index)?;
     body.bytes = request.account.charged() - before;
     body.selection = Selection::from_params(&mut request.params)?;
+    body.terminate_after = request.params.number("terminate_after")?.unwrap_or(0);
     request.params.ignore(&["routing"]);
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
         let mut out = vec![b'{'];
@@ -118,11 +145,12 @@ async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<R
     Ok(request.read(options, |reader| async move { own_fault(run(&reader, body).await) }).await?)
 }
 
-pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+pub async fn multi_search(mut request: Request<'_>, index: Option<&str>, form: Form) -> Result<Reply> {
     json::check_size(&request.body)?;
     let selection = Selection::from_params(&mut request.params)?;
-    let mut bodies =
-        in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index, selection, request.meter()))?;
+    let mut bodies = in_proportion_to(request.body.len() * 10, || {
+        parse_searches(&request.body, index, selection, form, request.meter())
+    })?;
     let typed_keys = take_common_params(&mut request, &mut bodies)?;
     let bodies = &bodies;
     request.params.ignore(&["max_concurrent_searches"]);
@@ -212,6 +240,7 @@ fn parse_searches(
     text: &[u8],
     default_index: Option<&str>,
     selection: Selection,
+    form: Form,
     meter: Meter,
 ) -> Result<Vec<SearchBody>> {
     let object = |name, line: &[u8]| match line {
@@ -238,7 +267,7 @@ fn parse_searches(
         let index = index.as_deref().or(default_index);
         meter.spend(size_of::<SearchBody>() + index.map_or(0, str::len))?;
         let before = meter.account.charged();
-        let mut body = SearchBody::parse_without_url(object("search", line)?, index)?;
+        let mut body = SearchBody::parse_without_url(form.read(object("search", line)?, meter)?, index)?;
         body.bytes = meter.account.charged() - before;
         body.selection = selection;
         bodies.push(body);
@@ -279,6 +308,7 @@ impl SearchBody {
 
 async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
     match <[_; 1]>::try_from(body.indexes(reader)?) {
+        indexes if body.terminate_after > 0 => terminate::run(reader, body, indexes.ok()).await,
         Ok([index]) => run_on(reader, body, index).await,
         // Boxed, lest every search's future be twice as large.
         Err(indexes) => Box::pin(several::run(reader, body, indexes)).await,
@@ -418,6 +448,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         indexes: vec![index],
         origins: Vec::new(),
         several: None,
+        terminated_early: None,
         order,
         aggregations,
         found,
@@ -450,7 +481,7 @@ mod tests {
             Target::Index(name) => name,
             Target::Pit(_) => "pit".into(),
         };
-        Ok(parse_searches(text.as_bytes(), Some("a"), Selection::default(), Meter::unlimited())?
+        Ok(parse_searches(text.as_bytes(), Some("a"), Selection::default(), Form::Plain, Meter::unlimited())?
             .into_iter()
             .map(name)
             .collect())

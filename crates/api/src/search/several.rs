@@ -103,6 +103,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
         indexes,
         origins,
         several,
+        terminated_early: None,
         order,
         aggregations: Default::default(),
         found,

@@ -4,10 +4,12 @@ use super::Compiler;
 use super::leaves::is_searchable;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Area, DistanceMode, DistanceSort, FieldId, FieldKind, GeoPoint, Query, Schema};
 use epochal_source::parse_point;
 use serde_json::Value as Json;
 
+const CORNERS_FOR_A_CLAUSE: usize = 4;
 /// In metres.
 const UNITS: &[(&str, f64)] = &[
     ("mm", 0.001),
@@ -59,6 +61,25 @@ impl Compiler<'_> {
             corners.finish()?;
             between(parse_point(&vec![left, top].into())?, parse_point(&vec![right, bottom].into())?)
         })
+    }
+
+    pub(super) fn geo_polygon(&mut self, options: &mut Object) -> Result<Query> {
+        if self.meter.cluster_version < ClusterVersion::V8 {
+            return Err(Failure::illegal("[geo_polygon] needs cluster version 8; finish the upgrade first"));
+        }
+        let mut count = 0;
+        let query = self.within(options, |body| {
+            let mut body = Object::new("geo_polygon", body)?;
+            let points = json::array("points", body.require("points")?)?;
+            let mut corners = points.iter().map(|point| Ok(parse_point(point)?)).collect::<Result<Vec<_>>>()?;
+            corners.truncate(corners.len() - usize::from(corners.len() > 1 && corners.first() == corners.last()));
+            count = corners.len();
+            if count < 3 {
+                return Err(Failure::illegal("too few points defined for geo_polygon query"));
+            }
+            body.finish().map(|()| Area::Polygon(corners))
+        })?;
+        self.add_clauses(count.div_ceil(CORNERS_FOR_A_CLAUSE)).map(|()| query)
     }
 
     /// Of the shapes, only an `envelope`, which is a box.

@@ -153,6 +153,7 @@ impl<'a> Compiler<'a> {
             "script_score" => self.with_options(Object::new("script_score", body)?, Self::script_score),
             "geo_distance" => self.with_options(Object::new("geo_distance", body)?, Self::geo_distance),
             "geo_bounding_box" => self.with_options(Object::new("geo_bounding_box", body)?, Self::geo_bounding_box),
+            "geo_polygon" => self.with_options(Object::new("geo_polygon", body)?, Self::geo_polygon),
             "geo_shape" => {
                 let mut options = Object::new("geo_shape", body)?;
                 // In OpenSearch this query alone has a boost of 0, unless it is given one.

@@ -590,16 +590,24 @@ impl Reader {
         Ok(spellings)
     }
 
-    /// How many documents have each of some words of a field.
+    /// How common each of some words of a field is.
     pub async fn frequencies(
         &self,
         index: &Index,
         field: epochal_model::FieldId,
         words: &[String],
+        wanted: epochal_search::Frequency,
     ) -> Result<Vec<u64>, Error> {
         self.require_all_documents("the frequency of a word")?;
-        epochal_search::frequencies(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field, words)
-            .await
+        epochal_search::frequencies(
+            &IndexAtEpoch::new(self, index, None),
+            &self.gateway.estimates,
+            index,
+            field,
+            words,
+            wanted,
+        )
+        .await
     }
 
     /// How many words a field has in all documents together.
@@ -632,7 +640,9 @@ impl Reader {
 }
 
 fn pin_missing() -> Error {
-    ErrorKind::PinMissing.because("the point in time has expired or was closed; open a new one")
+    // Searchkick looks for the first words.
+    ErrorKind::PinMissing
+        .because("No search context found for id: the point in time has expired or was closed; open a new one")
 }
 
 fn collected() -> Error {

@@ -276,6 +276,11 @@ impl Parser<'_> {
                         ty = self.variables[slot].1;
                         Kind::Variable(slot)
                     }
+                    // No script has both this and `ctx`, so they share a slot.
+                    (None, _) if name == "_value" && self.globals > 0 => {
+                        self.program.first_use_of_value.get_or_insert(at);
+                        Kind::Variable(1)
+                    }
                     (None, Some(class)) if self.word(0) == "." && self.word(2) == "(" => {
                         self.next += 1;
                         let method = self.method()?;

@@ -214,7 +214,7 @@ impl Compiler<'_> {
                 column(*id, Predicate::Numbers(numbers))?
             }
             Query::NumberRange(id, low, high) => column(*id, Predicate::NumberRange(*low, *high))?,
-            Query::Within(id, area) => column(*id, Predicate::Within(*area))?,
+            Query::Within(id, area) => column(*id, Predicate::Within(area.clone()))?,
             Query::Fuzzy(fuzzy) => column(fuzzy.field, Predicate::Near(fuzzy.clone()))?,
             Query::Script(script) => Condition::Script(script.clone()),
             Query::Exists(id) => column(*id, Predicate::Exists)?,

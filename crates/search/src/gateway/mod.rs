@@ -26,7 +26,7 @@ pub use phrase::{occurrences, with_words};
 pub use plan::Plan;
 pub use profile::{Profile, Watched};
 pub use rewrite::holds_throughout;
-pub use spellings::Spelling;
+pub use spellings::{Frequency, Spelling};
 
 use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
@@ -117,16 +117,17 @@ pub async fn spellings(
     Searcher { groups, estimates, index }.spellings(fuzzy).await
 }
 
-/// How many documents have each of some words of a field. In a field of nested objects, those are counted.
+/// How common each of some words of a field is.
 pub async fn frequencies(
     groups: &impl Groups,
     estimates: &Estimates,
     index: &Index,
     field: epochal_model::FieldId,
     words: &[String],
+    wanted: Frequency,
 ) -> Result<Vec<u64>, Error> {
     compile::field(index, field)?;
-    Searcher { groups, estimates, index }.count_holders(field, words).await
+    Searcher { groups, estimates, index }.count_words(field, words, wanted).await
 }
 
 /// How many words a field has in all documents together.

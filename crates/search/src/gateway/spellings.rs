@@ -7,13 +7,22 @@ use crate::condition::ListId;
 use crate::place::Place;
 use crate::spelling::Speller;
 use crate::step::{Reply, Request, Terms, unexpected};
-use epochal_model::{Error, FieldId, Fuzzy, GroupId, Term};
+use epochal_model::{Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Term};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 
 /// More in one step would have it set aside as expensive.
 const TERMS_IN_A_STEP: usize = 32;
 const STEPS_AT_ONCE: usize = 32;
+
+/// What is counted of a word.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Frequency {
+    /// The documents that have it, or in a field of nested objects those.
+    OfDocuments,
+    /// Each time that a document has it. This reads its postings.
+    OfOccurrences,
+}
 
 /// A word that some document has.
 pub struct Spelling {
@@ -36,7 +45,22 @@ impl<G: Groups> Searcher<'_, G> {
     }
 
     pub(super) async fn count_holders(&self, field: FieldId, words: &[String]) -> Result<Vec<u64>, Error> {
+        self.count_words(field, words, Frequency::OfDocuments).await
+    }
+
+    pub(super) async fn count_words(
+        &self,
+        field: FieldId,
+        words: &[String],
+        wanted: Frequency,
+    ) -> Result<Vec<u64>, Error> {
         let is_nested = self.is_nested(field);
+        let counts_repeats =
+            wanted == Frequency::OfOccurrences && self.index.schema.field(field).kind == FieldKind::Text;
+        if counts_repeats && (is_nested || !self.groups.has_covering_lists()) {
+            let reason = "a [phrase] suggester needs cluster version 8, and a field that is not of nested objects";
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
         let mut by_group = BTreeMap::<GroupId, Vec<(usize, Term)>>::new();
         for (place, word) in words.iter().enumerate() {
             let term = Term::new(field, word.as_bytes());
@@ -50,12 +74,33 @@ impl<G: Groups> Searcher<'_, G> {
         let shares: Vec<(GroupId, &[(usize, Term)])> = shares.collect();
         let mut holders = vec![0; words.len()];
         for some in shares.chunks(STEPS_AT_ONCE) {
-            let steps: Vec<_> = some.iter().map(|&(group, terms)| self.count_in(group, terms)).collect();
-            for (place, count) in try_join_all(steps).await?.concat() {
+            let counts = match counts_repeats {
+                true => try_join_all(Vec::from_iter(some.iter().map(|it| self.occurrences_in(it.0, it.1)))).await?,
+                false => try_join_all(Vec::from_iter(some.iter().map(|it| self.count_in(it.0, it.1)))).await?,
+            };
+            for (place, count) in counts.concat() {
                 holders[place] += count;
             }
         }
         Ok(holders)
+    }
+
+    /// Like [`Self::count_in`]. A long list takes several steps, and has a count from each.
+    async fn occurrences_in(&self, group: GroupId, terms: &[(usize, Term)]) -> Result<Vec<(usize, u64)>, Error> {
+        let (mut open, mut counts) = (Vec::from_iter(terms.iter().map(|it| (it, 0))), Vec::new());
+        while !open.is_empty() {
+            let terms = open.iter().map(|((_, term), from)| (term.clone(), *from)).collect();
+            let parts = match self
+                .ask(group, Request::Occurrences { terms, max: self.groups.limits().chunk_postings })
+                .await?
+            {
+                Reply::Occurrences(parts) if parts.len() == open.len() => parts,
+                _ => return Err(unexpected(group)),
+            };
+            counts.extend(open.iter().zip(&parts).map(|(((place, _), _), (count, _))| (*place, *count)));
+            open = open.into_iter().zip(parts).filter_map(|((term, _), (_, next))| Some((term, next?))).collect();
+        }
+        Ok(counts)
     }
 
     /// One group's share of the counts of some terms, each after its place.

@@ -25,7 +25,12 @@ pub fn test(of: &Candidates, column: ColumnId, predicate: &Predicate) -> Vec<boo
         }
         (Predicate::Within(area), Some(numbers), _) => {
             let band = area.numbers();
-            any_number(numbers, of, |number| band.contains(&number) && area.contains(number))
+            any_number(numbers, of, |number| {
+                band.contains(&number) && {
+                    epochal_store::count_values(area.work());
+                    area.contains(number)
+                }
+            })
         }
         // Look up the wanted keywords or the rows' own, whichever are fewer.
         (Predicate::Keywords(wanted), _, Some(keywords)) if have_so_many(keywords, of, wanted.len()) => {

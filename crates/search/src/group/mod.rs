@@ -9,6 +9,7 @@ mod evaluate;
 mod factors;
 mod fetched;
 mod filter_cache;
+mod occurrences;
 mod pass;
 mod patterns;
 mod positions;
@@ -61,6 +62,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::Positions(wanted) => positions::answer(snapshot, wanted)?,
         Request::Survey(pattern) => patterns::survey(snapshot, pattern),
         Request::ScoreAll { terms, max } => rare::score_all(snapshot, terms, *max),
+        Request::Occurrences { terms, max } => occurrences::count(snapshot, terms, *max as usize),
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,
     }))

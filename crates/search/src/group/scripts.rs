@@ -6,7 +6,7 @@
 use super::candidates::{Candidates, Values};
 use crate::functions::usable;
 use crate::step::Pass;
-use epochal_model::{Error, FieldId, OnFailure, ScriptResult, ScriptUse, Value};
+use epochal_model::{Error, FieldId, OnFailure, ScriptResult, ScriptUse, ScriptedValues, Value};
 use epochal_script::{DocValues, Runner};
 use epochal_store::{Part, RowId};
 use std::cell::Cell;
@@ -61,6 +61,27 @@ pub fn scores(script: &ScriptUse, of: &Candidates, scores: &Values<f64>, are_ope
 /// Each candidate's sort value.
 pub fn values(script: &ScriptUse, of: &Candidates) -> Vec<Option<Value>> {
     map(script, of, |runner, row, _| runner.sort_value(row, 0.0, script.result))
+}
+
+/// Visits the values that an aggregation's script gives for each match, for as long as `each` wants more.
+pub fn each_values(
+    runner: &mut Runner,
+    wanted: &ScriptedValues,
+    matches: &Candidates,
+    mut each: impl FnMut(&mut Vec<Value>) -> bool,
+) -> Result<(), Error> {
+    let (mut row, mut values) = (Row { part: matches.part, row: 0, keyword: Vec::new() }, Vec::new());
+    for &id in matches.rows() {
+        row.row = id;
+        values.clear();
+        let cost = runner.values(&mut row, wanted, &mut values)?;
+        SPENT.set(SPENT.get() + cost);
+        epochal_store::count_values((cost / COST_OF_A_ROW) as usize);
+        if !each(&mut values) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// `None` where the script fails.

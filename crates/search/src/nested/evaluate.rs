@@ -97,7 +97,10 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         }
         Query::Numbers(field, wanted) => values(field)?.numbers().any(|number| wanted.binary_search(&number).is_ok()),
         Query::NumberRange(field, low, high) => values(field)?.numbers().any(|number| (*low..=*high).contains(&number)),
-        Query::Within(field, area) => values(field)?.numbers().any(|number| area.contains(number)),
+        Query::Within(field, area) => values(field)?.numbers().any(|number| {
+            epochal_store::count_values(area.work());
+            area.contains(number)
+        }),
         Query::Fuzzy(fuzzy) => {
             let mut speller = Speller::new(fuzzy);
             values(&fuzzy.field)?.keywords().any(|keyword| speller.is_near(keyword))

@@ -80,6 +80,7 @@ fn compare(search: &Search, a: &[Option<Value>], b: &[Option<Value>]) -> Orderin
 
 fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fields>) -> Aggregated {
     let (field, arithmetic) = match aggregation {
+        Aggregation::Scripted(..) => unreachable!("no random search has one"),
         Aggregation::Terms(terms) => return Aggregated::Terms(count_terms(terms, matches)),
         Aggregation::Distinct(field) => {
             let values = BTreeSet::from_iter(matches.flat_map(|fields| &fields[usize::from(field.0)]));

@@ -31,7 +31,7 @@ pub fn of_documents(schema: &Schema, query: &Query) -> Option<Condition> {
         }
         Query::Numbers(id, numbers) => column(id, Predicate::Numbers(sorted(numbers))),
         Query::NumberRange(id, low, high) => column(id, Predicate::NumberRange(*low, *high)),
-        Query::Within(id, area) => column(id, Predicate::Within(*area)),
+        Query::Within(id, area) => column(id, Predicate::Within(area.clone())),
         Query::Exists(id) => column(id, Predicate::Exists),
         Query::Constant(inner) | Query::Boost(inner, _) => of_documents(schema, inner),
         Query::Nested(nested) => Some(Condition::Nested(unscored(nested)?)),

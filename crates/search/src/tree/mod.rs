@@ -93,7 +93,7 @@ impl Tree {
                     self.nodes.push(Node { parent, rule: numbers(field, arithmetic)? })
                 }
                 Aggregation::Tree(branch) => self.add_branch(schema, parent, of_objects, branch)?,
-                Aggregation::Objects(..) => return None,
+                Aggregation::Objects(..) | Aggregation::Scripted(..) => return None,
             }
         }
         Some(())

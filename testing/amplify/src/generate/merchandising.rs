@@ -1,4 +1,4 @@
-//! Completions, features, corrections of phrases, similar documents, and aggregations over several indexes.
+//! Completions, features, corrections of phrases, similar documents, polygons, templates, and aggregations over several indexes.
 use super::dice::{Dice, joined, list};
 use super::index::Index;
 use super::{BULK_ROOM, Draft, JSON_ROOM, PREFIX};
@@ -15,7 +15,7 @@ pub fn write(dice: &mut Dice, index: &Index) -> Draft {
 
 pub fn search(dice: &mut Dice, index: &Index) -> Draft {
     let mut path = format!("/{}/_search", index.name);
-    let body = match dice.below(6) {
+    let body = match dice.below(8) {
         0 => {
             let (size, edits) = (dice.size("size", 1000), dice.below(3));
             let options =
@@ -24,7 +24,7 @@ pub fn search(dice: &mut Dice, index: &Index) -> Draft {
             format!(r#"{{"suggest":{{{}}}}}"#, list(dice.size("suggesters", 16), one))
         }
         1 => {
-            let (text, size) = (index.text(100, dice.size("words", 31)), dice.size("size", 100));
+            let (text, size) = (index.text(100, dice.size("words", 31)), dice.size("size", 32));
             let generator =
                 r#"{"field":"title","suggest_mode":"always","size":99,"max_term_freq":1e9,"min_word_length":1}"#;
             let options = format!(r#""gram_size":3,"token_limit":32,"max_errors":32,"confidence":0,"size":{size}"#);
@@ -50,6 +50,20 @@ pub fn search(dice: &mut Dice, index: &Index) -> Draft {
         4 => {
             let one = |number| format!(r#"{{"rank_feature":{{"field":"features.f{number}"}}}}"#);
             format!(r#"{{"query":{{"bool":{{"should":[{}]}}}}}}"#, list(dice.size("features", 1000), one))
+        }
+        5 => {
+            let corner = |number| format!("[{},{}]", number % 170, if number % 2 == 0 { -89 } else { 89 });
+            let corners = list(2 + dice.size("corners", 4000), corner);
+            format!(r#"{{"track_total_hits":true,"query":{{"geo_polygon":{{"place":{{"points":[{corners}]}}}}}}}}"#)
+        }
+        6 => {
+            path += "/template";
+            let (depth, text) = (dice.size("sections", 32), index.text(0, dice.size("words", 10_000)));
+            let inside =
+                ["{{#list}}".repeat(depth), dice.pick(&["", "{{text}} "]).into(), "{{/list}}".repeat(depth)].concat();
+            let params =
+                format!(r#"{{"text":"{text}","list":[{}]}}"#, list(dice.size("items", 100_000), |_| "1".into()));
+            format!(r#"{{"source":{{"query":{{"match":{{"title":"{inside}"}}}}}},"params":{params}}}"#)
         }
         _ => {
             path = format!("/{PREFIX}*/_search");

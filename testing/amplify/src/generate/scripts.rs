@@ -41,6 +41,11 @@ pub fn search(dice: &mut Dice, index: &Index) -> Draft {
         ("s", r#"{"size":1000,"sort":{"_script":{"type":"string","script":SCRIPT}}}"#),
         ("doc._id.value + params['_source'].size()", r#"{"sort":{"_script":{"type":"string","script":SCRIPT}}}"#),
         ("[s, l]", r#"{"size":1000,"script_fields":{"a":{"script":SCRIPT}}}"#),
+        ("s + doc.price", r#"{"aggs":{"a":{"terms":{"size":10000,"script":SCRIPT}}}}"#),
+        ("s + _value", r#"{"aggs":{"a":{"cardinality":{"field":"tags","script":SCRIPT}}}}"#),
+        ("params.list", r#"{"aggs":{"a":{"terms":{"field":"group"},"aggs":{"b":{"percentiles":{"script":SCRIPT}}}}}}"#),
+        ("n", r#"{"aggs":{"a":{"terms":{"field":"tags","size":60000},
+                  "aggs":{"b":{"bucket_script":{"buckets_path":"_count","script":SCRIPT}},"c":{"bucket_sort":{"sort":["b","_key"]}}}}}}"#),
     ]);
     let body = body.replace("SCRIPT", &script(dice).replace("RESULT", &format!("return {result}")));
     Draft::new("POST", format!("/{}/_search", index.name), String::new(), body)

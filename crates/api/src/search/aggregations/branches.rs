@@ -9,6 +9,7 @@ use epochal_model::{self as model, Aggregated, Branch, Fork, Query, Schema, Valu
 pub fn fork(schema: &Schema, within: Within, type_name: &str, kind: &Kind, inner: &[Aggregation]) -> Option<Fork> {
     let has_requests = inner.iter().any(|inner| inner.request_count() > 0);
     match kind {
+        _ if has_scripts(inner) => None,
         Kind::Filters(_) if type_name == "global" => None,
         Kind::Filters(filters) => match filters.destination {
             Some(to) => Some(Fork::Move(to)),
@@ -22,6 +23,11 @@ pub fn fork(schema: &Schema, within: Within, type_name: &str, kind: &Kind, inner
         },
         _ => None,
     }
+}
+
+/// A tree runs none.
+fn has_scripts(level: &[Aggregation]) -> bool {
+    level.iter().any(|aggregation| aggregation.script.is_some())
 }
 
 impl Aggregation {
@@ -42,7 +48,10 @@ impl Aggregation {
 
     /// A tree for just the buckets that have been chosen, if that spares any searches.
     pub(super) fn tree_of_chosen(&self, outcome: &Outcome) -> Option<model::Aggregation> {
-        if outcome.subtrees.is_some() || self.inner.iter().all(|inner| inner.request_count() == 0) {
+        if outcome.subtrees.is_some()
+            || has_scripts(&self.inner)
+            || self.inner.iter().all(|inner| inner.request_count() == 0)
+        {
             return None;
         }
         match (&self.kind, &self.fork, outcome.result.as_ref()?) {

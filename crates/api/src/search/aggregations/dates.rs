@@ -21,7 +21,7 @@ const WORK_FOR_AN_INTERVAL: usize = 256;
 pub struct Dates {
     field: Option<FieldId>,
     calendar: Calendar,
-    min_count: u64,
+    pub min_count: u64,
     /// Times that have a bucket even if it is empty.
     extent: Vec<i64>,
     keyed: bool,

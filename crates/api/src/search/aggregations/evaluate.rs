@@ -74,7 +74,7 @@ impl<'a> Evaluation<'a> {
                 Kind::Terms(terms) => terms.finish(&mut result, self.meter)?,
                 Kind::Numbers(numbers) => numbers.finish(&mut result),
                 Kind::Filters(filters) => filters.begin(&mut result),
-                Kind::Dates(_) | Kind::Count(_) | Kind::TopHits(_) | Kind::Composite(_) => 0,
+                Kind::Dates(_) | Kind::Count(_) | Kind::TopHits(_) | Kind::Composite(_) | Kind::Pipeline(_) => 0,
             };
             self.meter.spend(result.as_ref().map_or(0, room_for))?;
             self.add_buckets(buckets)?;
@@ -133,6 +133,7 @@ impl<'a> Evaluation<'a> {
                 if let (Kind::Terms(terms), false) = (&aggregation.kind, is_in_order) {
                     terms.order_by_metric(&aggregation.inner, outcome);
                 }
+                aggregation.pipelines.apply(aggregation, outcome, self.meter).await?;
             }
             Ok(())
         };
@@ -169,7 +170,10 @@ impl<'a> Evaluation<'a> {
         if selections.len() > 1 {
             let searched =
                 selections.iter().zip(&known).filter(|(it, known)| *it.filter != Query::None && known.is_none());
-            narrower.check_room_for(searched.count())?;
+            let has_only_pipelines = |&(at, _): &(usize, usize)| {
+                !level[at].inner.is_empty() && level[at].inner.iter().all(Aggregation::is_pipeline)
+            };
+            narrower.check_room_for(searched.filter(|(it, _)| !it.buckets.iter().all(has_only_pipelines)).count())?;
         }
         let search = async |selection: &Selection<'_>, known: Option<(u64, Vec<Aggregated>)>| {
             let mut scope = selection.destination.map_or_else(|| scope.and(&selection.filter), |to| scope.moved_to(to));

@@ -10,6 +10,8 @@ mod evaluate;
 mod filters;
 mod missing;
 mod numbers;
+mod pipelines;
+mod scripted;
 mod selector;
 mod terms;
 
@@ -25,12 +27,14 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
-use epochal_model::{Aggregated, Field, FieldId, Fork, Schema, Subtree};
+use epochal_model::{Aggregated, Field, FieldId, Fork, Schema, ScriptedValues, Subtree};
 use evaluate::Evaluation;
 use filters::{Filters, Within};
 use missing::Missing;
 use numbers::Numbers;
+use pipelines::{Pipeline, Pipelines};
 use serde_json::Value as Json;
+use std::sync::Arc;
 use terms::Terms;
 
 /// Side by side.
@@ -54,12 +58,15 @@ struct Aggregation {
     type_name: &'static str,
     kind: Kind,
     missing: Option<Missing>,
+    /// What takes the place of its field.
+    script: Option<Arc<ScriptedValues>>,
     /// The client's own notes, which come back with the answer.
     meta: Option<Json>,
     /// What the client's own words take in the response, each time that it is shown.
     label_bytes: usize,
     /// Those that are worked out for each of its buckets.
     inner: Vec<Aggregation>,
+    pipelines: Pipelines,
     /// Set if the search for its level is to work out those too.
     fork: Option<Fork>,
 }
@@ -73,6 +80,7 @@ enum Kind {
     Distribution(Distribution),
     Composite(Composite),
     TopHits(Box<SearchBody>),
+    Pipeline(Pipeline),
 }
 
 /// The answer to one aggregation, in one bucket of those around it.
@@ -87,6 +95,8 @@ struct Outcome {
     hits: Option<Box<Answer>>,
     /// The buckets of a `composite`.
     combinations: Vec<(composite::Key, u64)>,
+    /// That of a `bucket_script`.
+    value: Option<f64>,
 }
 
 /// Writes the aggregations inside the bucket at some place, each after a comma.
@@ -94,10 +104,8 @@ type WriteInner<'a> = &'a dyn Fn(&mut Vec<u8>, usize);
 
 impl Aggregations {
     pub fn parse(schema: &Schema, all: Json, meter: Meter) -> Result<Aggregations> {
-        Ok(Aggregations {
-            asked: Parser { schema, meter, count: 0 }.level(all, Position::default())?,
-            outcomes: Vec::new(),
-        })
+        let asked = Parser { schema, meter, count: 0 }.level(all, Position::default())?;
+        Pipelines::among(&asked, "search").map(|_| Aggregations { asked, outcomes: Vec::new() })
     }
 
     /// What the search itself is to count.
@@ -140,14 +148,22 @@ impl Aggregations {
 impl Aggregation {
     /// What to ask of the search for its level, for its own buckets or its number.
     fn request(&self) -> Option<epochal_model::Aggregation> {
-        match &self.kind {
+        let request = match &self.kind {
             Kind::Terms(terms) => terms.request(),
             Kind::Numbers(numbers) => numbers.request(),
             Kind::Dates(dates) => dates.request(),
             Kind::Count(count) => count.request.clone(),
             Kind::Distribution(distribution) => distribution.request(),
-            Kind::Filters(_) | Kind::TopHits(_) | Kind::Composite(_) => None,
-        }
+            Kind::Filters(_) | Kind::TopHits(_) | Kind::Composite(_) | Kind::Pipeline(_) => None,
+        }?;
+        Some(match &self.script {
+            Some(values) => epochal_model::Aggregation::Scripted(values.clone(), request.into()),
+            None => request,
+        })
+    }
+
+    fn is_pipeline(&self) -> bool {
+        matches!(self.kind, Kind::Pipeline(_))
     }
 
     fn is_global(&self) -> bool {
@@ -159,6 +175,7 @@ impl Aggregation {
         match kind {
             _ if !typed_keys => emit!(out, Quoted(name), ":{"),
             Kind::Terms(terms) => emit!(out, Quoted(format_args!("{}#{name}", terms.type_name())), ":{"),
+            Kind::Pipeline(_) => emit!(out, Quoted(format_args!("simple_value#{name}")), ":{"),
             Kind::Distribution(it) => emit!(out, Quoted(format_args!("{}#{name}", it.type_name())), ":{"),
             _ => emit!(out, Quoted(format_args!("{type_name}#{name}")), ":{"),
         }
@@ -167,8 +184,10 @@ impl Aggregation {
         }
         let inner = |out: &mut Vec<u8>, bucket: usize| {
             for (aggregation, outcome) in self.inner.iter().zip(outcome.inner.get(bucket).into_iter().flatten()) {
-                out.push(b',');
-                aggregation.write(out, outcome, typed_keys);
+                if !aggregation.is_pipeline() || outcome.value.is_some() {
+                    out.push(b',');
+                    aggregation.write(out, outcome, typed_keys);
+                }
             }
         };
         match kind {
@@ -179,6 +198,7 @@ impl Aggregation {
             Kind::Distribution(distribution) => distribution.write(out, &outcome.result),
             Kind::Composite(composite) => composite.write(out, outcome, &inner),
             Kind::Count(_) => emit!(out, r#""value":"#, count::value(&outcome.result)),
+            Kind::Pipeline(_) => emit!(out, r#""value":"#, Quoted(outcome.value.filter(|value| value.is_finite()))),
             Kind::TopHits(body) => outcome.hits.as_ref().expect("they were searched for").write_hits(out, body),
         }
         out.push(b'}');
@@ -226,6 +246,7 @@ impl Parser<'_> {
             distribution::TYPES,
             filters::TYPES,
             count::TYPES,
+            pipelines::TYPES,
         ];
         let given = types.into_iter().flatten().find_map(|&kind| Some((kind, definition.take(kind)?)));
         definition.finish()?;
@@ -238,7 +259,7 @@ impl Parser<'_> {
                 Position { depth: depth + 1, within, is_below_nested: is_below_nested || type_name == "nested" };
             inner.map_or(Ok(Vec::new()), |inner| self.level(inner, position))
         };
-        let mut missing = None;
+        let (mut missing, mut script) = (None, None);
         let (kind, inner) = match type_name {
             "global" if depth > 0 => {
                 return Err(Failure::illegal(format!("[{name}] is [global], so must be at the top")));
@@ -259,6 +280,10 @@ impl Parser<'_> {
                 body.plan(schema, meter)?;
                 (Kind::TopHits(Box::new(body)), parse_inner(within)?)
             }
+            _ if pipelines::TYPES.contains(&type_name) => (
+                Kind::Pipeline(Pipeline::parse(type_name, Object::new(type_name, options)?, meter)?),
+                parse_inner(within)?,
+            ),
             _ if filters::TYPES.contains(&type_name) => {
                 let filters = Filters::parse(type_name, schema, within, options, meter)?;
                 let inner = parse_inner(filters.destination.unwrap_or(within))?;
@@ -266,10 +291,8 @@ impl Parser<'_> {
             }
             _ => {
                 let inner = parse_inner(within)?;
-                (
-                    self.on_field(&name, type_name, within, Object::new(type_name, options)?, &inner, &mut missing)?,
-                    inner,
-                )
+                let options = Object::new(type_name, options)?;
+                (self.on_field(&name, type_name, within, options, &inner, (&mut missing, &mut script))?, inner)
             }
         };
         let (has_buckets, name_bytes) = match &kind {
@@ -277,16 +300,22 @@ impl Parser<'_> {
             Kind::Numbers(numbers) => (numbers.has_buckets(), numbers.name_bytes()),
             Kind::Terms(_) | Kind::Dates(_) | Kind::Composite(_) => (true, 0),
             Kind::Distribution(distribution) => (false, distribution.answer_bytes()),
-            Kind::Count(_) | Kind::TopHits(_) => (false, 0),
+            Kind::Count(_) | Kind::TopHits(_) | Kind::Pipeline(_) => (false, 0),
         };
         if !has_buckets && !inner.is_empty() {
             return Err(Failure::illegal(format!("[{name}] of type [{type_name}] has no buckets to hold [aggs]")));
         }
+        if script.is_some() && !inner.iter().all(Aggregation::is_pipeline) {
+            return Err(Failure::illegal(format!(
+                "[{name}] has a [script], so the only [aggs] inside it can be pipelines"
+            )));
+        }
+        let pipelines = Pipelines::among(&inner, type_name)?;
         let meta_bytes = meta.as_ref().map_or(0, |meta| meta.to_string().len());
         let label_bytes = BUCKET_BYTES + escaped_len(&name) + name_bytes + meta_bytes;
         let fork = branches::fork(schema, within, type_name, &kind, &inner);
         let fork = fork.filter(|_| meter.cluster_version >= ClusterVersion::V8);
-        Ok(Aggregation { name, type_name, kind, missing, meta, label_bytes, inner, fork })
+        Ok(Aggregation { name, type_name, kind, missing, script, meta, label_bytes, inner, pipelines, fork })
     }
 
     fn on_field(
@@ -296,10 +325,17 @@ impl Parser<'_> {
         within: Within,
         mut options: Object,
         inner: &[Aggregation],
-        missing: &mut Option<Missing>,
+        (missing, script): (&mut Option<Missing>, &mut Option<Arc<ScriptedValues>>),
     ) -> Result<Kind> {
+        let given = options.take("script");
+        let has_script = given.is_some();
+        let parse = |given| scripted::parse(given, type_name, &mut options, (self.schema, within), self.meter);
+        let stand_in;
+        (*script, stand_in) = given.map(parse).transpose()?.flatten().unzip();
         let field = options.read("field", json::string)?;
         let anywhere = field.as_deref().map(|field| look_up(self.schema, type_name, field)).transpose()?.flatten();
+        // The engine does not look at the number of a field that a script stands in for.
+        let anywhere = stand_in.as_ref().map(|field| (FieldId(0), field)).or(anywhere);
         let mapped = anywhere.filter(|(_, field)| self.schema.nested_around(&field.name) == within);
         *missing = Missing::parse(type_name, mapped, &mut options, self.meter)?;
         let kind = match type_name {
@@ -312,7 +348,9 @@ impl Parser<'_> {
             _ => Kind::Numbers(Numbers::parse(type_name, mapped, &mut options, self.meter)?),
         };
         options.finish()?;
-        field.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a [field]")))?;
+        if field.is_none() && !has_script {
+            return Err(Failure::malformed(format!("the aggregation [{name}] needs a [field] or a [script]")));
+        }
         Ok(kind)
     }
 }
@@ -380,7 +418,7 @@ mod tests {
                 "levels",
             ),
             (json!({"terms": {"field": "price", "missing": 1.5}}), "[missing]"),
-            (json!({"terms": {"script": "1"}}), "[script]"),
+            (json!({"terms": {"script": "1", "missing": 1}}), "[script]"),
             (json!({"terms": {"field": "tags", "size": 0}}), "[size]"),
             (json!({"terms": {"field": "tags", "order": [{"_count": "asc"}, {"_key": "desc"}]}}), "[order]"),
             (json!({"terms": {"field": "title"}}), "[title]"),

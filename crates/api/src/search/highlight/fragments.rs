@@ -31,6 +31,8 @@ pub struct Highlight {
 pub struct Style {
     /// Whether only what the query asks of this very field is marked.
     pub needs_own_field: bool,
+    /// About how many characters to show of a field that has no highlight.
+    pub no_match_size: usize,
     tags: [String; 2],
     escapes_html: bool,
     /// 0 for sentences of any length.
@@ -43,7 +45,15 @@ pub struct Style {
 impl Default for Style {
     fn default() -> Style {
         let tags = ["<em>".into(), "</em>".into()];
-        Style { needs_own_field: true, tags, escapes_html: false, size: 100, most: 5, best_first: false }
+        Style {
+            needs_own_field: true,
+            no_match_size: 0,
+            tags,
+            escapes_html: false,
+            size: 100,
+            most: 5,
+            best_first: false,
+        }
     }
 }
 
@@ -58,6 +68,9 @@ struct Fragment<'a> {
 impl Style {
     /// This style, but for the options that are given.
     pub fn with(mut self, mut options: Object) -> Result<Style> {
+        if let Some(tag) = options.choice("tags_schema", &[("default", "<em>"), ("styled", r#"<em class="hlt1">"#)])? {
+            self.tags = [tag.into(), "</em>".into()];
+        }
         for (name, tag) in ["pre_tags", "post_tags"].into_iter().zip(&mut self.tags) {
             // The unified highlighter uses only the first.
             match options.read(name, json::strings)?.and_then(|tags| tags.into_iter().next()) {
@@ -77,6 +90,7 @@ impl Style {
             size: options.read("fragment_size", json::count)?.map_or(self.size, |size| size.min(1 << 30) as usize),
             most: options.read("number_of_fragments", json::count)?.map_or(self.most, |most| most as usize),
             best_first: options.choice("order", &[("none", false), ("score", true)])?.unwrap_or(self.best_first),
+            no_match_size: options.read("no_match_size", json::count)?.map_or(self.no_match_size, |size| size as usize),
             tags: self.tags,
         };
         options.finish().map(|()| style)
@@ -102,6 +116,12 @@ impl Style {
                 });
             }
             length += text.len() + 1;
+        }
+        let first = values.iter().find(|value| !value.text.is_empty());
+        if let Some(Text { text, .. }) = first.filter(|_| fragments.is_empty() && self.no_match_size > 0) {
+            let least = text.char_indices().nth(self.no_match_size).map_or(text.len(), |(at, _)| at);
+            let end = text.split_word_bound_indices().map(|(at, _)| at).find(|&at| at > least).unwrap_or(text.len());
+            fragments.push(Fragment { text, offset: 0, span: 0..end, highlights: &[] });
         }
 
         let all = frequencies(values.iter().flat_map(|value| &value.highlights));

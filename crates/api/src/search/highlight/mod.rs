@@ -104,7 +104,9 @@ impl<'a> Highlighter<'a> {
     /// The fragments of each field that has any.
     fn apply(&self, source: &[u8], meter: Meter) -> Result<Map<String, Json>> {
         let mut highlights = Map::new();
-        for (&id, (style, leaves)) in self.fields.iter().filter(|(_, (_, leaves))| !leaves.is_empty()) {
+        for (&id, (style, leaves)) in
+            self.fields.iter().filter(|(_, (style, leaves))| !leaves.is_empty() || style.no_match_size > 0)
+        {
             let field = self.schema.field(id);
             let scratch = meter.account.part();
             let mut values = Ok(Vec::new());

@@ -6,9 +6,11 @@ use crate::arithmetic::{Summary, each_key, has_value_in, key_of};
 use crate::buckets::Buckets;
 use crate::group::candidates::Candidates;
 use crate::group::columns::{self, rows_at_once};
+use crate::group::scripts;
 use crate::nested::{each_selected, map_records, values_of};
 use crate::step::{Counted, CountedObjects, PassResults};
-use epochal_model::{Arithmetic, FieldKind, SortMode, number};
+use epochal_model::{Arithmetic, Error, FieldKind, ScriptedValues, SortMode, Value, number};
+use epochal_script::Runner;
 use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Sieve, Snapshot};
 use foldhash::HashMap;
 use std::ops::RangeInclusive;
@@ -43,6 +45,8 @@ pub struct Aggregator<'a> {
     /// Those of nested objects have no ordinals. With them goes the memory that they take, here and as buckets.
     by_keyword: HashMap<Vec<u8>, u64>,
     keyword_bytes: usize,
+    /// For its script, if it has one and that has run.
+    runner: Option<Box<Runner>>,
     meter: Meter<'a>,
 }
 
@@ -70,6 +74,7 @@ impl<'a> Aggregator<'a> {
             numbered: Default::default(),
             by_keyword: HashMap::default(),
             keyword_bytes: 0,
+            runner: None,
             meter: memory.meter(),
         }
     }
@@ -176,6 +181,28 @@ impl<'a> Aggregator<'a> {
         });
     }
 
+    fn add_scripted(&mut self, wanted: &ScriptedValues, matches: &Candidates<'a>) -> Result<(), Error> {
+        let mut runner = self.runner.take().map_or_else(|| Runner::new(wanted.script.clone()).map(Box::new), Ok)?;
+        let mut array = Vec::new();
+        scripts::each_values(&mut runner, wanted, matches, |values| {
+            values.sort_unstable();
+            values.dedup_by(|a, b| self.counted.arithmetic.is_none() && a == b);
+            array.clear();
+            for value in values {
+                match value {
+                    Value::Number(number) => array.push(*number),
+                    // The only arithmetic of keywords is to count them.
+                    Value::Keyword(_) if self.counted.arithmetic.is_some() => array.push(0),
+                    Value::Keyword(keyword) => self.add_keyword(keyword.as_bytes()),
+                }
+            }
+            self.add_array(&array);
+            !self.meter.is_refused()
+        })?;
+        self.runner = Some(runner);
+        Ok(())
+    }
+
     fn add_keyword(&mut self, keyword: &[u8]) {
         if let Some(count) = self.by_keyword.get_mut(keyword) {
             *count += 1;
@@ -246,6 +273,9 @@ impl<'a> Collector<'a> for Aggregator<'a> {
         }
         if let Some(objects) = &self.counted.objects {
             self.add_objects(part, matches.rows(), objects);
+        } else if let Some(values) = &self.counted.script.0 {
+            let outcome = self.add_scripted(values, matches);
+            self.meter.note(outcome);
         } else if is_foregone(self.counted, part) {
             self.add_foregone(matches.len() as u64);
         } else if let Some(keywords) = part.keywords(self.counted.column) {

@@ -63,8 +63,9 @@ impl Meter<'_> {
         self.note(self.account.resize(bytes.saturating_mul(COPIES)));
     }
 
-    fn note(&self, charged: Result<(), Error>) {
-        if let Err(refusal) = charged {
+    /// Ends the pass, if this is a failure.
+    pub fn note(&self, outcome: Result<(), Error>) {
+        if let Err(refusal) = outcome {
             self.memory.refusal.get_or_init(|| refusal);
         }
     }

@@ -1,0 +1,26 @@
+//! `terminate_after`: a search takes only so many of its matches. Here those are the first in its own order.
+
+use super::answer::Answer;
+use super::body::SearchBody;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::Reader;
+use epochal_model::{Index, Total};
+use futures::future::BoxFuture;
+use std::sync::Arc;
+
+/// Boxed, lest every search's future be twice as large.
+pub fn run<'a>(
+    reader: &'a Reader,
+    body: &'a SearchBody,
+    index: Option<[Arc<Index>; 1]>,
+) -> BoxFuture<'a, Result<Answer>> {
+    Box::pin(async move {
+        let [index] = index.ok_or_else(|| Failure::illegal("[terminate_after] needs exactly one index"))?;
+        let mut answer = super::run_on(reader, &body.cut_short()?, index).await?;
+        let (count, _) = answer.total();
+        answer.terminated_early = Some(answer.found.total == Total::MoreThan(count));
+        answer.found.total =
+            body.count_up_to.filter(|&limit| limit < count).map_or(Total::Exactly(count), Total::MoreThan);
+        Ok(answer)
+    })
+}

@@ -1,0 +1,199 @@
+//! Mustache, as OpenSearch's search templates use it. A template makes JSON, so values are escaped for that.
+//!
+//! Mustache's libraries escape for HTML, and have no way to add OpenSearch's `{{#join delimiter='|'}}`.
+
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::meter::Meter;
+use serde_json::Value as Json;
+use std::borrow::Cow;
+
+const MAX_DEPTH: usize = 32;
+/// Sections inside each other multiply, even if they write nothing.
+const MAX_STEPS: usize = 1 << 20;
+const MAX_BYTES: usize = 1 << 20;
+const MAX_TAG_BYTES: usize = 256;
+/// A template with sections may take as long as scanning so many bytes does, for each of its own and of its parameters.
+const WORK_FOR_A_BYTE: usize = 256;
+
+enum Part<'a> {
+    Text(&'a str),
+    Variable { name: &'a str, is_escaped: bool },
+    Section { name: &'a str, is_inverted: bool, inner: Vec<Part<'a>> },
+}
+
+/// The search that the `source` and the `params` of a request come to.
+pub fn search_of(mut body: Object, meter: Meter) -> Result<Json> {
+    if body.take("id").is_some() {
+        return Err(Failure::illegal("a template cannot be stored, so it has no [id]; send its [source]"));
+    }
+    let params = body.read("params", json::members)?.unwrap_or_default();
+    let mut search = json::members("source", render(&body.require("source")?, &params.into(), meter)?)?;
+    for option in ["explain", "profile"] {
+        search.extend((body.read(option, json::flag)? == Some(true)).then(|| (option.into(), true.into())));
+    }
+    body.finish().map(|()| search.into())
+}
+
+/// Fills in a template, which is a string or else JSON with tags in its strings.
+pub fn render(template: &Json, params: &Json, meter: Meter) -> Result<Json> {
+    let text = template.as_str().map_or_else(|| Cow::Owned(template.to_string()), Cow::Borrowed);
+    if text.len() > MAX_BYTES {
+        return Err(fault("is too long"));
+    }
+    meter.spend(size_of::<Part>() * text.len())?;
+    let mut writer = Writer { out: String::new(), scopes: vec![params], steps: 0, meter };
+    let work = WORK_FOR_A_BYTE * (text.len() + params.to_string().len());
+    meter.in_turn(work, || writer.write(&parse(&mut &*text, None, 0)?))??;
+    json::parse_search(writer.out.as_bytes(), meter)
+}
+
+fn fault(what: &str) -> Failure {
+    Failure::bad_request("script_exception", format!("the template {what}"))
+}
+
+/// Reads up to the end of the section that is open, or else of the text.
+fn parse<'a>(rest: &mut &'a str, open: Option<&str>, depth: usize) -> Result<Vec<Part<'a>>> {
+    let mut parts = Vec::new();
+    while let Some((before, after)) = rest.split_once("{{") {
+        let end = if after.starts_with('{') { "}}}" } else { "}}" };
+        let tag;
+        (tag, *rest) = after
+            .split_once(end)
+            .filter(|it| it.0.len() <= MAX_TAG_BYTES)
+            .ok_or_else(|| fault("has a tag that is not closed"))?;
+        let (sign, name) =
+            tag.split_at(usize::from(tag.starts_with(['#', '^', '/', '!', '{', '&', '>', '<', '$', '='])));
+        let name = name.trim();
+        parts.push(Part::Text(before));
+        match sign {
+            "" | "{" | "&" => parts.push(Part::Variable { name, is_escaped: sign.is_empty() }),
+            "#" | "^" if depth == MAX_DEPTH => return Err(fault("is nested too deeply")),
+            "#" | "^" => {
+                parts.push(Part::Section { name, is_inverted: sign == "^", inner: parse(rest, Some(name), depth + 1)? })
+            }
+            "/" if open == Some(name) => return Ok(parts),
+            "/" => return Err(fault(&format!("closes [{name}], which is not open"))),
+            "!" => {}
+            _ => return Err(fault(&format!("has the tag [{tag}], which is not supported"))),
+        }
+    }
+    parts.push(Part::Text(rest));
+    open.map_or(Ok(parts), |name| Err(fault(&format!("does not close [{name}]"))))
+}
+
+struct Writer<'a> {
+    out: String,
+    /// The parameters, and the value of each section that is being written.
+    scopes: Vec<&'a Json>,
+    steps: usize,
+    meter: Meter<'a>,
+}
+
+impl<'a> Writer<'a> {
+    fn write(&mut self, parts: &[Part]) -> Result<()> {
+        self.steps += parts.len() * self.scopes.len();
+        if self.steps > MAX_STEPS {
+            return Err(fault("repeats its sections too often"));
+        }
+        parts.iter().try_for_each(|part| match *part {
+            Part::Text(text) => self.push(text, false),
+            Part::Variable { name, is_escaped } => match name.strip_suffix(".size").map(|list| self.find(list)) {
+                Some(Json::Array(items)) => self.push(&items.len().to_string(), false),
+                _ => self.push(&printed(self.find(name))?, is_escaped),
+            },
+            Part::Section { name, is_inverted: true, ref inner } => {
+                if items(self.find(name)).is_empty() {
+                    self.write(inner)
+                } else {
+                    Ok(())
+                }
+            }
+            Part::Section { name, ref inner, .. } => self.section(name, inner),
+        })
+    }
+
+    fn section(&mut self, name: &str, inner: &[Part]) -> Result<()> {
+        let argument = || match inner {
+            [Part::Text(text)] => Ok(self.find(text.trim())),
+            _ => Err(fault(&format!("must have just one name inside [{name}]"))),
+        };
+        let delimiter = name.strip_prefix("join delimiter='").and_then(|rest| rest.strip_suffix('\''));
+        if let Some(delimiter) = delimiter.or(name.eq_ignore_ascii_case("join").then_some(",")) {
+            let values = argument()?.as_array().ok_or_else(|| fault("must name a list inside [join]"))?;
+            values.iter().enumerate().try_for_each(|(place, value)| {
+                self.push(if place > 0 { delimiter } else { "" }, false)?;
+                self.push(&printed(value)?, false)
+            })
+        } else if name.eq_ignore_ascii_case("toJson") {
+            match argument()? {
+                value @ (Json::Array(_) | Json::Object(_)) => self.push(&value.to_string(), false),
+                value => self.push(&printed(value)?, false),
+            }
+        } else if name.eq_ignore_ascii_case("url") {
+            Err(fault("has the function [url], which is not supported"))
+        } else {
+            items(self.find(name)).iter().try_for_each(|item| {
+                self.scopes.push(item);
+                self.write(inner).map(|()| _ = self.scopes.pop())
+            })
+        }
+    }
+
+    /// In the innermost scope that has it.
+    fn find(&self, name: &str) -> &'a Json {
+        let member = |value: &'a Json, key: &str| value.get(key).or_else(|| value.get(key.parse::<usize>().ok()?));
+        let within = |&scope: &&'a Json| {
+            if name == "." { Some(scope) } else { scope.get(name).or_else(|| name.split('.').try_fold(scope, member)) }
+        };
+        self.scopes.iter().rev().find_map(within).unwrap_or(&Json::Null)
+    }
+
+    fn push(&mut self, text: &str, is_escaped: bool) -> Result<()> {
+        let quoted = is_escaped.then(|| Json::from(text).to_string());
+        let text = quoted.as_ref().map_or(text, |quoted| &quoted[1..quoted.len() - 1]);
+        if self.out.len() + text.len() > MAX_BYTES {
+            return Err(fault("comes to over 1 MB"));
+        }
+        self.meter.spend(2 * text.len()).map(|()| self.out.push_str(text))
+    }
+}
+
+/// What a section is written for.
+fn items(value: &Json) -> &[Json] {
+    match value {
+        Json::Array(items) => items,
+        Json::Null | Json::Bool(false) => &[],
+        Json::String(text) if text.is_empty() => &[],
+        _ => std::slice::from_ref(value),
+    }
+}
+
+/// OpenSearch prints a list or an object as Java does a map, which is never what was meant.
+fn printed(value: &Json) -> Result<Cow<'_, str>> {
+    match value {
+        Json::Null => Ok("".into()),
+        Json::String(text) => Ok(text.into()),
+        Json::Array(_) | Json::Object(_) => Err(fault("prints a list or an object; use [toJson] or a section")),
+        _ => Ok(value.to_string().into()),
+    }
+}
+
+#[test]
+fn a_template_that_is_malformed_or_multiplies_is_refused() {
+    let params = serde_json::json!({"a": vec![1; 100], "long": "x".repeat(20_000)});
+    for (template, fault) in [
+        ("{{#a}}".repeat(9) + &"{{/a}}".repeat(9), "too often"),
+        ("{{#a}}".repeat(99), "too deeply"),
+        ("{{#a}}{{long}}{{/a}}".into(), "1 MB"),
+        ("{{#a}}{{/b}}".into(), "[b]"),
+        ("{{#a}}".into(), "[a]"),
+        ("{{a".into(), "not closed"),
+        ("{{> other}}".into(), "not supported"),
+    ] {
+        assert!(
+            render(&template.into(), &params, Meter::unlimited()).expect_err(fault).reason.contains(fault),
+            "{fault}"
+        );
+    }
+}
