@@ -30,7 +30,7 @@ That costs a count of ones for each slot that is probed, and a pass over those s
 
 ## The rest, and the first half of E17
 
-What only the flush verified could be served until then, and bounds, extents and the caches of searches were never verified. Now each read verifies what it looks at (`store/checked.rs`):
+What only the flush verified could be served until then, and bounds, extents and the caches of searches were never verified. Now each read verifies what it looks at (`segment/checked.rs`):
 
 - Marks of dead rows change while they are read, so each is kept twice in one atomic word. That goes for a memtable's, a segment's, and both of a segment's summaries of them.
 - Offsets, the epochs of last deletes, global ordinals and the heads of a dictionary's pages have a bit of parity. A word of ranks must add up to the next.

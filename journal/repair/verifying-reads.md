@@ -41,7 +41,7 @@ Two more options were thought through and not built:
 A table of checksums apart from the data was the first design. It costs a second cache miss for each random read, and a writer would
 have to hold a sixteenth of the file in memory. With the checksum inside the cache line that it covers, a read loads nothing that it did
 not load before, and the check is eight instructions that the processor runs while it waits for other lines. That is probably why a quarter more
-instructions cost less time than that, though the timed runs also had warmer caches. Positions count only contents, so [`lines.rs`](../../crates/store/src/segment/lines.rs) is the only
+instructions cost less time than that, though the timed runs also had warmer caches. Positions count only contents, so [`lines.rs`](../../crates/segment/src/lines.rs) is the only
 module that knows of this, and a new section of a file is verified without doing anything.
 
 Half of the added instructions were in filling the cache of columns beside lists, which reads one field from each of many rows. A warm

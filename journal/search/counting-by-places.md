@@ -33,7 +33,7 @@ the same before and after the first three changes below. With edits, they were t
 3. **A superblock waits for its probes whole** (`search/group/deferred.rs`). Only its open postings' seqs are taken out. The answers are written
    into the masks that the signatures left, and the same code then counts and ranks it. A round still takes one step to each group. It serves
    every count, not only a facet's. It saved 13% for all-word facets, and 0 to 5% for searches that count to 1,000.
-4. **A segment remembers which postings of its longest lists are alive** (`store/segment/live_postings.rs`), with the epoch for which that is
+4. **A segment remembers which postings of its longest lists are alive** (`segment/live_postings.rs`), with the epoch for which that is
    right, and logs its deletes. A search first clears the bits of those who have died since. It saved 12% of all facets' CPU with `EDITS=7`, which is four times the
    peak's share of deletes, and 19% for any-word ones. A search at an earlier epoch than the masks', as under a pin, does without them.
    It costs a bit a posting and 8 bytes for every 256 rows, out of an allowance of half the groups' memtables.

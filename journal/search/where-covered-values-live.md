@@ -68,7 +68,7 @@ limit a large cluster.
 
 ## What else was changed
 
-- **Live docs** (`store/segment/live_docs.rs`) answer "which row, and is it alive?" in one miss, for any fresh snapshot.
+- **Live docs** (`segment/live_docs.rs`) answer "which row, and is it alive?" in one miss, for any fresh snapshot.
 - **Dense terms' maps go by seq**, not by row, and hold small frequencies. A probe is one miss, and the disk grew by 2%.
 - **Hits are built only for a step's winners**, and a table remembers where its searched terms are in all its segments.
 

@@ -35,7 +35,7 @@ are arithmetic. Nothing below saves as much as a few large machines do in place 
   that are much written and never searched. Now, once an index knows of some filters, other keywords get no mark until searches show that they
   need one. Such a late mark counts only when the older versions have been reissued (`Split::make_filter`).
 - **Sources** have [a larger codebook](compressing-sources.md#4096-tokens), which saves 59 bytes.
-- **A column's few highest values are kept apart** (`store/segment/outliers.rs`). The highest price needs 17 bits, and 99% of them need 10. This is done
+- **A column's few highest values are kept apart** (`segment/outliers.rs`). The highest price needs 17 bits, and 99% of them need 10. This is done
   only if a record then loses a whole byte, and for at most 4% of the rows, each of which takes two more cache misses to read. A field
   that few documents have now takes one bit. The effect on searches was not measured apart.
 - **A keyword has a map only at one seq in 32,** and a word still at one in 64. Probing a tag between the two now decodes blocks. Nor was that measured apart.

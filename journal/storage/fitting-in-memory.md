@@ -56,7 +56,7 @@ That is the anonymous memory of `search_cost` once it has opened the 15 stores, 
 grow with the collection: at most 250 MB each, or 9 B a listing at 400 million.
 
 **Every row had four bytes for the epoch of its deletion,** though only a reader from before the deletion can tell. Now deletes are listed for
-each run of 512 rows, and forgotten when no checkpoint, pin or snapshot that is still held is older (`store/delete_epochs.rs`). Each run
+each run of 512 rows, and forgotten when no checkpoint, pin or snapshot that is still held is older (`segment/delete_epochs.rs`). Each run
 has its latest epoch in front, so a fresh reader takes no lock. We thought of a list that is never pruned, which needs no holds, but it
 would settle at 1.4 bytes a row. Taking the hold away from a pin's young segment fails four of the store's tests.
 

@@ -11,15 +11,15 @@
 //! that changes what the store would open as. All that it names is durable before, and nothing is removed until after.
 
 use crate::RowId;
-use crate::codec::damaged;
-use crate::damage::Damage;
-use crate::delete_epochs::Hold;
-use crate::deletes::RowSet;
 use crate::pinned::{PinnedSnapshot, Young};
-use crate::segment::{Rewinds, Segment, Soundness};
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, is_damage};
+use epochal_segment::codec::damaged;
+use epochal_segment::damage::Damage;
+use epochal_segment::delete_epochs::Hold;
+use epochal_segment::deletes::RowSet;
+use epochal_segment::{Rewinds, Segment, Soundness};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::{io, sync::Arc};

@@ -48,53 +48,35 @@
 //! # What it does not do
 //!
 //! The store has no log: its owner replays what came after the checkpoint. It knows nothing of schemas, queries or
-//! scores. The byte layouts are described in the modules `changes`, `segment` and `checkpoint`.
+//! scores. The byte layouts are described in the modules `changes` and `checkpoint`, and in [`epochal_segment`].
 
 mod changes;
-mod checked;
 mod checkpoint;
-mod codec;
-mod column;
 mod commons;
-mod companions;
 mod damage;
-mod delete_epochs;
-mod deletes;
-mod interner;
 mod maintain;
-mod mask;
 mod memtable;
 mod pinned;
-mod rank;
 mod read;
-mod segment;
 mod store;
 mod threads;
 mod tuning;
 mod usage;
-mod vocabulary;
 
 pub use changes::{ChangeWriter, trace_terms};
 pub use checkpoint::{Export, Flaws, Space, lacks_manifest};
-pub use column::Bounds;
 pub use commons::Commons;
-pub use companions::{Companions, Text};
-pub use damage::Damage;
-pub use interner::Key;
+pub use epochal_segment::column::Bounds;
+pub use epochal_segment::companions::{Companions, Text};
+pub use epochal_segment::damage::Damage;
+pub use epochal_segment::interner::Key;
+pub use epochal_segment::mask::{Mask, Masks, Verdict};
+pub use epochal_segment::time_limit::{OutOfTime, count_values, read_within};
+pub use epochal_segment::{BLOCK, Footprint, RowId, SUPERBLOCK, Soundness, check_file, letters::Letters};
 pub use maintain::ByHand;
-pub use mask::{Mask, Masks, Verdict};
+pub use read::rows_read;
 pub use read::{
-    Companion, Frequency, GlobalOrdinals, Interval, Keywords, Letters, Liveness, MAX_MERGED_POSTINGS, Numbers,
-    OrdinalMap, Part, Postings, Row, Sieve, Snapshot, TermCursor, TermSet,
+    Companion, Frequency, GlobalOrdinals, Interval, Keywords, Liveness, MAX_MERGED_POSTINGS, Numbers, OrdinalMap, Part,
+    Postings, Row, Sieve, Snapshot, TermCursor, TermSet,
 };
-pub use read::{OutOfTime, count_values, read_within, rows_read};
-pub use segment::{Footprint, Soundness, check_file};
 pub use store::{Options, Store, Unreadable};
-
-/// A row's place in its [`Part`]. It ascends with the row's seq.
-pub type RowId = u32;
-
-/// The postings in each block of a list but the last.
-pub const BLOCK: usize = 128;
-/// The blocks in each *superblock* of a list but the last. A long list has bounds for each, and is laid out by them.
-pub const SUPERBLOCK: usize = 32;

@@ -8,13 +8,13 @@
 //! their epochs. Rows that came after the pin are dead, and lists end before them. And counts are taken back by [`Rewinds`].
 
 use crate::checkpoint::{Checkpoint, Settled};
-use crate::delete_epochs::Hold;
-use crate::deletes::RowSet;
-use crate::segment::{Rewinds, Segment};
 use crate::store::Table;
 use crate::{Key, RowId};
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, Seq};
+use epochal_segment::delete_epochs::Hold;
+use epochal_segment::deletes::RowSet;
+use epochal_segment::{Rewinds, Segment};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -2,20 +2,20 @@
 
 use crate::changes::{Changes, is_wide_row};
 use crate::checkpoint::{self, Checkpoint, Export, Flaws, Loaded, PinnedSnapshots, Settled};
-use crate::codec::damaged;
 use crate::commons::Commons;
-use crate::damage::Damage;
 use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable, Portion};
 use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
-use crate::segment::{self, Allowance, Format, Soundness};
 use crate::threads::Threads;
-use crate::vocabulary::Room;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::paging::{MemoryUse, reading_once};
 use epochal_platform::{Dir, Host, is_damage};
+use epochal_segment::codec::damaged;
+use epochal_segment::damage::Damage;
+use epochal_segment::vocabulary::Room;
+use epochal_segment::{self as segment, Allowance, Format, Soundness};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};

@@ -25,7 +25,9 @@ pub fn read(crates: &Path) -> BTreeSet<String> {
     for entry in fs::read_dir(crates).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
         if entry.path().is_dir() && !OTHER_CRATES.contains(&name.as_str()) {
-            read_folder(&name, &entry.path().join("src"), &mut items);
+            // The last release had these two in one crate.
+            let name = if name == "segment" { "store" } else { &name };
+            read_folder(name, &entry.path().join("src"), &mut items);
         }
     }
     let (aliases, items): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.split(' ').nth(1) == Some("type"));

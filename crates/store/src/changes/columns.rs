@@ -2,9 +2,9 @@
 
 use super::{CONSTANT, ONE_FOR_EACH_ROW, SPARSE};
 use crate::RowId;
-use crate::codec::{put_signed, put_varint};
-use crate::column::ColumnKey;
-use crate::interner::{Interner, Key};
+use epochal_segment::codec::{put_signed, put_varint};
+use epochal_segment::column::ColumnKey;
+use epochal_segment::interner::{Interner, Key};
 
 /// A column is written as sparse if some value comes after more rows than this for each earlier one, not counting the
 /// first few. Replicas must agree on that.

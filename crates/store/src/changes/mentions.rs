@@ -4,8 +4,8 @@
 //! [striping](super::striped) or, in the layout of cluster version 7, by one sort of plain integers.
 
 use crate::RowId;
-use crate::codec::{Shape, put_short_term, put_term, put_varint};
 use epochal_model::{Head, Headed};
+use epochal_segment::codec::{Shape, put_short_term, put_term, put_varint};
 use std::ops::Range;
 
 #[derive(Default)]

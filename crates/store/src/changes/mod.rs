@@ -26,22 +26,21 @@ mod columns;
 mod mentions;
 mod striped;
 mod terms;
-mod texts;
 mod varints;
 
+use epochal_segment::companions::TextChanges;
 pub use striped::STRIPES;
 pub use terms::{Posting, TermChanges};
-pub use texts::TextChanges;
 
 use crate::RowId;
-use crate::codec::{Reader, damaged, put_varint};
-use crate::column::ColumnKey;
-use crate::companions::Text;
-use crate::interner::Key;
 use crate::memtable::WideRow;
 use bytes::Bytes;
 use columns::ColumnWriter;
 use epochal_model::{ColumnId, FieldId, Headed, LogTime, Seq, Signature};
+use epochal_segment::codec::{Reader, damaged, put_varint};
+use epochal_segment::column::ColumnKey;
+use epochal_segment::companions::Text;
+use epochal_segment::interner::Key;
 use mentions::{Mention, Mentions};
 use std::{collections::BTreeMap, io, sync::Arc};
 

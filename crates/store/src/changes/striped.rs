@@ -15,9 +15,9 @@
 
 use super::mentions::{Mention, Mentions, UNUSUAL};
 use super::terms::{Posting, TermChanges};
-use crate::codec::{Reader, put_signed, put_varint, u64_at};
-use crate::interner::{Key, hash_of};
 use epochal_model::Head;
+use epochal_segment::codec::{Reader, put_signed, put_varint, u64_at};
+use epochal_segment::interner::{Key, hash_of};
 use std::hint::select_unpredictable;
 
 /// Terms come in so many runs, by the lowest bits of their [hashes](Key::hash).

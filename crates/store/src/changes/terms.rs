@@ -2,9 +2,9 @@
 
 use super::striped::STRIPES;
 use crate::RowId;
-use crate::codec::{Reader, Shape};
-use crate::interner::Key;
 use epochal_model::Head;
+use epochal_segment::codec::{Reader, Shape};
+use epochal_segment::interner::Key;
 use std::ops::Range;
 
 /// They have been checked, and ascend unless they are in the order of their stripes.

@@ -38,7 +38,7 @@ pub fn put_all(out: &mut Vec<u8>, values: impl ExactSizeIterator<Item = u64>) {
 fn they_are_the_same_varints_as_any_others() {
     let values = Vec::from_iter((0..64).flat_map(|bits| [(1 << bits) - 1, 1 << bits, u64::MAX >> bits, 5 << bits]));
     let (mut expected, mut found) = (Vec::new(), Vec::new());
-    values.iter().for_each(|&value| crate::codec::put_varint(&mut expected, value));
+    values.iter().for_each(|&value| epochal_segment::codec::put_varint(&mut expected, value));
     put_all(&mut found, values.iter().copied());
     assert_eq!(found, expected);
 }

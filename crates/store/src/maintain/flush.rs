@@ -1,15 +1,15 @@
 //! A flush: writes the oldest frozen generation of memtables to segments, and moves the checkpoint up to its epoch.
 
-use super::Breaks;
 use crate::BLOCK;
 use crate::checkpoint::Settled;
-use crate::column::ColumnKey;
-use crate::deletes::{Handover, RowSet};
 use crate::memtable::Memtable;
 use crate::pinned::{PinnedSnapshot, Young};
-use crate::segment::{Format, Input, Segment, Source, SourceColumn, Style};
 use crate::store::{Generation, Shared};
 use epochal_model::{Epoch, IndexId, LogTime};
+use epochal_segment::Breaks;
+use epochal_segment::column::ColumnKey;
+use epochal_segment::deletes::{Handover, RowSet};
+use epochal_segment::{Format, Input, Segment, Source, SourceColumn, Style};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 /// A generation whose segments have been written.

@@ -1,10 +1,7 @@
 //! A merge: joins neighbouring segments into one, without the rows that were dead at the checkpoint.
 
-use super::Breaks;
 use super::policy::{Candidate, most_written};
 use crate::checkpoint::{Checkpoint, Settled};
-use crate::deletes::{Handover, RowSet};
-use crate::segment::{self, Input, Segment, Style};
 use crate::store::Shared;
 use crate::tuning::merging::{
     LONG_PIN, MAX_DEAD_IF_HELD, MAX_SEGMENTS_IF_HELD, MIN_FREE_FOR_A_BYTE, MIN_HELD_BYTES, MIN_LEAN_BYTES,
@@ -14,6 +11,9 @@ use epochal_events::{Event, emit};
 use epochal_model::IndexId;
 use epochal_platform::DiskClaim;
 use epochal_platform::paging::{MemoryUse, bring_back, is_memory_crowded, is_memory_tight, release};
+use epochal_segment::Breaks;
+use epochal_segment::deletes::{Handover, RowSet};
+use epochal_segment::{self as segment, Input, Segment, Style};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, ops::Range};
 

@@ -7,7 +7,6 @@
 //! Jobs run in three lanes. One only flushes, so that no flush waits for a merge. Two merge, so that small segments
 //! do not pile up behind a large merge. The scrub, which may write too, has a fourth.
 
-mod breaks;
 mod by_hand;
 mod flush;
 mod loading;
@@ -16,20 +15,20 @@ mod policy;
 mod scrub;
 mod vocabularies;
 
-pub use breaks::Breaks;
 pub use by_hand::ByHand;
+use epochal_segment::Breaks;
 pub use policy::{Candidate, Policy};
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
-use crate::segment::{self, Input, Segment, Source, Style};
 use crate::store::{Generation, Shared, Store, Table};
 use crate::tuning::merging::LOAN;
-use crate::vocabulary::Vocabulary;
-use breaks::check_open;
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
+use epochal_segment::check_open;
+use epochal_segment::vocabulary::Vocabulary;
+use epochal_segment::{self as segment, Input, Segment, Source, Style};
 use loading::Traffic;
 use merge::Claim;
 use parking_lot::{Mutex, MutexGuard};

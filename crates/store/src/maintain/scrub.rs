@@ -6,12 +6,12 @@
 //! will see. Both are checked. If only the second is bad, it is written again from the first, which may be the last copy.
 //! While memory is short only the disk is checked, unless that is bad, since to look at the map would bring all of it in.
 
-use super::breaks::check_open;
-use crate::damage::Damage;
-use crate::segment::check_file;
 use crate::store::{Shared, Store};
 use bytes::Bytes;
 use epochal_platform::{Dir, is_damage, paging::is_memory_short};
+use epochal_segment::check_file;
+use epochal_segment::check_open;
+use epochal_segment::damage::Damage;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,10 +1,10 @@
 //! Hands a table's [`Vocabulary`] on from segment to segment.
 
 use crate::checkpoint::{Loaded, Settled};
-use crate::segment::Source;
 use crate::store::Shared;
-use crate::vocabulary::{Room, Vocabulary};
 use epochal_model::{IndexId, Seq};
+use epochal_segment::Source;
+use epochal_segment::vocabulary::{Room, Vocabulary};
 use std::{io, sync::Arc};
 
 impl Loaded {

@@ -4,8 +4,8 @@
 //! makes a test of one posting a cache miss: dearer than a hundred in a segment. So searches make the copies themselves.
 //! A full block never changes, and neither do its rows, so nothing is ever invalidated. The copies go with their memtable.
 
-use crate::checked::Checked;
 use crate::{BLOCK, Mask, SUPERBLOCK};
+use epochal_segment::checked::Checked;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
@@ -82,7 +82,7 @@ impl CachedSuperblock {
     }
 
     pub fn set(&self, block: usize, values: &[Option<i64>; BLOCK]) {
-        let present = crate::mask::passing(values, |value| value.is_some());
+        let present = epochal_segment::mask::passing(values, |value| value.is_some());
         let cached = CachedBlock { present, values: values.map(Option::unwrap_or_default) };
         let _ = self.blocks[block].set(Box::new(Checked::new(cached)));
     }

@@ -3,10 +3,10 @@
 //! Most of an epoch's terms are rare, and not in any cache. With a table of ids, each would take a cache miss for its id,
 //! another for its entry and a third for its parity. Here it takes one.
 
-use crate::codec::{prefetch, u64_at};
-use crate::damage::{ensure_intact, parity_of_text};
-use crate::interner::{Key, Text, is_whole};
 use epochal_model::Head;
+use epochal_segment::codec::{prefetch, u64_at};
+use epochal_segment::damage::{ensure_intact, parity_of_text};
+use epochal_segment::interner::{Key, Text, is_whole};
 
 /// The table is never fuller than this. It starts well below, so that it can follow a memtable that outgrows the last.
 const MAX_LOAD: f64 = 0.8;

@@ -3,14 +3,14 @@
 use super::frozen_terms::FrozenTerms;
 use super::stripes::AllStripes;
 use super::{Contents, Memtable};
-use crate::column::{Column, ColumnKey};
-use crate::damage::ensure_intact;
-use crate::deletes::RowSet;
-use crate::segment::{Rewinds, Source, SourceColumn, SourceTerms};
-use crate::vocabulary::{Numbered, Vocabulary};
-use crate::{RowId, maintain::Breaks, rank};
 use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
+use epochal_segment::column::ColumnKey;
+use epochal_segment::damage::ensure_intact;
+use epochal_segment::deletes::RowSet;
+use epochal_segment::vocabulary::{Numbered, Vocabulary};
+use epochal_segment::{Breaks, RowId, rank};
+use epochal_segment::{Rewinds, Source, SourceColumn, SourceTerms};
 use parking_lot::RwLockReadGuard;
 use std::{io, sync::Arc};
 
@@ -117,33 +117,5 @@ impl Source for Frozen<'_> {
     fn source_terms(&self) -> impl SourceTerms {
         let unread = self.terms.sorted(|_, _| true);
         FrozenTerms::new(&self.contents, &self.terms, self.numbered.as_ref(), unread)
-    }
-}
-
-impl SourceColumn for &Column {
-    #[inline(always)]
-    fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
-        let mut gap = 0..0;
-        for (place, &row) in rows.iter().enumerate() {
-            if !gap.contains(&row) {
-                self.of(row).iter().for_each(|&value| each(place, value));
-                gap = self.gap_after(row);
-            }
-        }
-    }
-
-    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool {
-        let first = rows[0];
-        let Some(values) = self.singles(first..rows[rows.len() - 1] + 1) else { return false };
-        out.extend(rows.iter().map(|&row| values[(row - first) as usize]));
-        true
-    }
-
-    fn distinct(&self) -> usize {
-        self.keywords.len()
-    }
-
-    fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
-        out.extend_from_slice(self.keywords.text(ordinal));
     }
 }

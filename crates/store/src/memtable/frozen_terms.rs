@@ -7,11 +7,11 @@ use super::stripes::{AllStripes, TermPlace};
 use super::{Contents, is_repeated, offset};
 use super::{dictionary, terms::Terms};
 use crate::BLOCK;
-use crate::codec::prefetch;
-use crate::column::{Column, ColumnKey};
-use crate::segment::{ListWriter, SourceTerms};
-use crate::vocabulary::{Host, Numbered};
 use epochal_model::{FieldId, Head, Seq, Signature, Term};
+use epochal_segment::codec::prefetch;
+use epochal_segment::column::{Column, ColumnKey};
+use epochal_segment::vocabulary::{Host, Numbered};
+use epochal_segment::{ListWriter, SourceTerms};
 use std::io;
 
 const BATCH: usize = 128;

@@ -2,7 +2,7 @@
 //!
 //! Everything here only grows, so the state at an epoch is a prefix, which an [`Extent`] describes. What lies beyond
 //! is invisible, and the writer is free to let readers in when it is halfway through an epoch. What sums up a
-//! whole column is no prefix, so each column remembers the [shapes](crate::column::Shape) that it has had.
+//! whole column is no prefix, so each column remembers the [shapes](epochal_segment::column::Shape) that it has had.
 //!
 //! All that it holds gets a checksum as it comes in. Reads verify it, and so does the
 //! flush, which would otherwise give a flipped bit a good checksum, and a place in every later copy of the replica.
@@ -16,27 +16,26 @@ mod stripes;
 mod terms;
 #[cfg(test)]
 mod tests;
-mod texts;
 mod wide_row;
 
+use epochal_segment::companions::Texts;
 pub use stripes::{MIN_TERMS_PER_STRIPE, TermId};
 pub use terms::{Selection, is_repeated, offset};
-pub use texts::Texts;
 pub use wide_row::WideRow;
 
 use crate::RowId;
 use crate::changes::Changes;
-use crate::checked::Checked;
-use crate::codec::enlarged;
-use crate::column::{Column, ColumnKey};
-use crate::damage::ensure_intact;
-use crate::deletes::Deletes;
-use crate::rank::RankWords;
-use crate::read::OrdinalMaps;
 use crate::threads::Threads;
 use bytes::Bytes;
 use column_cache::ColumnCache;
 use epochal_model::{Epoch, Seq, Signature};
+use epochal_segment::checked::Checked;
+use epochal_segment::codec::enlarged;
+use epochal_segment::column::{Column, ColumnKey};
+use epochal_segment::damage::ensure_intact;
+use epochal_segment::deletes::Deletes;
+use epochal_segment::ordinal_maps::OrdinalMaps;
+use epochal_segment::rank::RankWords;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sorted_terms::SortedTerms;
 use std::{ops::Range, sync::Arc};
@@ -250,9 +249,9 @@ impl Contents {
 
     /// Starts loading a row's columns, and the front of its blob.
     pub fn prefetch_row(&self, row: RowId) {
-        self.columns.iter().for_each(|column| crate::codec::prefetch(&column.values, row as usize));
+        self.columns.iter().for_each(|column| epochal_segment::codec::prefetch(&column.values, row as usize));
         let blob = self.blobs.get(row as usize).map_or(&[][..], |blob| &blob.bytes);
-        (0..blob.len()).step_by(64).take(8).for_each(|line| crate::codec::prefetch(blob, line));
+        (0..blob.len()).step_by(64).take(8).for_each(|line| epochal_segment::codec::prefetch(blob, line));
     }
 
     fn insert_rows(&mut self, base: Seq, changes: &Changes<'_>, rows: Range<u32>) {

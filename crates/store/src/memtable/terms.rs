@@ -2,12 +2,12 @@
 
 use super::dictionary::{Dictionary, State, Term};
 use crate::changes::{Posting, TermChanges};
-use crate::checked::Checked;
-use crate::codec::{gallop, prefetch};
-use crate::damage::{ensure_intact, evened, unevened};
-use crate::interner::Key;
-use crate::rank::ones;
 use epochal_model::{Epoch, Seq};
+use epochal_segment::checked::Checked;
+use epochal_segment::codec::{gallop, prefetch};
+use epochal_segment::damage::{ensure_intact, evened, unevened};
+use epochal_segment::interner::Key;
+use epochal_segment::rank::ones;
 use std::{collections::BTreeMap, hint::select_unpredictable, ops::Range};
 
 /// The low bits of a posting are its frequency, and the others its offset.
@@ -238,7 +238,7 @@ impl Terms {
         term.state.undo > self.undos_at(epoch)
     }
 
-    /// Appends a term's steps for [`Rewinds`](crate::segment::Rewinds) back to some pins.
+    /// Appends a term's steps for [`Rewinds`](epochal_segment::Rewinds) back to some pins.
     pub fn rewind(&self, term: &Term, pins: &[Epoch], steps: &mut Vec<(usize, i64)>) {
         let (last, mut undo) = (self.last_net(term), term.state.undo);
         let mut net = last;

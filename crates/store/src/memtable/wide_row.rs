@@ -2,9 +2,9 @@
 
 use super::{Blob, Contents};
 use crate::changes::Changes;
-use crate::column::Column;
 use bytes::Bytes;
 use epochal_model::Seq;
+use epochal_segment::column::Column;
 use std::io;
 
 /// Its columns have it as their first and only row, so it needs a memtable to itself.

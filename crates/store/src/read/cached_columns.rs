@@ -2,11 +2,11 @@
 //! that goes, and otherwise from the rows.
 
 use super::{Numbers, Sieve};
-use crate::codec::prefetch;
-use crate::mask::{self, Masks};
 use crate::memtable::column_cache::{Address, CachedBlock};
-use crate::tuning::counting::FEW_POSTINGS;
 use crate::{BLOCK, Mask, SUPERBLOCK};
+use epochal_segment::codec::prefetch;
+use epochal_segment::mask::{self, Masks};
+use epochal_segment::tuning::counting::FEW_POSTINGS;
 
 const VALUES_IN_A_LINE: usize = 8;
 

@@ -1,11 +1,11 @@
 //! Gathering columns.
 
 use super::part::Kind;
-use super::time_limit::count_values;
-use crate::column::{Bounds, Column, ColumnKey, Shape};
 use crate::memtable::Memtable;
-use crate::segment::{Cells, Encoding, SourceColumn};
 use crate::{Key, RowId};
+use epochal_segment::column::{Bounds, Column, ColumnKey, Shape};
+use epochal_segment::time_limit::count_values;
+use epochal_segment::{Cells, Encoding, SourceColumn};
 use std::{cell::Cell, ops::RangeInclusive};
 
 /// How many rows ahead a gather starts its cache misses.

@@ -2,11 +2,11 @@
 
 use super::part::Kind;
 use super::{Numbers, Sieve, Snapshot};
-use crate::mask::{Entry, Masks, Verdict};
-use crate::rank::ones;
-use crate::segment::{Decoded, LeftBehind, LiveView, RUN};
-use crate::tuning::counting::MAX_TAKEN_BACK;
 use crate::{BLOCK, Mask, SUPERBLOCK};
+use epochal_segment::mask::{Entry, Masks, Verdict};
+use epochal_segment::rank::ones;
+use epochal_segment::tuning::counting::MAX_TAKEN_BACK;
+use epochal_segment::{Decoded, LeftBehind, LiveView, RUN};
 
 /// With fewer than one in so many of a superblock's postings wanted, it is not worth finding out about the others for later searches.
 const MAX_POSTINGS_TO_REMEMBER: f32 = 8.0;
@@ -18,7 +18,7 @@ const MAX_POSTINGS_TO_RECALL: f32 = 64.0;
 const BLOCKS_AHEAD: usize = 4;
 
 /// Tells which of one list's postings in one part are alive, for a search that will ask about all of it.
-/// What it finds is [kept](crate::segment::LiveView) for later ones.
+/// What it finds is [kept](epochal_segment::LiveView) for later ones.
 pub struct Liveness<'a> {
     snapshot: &'a Snapshot,
     /// Set once some postings have been worth it.

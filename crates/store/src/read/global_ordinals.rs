@@ -5,12 +5,11 @@
 
 use super::part::Kind;
 use super::{Keywords, Part, Snapshot};
-use crate::column::ColumnKey;
-use crate::damage::{evened, unevened};
-use crate::segment::Segment;
 use epochal_model::ColumnId;
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use epochal_segment::Segment;
+use epochal_segment::column::ColumnKey;
+use epochal_segment::damage::{evened, unevened};
+use epochal_segment::ordinal_maps::Table;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -20,13 +19,6 @@ const MAX_KEYWORDS: usize = 1 << 13;
 const UNKNOWN: u16 = (1 << PARITY_BIT) - 1;
 const ABSENT: u16 = UNKNOWN - 1;
 const PARITY_BIT: u32 = 15;
-
-/// The lender's ordinal for each of a part's, under a bit of parity.
-type Table = Arc<[AtomicU16]>;
-
-/// What one part remembers: for each column, its table for the lender that it last had.
-#[derive(Default)]
-pub struct OrdinalMaps(Mutex<BTreeMap<ColumnKey, (Weak<Segment>, Table)>>);
 
 /// Ordinals for most of a snapshot's keywords in one column. They sort as the keywords do.
 #[derive(Clone, Copy)]

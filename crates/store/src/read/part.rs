@@ -1,13 +1,13 @@
 //! One part of a snapshot.
 
 use super::{Keywords, Numbers, Postings};
-use crate::column::ColumnKey;
-use crate::deletes::RowSet;
 use crate::memtable::{Contents, Extent, Memtable};
-use crate::rank::ones;
-use crate::segment::{LiveBitmap, RUN, Segment};
-use crate::{Key, RowId, mask};
 use epochal_model::{ColumnId, Epoch, Seq};
+use epochal_segment::column::ColumnKey;
+use epochal_segment::deletes::RowSet;
+use epochal_segment::rank::ones;
+use epochal_segment::{Key, RowId, mask};
+use epochal_segment::{LiveBitmap, RUN, Segment};
 use std::hint::select_unpredictable;
 use std::ops::Range;
 

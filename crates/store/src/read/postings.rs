@@ -1,12 +1,12 @@
 //! Reading and probing posting lists.
 
 use super::{Numbers, Part};
-use crate::codec::{bisect, gallop, prefetch};
-use crate::column::Bounds;
 use crate::memtable::{Extent, Memtable, TermId, is_repeated, offset};
-use crate::segment::{CHUNK, Decoded, Extremes, Features, List, ListBounds, ListValues, Payload};
-use crate::{BLOCK, Key, Mask, Masks, SUPERBLOCK, mask};
 use epochal_model::Seq;
+use epochal_segment::codec::{bisect, gallop, prefetch};
+use epochal_segment::column::Bounds;
+use epochal_segment::{BLOCK, Key, Mask, Masks, SUPERBLOCK, mask};
+use epochal_segment::{CHUNK, Decoded, Extremes, Features, List, ListBounds, ListValues, Payload};
 use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
 

@@ -1,8 +1,8 @@
 //! Visiting every row.
 
 use super::{Part, Row, Snapshot, part::Kind};
-use crate::rank::next_offset;
 use epochal_model::Seq;
+use epochal_segment::rank::next_offset;
 use std::ops::Range;
 
 impl Snapshot {

@@ -4,13 +4,13 @@
 
 use super::columns::Numbers;
 use super::{Part, Postings};
-use crate::codec::gallop;
-use crate::column::ColumnKey;
-use crate::mask::{self, Masks};
-use crate::rank::ones;
-use crate::segment::{Finder, Payload, Stride, each_item, mask_in};
 use crate::{BLOCK, Mask};
 use epochal_model::{ColumnId, FieldId, Mark, Seq, Signature};
+use epochal_segment::codec::gallop;
+use epochal_segment::column::ColumnKey;
+use epochal_segment::mask::{self, Masks};
+use epochal_segment::rank::ones;
+use epochal_segment::{Finder, Payload, Stride, each_item, mask_in};
 use std::ops::Range;
 
 /// So many seqs are looked up in a block in the time that one of its postings is looked up among them.

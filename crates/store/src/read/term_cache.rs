@@ -4,9 +4,9 @@
 
 use super::union::UnionCache;
 use crate::Key;
-use crate::checked::Checked;
 use crate::checkpoint::Settled;
-use crate::segment::{Located, Segment};
+use epochal_segment::checked::Checked;
+use epochal_segment::{Located, Segment};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use smallvec::SmallVec;

@@ -1,10 +1,11 @@
 //! Walks through a part's terms in order, skipping where it is told to.
 
 use super::part::Kind;
-use super::{Letters, Part, Postings, Snapshot};
+use super::{Part, Postings, Snapshot};
 use crate::Key;
-use crate::memtable::sorted_terms::Run;
-use crate::segment::DictionaryCursor;
+use crate::Letters;
+use epochal_segment::DictionaryCursor;
+use epochal_segment::Run;
 use std::sync::Arc;
 
 /// A place among some terms. It only moves forwards.

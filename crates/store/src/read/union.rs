@@ -4,12 +4,13 @@
 //! candidate up in each, takes far longer than to merge them first.
 
 use super::part::Kind;
-use super::time_limit::count_values;
-use super::{Letters, Part, Postings, Snapshot};
-use crate::damage::ensure_intact;
-use crate::rank::ones;
+use super::{Part, Postings, Snapshot};
+use crate::Letters;
 use crate::{BLOCK, Key};
 use epochal_model::{Seq, Term};
+use epochal_segment::damage::ensure_intact;
+use epochal_segment::rank::ones;
+use epochal_segment::time_limit::count_values;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;

@@ -5,10 +5,10 @@
 //! records, and otherwise from the rows.
 
 use super::{Numbers, Sieve};
-use crate::column::Bounds;
-use crate::mask::{self, Masks, Verdict};
-use crate::segment::{CONTENT_BYTES, CodeRanges, Payload, Stride, each_item};
 use crate::{BLOCK, Mask};
+use epochal_segment::column::Bounds;
+use epochal_segment::mask::{self, Masks, Verdict};
+use epochal_segment::{CONTENT_BYTES, CodeRanges, Payload, Stride, each_item};
 use std::ops::{Range, RangeInclusive};
 use wide::{u8x16, u16x8};
 

@@ -6,10 +6,10 @@
 
 use super::{Kind, Sieve, Snapshot};
 use crate::BLOCK;
-use crate::mask::{Mask, Masks, Verdict};
-use crate::segment::Feature;
-use crate::vocabulary::Coverage;
 use epochal_model::{Signature, SignedWord, Term, WordWeight};
+use epochal_segment::Feature;
+use epochal_segment::mask::{Mask, Masks, Verdict};
+use epochal_segment::vocabulary::Coverage;
 
 /// Signatures tell no higher frequencies apart.
 const MAX_SIGNED_TIMES: u32 = 3;

@@ -16,12 +16,12 @@ static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 /// A term, hashed once for all the parts that it is looked up in.
 #[derive(Clone, Copy, Debug)]
 pub struct Key<'a> {
-    pub(crate) bytes: &'a [u8],
+    pub bytes: &'a [u8],
     /// The same in every process, and part of the format of segments. Anyone can find terms that have it in common.
-    pub(crate) hash: u64,
+    pub hash: u64,
     /// Different in every process. It chooses an [`Interner`]'s slot, on which nothing else depends.
-    pub(crate) secret_hash: u64,
-    pub(crate) text: Text,
+    pub secret_hash: u64,
+    pub text: Text,
 }
 
 impl<'a> Key<'a> {
@@ -32,7 +32,7 @@ impl<'a> Key<'a> {
     }
 
     #[inline(always)]
-    pub(crate) fn with_head(term: &'a [u8], head: Head) -> Key<'a> {
+    pub fn with_head(term: &'a [u8], head: Head) -> Key<'a> {
         // Terms are placed by their unseeded XXH3, so those of one store have some of its bits in common.
         let hash = if head.is_whole() { hash_of(head) } else { xxh3_64_with_seed(term, 0x0073_746f_7265) };
         let secret_hash = if head.is_whole() { SECRET.hash_one(head) } else { SECRET.hash_one(term) };
@@ -42,7 +42,7 @@ impl<'a> Key<'a> {
 
 /// Unlike XXH3, it does not branch on the length. No factor can be zero: text has no byte 0xff, and a head ends in zeros.
 #[inline]
-pub(crate) fn hash_of(head: Head) -> u64 {
+pub fn hash_of(head: Head) -> u64 {
     let fold = |a: u64, b: u64| {
         let product = u128::from(a) * u128::from(b);
         product as u64 ^ (product >> 64) as u64
@@ -53,7 +53,7 @@ pub(crate) fn hash_of(head: Head) -> u64 {
 }
 
 #[inline]
-pub(crate) fn is_whole(text: &Text) -> bool {
+pub fn is_whole(text: &Text) -> bool {
     usize::from(text[Head::BYTES]) <= Head::BYTES
 }
 
@@ -88,7 +88,7 @@ struct Entry<T> {
 
 /// The start of [`Head::to_bytes`]. If that is not the whole string, its first eight bytes are instead the string's
 /// place and length in the overflow.
-pub(crate) type Text = [u8; Head::BYTES + 1];
+pub type Text = [u8; Head::BYTES + 1];
 
 #[inline]
 fn text_of(head: Head) -> Text {

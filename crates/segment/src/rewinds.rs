@@ -1,4 +1,4 @@
-//! How a young segment's counts differed at the pins of its generation. See [`pinned`](crate::pinned).
+//! How a young segment's counts differed at the pins of its generation. See `pinned`.
 //!
 //! The file is a [`dictionary`](super::dictionary) of the terms whose counts changed after the first pin. In place of
 //! postings, each has the steps by which to go back, from the last pin to the first:
@@ -9,9 +9,9 @@
 
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::file::{Format, Output, Soundness};
+use crate::Breaks;
 use crate::Key;
 use crate::codec::{Reader, Shape, put_signed, put_varint};
-use crate::maintain::Breaks;
 use bytes::Bytes;
 use epochal_model::Head;
 use epochal_platform::Dir;

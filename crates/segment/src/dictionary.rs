@@ -234,7 +234,7 @@ impl Dictionary {
         bisect(low, pages.min(low + step - 1), begins_by)
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip_head(&self) {
         self.heads.get().unwrap()[1].fetch_xor(1 << 62, Relaxed);
     }

@@ -8,6 +8,12 @@
 //! A partition makes these bytes once. They are copied as they are into the feeds of several groups, and from there into
 //! memtables, so nothing is hashed or looked up until the row is flushed.
 
+mod changes;
+mod texts;
+
+pub use changes::TextChanges;
+pub use texts::Texts;
+
 use crate::damage::ensure_intact;
 use epochal_model::FieldId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,7 +23,7 @@ const HEADER_BYTES: usize = 6;
 const MAX_TERM_BYTES: usize = 127;
 pub const TIMES_BITS: u32 = 5;
 
-/// The short texts of one version, for [`ChangeWriter::companions`](crate::ChangeWriter::companions).
+/// The short texts of one version, for `ChangeWriter::companions`.
 #[derive(Default)]
 pub struct Companions {
     bytes: Vec<u8>,
@@ -26,7 +32,7 @@ pub struct Companions {
 
 /// All the words that a row has in one field.
 #[derive(Clone, Copy)]
-pub struct Text<'a>(pub(crate) &'a [u8]);
+pub struct Text<'a>(pub &'a [u8]);
 
 impl Companions {
     /// The terms of all of a version's texts.
@@ -106,7 +112,7 @@ impl<'a> Text<'a> {
 
     /// As they were given to [`Companions::add`].
     #[inline]
-    pub(crate) fn terms(self) -> impl Iterator<Item = (&'a [u8], u32)> {
+    pub fn terms(self) -> impl Iterator<Item = (&'a [u8], u32)> {
         let mut rest = &self.0[HEADER_BYTES..];
         std::iter::from_fn(move || {
             let &header = rest.split_off_first()?;
@@ -118,7 +124,7 @@ impl<'a> Text<'a> {
 
     /// A word's frequency.
     #[inline]
-    pub(crate) fn times(self, word: &[u8]) -> u32 {
+    pub fn times(self, word: &[u8]) -> u32 {
         // All begin with their field, so it is the last byte that tells most of them apart.
         let is_it = |term: &[u8]| (term.len() == word.len()) & (term.last() == word.last()) && term == word;
         self.terms().find(|&(term, _)| is_it(term)).map_or(0, |(_, times)| times)

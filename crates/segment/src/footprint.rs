@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 pub struct Footprint(pub BTreeMap<(Option<FieldId>, &'static str), u64>);
 
 impl Footprint {
-    pub(crate) fn add(&mut self, segment: &Segment) {
+    pub fn add(&mut self, segment: &Segment) {
         let mut left = segment.bytes();
         let mut note = |field, (purpose, bytes): (&'static str, usize)| {
             *self.0.entry((field, purpose)).or_default() += bytes as u64;

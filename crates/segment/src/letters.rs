@@ -4,9 +4,9 @@
 //! most, and a pattern's own letters must all be there. Scanning sketches takes the same time however many groups share
 //! the words, whereas each group's walk of its dictionary with an automaton takes nearly as long as one walk of all.
 
+use crate::Run;
 use crate::damage::{ensure_intact, evened, is_even};
-use crate::memtable::sorted_terms::Run;
-use crate::segment::{Allowance, Grant, Segment};
+use crate::{Allowance, Grant, Segment};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -61,7 +61,7 @@ impl Letters {
     }
 
     /// The place of the first sketch from one on that passes, or else their number.
-    pub(super) fn first_passing(self, sketches: &[u32], from: usize) -> usize {
+    pub fn first_passing(self, sketches: &[u32], from: usize) -> usize {
         let mut rest = sketches.get(from..).unwrap_or_default();
         let mut parity = 0;
         while let Some((lanes, later)) = rest.split_first_chunk::<LANES>()
@@ -94,7 +94,7 @@ type Held = OnceLock<Option<(Arc<Run>, Grant)>>;
 
 impl Segment {
     /// A field's terms, unless they are too many, or there was no room for them.
-    pub(super) fn terms_in_memory(&self, prefix: &[u8], allowance: &Arc<Allowance>) -> Option<Arc<Run>> {
+    pub fn terms_in_memory(&self, prefix: &[u8], allowance: &Arc<Allowance>) -> Option<Arc<Run>> {
         let read = || {
             let (mut run, mut words, mut bytes) = (Run::default(), 0, 0);
             let mut cursor = self.terms_from(prefix);

@@ -1,11 +1,11 @@
 //! Long lists with features, flushed, merged and read back.
 
 use super::{CHUNK, Feature, FeatureWriter};
+use crate::Breaks;
 use crate::column::{Column, ColumnKey};
 use crate::deletes::RowSet;
-use crate::maintain::Breaks;
-use crate::segment::{Format, Input, ListWriter, Segment, Source, SourceColumn, SourceTerms, Style, build};
 use crate::{BLOCK, Key, Masks, RowId, SUPERBLOCK};
+use crate::{Format, Input, ListWriter, Segment, Source, SourceColumn, SourceTerms, Style, build};
 use epochal_model::{Head, Seq};
 use epochal_platform::sim::World;
 use fastrand::Rng;

@@ -3,10 +3,10 @@
 use super::gaps::{RUN_KEYS, each_group};
 use super::{CHUNK, Chunk, Feature, Features, KEY_BYTES, SKIP_BYTES, place_bits};
 use crate::codec::bisect;
+use crate::lines::{Buffer, CONTENT_BYTES};
 use crate::mask::Entry;
-use crate::segment::lines::{Buffer, CONTENT_BYTES};
-use crate::segment::{each_item, mask_in};
 use crate::{BLOCK, Mask, Masks};
+use crate::{each_item, mask_in};
 use smallvec::{SmallVec, smallvec};
 use std::ops::{ControlFlow, Range};
 

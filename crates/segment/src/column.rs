@@ -33,17 +33,17 @@ pub struct Bounds {
 
 impl Bounds {
     /// Of no rows.
-    pub(crate) const EMPTY: Bounds = Bounds { min: i64::MAX, max: i64::MIN, missing: false };
+    pub const EMPTY: Bounds = Bounds { min: i64::MAX, max: i64::MIN, missing: false };
 
     #[inline]
-    pub(crate) fn include(&mut self, value: i64) {
+    pub fn include(&mut self, value: i64) {
         self.min = self.min.min(value);
         self.max = self.max.max(value);
     }
 
     /// Those of the rows of both.
     #[inline]
-    pub(crate) fn union(self, other: Bounds) -> Bounds {
+    pub fn union(self, other: Bounds) -> Bounds {
         Bounds { min: self.min.min(other.min), max: self.max.max(other.max), missing: self.missing | other.missing }
     }
 }
@@ -286,12 +286,12 @@ impl Column {
         self.shapes[..len - later].last().map(|since| since.get().1)
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip_start(&mut self) {
         self.starts[1].0 ^= 1;
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip_bound(&mut self) {
         self.shapes[0].tamper().1.bounds.max ^= 8;
     }

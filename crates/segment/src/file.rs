@@ -10,9 +10,9 @@
 //! XXH3 of all that precedes it.
 
 use super::lines::{CONTENT_BYTES, LINE_BYTES, Lines, Seed, Window};
+use crate::Breaks;
 use crate::codec::{damaged, fixed_at, put_fixed, u64_at, width_of};
 use crate::damage::Damage;
-use crate::maintain::Breaks;
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_model::EpochHead;
@@ -107,7 +107,7 @@ pub fn open<Footer: DeserializeOwned, Supplement: DeserializeOwned>(
     Ok(Opened { file, format, footer, supplement, checksum })
 }
 
-/// Checks every byte of one of an [`Export`](crate::Export)'s files, as it is on the disk.
+/// Checks every byte of one of an `Export`'s files, as it is on the disk.
 pub fn check_file(dir: &Dir, name: &str) -> io::Result<()> {
     const STEP_BYTES: usize = 4 << 20;
 

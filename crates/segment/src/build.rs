@@ -7,7 +7,8 @@ use super::blobs::Codebook;
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::file::{Format, Soundness};
 use super::{Segment, Style, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
-use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks, rank::ones, vocabulary};
+use crate::column::{Column, ColumnKey};
+use crate::{Breaks, RowId, deletes::RowSet, rank::ones, vocabulary};
 use epochal_model::{Head, Seq};
 use epochal_platform::{Dir, paging::is_memory_short};
 use std::io;
@@ -40,6 +41,34 @@ pub trait SourceColumn {
     /// The number of keywords.
     fn distinct(&self) -> usize;
     fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>);
+}
+
+impl SourceColumn for &Column {
+    #[inline(always)]
+    fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        let mut gap = 0..0;
+        for (place, &row) in rows.iter().enumerate() {
+            if !gap.contains(&row) {
+                self.of(row).iter().for_each(|&value| each(place, value));
+                gap = self.gap_after(row);
+            }
+        }
+    }
+
+    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool {
+        let first = rows[0];
+        let Some(values) = self.singles(first..rows[rows.len() - 1] + 1) else { return false };
+        out.extend(rows.iter().map(|&row| values[(row - first) as usize]));
+        true
+    }
+
+    fn distinct(&self) -> usize {
+        self.keywords.len()
+    }
+
+    fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.keywords.text(ordinal));
+    }
 }
 
 /// A cursor over terms in order, which starts before the first.

@@ -7,7 +7,7 @@
 use crate::checked::Mirrored;
 use crate::damage::{ensure_intact, parity};
 use crate::delete_epochs::{DeleteEpochs, RUN_WORDS};
-use crate::{RowId, codec::prefetch, rank::ones, segment::Segment};
+use crate::{RowId, Segment, codec::prefetch, rank::ones};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
 use std::hint::select_unpredictable;
@@ -136,7 +136,7 @@ impl Deletes {
         self.words().for_each(drop);
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip(&self, row: RowId) {
         self.bits_around(row).flip(row);
     }

@@ -449,7 +449,7 @@ impl<'a> Cells<'a> {
         let ranges = Vec::from_iter(rows.map(|row| start(row)..start(row + 1)));
         for (place, range) in ranges.iter().enumerate() {
             ranges.get(place + ARRAYS_AHEAD).into_iter().for_each(|it| self.file.prefetch(list.position(it.start), 1));
-            crate::count_values(range.len());
+            crate::time_limit::count_values(range.len());
             range.clone().for_each(|at| {
                 each(place, self.layout.bounds.min.wrapping_add_unsigned(list.get_near(&mut window, at)))
             });

@@ -30,7 +30,7 @@ impl<T: Hash> Checked<T> {
         &self.value
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn tamper(&mut self) -> &mut T {
         &mut self.value
     }
@@ -93,7 +93,7 @@ impl Mirrored {
         self.0.fetch_and(!twice(bits), Release);
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip(&self, place: u32) {
         self.0.fetch_xor(1 << (place % Self::BITS), Release);
     }

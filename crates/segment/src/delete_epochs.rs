@@ -154,12 +154,12 @@ impl DeleteEpochs {
         }
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip(&self, row: RowId) {
         self.run(row).deletes.lock()[0].0 ^= 1 << 20;
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip_latest(&self, row: RowId) {
         self.run(row).latest.fetch_xor(2, Relaxed);
     }

@@ -3,10 +3,36 @@
 //! `N.rows` is written first. It maps seqs to rows, and has the rows' columns ([`rows`]) and blobs ([`blobs`]).
 //! `N.terms` is written with its help, and has the dictionary ([`dictionary`]) and the postings ([`list`], [`payload`]). Both are
 //! framed as [`mod@file`] describes, and read only through [`lines`], which verifies each read.
+//!
+//! Only `epochal-store` uses this crate. The public modules are what its memtables share with segments: columns, ranks, deletes,
+//! masks and the checks against damage. Nothing here knows of tables, checkpoints or snapshots, or decides when to write.
+
+#![allow(
+    missing_docs,
+    clippy::len_without_is_empty,
+    reason = "these are the store's internals, and it has the interface"
+)]
+
+pub mod checked;
+pub mod codec;
+pub mod column;
+pub mod companions;
+pub mod damage;
+pub mod delete_epochs;
+pub mod deletes;
+pub mod interner;
+pub mod letters;
+pub mod mask;
+pub mod ordinal_maps;
+pub mod rank;
+pub mod time_limit;
+pub mod tuning;
+pub mod vocabulary;
 
 mod blobs;
 mod block;
 mod block_rows;
+mod breaks;
 mod build;
 mod codes;
 mod covered;
@@ -35,33 +61,37 @@ mod rows;
 mod rows_writer;
 mod stream;
 mod style;
+mod term_run;
 
 pub use block::{Decoded, Finder};
+pub use breaks::{Breaks, check_open};
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
 pub use codes::{CodeRanges, Encoding};
 pub use covered::ListValues;
+pub use damage::Damage;
 pub use dictionary::{Cursor as DictionaryCursor, Entry as Located};
 pub use extremes::Extremes;
 pub use features::{CHUNK, Feature, FeatureWriter, Features};
 pub use file::{Format, Soundness, check_file, copy_stored};
 pub use footprint::Footprint;
+pub use interner::Key;
 pub use items::{each_item, mask_in};
 pub use lines::CONTENT_BYTES;
 pub use list::{List, ListBounds};
 pub use list_writer::ListWriter;
 pub use live_bitmap::{LiveBitmap, RUN};
 pub use live_postings::{Allowance, Grant, LeftBehind, LiveView};
+pub use mask::{Mask, Masks};
 pub use payload::{Payload, Stride};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
 pub use style::Style;
+pub use term_run::Run;
 
-use crate::RowId;
 use crate::column::ColumnKey;
 use crate::deletes::{Deletes, RowSet};
-use crate::interner::Key;
-use crate::read::{OrdinalMaps, TermsInMemory};
 use crate::vocabulary::Vocabulary;
+use crate::{letters::TermsInMemory, ordinal_maps::OrdinalMaps};
 use blobs::Codebook;
 use bytes::Bytes;
 use dictionary::{Dictionary, LOOKUP_STEPS};
@@ -73,6 +103,14 @@ use merged_terms::SegmentTerms;
 use rows::Rows;
 use std::io;
 use std::sync::{Arc, OnceLock};
+
+/// A row's place in its part. It ascends with the row's seq.
+pub type RowId = u32;
+
+/// The postings in each block of a list but the last.
+pub const BLOCK: usize = 128;
+/// The blocks in each *superblock* of a list but the last. A long list has bounds for each, and is laid out by them.
+pub const SUPERBLOCK: usize = 32;
 
 /// The most seqs whose offsets fit in postings. See [`Rows::is_vast`].
 const SPAN: u64 = u32::MAX as u64;
@@ -204,7 +242,7 @@ impl Segment {
         self.dictionary.find(key)
     }
 
-    #[cfg(test)]
+    /// For tests of damage.
     pub fn flip_head(&self) {
         self.dictionary.flip_head();
     }

@@ -52,7 +52,7 @@ pub struct Vocabulary {
     room: Arc<Room>,
     /// What it has taken of that.
     bytes: AtomicUsize,
-    /// See [`ByHand::borrow_vocabularies`](crate::ByHand::borrow_vocabularies).
+    /// See `ByHand::borrow_vocabularies`.
     pub is_frozen: AtomicBool,
 }
 

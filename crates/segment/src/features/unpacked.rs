@@ -4,7 +4,7 @@ use super::gaps::{RUN_KEYS, each_group};
 use super::{Feature, FeatureWriter, OVERREAD, PLACE_BITS, SKIP_BYTES, place_bits};
 use crate::codec::Reader;
 use crate::rank::ones;
-use crate::segment::row_finder::Found;
+use crate::row_finder::Found;
 use crate::{BLOCK, Mask};
 use std::ops::ControlFlow;
 

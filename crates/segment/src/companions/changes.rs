@@ -15,18 +15,18 @@ pub struct TextChanges<'a> {
 impl<'a> TextChanges<'a> {
     /// Adds a text to the last row that has any, or to a later one.
     #[inline]
-    pub(super) fn push(&mut self, row: RowId, text: &[u8]) {
+    pub fn push(&mut self, row: RowId, text: &[u8]) {
         self.ends.resize(row as usize + 1, self.bytes.len());
         self.bytes.to_mut().extend_from_slice(text);
         self.ends[row as usize] = self.bytes.len();
     }
 
     /// About how many bytes [`put`](Self::put) appends.
-    pub(super) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.bytes.len() + 2 * self.ends.len()
     }
 
-    pub(super) fn put(&self, out: &mut Vec<u8>) {
+    pub fn put(&self, out: &mut Vec<u8>) {
         put_varint(out, self.ends.len() as u64);
         let mut start = 0;
         for &end in &self.ends {
@@ -35,7 +35,7 @@ impl<'a> TextChanges<'a> {
         out.extend_from_slice(&self.bytes);
     }
 
-    pub(super) fn read(reader: &mut Reader<'a>, rows: usize) -> Option<TextChanges<'a>> {
+    pub fn read(reader: &mut Reader<'a>, rows: usize) -> Option<TextChanges<'a>> {
         let mut ends = vec![0; reader.count().filter(|&count| count <= rows)?];
         let mut last = 0_usize;
         for end in &mut ends {

@@ -9,7 +9,7 @@ use std::ops::{BitAnd, BitOr, Range, Sub};
 pub type Mask = u128;
 
 /// A block's number in its list, and some of its postings.
-pub(crate) type Entry = (u32, Mask);
+pub type Entry = (u32, Mask);
 
 /// Some postings of one list, as a mask for each block that has any. So work on them costs by the blocks that are left, and
 /// not by the stretch of the list that they lie in. Subtraction is that of sets.
@@ -31,12 +31,12 @@ impl Masks {
 
     /// None yet, with room for some postings in each block of these.
     #[inline]
-    pub(crate) fn like(others: &Masks) -> Masks {
+    pub fn like(others: &Masks) -> Masks {
         Masks(Vec::with_capacity(others.0.len()))
     }
 
     #[inline]
-    pub(crate) fn reserve(&mut self, blocks: usize) {
+    pub fn reserve(&mut self, blocks: usize) {
         self.0.reserve(blocks);
     }
 
@@ -84,7 +84,7 @@ impl Masks {
     }
 
     #[inline]
-    pub(crate) fn entries(&self) -> &[Entry] {
+    pub fn entries(&self) -> &[Entry] {
         &self.0
     }
 
@@ -266,7 +266,7 @@ pub fn first(len: usize) -> Mask {
 
 /// Appends `make(place)` for each place in a mask, in order.
 #[inline]
-pub(crate) fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
+pub fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
     // Ranges tell the vector their lengths, so it checks its room only once for each.
     for (mut word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
         out.extend((0..word.count_ones()).map(|_| {
@@ -279,7 +279,7 @@ pub(crate) fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T)
 
 /// The places of a block whose items pass. It is written so that the compiler uses SIMD.
 #[inline]
-pub(crate) fn passing<T: Copy>(items: &[T; BLOCK], passes: impl Fn(T) -> bool) -> Mask {
+pub fn passing<T: Copy>(items: &[T; BLOCK], passes: impl Fn(T) -> bool) -> Mask {
     let flags: [u8; BLOCK] = std::array::from_fn(|place| u8::from(passes(items[place])));
     // The product gathers the lowest bits of eight bytes in its top byte.
     let byte = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;

@@ -1,7 +1,7 @@
 //! The [companions](crate::companions) of a memtable's rows, just as they came.
 
+use super::TextChanges;
 use crate::RowId;
-use crate::changes::TextChanges;
 use crate::codec::{enlarged, prefetch};
 use crate::companions::{Text, texts_in};
 use crate::damage::{evened, unevened};
@@ -14,24 +14,24 @@ const AHEAD: usize = 8;
 
 #[derive(Default)]
 pub struct Texts {
-    pub(super) bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     /// Where each row's end, under a bit of parity. Rows past the last have none.
     ends: Vec<u64>,
 }
 
 impl Texts {
     /// Empty, with room for as much as these.
-    pub(super) fn successor(&self) -> Texts {
+    pub fn successor(&self) -> Texts {
         Texts { bytes: Vec::with_capacity(self.bytes.len() * 5 / 4), ends: Vec::with_capacity(self.ends.len() * 5 / 4) }
     }
 
     /// A copy of the bytes with room for those of some changes, unless there is room already.
-    pub(super) fn enlarged(&self, changes: &TextChanges<'_>, rows: Range<u32>) -> Option<Vec<u8>> {
+    pub fn enlarged(&self, changes: &TextChanges<'_>, rows: Range<u32>) -> Option<Vec<u8>> {
         enlarged(&self.bytes, changes.of(rows).len())
     }
 
     /// Takes the texts of some rows of some changes. The first of those is to be this row.
-    pub(super) fn extend(&mut self, first: RowId, changes: &TextChanges<'_>, rows: Range<u32>) {
+    pub fn extend(&mut self, first: RowId, changes: &TextChanges<'_>, rows: Range<u32>) {
         let bytes = changes.of(rows.clone());
         if bytes.is_empty() {
             return;
