@@ -41,6 +41,8 @@ def gist(path, answer, is_scored=True):
     for entry in (entry for entries in kept.get("suggest", {}).values() for entry in entries):
         for option in entry["options"]:
             option.pop("_ignored", None)
+            if not is_scored:
+                option.pop("score", None)
     if "responses" in answer:
         kept["responses"] = [gist(path, each, is_scored) for each in answer["responses"]]
     if "hits" in answer:
