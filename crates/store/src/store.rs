@@ -487,7 +487,7 @@ impl Shared {
         if self.maintenance.is_by_hand.load(Relaxed) {
             policy.leisure = 0;
         }
-        policy.within(MemoryUse::now())
+        policy.within(self.maintenance.assumed_memory.get().copied().unwrap_or_else(MemoryUse::now))
     }
 }
 

@@ -4,7 +4,7 @@ use super::merge::Claim;
 use super::policy::{Candidate, MAX_SOURCES};
 use crate::Store;
 use crate::checkpoint::{self, Checkpoint, Export};
-use epochal_platform::Dir;
+use epochal_platform::{Dir, paging::MemoryUse};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -25,8 +25,11 @@ impl ByHand {
         &self.0
     }
 
-    /// Has it merge as on a crowded machine, and make even small segments lean.
+    /// Has it merge as on a crowded machine, and make even small segments lean. Large ones get the size that they would have if the
+    /// store took four fifths of the memory. Garbage keeps its usual limit.
     pub fn spare_bytes(&self) {
+        let total_bytes = (self.0.export().space().current_bytes / 4 * 5).max(16 << 30);
+        self.0.0.maintenance.assumed_memory.get_or_init(|| MemoryUse { total_bytes, used_bytes: 0 });
         self.0.0.maintenance.spares_bytes.store(true, Relaxed);
     }
 

@@ -26,6 +26,7 @@ use crate::store::{Generation, Shared, Store, Table};
 use crate::tuning::merging::LOAN;
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
+use epochal_platform::paging::MemoryUse;
 use epochal_segment::check_open;
 use epochal_segment::vocabulary::Vocabulary;
 use epochal_segment::{self as segment, Input, Segment, Source, Style};
@@ -34,7 +35,8 @@ use merge::Claim;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::{convert::Infallible, io, time::Duration};
 use tokio::sync::Semaphore;
 
 const MAX_USUAL_READ: Duration = Duration::from_millis(200);
@@ -66,6 +68,7 @@ pub struct Maintenance {
     pub is_by_hand: AtomicBool,
     /// See [`ByHand::spare_bytes`].
     spares_bytes: AtomicBool,
+    pub assumed_memory: OnceLock<MemoryUse>,
     pub traffic: Traffic,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
     next_segment: AtomicU64,
@@ -82,6 +85,7 @@ impl Maintenance {
             lent_until: Default::default(),
             is_by_hand: Default::default(),
             spares_bytes: Default::default(),
+            assumed_memory: Default::default(),
             traffic: Default::default(),
             borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),
