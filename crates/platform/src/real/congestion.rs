@@ -3,11 +3,13 @@
 //! An edit waits for three of those in a row. So merges then give way to them, much as a background transfer gives way on a
 //! network (LEDBAT, RFC 6817). Each process goes by its own logs, so those that share a disk need not know of each other.
 
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use parking_lot::Mutex;
 
-/// What a log's sync may take beyond twice the quickest. A thread that waits for a core takes less.
+/// What a log's sync may take beyond twice the quickest.
 const MAX_QUEUEING: Duration = Duration::from_millis(8);
 /// The mean goes by about so many of the latest syncs.
 const SYNCS_IN_THE_MEAN: u32 = 16;
@@ -23,6 +25,23 @@ const RESTS_FOR_A_SYNC: u32 = 10;
 const MAX_REST: Duration = Duration::from_millis(250);
 
 pub(super) static DISK: Mutex<Congestion> = Mutex::new(Congestion::new());
+
+/// How long a sync takes, less this thread's waits for a core. It is woken several times, so on a full machine those waits
+/// would pass for a queue at the disk, and compressing the logs would then make the machine fuller still.
+pub(super) fn time_on_the_disk(sync: impl FnOnce() -> io::Result<()>) -> io::Result<Duration> {
+    let (began, before) = (Instant::now(), time_without_a_core());
+    sync()?;
+    let waited = before.and_then(|before| time_without_a_core()?.checked_sub(before));
+    Ok(began.elapsed().saturating_sub(waited.unwrap_or_default()))
+}
+
+/// For how long in all this thread has been ready to run, if the system tells.
+fn time_without_a_core() -> Option<Duration> {
+    thread_local!(static COUNTS: Option<fs::File> = fs::File::open("/proc/thread-self/schedstat").ok());
+    let mut line = [0; 64];
+    let len = COUNTS.with(|counts| counts.as_ref()?.read_at(&mut line, 0).ok())?;
+    str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
 
 pub(super) struct Congestion {
     mean: Duration,

@@ -312,9 +312,8 @@ impl File for RealFile {
     }
 
     fn sync_log(&self) -> io::Result<()> {
-        let began = Instant::now();
-        self.sync()?;
-        congestion::DISK.lock().note_sync_of_a_log(began.elapsed(), Instant::now());
+        let took = congestion::time_on_the_disk(|| self.sync())?;
+        congestion::DISK.lock().note_sync_of_a_log(took, Instant::now());
         Ok(())
     }
 
