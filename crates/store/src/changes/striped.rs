@@ -13,7 +13,7 @@
 //! Repeats are found by a cache and not by a full table, so that no choice of terms can slow that down. A term may thus
 //! come several times, each with later rows than the last.
 
-use super::mentions::{Mention, Mentions, UNUSUAL};
+use super::mentions::{Mention, Mentions};
 use super::terms::{Posting, TermChanges};
 use epochal_model::Head;
 use epochal_segment::codec::{Reader, put_signed, put_varint, u64_at};
@@ -33,37 +33,40 @@ const MAX_CACHED_TERMS: usize = 1 << 17;
 /// What a term's mentions come to.
 #[derive(Clone, Copy, Default)]
 struct Tally {
-    /// The first of them.
-    first: u128,
-    shortfall: i64,
+    /// The place of the first of them.
+    first: u32,
     /// How many there are, and later where the next goes.
     postings: u32,
-    stripe: u8,
+    shortfall: i64,
 }
 
 impl Mentions {
     pub fn put_striped(&self, out: &mut Vec<u8>, rows: usize) {
-        let (mut tallies, postings) = self.tally();
-        let mut places = [0; STRIPES];
-        tallies.iter().for_each(|tally| places[usize::from(tally.stripe) % STRIPES] += 1);
-        let mut terms = 0;
+        let (earlier, firsts) = self.find_repeats();
+        let mut places = [0_u32; STRIPES];
+        firsts.iter().for_each(|&(_, stripe)| places[stripe as usize % STRIPES] += 1);
+        let mut count = 0;
         for place in &mut places {
-            put_varint(out, *place as u64);
-            terms += std::mem::replace(place, terms);
+            put_varint(out, (*place).into());
+            count += std::mem::replace(place, count);
         }
-        let mut by_stripe = vec![0; terms];
-        for (term, tally) in (0..).zip(&tallies) {
-            let place = &mut places[usize::from(tally.stripe) % STRIPES];
-            by_stripe[*place] = term;
+        let mut tallies = vec![Tally::default(); firsts.len()];
+        let mut terms = vec![0; earlier.len()];
+        for (first, stripe) in firsts {
+            let place = &mut places[stripe as usize % STRIPES];
+            (tallies[*place as usize].first, terms[first as usize]) = (first, *place);
             *place += 1;
         }
-        put_varint(out, postings.len() as u64);
+        earlier.iter().enumerate().for_each(|(place, &earlier)| terms[place] = terms[earlier as usize]);
+        let mut numbers = earlier;
+        let postings = self.tally(&mut tallies, &mut terms, &mut numbers);
+        put_varint(out, postings as u64);
 
         let mut escapes = Vec::new();
-        let mut are_first = vec![false; postings.len() + 1];
-        self.put_terms(out, &mut escapes, (&by_stripe, &mut tallies), &mut are_first);
-        let mut by_term = vec![0; postings.len()];
-        for (term, number) in postings {
+        let mut are_first = vec![false; postings + 1];
+        self.put_terms(out, &mut escapes, &mut tallies, &mut are_first);
+        let mut by_term = vec![0; postings];
+        for (&term, number) in terms[..postings].iter().zip(numbers) {
             let next = &mut tallies[term as usize].postings;
             by_term[*next as usize] = number;
             *next += 1;
@@ -73,58 +76,78 @@ impl Mentions {
         out.extend_from_slice(&escapes);
     }
 
-    /// The terms in the order of their first mentions, and the postings, each as its term's place and its mention's number.
-    fn tally(&self) -> (Vec<Tally>, Vec<(u32, u32)>) {
-        let mut cache = vec![0_u32; (2 * self.len()).next_power_of_two().min(MAX_CACHED_TERMS)];
-        let mask = cache.len() - 1;
-        let (mut tallies, mut postings) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
-        for &numbered in &self.order {
-            let (head, number) = Head::split(numbered);
-            let is_long = number & UNUSUAL == UNUSUAL && !head.is_whole();
-            let hash = if is_long { Key::new(self.long(numbered)).hash } else { hash_of(head) };
-            let cached = &mut cache[(hash >> 32) as usize & mask];
-
-            // To add one and take it back costs less than a branch.
-            let next = tallies.len();
-            tallies.push(Tally { first: numbered, stripe: (hash as usize % STRIPES) as u8, ..Tally::default() });
-            let earlier = tallies[*cached as usize].first;
-            let mut is_known = (earlier >> 32 == numbered >> 32) & (next > 0);
-            if is_long {
-                is_known = is_known && self.long(earlier) == self.long(numbered);
+    /// For each mention, the place of an earlier one of its term, or else its own. And those firsts, each with its stripe.
+    ///
+    /// No store in these loops depends on what is loaded from the cache, so no mention has to wait for the one before.
+    #[inline(never)]
+    fn find_repeats(&self) -> (Vec<u32>, Vec<(u32, u8)>) {
+        let order = &self.order[..];
+        let is_long = |numbered| !Head::split(numbered).0.is_whole();
+        let cache = &mut vec![0_u32; (2 * order.len()).next_power_of_two().min(MAX_CACHED_TERMS)][..];
+        let (mut earlier, mut stripes) = (vec![0; order.len()], vec![0; order.len()]);
+        for ((&numbered, slot), stripe) in order.iter().zip(&mut earlier).zip(&mut stripes) {
+            let hash = if is_long(numbered) { self.hash_of_long(numbered) } else { hash_of(Head::split(numbered).0) };
+            (*slot, *stripe) = ((hash >> 32) as u32, hash as u8);
+        }
+        for (place, slot) in (0..).zip(&mut earlier) {
+            *slot = std::mem::replace(&mut cache[*slot as usize & (cache.len() - 1)], place);
+        }
+        let (mut firsts, mut count) = (vec![(0, 0); order.len()], 0);
+        for (place, ((&numbered, earlier), stripe)) in (0..).zip(order.iter().zip(&mut earlier).zip(stripes)) {
+            let other = order[*earlier as usize];
+            *earlier = select_unpredictable((other ^ numbered) >> 32 == 0, *earlier, place);
+            if is_long(numbered) && !self.are_same_long(other, numbered) {
+                *earlier = place;
             }
-            *cached = select_unpredictable(is_known, *cached, next as u32);
+            // To add one and take it back costs less than a branch.
+            firsts[count] = (place, stripe);
+            count += usize::from(*earlier == place);
+        }
+        firsts.truncate(count);
+        (earlier, firsts)
+    }
 
-            let Mention { frequency, delta, .. } = self.mention(numbered);
-            let tally = &mut tallies[*cached as usize];
+    #[cold]
+    #[inline(never)]
+    fn are_same_long(&self, a: u128, b: u128) -> bool {
+        a >> 32 == b >> 32 && self.long(a) == self.long(b)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn hash_of_long(&self, numbered: u128) -> u64 {
+        Key::new(self.long(numbered)).hash
+    }
+
+    /// Adds each mention to its term's tally. Leaves the terms and numbers of the postings in front, and counts those.
+    #[inline(never)]
+    fn tally(&self, tallies: &mut [Tally], terms: &mut [u32], numbers: &mut [u32]) -> usize {
+        let mut postings = 0;
+        for (place, &numbered) in self.order.iter().enumerate() {
+            let (term, Mention { frequency, delta, .. }) = (terms[place], self.mention(numbered));
+            let tally = &mut tallies[term as usize];
             tally.postings += u32::from(frequency > 0);
             tally.shortfall = tally.shortfall.wrapping_add(i64::from(frequency > 0)).wrapping_sub(delta);
-            tallies.truncate(next + usize::from(!is_known));
-            postings.push((*cached, number));
-            postings.truncate(postings.len() - usize::from(frequency == 0));
+            (terms[postings], numbers[postings]) = (term, Head::split(numbered).1);
+            postings += usize::from(frequency > 0);
         }
-        (tallies, postings)
+        postings
     }
 
     /// Appends the headers and the text, and tells each tally where its postings begin.
-    fn put_terms(
-        &self,
-        out: &mut Vec<u8>,
-        escapes: &mut Vec<u8>,
-        (terms, tallies): (&[u32], &mut [Tally]),
-        are_first: &mut [bool],
-    ) {
+    fn put_terms(&self, out: &mut Vec<u8>, escapes: &mut Vec<u8>, tallies: &mut [Tally], are_first: &mut [bool]) {
         let start = out.len();
-        out.resize(start + terms.len(), 0);
-        let mut text = vec![0; terms.len() * Head::BYTES + PADDING];
+        out.resize(start + tallies.len(), 0);
+        let mut text = vec![0; tallies.len() * Head::BYTES + PADDING];
         let (mut len, mut postings) = (0, 0);
-        for (header, &term) in out[start..].iter_mut().zip(terms) {
-            let tally = &mut tallies[term as usize];
-            let (head, _) = Head::split(tally.first);
+        for (header, tally) in out[start..].iter_mut().zip(tallies) {
+            let first = self.order[tally.first as usize];
+            let (head, _) = Head::split(first);
             if head.is_whole() {
                 text[len..][..16].copy_from_slice(&head.to_bytes());
                 len += head.len();
             } else {
-                let long = self.long(tally.first);
+                let long = self.long(first);
                 put_varint(escapes, long.len() as u64);
                 text.resize(text.len() + long.len(), 0);
                 text[len..][..long.len()].copy_from_slice(long);
