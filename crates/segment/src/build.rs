@@ -125,9 +125,8 @@ pub fn build<S: Source>(
         style,
         &vocabulary_changes,
     )?;
-    let mut rows = Rows::open(dir, &rows_name, soundness())?;
+    let rows = Rows::open(dir, &rows_name, soundness())?;
     rows.will_need_columns();
-    rows.share_codebook(usual_codebook);
     let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
     write_terms(ListWriter::new(&rows, dictionary, style, dir), inputs)?;
     Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness())?))

@@ -175,8 +175,9 @@ pub struct Rows {
 
 impl Rows {
     pub fn open(dir: &Dir, name: &str, soundness: Soundness) -> io::Result<Rows> {
-        let Opened { file, format, footer, supplement, checksum } =
+        let Opened { file, format, mut footer, supplement, checksum } =
             file::open::<Footer, Covering>(dir, name, soundness)?;
+        footer.codebook = footer.codebook.map(Codebook::shared);
         let Covering { columns, vocabulary, min_bounded_postings } = supplement.unwrap_or_default();
         let covered = Covered::new(footer.columns.iter().filter(|layout| columns.contains(&layout.key)));
         let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
@@ -329,13 +330,6 @@ impl Rows {
 
     pub fn codebook(&self) -> Option<&Arc<Codebook>> {
         self.footer.codebook.as_ref()
-    }
-
-    /// Takes another segment's copy of its codebook, if that is the same, so that only one need be in the cache.
-    pub fn share_codebook(&mut self, other: Option<&Arc<Codebook>>) {
-        if self.codebook() == other {
-            self.footer.codebook = other.cloned();
-        }
     }
 
     /// Shows the blobs of some ascending rows as they are stored, for as long as that succeeds.

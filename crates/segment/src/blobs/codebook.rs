@@ -10,7 +10,9 @@
 
 use super::tokenizer::Tokenizer;
 use crate::codec::u64_at;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::sync::{Arc, Weak};
 
 pub const CLASS_BITS: u32 = 4;
 pub const CLASSES: usize = 1 << CLASS_BITS;
@@ -67,6 +69,17 @@ impl Codebook {
 
     pub(super) fn with_record(self, sample_bytes: usize, ratio: f64) -> Codebook {
         Codebook { sample_bytes, ratio, ..self }
+    }
+
+    /// The one copy of it in this process. A store's segments mostly have the same, and then only one need be in the cache.
+    pub fn shared(self: Arc<Codebook>) -> Arc<Codebook> {
+        static IN_USE: Mutex<Vec<Weak<Codebook>>> = Mutex::new(Vec::new());
+        let mut in_use = IN_USE.lock();
+        in_use.retain(|other| other.strong_count() > 0);
+        in_use.iter().filter_map(Weak::upgrade).find(|other| *other == self).unwrap_or_else(|| {
+            in_use.push(Arc::downgrade(&self));
+            self
+        })
     }
 
     /// What it adds to a segment.
@@ -156,4 +169,11 @@ impl Encoder {
             each(&stored[..len + filled.div_ceil(8)]);
         });
     }
+}
+
+#[test]
+fn only_equal_codebooks_share_a_copy() {
+    let of = |token: &[u8]| Arc::new(Codebook::new(vec![Token::new(token)], [4; CLASSES])).shared();
+    let (oak, ash) = (of(b"oak"), of(b"ash"));
+    assert!(Arc::ptr_eq(&oak, &of(b"oak")) && oak != ash);
 }
