@@ -21,4 +21,4 @@ The changes of an index with `index.changes` still travel, in proportion to thei
 index kept its changes all the same, presumably as no release fell into an epoch with a write. A release now begins the volume itself, empty.
 
 **Figures.** Six nodes grew to fifteen, from 4 partitions to 5 at 1 MB/s, under a continuous backup. 10 MB of documents had been written eight times, and 30 indexes of one document made, of which 20 were deleted.
-That took 112 s before, on a crowded machine. By arithmetic, the 41 small tables were 43 s of the 112, and the 80 MB were 20 s or more.
+That took 112 s before, on a crowded machine, and 10.9 s after, on a much quieter one. A first run after gave 4.4 s, but had failed to set the copy rate. The two changes were not timed apart. By arithmetic, the 41 small tables were 43 s of the 112, and the 80 MB were 20 s or more.

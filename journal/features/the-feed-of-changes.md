@@ -18,8 +18,20 @@ changes. In the simulation, where limits are tiny, a page was one block, and a r
 and was 41 and 109 ms behind at the end. The nodes took 3.82 cores without it and 3.20 with it. That says only that the cost is below the noise: the first run, without a consumer, followed the load and its merges.
 
 Loading 300,000 listings into 3 nodes on that machine, by turns without and with `index.changes: after`, took 47.2, 50.7, 38.3 and 46.4 s of the nodes' CPU, at 17,169, 13,951, 17,471 and 14,007 listings a second.
-So recording slows a load by a fifth, and the cause has not been looked for. The blocks count against the partitions' memory for new slices, which is the first suspect. One reader then took the 300,000 changes at
+So recording slowed a load by a fifth, [until the cause was found](#why-recording-slowed-a-load). One reader then took the 300,000 changes at
 603,000 and 306,000 a second, for 5 to 8 µs of the nodes' CPU each. Nothing was run at 60,000 edits a second.
 
 With `--rate 200 --edit-rate 2000 --pairs 0 --add-nodes 9` and 100,000 listings, a node was killed, another was frozen, and 4 partitions became 5. The consumer's copy equalled all four points in time. Two earlier runs gave no verdict.
 One, of a million listings, timed out while the cluster grew. In the other, the scenario's own client was allowed 300 s at the frozen gateway, and now has 15.
+
+## Why recording slowed a load
+
+A partition's throttle reckons that whatever a write makes takes five times its size in memory. A block of changes takes only its own size, and now counts for a fifth of that. These loads are of 400,000 listings
+into three nodes with `--memory 2G`, where the throttle sets the rate. Each was run once; those before on a release build without LTO, and those after on the tests' build.
+
+| Listings a second | Not recorded | Recorded | Slower by | More CPU |
+| --- | --: | --: | --: | --: |
+| Before | 10,051 | 8,030 | 20% | 2.9% |
+| After | 10,180 | 9,933 | 2.4% | 0.5% |
+
+A try at 60,000 edits a second showed nothing: three nodes of the tests' build, on a machine with a load of 100, took only 18,900 a second even with no consumer.

@@ -56,9 +56,22 @@ One run, on three nodes of one crowded machine, built for release without LTO, w
 | Restoring the second snapshot | 10.4 s | |
 
 So comparing with the parent takes as long again as the snapshot. Under 49,500 edits a second, the log was at most 1.3 s behind. Restoring a snapshot and those 15 s of edits took 45 s, so the replay ran at roughly 22,000 changes a second,
-which is slower than they were made. Tests were running beside it, and the cause has not been looked for. Each page of changes waits for the one before it, and that is the first thing to try.
+which is slower than they were made. That led to [lanes](#replaying-in-lanes).
 
 ## In the simulation
 
 The crate now takes its time from the `Host`, and the simulator gives it a bucket in memory, whose calls are slow at random, and can fail before or after their effect. The first run failed with seed 1: a pin was still open 130 s after the story's end.
 That had two possible causes, which were not told apart. A gateway that dies between pinning and recording its job left the pin for five minutes, which is now 90 s. And the story left its continuous backup running with nobody to resume it, and now ends it.
+
+## Replaying in lanes
+
+Each page of changes was fetched, parsed and written before the next was begun, so the store, the gateway, the partitions and the groups worked by turns. Now four pages are read ahead, and the documents are dealt out to 16 lanes that do not wait for each other.
+Replaying from the newest change backwards would index each document only once, but tombstones expire and mappings must be given in order, so that was not built.
+
+With `NODES=3 RATE=100 bench/scenarios/jobs backup 200000 --edit-rate 15000 --seconds 5`, 15 s of edits took 15.9 s to replay before, and 4.1 s after. The machine was more crowded for the former, whose snapshot took 11.0 s to load
+against 5.9 s, so the gain is nearer twofold. In the latter, a new cluster got exactly one epoch of the destroyed one, and lacked its last 0.27 s. That run missed the limits on latency, with a p99 of 57 ms for searches.
+
+## Reissued documents
+
+In that run, a snapshot after edits of 0.97% added 9.9%, where 5% is the aim. Hot terms were still being split after the load. With `split_hot_terms` off it added 1.05%, and in another run with it on, 23%.
+A reissued document has the same line in another span, where no comparison looks for it. This is not mended.
