@@ -4,7 +4,7 @@
 > one.
 >
 > **Since then.** A wave's fetches [share one call](../search/fixed-costs.md#what-was-changed), which replaced holding them back on the connection. Busy epochs
-> [are 50 ms apart](../writes/cost-of-an-edit.md#against-2cfd397-with-the-new-search), not 40.
+> [are 50 ms apart](../writes/cost-of-an-edit.md#against-2cfd397-with-the-new-search), not 40. The gateways [have moved to the term nodes](the-peak-for-half-an-hour.md), from eight machines a zone.
 
 **The problem.** On 60 machines, 500 searches and 1,200 edits a second kept 75 cores busy, and 60,000 edits alone kept 80, of which
 only 34 were in the nodes. Every packet there goes through a tunnel. Dividing the one by the other, each message cost a quarter of a

@@ -16,7 +16,7 @@ const DEFAULT_NODES: usize = 3;
 /// Up to this many nodes in a zone, each of them does everything, unless they are on many machines.
 const MAX_MIXED_NODES: usize = 24;
 /// From this many machines in a zone, the roles are parted.
-const MIN_MACHINES_TO_PART: usize = 9;
+const MIN_MACHINES_TO_PART: usize = 8;
 /// A page's hits are fetched from every document node that has one, and a batch of writes is staged on each that it
 /// touches. So a zone gets about this many, with several threads each, however large it is.
 const DOCUMENT_NODES: usize = 8;
@@ -182,7 +182,7 @@ mod tests {
     #[test]
     fn many_machines_part_the_roles_sooner() {
         let in_a_zone = |machines| counts(&spread(machines, machines, 0).unwrap(), |node| node.zone == "b");
-        assert_eq!([24, 27, 51].map(in_a_zone), [[8, 1, 8, 8], [5, 1, 3, 6], [11, 1, 5, 12]]);
+        assert_eq!([21, 24, 51].map(in_a_zone), [[7, 1, 7, 7], [5, 1, 2, 6], [11, 1, 5, 12]]);
     }
 
     #[test]
