@@ -20,6 +20,7 @@ pub struct Lane {
     schedule: Mutex<Schedule>,
     parked: Condvar,
     turn: AtomicUsize,
+    prefers_least_busy: bool,
     in_flight: Vec<AtomicUsize>,
     skip_until: Vec<AtomicU64>,
 }
@@ -42,6 +43,7 @@ impl Lane {
             schedule: Mutex::new(Schedule { last_due: 0.0, random, sleepers: 0 }),
             parked: Condvar::new(),
             turn: AtomicUsize::new(0),
+            prefers_least_busy: options.least_busy,
             in_flight: target.nodes.iter().map(|_| 0.into()).collect(),
             skip_until: target.nodes.iter().map(|_| 0.into()).collect(),
         }
@@ -69,14 +71,20 @@ impl Lane {
         Some(due)
     }
 
-    /// The next node in turn that has not just failed. Nor may a node hold more than its share of
-    /// the clients, or one frozen node would soon hold them all.
+    /// The next node in turn, or the least busy, that has not just failed. Nor may a node hold more
+    /// than its share of the clients, or one frozen node would soon hold them all.
     pub fn enter(&self, now: u64) -> usize {
         let count = self.in_flight.len();
         let turns = std::iter::repeat_with(|| self.turn.fetch_add(1, Relaxed) % count).take(count);
         let load = |&node: &usize| self.in_flight[node].load(Relaxed);
         let usable = |node: &usize| self.skip_until[*node].load(Relaxed) <= now && load(node) * count < self.clients;
-        let node = turns.clone().find(usable).or_else(|| turns.min_by_key(load)).unwrap_or(0);
+        let node = match turns.clone().find(usable) {
+            Some(next) if self.prefers_least_busy => {
+                (next..count).chain(0..next).filter(usable).min_by_key(load).unwrap_or(next)
+            }
+            Some(next) => next,
+            None => turns.min_by_key(load).unwrap_or(0),
+        };
         self.in_flight[node].fetch_add(1, Relaxed);
         node
     }

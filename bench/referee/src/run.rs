@@ -69,6 +69,11 @@ pub struct Options {
     /// Send each request of edits with an Idempotency-Key of its own, as a client that retries would.
     #[arg(long)]
     pub idempotency_keys: bool,
+    // Off, since the main job takes the URLs in turn, and this hides much of a slow gateway. Give it to see what a
+    // balancer would gain. See journal/scale/the-peak-for-half-an-hour.md.
+    /// Send each request to the URL with the fewest in flight, as some load balancers do.
+    #[arg(long)]
+    pub least_busy: bool,
     /// The most searches, and the most edit requests, in flight. [default: by the rate, 64 to 4096]
     #[arg(long)]
     pub clients: Option<usize>,
