@@ -30,7 +30,7 @@ They counted a word once in each document, where OpenSearch counts every occurre
 
 It was not timed, and a word of 40 million postings takes 300 steps in a row unless it is split. OpenSearch's own scores depend on its segments: with one it smooths by the number of different words, and with several by that of documents.
 The first would need a walk through the whole dictionary, and a live shop has several segments, so we give the second. I blamed the segments for a gap of 12 to 25% on twelve documents, but
-OpenSearch had counted their nested objects as documents. I also guessed that a single generator keeps all of its candidates. It keeps `shard_size`, as 3 of 1,200 searches showed.
+OpenSearch had counted their nested objects as documents. I also guessed that a single generator keeps all of its candidates. It keeps `shard_size`, as 3 of 1,200 searches showed. And a candidate that a `post_filter` changes is kept by its spelling, though scored as a real word: 2 of 3,000.
 
 `more_like_this` was said to weigh `boost_terms` otherwise. Generated searches showed no such difference. A document that is spelt out did differ: OpenSearch takes all of its fields, whatever `fields` says.
 

@@ -77,6 +77,8 @@ struct Candidate {
     likelihood: f64,
     /// The word as its generator found it, and the field of that.
     origin: (FieldId, String),
+    /// How alike that is spelled, which decides whether it is kept.
+    likeness: f64,
     /// How often that occurs.
     frequency: u64,
 }
@@ -196,6 +198,7 @@ impl<'a> Suggester<'a> {
             word: words[place].clone(),
             likelihood: self.likelihood,
             origin: (field, filtered[place].clone()),
+            likeness: self.likelihood,
             frequency: 0,
         };
         let mut all = Vec::from_iter((0..words.len()).filter(|&place| place == 0 || holders[place] > 0).map(typed));
@@ -218,7 +221,13 @@ impl<'a> Suggester<'a> {
                     // As in OpenSearch, the last generator to find a word counts.
                     all.retain(|other| other.word != word);
                     let likelihood = if word == found.word { found.score.into() } else { self.likelihood };
-                    all.push(Candidate { word, likelihood, origin: (checker.field, found.word), frequency: 0 });
+                    all.push(Candidate {
+                        word,
+                        likelihood,
+                        origin: (checker.field, found.word),
+                        likeness: found.score.into(),
+                        frequency: 0,
+                    });
                 }
             }
         }
@@ -235,7 +244,7 @@ impl<'a> Suggester<'a> {
             let own = places.iter_mut().flatten().filter(|it| it.origin.0 == field);
             own.for_each(|it| it.frequency = counts.of(&it.origin.1) as u64);
         }
-        let promise = |it: &Candidate| it.likelihood * (it.frequency + 1) as f64;
+        let promise = |it: &Candidate| it.likeness * (it.frequency + 1) as f64;
         for candidates in places.iter_mut() {
             candidates[1..].sort_by(|a, b| promise(b).total_cmp(&promise(a)).then_with(|| a.word.cmp(&b.word)));
             candidates.truncate(1 + self.kept);

@@ -6,12 +6,14 @@
 use super::cluster::Cluster;
 use super::naive::Fields;
 use super::random::{Random, field};
-use crate::Limits;
+use crate::{Frequency, Limits, frequencies};
+use epochal_compat::ClusterVersion;
 use epochal_model::{
     Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term,
     TermsAggregation, Value,
 };
 use epochal_platform::sim::World;
+use std::collections::BTreeMap;
 
 const TITLE: FieldId = FieldId(0);
 /// It has so many values that a code takes two bytes.
@@ -126,4 +128,32 @@ fn check_history(seed: u64) {
 #[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn counts_of_long_lists_stay_exact_while_listings_die() {
     std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || check_history(seed))));
+}
+
+#[test]
+fn occurrences_are_those_of_the_living_however_the_steps_are_cut() {
+    World::run(0, async |world| {
+        let mut random = Random::new(0, 2000);
+        let mut cluster = Cluster::start(&world, schema(), 2, 240, 100_000).await;
+        cluster.place(&Term::new(TITLE, b"elm"), vec![0, 1, 2]);
+        let (mut listings, words) = (BTreeMap::new(), WORDS.map(|(word, _)| word.to_owned()));
+        for (round, chunk_postings) in [1, 300, 100_000].repeat(3).into_iter().enumerate() {
+            let edit = |_| (random.id(), (random.rng.u8(..4) > 0).then(|| listing(&mut random, false)));
+            let edits = Vec::from_iter((0..700).map(edit));
+            listings.extend(edits.clone());
+            if round < 3 {
+                cluster.set_version(ClusterVersion::V7)
+            } else {
+                cluster.vary_lists()
+            }
+            cluster.write(edits, false).await;
+            cluster.set_version(ClusterVersion::NEWEST);
+            let all_words = || listings.values().flatten().flat_map(|fields| &fields[0]);
+            let right =
+                words.clone().map(Value::Keyword).map(|word| all_words().filter(|it| **it == word).count() as u64);
+            let wire = cluster.wire(Limits { chunk_postings, ..Limits::NORMAL }, cluster.latest());
+            let found = frequencies(&wire, &cluster.estimates, &cluster.index, TITLE, &words, Frequency::OfOccurrences);
+            assert_eq!(found.await.unwrap(), right);
+        }
+    });
 }
