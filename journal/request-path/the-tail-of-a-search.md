@@ -2,6 +2,8 @@
 
 > **In short.** Between machines, the slowest fetches go to a second replica, and a page waits for no wave if none has just left. What a search costs
 > outside its steps was **not** halved. Below saturation that cost is wake-ups, and at saturation it is spread over code of which no part has a tenth.
+>
+> **Since then.** [Steps are hedged too](stalling-machines.md).
 
 **The problem.** Around its steps a search took about 500 µs at saturation, against a budget of 180. Twelve nodes took 22 cores at 8,000 searches a second and 24 at 16,000. At 400 million
 listings on separate machines, the fetch was a search's largest wait: 10 ms, with a round trip of 2.5.

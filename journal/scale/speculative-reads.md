@@ -2,6 +2,8 @@
 
 > **In short.** A busy gateway starts a read at the epoch that it expects, and checks that guess meanwhile. The coordinator announces each
 > epoch a few milliseconds before it makes it the watermark, so that nearly every guess is right. It takes about a sixth off the median.
+>
+> **Since then.** Rounds [overlap, and are hidden up to 25 ms](../request-path/stalling-machines.md#a-gateway-that-is-far-from-everything).
 
 **The problem.** Between machines, a search is mostly round trips. At 400 million listings and the peak, the mean search spent 6.6 ms learning
 the watermark, 7.3 fetching, 4.3 on the way to its group, 4.3 on probes, and 1.7 working. In the slowest 6.5% every one of those waits had doubled,
