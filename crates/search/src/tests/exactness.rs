@@ -140,6 +140,21 @@ fn a_boost_of_the_whole_does_not_reach_a_min_score_in_a_query_that_is_rewritten_
     });
 }
 
+#[test]
+fn the_best_of_scores_that_are_above_the_cap_of_a_product_is_not_capped() {
+    World::run(1, async |world| {
+        let schema = Schema { fields: vec![field(0, FieldKind::Text, true, false)], ..Schema::default() };
+        let mut cluster = Cluster::start(&world, schema, 1, 240, 1 << 20).await;
+        cluster.write([("a".to_owned(), Some(vec![vec![Value::Keyword("oak".into())]]))], false).await;
+        let huge = Query::Boost(Query::All.into(), 1e30);
+        let sum = Query::Bool(Bool { must: vec![huge; 4], ..Bool::default() });
+        let query = Query::Best(vec![sum, Query::Term(FieldId(0), "oak".into())], 0.5);
+        let sort = vec![SortKey::new(SortBy::Score, true)];
+        let search = Search { query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations: Vec::new() };
+        assert_eq!(cluster.check(Limits::NORMAL, cluster.latest(), &search).await.0.max_score, Some(4e30));
+    });
+}
+
 /// Random documents seldom make these the best hits.
 #[test]
 fn pruning_keeps_those_who_win_by_repeating_a_common_word_or_by_a_factor() {
