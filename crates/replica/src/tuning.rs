@@ -23,6 +23,8 @@ pub mod scheduler {
     /// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and
     /// then refuses searches whichever groups they need.
     pub const OVERLOADED_FOR: Duration = Duration::from_millis(500);
+    /// A few clients that each wait for their last answer make a line of at most so many steps. It stands, but never grows.
+    pub const SHORT_LINE: usize = 8;
     /// A line of so much work is an overload at once. Much more, and those at its end would time out half done.
     pub const MAX_QUEUED_WORK: Duration = Duration::from_secs(1);
     /// The overload is over once nothing has been refused for this long.

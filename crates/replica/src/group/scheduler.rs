@@ -23,7 +23,8 @@ use crate::group::scheduler::shares::Shares;
 use crate::messages::{Insistence, Origin};
 use crate::tuning::scheduler::{
     BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
-    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
+    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH,
+    SLOWDOWN,
 };
 use epochal_platform::TimeTaken;
 use parking_lot::Mutex;
@@ -304,7 +305,8 @@ impl State {
     }
 
     fn watch_for_overload(&mut self, now: Instant) {
-        if self.expected_wait(Class::Pass, now) <= OVERLOADED {
+        let waiting: usize = self.queues.iter().map(BTreeMap::len).sum();
+        if waiting <= SHORT_LINE || self.expected_wait(Class::Pass, now) <= OVERLOADED {
             self.standing_since = None;
         } else if now - *self.standing_since.get_or_insert(now) >= OVERLOADED_FOR {
             self.refusing_until = Some(now + RECOVERY);

@@ -351,3 +351,18 @@ fn however_many_steps_are_just_short_of_costly_an_epoch_waits_for_few_of_them() 
         assert!(worked() > 200 * STRETCH, "the steps ran meanwhile");
     });
 }
+
+#[test]
+fn a_few_clients_that_wait_for_their_answers_are_never_refused() {
+    play(async |scheduler| {
+        let client = async |_| {
+            for _ in 0..40 {
+                assert!(step(&scheduler, Class::Pass, Insistence::UnlessOverloaded, 1).await.is_some());
+                // A worker that the kernel keeps waiting takes long over a step, though that does little.
+                let _slot = scheduler.acquire(Class::Pass, Instant::now()).await;
+                sleep(60 * MILLI).await;
+            }
+        };
+        join_all((0..8).map(client)).await;
+    });
+}
