@@ -23,6 +23,19 @@ pub mod pace {
     /// The requests a second at which the pause is longest.
     pub const BUSY_RATE: f64 = 3000.0;
     pub const BUSY_RATE_IF_CROWDED: f64 = 500.0;
+    /// Haste is considered from so many requests a second, if those average no more writes than this, and epochs take no longer.
+    /// A client that sends bulks can make them larger instead.
+    pub const MIN_RATE_FOR_HASTE: f64 = 200.0;
+    pub const MAX_WRITES_FOR_HASTE: u64 = 4;
+    pub const MAX_TRANSIT_FOR_HASTE: Duration = Duration::from_millis(15);
+    /// A hasty pause is one part in so many of an epoch's transit.
+    pub const HASTY_PAUSES_IN_A_TRANSIT: u32 = 4;
+    /// It must bring so many times the requests, since all those epochs cost CPU.
+    pub const MIN_GAIN_BY_HASTE: f64 = 1.2;
+    /// How long the other kind of pause is tried for, and the bounds of the time between trials.
+    pub const TRIAL: Duration = Duration::from_millis(100);
+    pub const SHORTEST_STINT: Duration = Duration::from_millis(800);
+    pub const LONGEST_STINT: Duration = Duration::from_millis(3200);
     /// With so many epochs on their way, the replicas are the bottleneck, and sealing goes at their pace.
     pub const QUEUING_EPOCHS: u64 = 2;
     /// An epoch then holds what they apply in about this time. No write is acknowledged while they work on one.

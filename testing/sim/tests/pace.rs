@@ -1,6 +1,6 @@
 //! How often epochs are sealed, and how long writes wait for them.
 
-use epochal_model::Epoch;
+use epochal_model::{Action, Epoch, Expect, Write};
 use epochal_sim::{Shape, Simulation};
 use futures::future::join_all;
 use std::time::Duration;
@@ -64,5 +64,32 @@ fn a_large_cluster_seals_few_epochs_and_most_writes_catch_the_next() {
         assert!(epochs.len() <= 62, "{} epochs in three seconds", epochs.len());
         let median = median(times);
         assert!(median < PAUSE * 3 / 2, "the median write took {median:?}");
+    });
+}
+
+/// By their rate alone, these would get a pause that is longer than all the rest of a write.
+#[test]
+fn clients_that_wait_for_their_answers_do_not_wait_for_pauses_too() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]).with_sets(12), async |simulation| {
+        let median_among = async |clients| {
+            let end = Instant::now() + 4 * SECOND;
+            let client = |_| {
+                let writes = simulation.cluster.run_on(GATEWAY, move |gateway| async move {
+                    let action = Action::Index("{}".into());
+                    let write = Write { expect: Expect::Nothing, action, ..Write::reissue("stock", "1".into()) };
+                    let mut times = Vec::new();
+                    while Instant::now() < end {
+                        let began = Instant::now();
+                        gateway.write(vec![write.clone()], None, 5 * SECOND).await.unwrap();
+                        times.push(began.elapsed());
+                    }
+                    times
+                });
+                writes.unwrap()
+            };
+            median(join_all((0..clients).map(client)).await.into_iter().flat_map(|times| times.unwrap()).collect())
+        };
+        let (alone, together) = (median_among(1).await, median_among(32).await);
+        assert!(together < alone * 3 / 2, "a write took {alone:?} alone, and {together:?} among 32");
     });
 }

@@ -9,6 +9,7 @@
 mod backlog;
 mod burden;
 mod failure_detector;
+mod haste;
 mod headroom;
 mod holds;
 pub(crate) mod ledger;

@@ -3,10 +3,13 @@
 //! An epoch costs a sync and some messages on every replica, however little it holds. So the pause grows with the
 //! number of requests that could share the next epoch, and with the number of nodes that would have to work for it.
 //! Beyond that, it follows the time that epochs take: they are short while cores are spare, and long and cheap when they are not.
+//! A few clients that wait for their answers are served in [haste](super::haste).
 
+use super::haste::Haste;
 use crate::tuning::pace::{
-    BUSY_RATE, BUSY_RATE_IF_CROWDED, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE, MIN_PAUSE, PAUSE_PER_PAIR,
-    PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
+    BUSY_RATE, BUSY_RATE_IF_CROWDED, HASTY_PAUSES_IN_A_TRANSIT, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE,
+    MAX_TRANSIT_FOR_HASTE, MAX_WRITES_FOR_HASTE, MIN_PAUSE, MIN_RATE_FOR_HASTE, PAUSE_PER_PAIR, PAUSE_PER_SLICE,
+    PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
 };
 use crate::{Intent, Proposal, Roster};
 use epochal_model::{Roles, cost::MAX_EPOCH_ALLOWANCE};
@@ -43,18 +46,30 @@ impl ClusterSize {
 pub(crate) struct Load {
     requests: f64,
     allowance: f64,
+    /// Whether there are many requests, and those of the last epoch were small.
+    may_be_hasty: bool,
+    haste: Haste,
 }
 
 impl Load {
     pub fn observe(&mut self, elapsed: Duration, proposals: &[Proposal]) {
         self.requests /= 1.0 + elapsed.as_secs_f64();
         self.allowance /= 1.0 + elapsed.as_secs_f64();
+        let (mut requests, mut writes) = (0, 0);
         for proposal in proposals {
             if let Intent::Write(batch) = &proposal.intent {
-                self.requests += f64::from(batch.requests);
+                requests += batch.requests;
+                writes += batch.shares.iter().map(|share| u64::from(share.writes)).sum::<u64>();
                 self.allowance += batch.allowance as f64;
             }
         }
+        self.requests += f64::from(requests);
+        if self.requests < MIN_RATE_FOR_HASTE {
+            self.haste = Haste::default();
+        } else {
+            self.haste.observe(elapsed, requests);
+        }
+        self.may_be_hasty = self.requests >= MIN_RATE_FOR_HASTE && writes <= MAX_WRITES_FOR_HASTE * u64::from(requests);
     }
 
     /// The allowances that the next epoch may take, beyond that of its first batch, if so many are ahead of the
@@ -71,6 +86,9 @@ impl Load {
     /// fewer epochs are better.
     pub fn pause(&self, transit: Duration, ClusterSize { data_nodes, slices, .. }: ClusterSize) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
+        if self.may_be_hasty && self.haste.is_due() && transit <= MAX_TRANSIT_FOR_HASTE {
+            return (transit / HASTY_PAUSES_IN_A_TRANSIT).max(for_size.min(MAX_CALM_PAUSE));
+        }
         let for_a_node = PAUSE_PER_SLICE_OF_A_NODE * REPLICAS * slices / data_nodes.max(1);
         let for_slices = (PAUSE_PER_SLICE * slices).max(for_a_node).min(MAX_PAUSE);
         let share_of = |rate: f64| (self.requests / rate).min(1.0);
@@ -87,7 +105,7 @@ mod tests {
     const TWELVE_NODES: ClusterSize = ClusterSize { data_nodes: 12, partitions: 4, slices: 12 * 4 };
 
     fn pause(rate: f64, transit: u64, cluster_size: ClusterSize) -> u128 {
-        Load { requests: rate, allowance: 0.0 }.pause(Duration::from_millis(transit), cluster_size).as_millis()
+        Load { requests: rate, ..Load::default() }.pause(Duration::from_millis(transit), cluster_size).as_millis()
     }
 
     #[test]
@@ -103,7 +121,7 @@ mod tests {
 
     /// Replicas apply so much a second, and three times that is proposed. Gives the longest epoch, in seconds.
     fn longest_epoch_of_a_surge(capacity: f64) -> f64 {
-        let mut load = Load { requests: 0.0, allowance: 0.7 * capacity };
+        let mut load = Load { allowance: 0.7 * capacity, ..Load::default() };
         let mut under_way = std::collections::VecDeque::from([0.04; 5]);
         let mut waiting = 0.0;
         let mut longest = 0.0;
