@@ -6,8 +6,7 @@
 With `--keyed`, each sale has an `Idempotency-Key` and is sent again until it is answered, so nodes may be killed meanwhile.
 OpenSearch has no such keys, and is given `retry_on_conflict`.
 """
-import argparse, http.client, itertools, json, sys, time, urllib.parse, uuid
-from concurrent.futures import ThreadPoolExecutor
+import argparse, http.client, itertools, json, multiprocessing, sys, time, urllib.parse, uuid
 
 SELL = {"script": {"source": "if (ctx._source.stock < params.n) { ctx.op = 'none' } else { ctx._source.stock -= params.n }", "params": {"n": 1}}}
 parser = argparse.ArgumentParser(description=__doc__)
@@ -53,10 +52,12 @@ def buy(number):
 owner = Client(0)
 owner.send("PUT", "/buyers", {"settings": {"number_of_replicas": 2}})
 owner.send("PUT", "/buyers/_doc/1", {"title": "Oak table", "stock": options.stock})
-began = time.monotonic()
-with ThreadPoolExecutor(options.buyers) as pool:
-    results = list(pool.map(buy, range(options.buyers)))
-seconds, times = time.monotonic() - began, sorted(it for times, _ in results for it in times)
+# Threads would share one interpreter, which can send only about 2,300 requests a second.
+with multiprocessing.get_context("fork").Pool(options.buyers) as pool:
+    began = time.monotonic()
+    results = pool.map(buy, range(options.buyers), chunksize=1)
+    seconds = time.monotonic() - began
+times = sorted(it for times, _ in results for it in times)
 left = owner.send("GET", "/buyers/_doc/1")["_source"]["stock"]
 print(f"{len(times) / seconds:.0f} sales/s, p50 {1000 * times[len(times) // 2]:.0f} ms, p99 {1000 * times[len(times) * 99 // 100]:.0f} ms; "
       f"{len(times)} sold of {options.stock}, {left} left, {sum(retries for _, retries in results)} retries")
