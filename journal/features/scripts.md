@@ -38,7 +38,7 @@ Epochal was `f7b42486`, in release without whole-program optimization. Each new 
 
 The lead in the first run is over a JVM that has just started, and OpenSearch was still gaining in the third. Epochal slows by a quarter from its first run to its third, in every cluster. The item's many versions were a guess, but profiles of a first and a fourth run showed no growing cost, and on a busy machine four runs sold 802, 703, 717 and 802 a second.
 The likely cause is the pace (`coordinator/server/pace.rs`). With three nodes its pause was at least 15.3 ms times the rate over 3,000, and that rate starts at 0 and is smoothed over a second.
-A first run lasts 1.3 s, so its pause grows from 3 to 9 ms, where later runs have 9 ms throughout. That fits the medians of 13 and 16 to 17 ms, but no run on an idle machine has confirmed it. The client is one Python process, and how much it limits either side was not measured.
+A first run lasts 1.3 s, so its pause grows from 3 to 9 ms, where later runs have 9 ms throughout. That fits the medians of 13 and 16 to 17 ms, but no run on an idle machine has confirmed it. The client is one Python process, and how much it limits either side was not measured. [Both turned out to matter](../request-path/haste.md).
 
 ## Searches
 

@@ -1,0 +1,35 @@
+# Clients that wait for the pause between epochs
+
+> **In short.** The pause grew with the rate of requests, and so it capped clients that each wait for an answer. The leader now finds that out by trial, and then hardly pauses.
+> In the simulator a write among 32 such clients takes 11 ms, from 25. **Whether 32 real buyers reach the 4,400 a second that were wanted is not known:** the one quiet run was limited by its client.
+
+**The problem.** [32 buyers of one item](../features/scripts.md#updates) sold 2,300 a second in a cluster's first run, and 1,700 later. A pause that is proportional to the rate, and a rate that is 32 over the pause, meet at about that figure.
+The first run was faster because the rate is smoothed over a second.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Go by writes a second, and not by requests | Not built. Single edits that come at their own rate would get four times the epochs, for nothing. |
+| End the pause once every regular gateway has proposed | Not built. Gateways leave just before the seal, so they would have to tell the two kinds of traffic apart themselves. |
+| **Try both pauses, and keep the hasty one while it brings a fifth more requests** | Kept. Only requests of up to four writes on average count, so the main job's pace is as before. Single edits that come at their own rate spend 3% of the time in trials, and none once epochs take over 15 ms. |
+| [No pause at all in haste](haste-without-a-pause.patch), since a timer is up to 1 ms late | 17 ms against 14 in the first, flawed form of the simulator's test. Not run on real nodes, and not kept. |
+
+The simulator's figures are from `cargo test -p epochal-sim --test all pace::clients`, which has 12 partitions and so a long pause. A lone writer takes 12 ms there.
+
+## On real nodes
+
+One run on 32 quiet cores, in release without whole-program optimization. Its trials were half as long as they are now. `buyers.py` still had a thread for each buyer.
+
+| Nodes | Sales a second, in three runs and a longer one | Epochs a second | Staging; sealing; from proposing an epoch to its watermark; a whole batch, ms at the median |
+| --: | --- | --: | --- |
+| 3 | 2,027; 2,187; 2,308; 2,423 | 520 | 0.8; 1.1; 3.6; 6.3 |
+| 12 | 1,984; 2,224; 2,001; 2,224 | 272 | 0.7; 1.0; 3.5; 7.5 |
+
+The client took 6.6 s of CPU in 6.4 s, so its one interpreter was the limit. **OpenSearch's 2,200 may have been that limit too.** Each buyer now has a process, and neither side has been measured with that on a quiet machine.
+By the phases, three nodes should sell some 3,600 a second. The next wait to remove is the gateway's turn: it has one small batch under way until that is sealed, which took 3.9 ms.
+
+## A wrong guess
+
+That the simulator's usual requests would do for the test. They are small bulks, so haste came and went, and gained nothing. The trials were lengthened from 50 to 100 ms before that was understood, and were left so, since one of
+a few epochs is skewed by where it ends.
