@@ -2,7 +2,10 @@
 //!
 //! Every term node is a gateway. A search whose own gateway stalls is beyond help, so only the others are judged.
 
-use epochal_gateway::Phase;
+use epochal_gateway::{Gateway, Phase, ReadOptions, Reader};
+use epochal_model::{
+    Action, Bool, Expect, Field, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, Total, Write,
+};
 use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork, SlowSteps};
 use epochal_sim::{Shape, Simulation};
 use futures::future::{join_all, join4};
@@ -183,4 +186,56 @@ fn without_one_member_a_search_waits_only_for_the_stalls_of_the_others() {
         let [p99, p999] = tail_with(trouble);
         assert!(p99 <= LONGEST_STALL.into() && p999 <= (2 * LONGEST_STALL).into(), "{p99} and {p999} ms");
     }
+}
+
+#[test]
+fn a_long_pass_runs_on_all_three_replicas_and_on_two_while_one_is_frozen() {
+    const INDEX: &str = "long";
+    /// Three ranges or more, by the simulator's limits.
+    const DOCUMENTS: u64 = 5000;
+    const SEARCHES: u64 = 100;
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    async fn load(gateway: Gateway) {
+        let price = Field { doc_values: true, ..Field::new("price", FieldKind::Integer) };
+        let schema = Schema { fields: [Field::new("title", FieldKind::Text), price].into(), ..Schema::default() };
+        gateway.create_index(INDEX, 1, schema, TIMEOUT).await.unwrap();
+        let write = |id: u64| {
+            let action = Action::Index(format!(r#"{{"title":"oak","price":{}}}"#, id % 10).into());
+            Write { action, expect: Expect::Index, ..Write::reissue(INDEX, id.to_string()) }
+        };
+        for first in (0..DOCUMENTS).step_by(100) {
+            gateway.write((first..first + 100).map(write).collect(), None, TIMEOUT).await.unwrap();
+        }
+    }
+
+    async fn count(gateway: Gateway) {
+        let filter = vec![Query::Term(FieldId(0), "oak".into()), Query::NumberRange(FieldId(1), 0, 4)];
+        let (query, sort) = (Query::Bool(Bool { filter, ..Bool::default() }), vec![SortKey::new(SortBy::Seq, true)]);
+        let search = &Search { query, sort, after: None, from: 0, size: 0, count_up_to: 1 << 30, aggregations: vec![] };
+        for _ in 0..SEARCHES {
+            let read = |reader: Reader| async move { reader.search(&*reader.index(INDEX)?, search).await };
+            let found = gateway.read(ReadOptions { min_epoch: None, pin: None, timeout: 250 * MILLI }, read).await;
+            assert_eq!(found.unwrap().value.total, Total::Exactly(DOCUMENTS / 2));
+        }
+    }
+
+    async fn calls_to_term_nodes(gateway: Gateway) -> Vec<u64> {
+        let nodes = gateway.status().await.nodes;
+        nodes.iter().filter(|node| node.member.roles.terms).map(|node| node.calls_served.unwrap()).collect()
+    }
+
+    Simulation::run(0, Shape::new(["gcd t"; 3]).with_own_cores(), async |Simulation { cluster, .. }| {
+        cluster.run_on(0, load).unwrap().await.unwrap();
+        let before = cluster.run_on(0, calls_to_term_nodes).unwrap().await.unwrap();
+        cluster.run_on(0, count).unwrap().await.unwrap();
+        let after = cluster.run_on(0, calls_to_term_nodes).unwrap().await.unwrap();
+        assert!((0..3).all(|node| after[node] - before[node] > SEARCHES / 2), "{before:?} became {after:?}");
+
+        let frozen = cluster.impose(&[3], &[Frozen]);
+        cluster.run_on(0, count).unwrap().await.unwrap();
+        cluster.lift(frozen);
+        let delete = async |gateway: Gateway| gateway.delete_index(INDEX, None, TIMEOUT).await.map(drop);
+        cluster.run_on(0, delete).unwrap().await.unwrap().unwrap();
+    });
 }

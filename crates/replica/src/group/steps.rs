@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
@@ -52,6 +52,7 @@ pub(crate) async fn run_step(
         is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
         heartbeat: (routes.watches_steps() && !request.is_long).then(|| Heartbeat::new(arrived)),
+        ranges: AtomicUsize::new(0),
         state: Mutex::new(State::new(admitted, arrived)),
     };
     // By the time of this refusal, the gateway has given up too.
@@ -82,6 +83,8 @@ struct Running<'a> {
     is_collected: AtomicBool,
     /// Keeps its caller from sending a second copy while it is getting on. `None` where no caller would.
     heartbeat: Option<Heartbeat>,
+    /// How many ranges it has dealt out among the replicas.
+    ranges: AtomicUsize,
     state: Mutex<State<'a>>,
 }
 
@@ -204,13 +207,12 @@ impl Running<'_> {
         self.state.lock().slot = slot;
     }
 
-    /// Sends a step, beside so many that are under way.
-    async fn send(&self, group: GroupId, step: Step, others: usize) -> StepReply {
+    async fn send(&self, group: GroupId, step: Step) -> StepReply {
         let RunStep { index, epoch, is_long, origin, .. } = *self.request;
         let is_range = step.is_pass();
         let hedge = if is_range && self.heartbeat.is_some() {
             // Each replica in turn gives half of its workers, which leaves the others to cheap searches.
-            Hedge::Beside(others / self.replica.host.workers().div_ceil(2))
+            Hedge::Beside(self.ranges.fetch_add(1, Relaxed) / self.replica.host.workers().div_ceil(2))
         } else if is_range || is_long {
             Hedge::IfSilent
         } else {
@@ -235,18 +237,17 @@ impl Peers for Running<'_> {
     /// A pass asks for several steps at once, and goes on only when it has all their answers.
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         emit(Event::GroupProbed);
-        let others = {
+        {
             let mut state = self.state.lock();
             if state.asked == 0 {
                 state.end(Phase::Working);
                 state.slot = None;
             }
             state.asked += 1;
-            state.asked - 1
-        };
+        }
         let StepReply { answer, timing, work } = tokio::select! {
             biased;
-            reply = self.send(group, step, others) => reply,
+            reply = self.send(group, step) => reply,
             Some(never) = OptionFuture::from(self.heartbeat.as_ref().map(Heartbeat::keep_beating)) => match never {},
         };
         let is_last = {
