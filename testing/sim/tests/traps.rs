@@ -329,7 +329,6 @@ fn trap_8_followers_forward_what_cannot_reach_the_leader() {
 }
 
 #[test]
-#[should_panic(expected = "its status is red")]
 fn a_gateway_that_reaches_the_leader_only_through_followers_says_that_the_cluster_is_available() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let [leader, ..] = members(simulation).await;

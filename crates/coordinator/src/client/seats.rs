@@ -6,13 +6,15 @@
 //! roster says has been replaced: it must never again count, or its seat would vote twice.
 
 use super::Client;
-use crate::Roster;
 use crate::messages::ReadLaidOut;
 use crate::tuning::client::{CALM_RETRY, PROBE_PATIENCE};
+use crate::{Intent, Proposal, ProposalId, Roster};
+use epochal_model::LogTime;
 use epochal_platform::rpc::Peer;
 use futures::future::join_all;
 use std::sync::atomic::Ordering::Relaxed;
-use tokio::time::timeout;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
 
 impl Client {
     /// Looks for the members for as long as the process runs.
@@ -29,6 +31,12 @@ impl Client {
             join_all(in_doubt.into_iter().map(|(seat, places)| self.choose(seat, places)).collect::<Vec<_>>()).await;
             let _ = timeout(CALM_RETRY, rosters.changed()).await;
         }
+    }
+
+    /// Finds a leader that is out of reach, by having a follower pass it an empty proposal. Only a true leader can commit that.
+    pub async fn find_leader(&self, id: ProposalId, deadline: LogTime, patience: Duration) -> Option<usize> {
+        self.propose(Proposal::new(id, deadline, Intent::Nothing), Instant::now() + patience).await.ok()?;
+        Some(self.leader.load(Relaxed))
     }
 
     /// Takes note that rosters of this version, and later ones, know of all that happened before this process started.

@@ -93,10 +93,16 @@ impl Gateway {
 
         let watermark =
             overviews.iter().flatten().map(|overview| overview.progress.watermark).max().unwrap_or_default();
-        let leader = overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
+        let mut leader =
+            overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
         let obstacles: BTreeSet<String> = overviews.iter().flatten().filter_map(|it| it.obstacle.clone()).collect();
         let vacant_seat =
             overviews.iter().flatten().filter(|it| it.leading || leader.is_none()).find_map(|it| it.vacant_seat.0);
+        let heard = overviews.iter().flatten().count();
+        if leader.is_none() && (gateway.coordinator.majority()..overviews.len()).contains(&heard) {
+            let deadline = crate::proposal_deadline(gateway.watermarks.last_time());
+            leader = gateway.coordinator.find_leader(gateway.new_id(), deadline, PATIENCE).await;
+        }
         let progress = best_informed(overviews);
         let stall = progress.as_ref().filter(|progress| progress.watermark_age > STALL);
         self.mark_stranded(&mut healths, watermark, stall).await;
