@@ -32,6 +32,9 @@ pub(crate) struct Due {
 /// Of the changes that one proposal makes to several mappings. A catalog has no room for more.
 const MAX_WEIGHT_OF_CHANGES: usize = 18 << 20;
 
+/// So many openings of pins that have timed out may wait for the end of an outage, in order to be undone.
+pub(crate) const MAX_REFUSED_OPENINGS: usize = 32;
+
 /// The indexes whose mappings are to change.
 pub enum Remapped<'a> {
     /// The one that takes the writes to a name.
@@ -286,7 +289,7 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<Pin, Error> {
         let intent = Intent::OpenPointInTime { index: index.into(), keep_alive, token: self.0.host.random(), now };
-        self.open_clients_pin(intent, timeout).await
+        self.open_clients_pin(intent, keep_alive, timeout).await
     }
 
     /// The same for whichever indexes there are in that epoch. It outlives them. The cluster must be at version 8.
@@ -296,19 +299,24 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.open_clients_pin(Intent::OpenScroll { keep_alive, token: self.0.host.random(), now }, timeout).await
+        self.open_clients_pin(Intent::OpenScroll { keep_alive, token: self.0.host.random(), now }, keep_alive, timeout)
+            .await
     }
 
-    async fn open_clients_pin(&self, intent: Intent, timeout: Duration) -> Result<Pin, Error> {
+    async fn open_clients_pin(&self, intent: Intent, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
         let (this, by) = (self.0.clone(), deadline(timeout));
-        let mut opening = Box::pin(async move { this.open_pin(intent, by + HOUSEKEEPING_TIMEOUT).await });
+        let undone_by = (by + HOUSEKEEPING_TIMEOUT).max(deadline(keep_alive));
+        let mut opening = Box::pin(async move { this.open_pin(intent, undone_by).await });
         if let Ok(opened) = timeout_at(by, &mut opening).await {
             return opened;
         }
         // A client whose timeout is too short would leave a pin with each retry.
         let this = self.clone();
         let undo = async move {
-            if let Ok(pin) = opening.await {
+            // The first openings of an outage are the ones that may have been sealed, so they wait for its end.
+            let permit = this.0.refused_openings.try_acquire();
+            let by = if permit.is_ok() { undone_by } else { by + HOUSEKEEPING_TIMEOUT };
+            if let Ok(Ok(pin)) = timeout_at(by, opening).await {
                 this.abandon_pin(pin, Duration::ZERO).await;
             }
         };

@@ -329,7 +329,6 @@ fn a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing() {
 }
 
 #[test]
-#[should_panic(expected = "it was never judged")]
 fn a_document_over_a_limit_is_refused_though_others_keep_bringing_flat_objects() {
     let keys = Vec::from_iter((0..Schema::MAX_FIELDS).map(|key| format!(r#""k{key}": 1"#))).join(",");
     let flat = |name: &str| Field { flat: true, doc_values: false, ..Field::new(name, FieldKind::Keyword) };
@@ -436,7 +435,6 @@ fn patch_as_a_restore_brings_the_document(shape: Shape) {
 }
 
 #[test]
-#[should_panic(expected = "a refused point in time is open")]
 fn a_point_in_time_that_is_refused_during_a_long_outage_does_not_stay_open() {
     Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
         let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;

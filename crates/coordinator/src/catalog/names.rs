@@ -181,14 +181,19 @@ impl Catalog {
         entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))
     }
 
-    pub(crate) fn bears_out(&self, Grounds { sealed, names, mappings, limits }: &Grounds) -> bool {
+    pub(crate) fn bears_out(&self, grounds @ Grounds { sealed, names, mappings, .. }: &Grounds) -> bool {
         let created = self.entries.iter().filter(|entry| entry.created > *sealed).map(|entry| &entry.index.name);
         // An alias of several indexes may come to take writes by losing one.
         let relinked = self.links.iter().filter(|link| link.removed.unwrap_or(link.added) > *sealed);
         let mut changed = created.chain(relinked.map(|link| &link.alias.name));
         !changed.any(|name| names.contains(&xxh3_64(name.as_bytes())))
             && !mappings.iter().any(|&index| self.has_changed_since(index, *sealed))
-            && !limits.iter().any(|&index| self.may_have_made_room_since(index, *sealed))
+            && !self.may_have_made_room(grounds)
+    }
+
+    /// Whether a document that was refused for a limit might now fit.
+    pub(crate) fn may_have_made_room(&self, Grounds { sealed, limits, .. }: &Grounds) -> bool {
+        limits.iter().any(|&index| self.may_have_made_room_since(index, *sealed))
     }
 
     fn entry_for_writes(&self, name: &str) -> Result<&Entry, Error> {

@@ -4,9 +4,11 @@
 //! request takes a while to come again, and frequent changes would keep it out for good. So once it has been turned away
 //! twice, the rules of its index stay as they are until it is in. It may never come again, as when the new rules refuse it,
 //! so they wait for no more than twice as long as it has ever taken.
+//!
+//! A new flat or disabled object turns away only the batches that refuse a document for a limit, and waits only for those.
 
 use crate::catalog::Catalog;
-use crate::{Intent, Outcome, Proposal, Target, Verdict};
+use crate::{Grounds, Intent, Outcome, Proposal, Target, Verdict};
 use epochal_model::{Epoch, IndexId, MappingChange};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -26,6 +28,8 @@ type Likeness = u64;
 
 struct Turn {
     indexes: Vec<IndexId>,
+    /// Whether flat and disabled objects have to wait too.
+    is_for_a_limit: bool,
     /// When it was last turned away.
     epoch: Epoch,
     since: Duration,
@@ -36,25 +40,26 @@ struct Turn {
 pub(super) struct Dependent {
     likeness: Likeness,
     targets: Vec<Target>,
+    grounds: Option<Grounds>,
 }
 
 impl Dependent {
     pub fn of(proposal: &Proposal, catalog: &Catalog) -> Option<Dependent> {
         let mut likeness = DefaultHasher::new();
         proposal.id.gateway.hash(&mut likeness);
-        let targets = match &proposal.intent {
+        let (targets, grounds) = match &proposal.intent {
             Intent::Write(batch) => {
                 batch.shares.iter().for_each(|it| (it.index, it.partition, it.writes).hash(&mut likeness));
-                batch.targets.clone()
+                (batch.targets.clone(), batch.grounds.0.clone())
             }
             Intent::Remap(target, change) if !changes_rules(catalog, target, change) => {
                 (target.index, &change.objects).hash(&mut likeness);
                 change.fields.iter().for_each(|field| field.path.hash(&mut likeness));
-                vec![target.clone()]
+                (vec![target.clone()], None)
             }
             _ => return None,
         };
-        Some(Dependent { likeness: likeness.finish(), targets })
+        Some(Dependent { likeness: likeness.finish(), targets, grounds })
     }
 }
 
@@ -68,13 +73,17 @@ impl Precedence {
         }
         let last = self.0.remove(&dependent.likeness);
         let has_new_rules = |target: &&Target| catalog.entry(target.index).is_some_and(|it| it.rules != target.rules);
-        if matches!(decision.outcome, Ok(Outcome::Outdated)) && dependent.targets.iter().any(|it| has_new_rules(&it)) {
+        let has_room = dependent.grounds.is_some_and(|grounds| catalog.may_have_made_room(&grounds));
+        let is_overtaken = has_room || dependent.targets.iter().any(|it| has_new_rules(&it));
+        if matches!(decision.outcome, Ok(Outcome::Outdated)) && is_overtaken {
+            let is_for_a_limit = has_room || last.as_ref().is_some_and(|last| last.is_for_a_limit);
             let wait = last.map_or(Duration::ZERO, |last| {
                 let longest = (GROWTH * last.wait).clamp(FIRST_WAIT, MAX_WAIT);
                 (2 * now.saturating_sub(last.since)).clamp(last.wait, longest)
             });
             let indexes = dependent.targets.iter().map(|target| target.index).collect();
-            self.0.insert(dependent.likeness, Turn { indexes, epoch: decision.epoch, since: now, wait });
+            self.0
+                .insert(dependent.likeness, Turn { indexes, is_for_a_limit, epoch: decision.epoch, since: now, wait });
             return false;
         }
         last.is_some()
@@ -84,10 +93,15 @@ impl Precedence {
     pub fn holds_back<'a>(&mut self, catalog: &'a Catalog, now: Duration) -> impl Fn(&Intent) -> bool + use<'a> {
         self.0.retain(|_, turn| now < turn.since + turn.wait + MAX_WAIT);
         let turns = self.0.values().filter(|turn| now < turn.since + turn.wait);
-        let kept = BTreeSet::from_iter(turns.flat_map(|turn| turn.indexes.iter().copied()));
+        let kept = BTreeSet::from_iter(turns.clone().flat_map(|turn| turn.indexes.clone()));
+        let limited =
+            BTreeSet::from_iter(turns.filter(|turn| turn.is_for_a_limit).flat_map(|turn| turn.indexes.clone()));
         move |intent| {
-            let waits =
-                |target: &Target, change| kept.contains(&target.index) && changes_rules(catalog, target, change);
+            let waits = |target: &Target, change: &MappingChange| {
+                kept.contains(&target.index) && changes_rules(catalog, target, change)
+                    || limited.contains(&target.index)
+                        && change.fields.iter().any(|field| field.flat || field.is_disabled())
+            };
             match intent {
                 Intent::Remap(target, change) => waits(target, change),
                 Intent::RemapAll(changes) => changes.iter().any(|(target, change)| waits(target, change)),
