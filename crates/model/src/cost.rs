@@ -29,6 +29,8 @@ pub const MAX_LIGHT_ALLOWANCE: u64 = 20_000_000;
 
 /// A listing of 500 bytes costs about 25 for each byte, and half as much again if it replaces another.
 pub const ALLOWANCE_PER_BYTE: u64 = 48;
+/// The most that an [`Estimate`] raises that to.
+const MAX_ALLOWANCE_PER_BYTE: u64 = 8 * ALLOWANCE_PER_BYTE;
 /// Enough to patch such a listing.
 pub const ALLOWANCE_PER_ITEM: u64 = 20_000;
 /// Enough to patch one of 10 KB.
@@ -80,8 +82,65 @@ pub struct Portion {
     pub bytes: usize,
 }
 
-/// The grant for each portion of a request, in a cluster of so many partitions, from a gateway with this memory budget.
+impl Portion {
+    /// The most that such writes ordinarily cost.
+    pub fn usual_cost(self) -> u64 {
+        ALLOWANCE_PER_ITEM * self.items as u64 + ALLOWANCE_PER_BYTE * self.bytes as u64
+    }
+}
+
+/// What a request is expected to cost, by its gateway's dry run of its first documents.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Estimate {
+    /// No more than [is usual](Portion::usual_cost).
+    #[default]
+    Usual,
+    /// Its mapping makes the analysis of each byte cost so much, as n-grams do.
+    PerByte(u64),
+    /// One document is heavy by itself. No threads can share such work, so an epoch is not to have many of them.
+    HeavyDocument,
+    /// The gateway was too busy to tell.
+    Unknown,
+}
+
+impl Estimate {
+    /// Whether the request may well spend all of its draw on the reserve.
+    pub fn is_amplified(self) -> bool {
+        match self {
+            Estimate::Usual => false,
+            Estimate::PerByte(cost) => cost > 2 * ALLOWANCE_PER_BYTE,
+            Estimate::HeavyDocument | Estimate::Unknown => true,
+        }
+    }
+
+    fn allowance(self, portion: Portion, max_draw: u64) -> u64 {
+        let (usual, bytes) = (portion.usual_cost(), portion.bytes as u64);
+        match self {
+            Estimate::Usual | Estimate::Unknown => usual,
+            // Rows and old versions may cost as much again as the analysis.
+            Estimate::PerByte(cost) => {
+                usual + bytes * (2 * cost).min(MAX_ALLOWANCE_PER_BYTE).saturating_sub(ALLOWANCE_PER_BYTE)
+            }
+            // What its other items earn by their number, together with its draw, pays for only one of the costliest.
+            Estimate::HeavyDocument => {
+                usual.min(ALLOWANCE_PER_BYTE * bytes + MAX_LIGHT_ALLOWANCE + MAX_DOCUMENT_COST.saturating_sub(max_draw))
+            }
+        }
+    }
+}
+
+/// The grant for each portion of a usual request, in a cluster of so many partitions, from a gateway with this memory budget.
 pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl Iterator<Item = Grant> {
+    grants_by(Estimate::Usual, portions, partitions, memory)
+}
+
+/// The same for any request.
+pub fn grants_by(
+    estimate: Estimate,
+    portions: &[Portion],
+    partitions: usize,
+    memory: usize,
+) -> impl Iterator<Item = Grant> {
     let among = |partitions: usize| (partitions as u64).clamp(1, MAX_PARALLEL_PARTITIONS);
     // No request is allowed more than the largest body would need. Partitions work side by side and the epoch waits for
     // the slowest, so one whose ids all fall in one partition does not get all of that there.
@@ -90,17 +149,16 @@ pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl It
     let of_small_body = of_largest_body.min(Quota::Amplified.of(memory) as u64);
     let bytes: usize = portions.iter().map(|portion| portion.bytes).sum();
     let max_total = (ALLOWANCE_PER_BYTE * bytes as u64).clamp(of_small_body, of_largest_body);
-    let wanted = move |&Portion { items, bytes }: &Portion| {
-        let wanted = ALLOWANCE_PER_REQUEST + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64;
-        wanted.min(max_total / among(partitions))
-    };
-    let total = portions.iter().map(wanted).sum::<u64>();
-    let cut = move |share: u64| (u128::from(share) * u128::from(max_total) / u128::from(total)) as u64;
     // A write that comes alone cannot be made smaller, so it must do for any document.
     let max_draw = match portions {
         [Portion { items: 1, .. }] => MAX_DRAW,
         _ => MAX_DRAW.min(of_small_body / 4) / among(portions.len()),
     };
+    let wanted = move |&portion: &Portion| {
+        (ALLOWANCE_PER_REQUEST + estimate.allowance(portion, max_draw)).min(max_total / among(partitions))
+    };
+    let total = portions.iter().map(wanted).sum::<u64>();
+    let cut = move |share: u64| (u128::from(share) * u128::from(max_total) / u128::from(total)) as u64;
     let allowances = portions.iter().map(wanted).map(move |share| if total > max_total { cut(share) } else { share });
     allowances.map(move |allowance| Grant { allowance, max_draw, ..Grant::default() })
 }
@@ -112,9 +170,8 @@ pub fn is_outlier(source_bytes: usize, portion: Portion) -> bool {
 }
 
 /// Whether a whole request may turn out to be heavy, in a cluster of so many partitions.
-pub fn may_be_heavy(Portion { items, bytes }: Portion, partitions: usize) -> bool {
-    let of_portions = ALLOWANCE_PER_REQUEST * items.min(partitions) as u64;
-    of_portions + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64 > MAX_LIGHT_ALLOWANCE
+pub fn may_be_heavy(whole: Portion, partitions: usize) -> bool {
+    ALLOWANCE_PER_REQUEST * whole.items.min(partitions) as u64 + whole.usual_cost() > MAX_LIGHT_ALLOWANCE
 }
 
 /// What the requests of an epoch share at each partition, if it writes to so many.
@@ -202,5 +259,20 @@ fn no_request_is_granted_much_more_than_the_largest_ordinary_bulk() {
         let tiny_patches = Portion { bytes: 1000, ..patches };
         assert!(total(&vec![tiny_patches; partitions]) <= memory as u64 / 2 || memory == 8 << 30);
         assert!(partitions == 1 || total(&[patches]) <= ordinary / 2);
+    }
+}
+
+#[test]
+fn an_estimate_moves_a_grant_only_within_what_the_memory_and_one_thread_can_bear() {
+    let total = |estimate, portions: &[Portion], memory| -> u64 {
+        grants_by(estimate, portions, 4, memory).map(|grant| grant.allowance + grant.max_draw).sum()
+    };
+    let listings = [Portion { items: 5000, bytes: 2_500_000 }; 4];
+    assert!(total(Estimate::PerByte(150), &listings, 4 << 30) > 300 * 10_000_000);
+    let most = Quota::Amplified.of(4 << 30) as u64 + MAX_DRAW;
+    assert!(total(Estimate::PerByte(100_000), &listings, 4 << 30) <= most);
+    for memory in [2 << 30, 8 << 30] {
+        let padded = total(Estimate::HeavyDocument, &[Portion { items: 60_000, bytes: 100_000 }], memory);
+        assert!((MAX_DOCUMENT_COST..MAX_DRAW + 2 * MAX_LIGHT_ALLOWANCE).contains(&padded), "{padded}");
     }
 }

@@ -27,6 +27,8 @@ const MIDDLING: u64 = 128_000_000;
 const MAX_DELAY: Duration = Duration::from_millis(60);
 /// For so long after a light write, another is expected.
 const LIGHT_SPELL: Duration = Duration::from_secs(1);
+/// After a longer pause, heavy batches may be another client's and far slower, so they begin again with one at a time.
+const BUDGET_LASTS: Duration = Duration::from_secs(2);
 /// A stall is not always the fault of its epoch.
 const MAX_REST: Duration = Duration::from_secs(2);
 /// A second try that takes no more owes nothing. It does for any document that is not outgrown.
@@ -44,8 +46,8 @@ pub(super) struct Backlog {
     light_spell_ends: Duration,
     /// How long an epoch takes to reach the watermark while no heavy batch is under way.
     usual_transit: Duration,
-    /// The allowance that may be under way during a spell of light writes, once that has been measured.
-    budget: Option<u64>,
+    /// The allowance that may be under way during a spell of light writes, as it was last measured.
+    budget: u64,
     /// The same at other times, if that is more than [`MAX_UNDER_WAY`].
     budget_of_a_load: u64,
     pub partitions: u32,
@@ -105,7 +107,8 @@ impl Backlog {
         let mut total: u64 = self.under_way.values().sum();
         let mut has_middling = self.under_way.values().any(|&allowance| allowance <= MIDDLING);
         let of_a_load = MAX_UNDER_WAY.max(self.budget_of_a_load);
-        let budget = self.budget.filter(|_| now < self.light_spell_ends).unwrap_or(of_a_load);
+        let beside_light = if now <= self.last_finished + BUDGET_LASTS { self.budget } else { 0 };
+        let budget = if now < self.light_spell_ends { beside_light } else { of_a_load };
         let mut held = BTreeSet::new();
         for ((_, id), allowance) in by_age {
             let is_next = held.is_empty() && now >= self.rest_ends;
@@ -144,7 +147,7 @@ impl Backlog {
         let under_way = self.under_way.values().sum::<u64>() as f64;
         let most = MAX_UNDER_WAY * u64::from(self.partitions).max(USUAL_PARTITIONS) / USUAL_PARTITIONS;
         let fitting = |allowed| most.min((under_way / transit.div_duration_f64(allowed)) as u64);
-        self.budget = Some(fitting(self.usual_transit + MAX_DELAY));
+        self.budget = fitting(self.usual_transit + MAX_DELAY);
         self.budget_of_a_load = fitting(MAX_TRANSIT_OF_A_LOAD);
 
         self.under_way.retain(|id, _| !batches.contains(id));
@@ -205,6 +208,16 @@ mod tests {
             let let_in = |now| 6 - held(&backlog, &bulks(10), now).len();
             assert_eq!([let_in(3 * SECOND), let_in(3 * SECOND + LIGHT_SPELL)], [expected, 6]);
         }
+    }
+
+    #[test]
+    fn heavy_batches_that_follow_a_pause_begin_with_one_beside_light_writes() {
+        let bulks = |first| Vec::from_iter((first..first + 3).map(|number| batch(number, MAX_UNDER_WAY / 3)));
+        let mut backlog = Backlog::default();
+        let cheap = backlog.begin(&bulks(0));
+        backlog.finish(&cheap, SECOND, SECOND + Duration::from_millis(1));
+        backlog.note_arrival(&batch(99, 1), 5 * SECOND);
+        assert_eq!(held(&backlog, &bulks(10), 5 * SECOND), [11, 12]);
     }
 
     #[test]

@@ -270,7 +270,7 @@ impl BatchTask {
             }
             let grants = request.grants(&items, partitions, version, self.gateway.host.memory());
             for ((partition, items), grant) in items.into_iter().zip(grants) {
-                allowance += grant.allowance + if request.targets.is_amplified { grant.max_draw } else { 0 };
+                allowance += grant.allowance + if request.targets.estimate.is_amplified() { grant.max_draw } else { 0 };
                 slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, grant, items });
                 if keep.is_some() {
                     *counts.entry((RESULTS, partition)).or_default() += 1;
@@ -487,7 +487,8 @@ impl Request {
         let bytes = |item: &Item| item.action.bytes();
         let portion = |items: &Vec<Item>| Portion { items: items.len(), bytes: items.iter().map(bytes).sum() };
         let portions = Vec::from_iter(items.values().map(portion));
-        let mut grants = Vec::from_iter(cost::grants(&portions, partitions.count.into(), memory));
+        let mut grants =
+            Vec::from_iter(cost::grants_by(self.targets.estimate, &portions, partitions.count.into(), memory));
         let largest = items.values().map(|items| items.iter().map(bytes).max().unwrap_or(0));
         let outliers = largest.zip(0..).filter(|&(bytes, place)| cost::is_outlier(bytes, portions[place]));
         if let Some((_, place)) = outliers.max().filter(|_| version >= ClusterVersion::V8) {

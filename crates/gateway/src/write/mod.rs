@@ -6,11 +6,11 @@
 
 mod batch;
 mod claim;
+mod dry_run;
 mod line;
 mod no_room;
 mod patched;
 pub mod patience;
-mod rehearsal;
 mod retries;
 mod scripted;
 mod space;
@@ -74,7 +74,7 @@ pub(crate) struct Queue {
     /// The same for a reissue, which clients must not be able to keep out.
     turn_to_reissue: Arc<Semaphore>,
     lines: Lines,
-    /// Held by each request that its mapping [amplifies](rehearsal).
+    /// Held by each request that its mapping [amplifies](dry_run).
     amplified: Arc<Semaphore>,
     last_refresh: LastRefresh,
 }
@@ -253,7 +253,7 @@ impl Gateway {
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
         let mut turn = None;
-        if targets.is_amplified && !must_fit {
+        if targets.estimate.is_amplified() && !must_fit {
             // Those that wait here are no sign of an overload.
             drop(ticket);
             turn = Some(enter(&queue.amplified, 1, deadline.saturating_duration_since(Instant::now())).await?);

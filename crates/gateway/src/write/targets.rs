@@ -4,14 +4,15 @@
 //! decide nothing about a mapping. Only a fresh catalog is grounds for changing or refusing anything. An older one
 //! will do to send writes on their way, as the coordinator checks each [`Target`].
 
+use crate::write::dry_run::{estimate, may_amplify};
 use crate::write::patched::Patched;
 use crate::write::patience::Keyed;
-use crate::write::rehearsal::{is_amplified, may_amplify};
 use crate::write::retries::Stop;
 use crate::write::scripted;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
+use epochal_model::cost::Estimate;
 use epochal_model::{
     Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding,
     Unmappable, Update, Write, check_index_name,
@@ -48,8 +49,8 @@ pub(crate) struct Targets {
     pub refusals: BTreeMap<u32, Error>,
     /// The patches that fail if they meet the version that was read, by position.
     pub unmappable: BTreeMap<u32, Unmappable>,
-    /// Whether their mappings make them [far costlier](super::rehearsal) than their size suggests.
-    pub is_amplified: bool,
+    /// What their mappings [make them cost](super::dry_run).
+    pub estimate: Estimate,
     /// What the coordinator must check of the refusals.
     pub grounds: Option<Grounds>,
     /// The refusals that hold however a mapping grows, and so need no grounds.
@@ -317,8 +318,8 @@ async fn survey(
         let aliased = (index.name != target.name).then(|| index.name.clone());
         by_name.insert(target.name.clone(), (target, aliased));
     }
-    let is_amplified = needs.is_empty() && is_amplified(writes, &amplifying, scratch);
-    Ok((Targets { by_name, reserved, refusals, is_amplified, lasting, ..Targets::default() }, needs))
+    let estimate = if needs.is_empty() { estimate(writes, &amplifying, scratch) } else { Estimate::Usual };
+    Ok((Targets { by_name, reserved, refusals, estimate, lasting, ..Targets::default() }, needs))
 }
 
 /// The mapping of the index that a write copies its document from, if it does.

@@ -12,7 +12,7 @@ use crate::decode;
 use crate::messages::{ItemRef, LARGE_SLICE_BYTES, Slice, SliceRequest};
 use crate::replica::Replica;
 use epochal_coordinator::Sealed;
-use epochal_model::cost::{ALLOWANCE_PER_BYTE, ALLOWANCE_PER_ITEM, Grant};
+use epochal_model::cost::{Grant, Portion};
 use epochal_model::{Action, Epoch, EpochHead, ErrorKind, Index, IndexId, Seq};
 use epochal_store::Snapshot;
 use parking_lot::Mutex;
@@ -50,7 +50,7 @@ pub(super) fn ordinary_cost(request: &SliceRequest<ItemRef>, slice_bytes: usize)
     let max_items = if slice_bytes < LARGE_SLICE_BYTES { MAX_ITEMS_OF_SMALL } else { usize::MAX };
     let bytes: usize = request.items.iter().map(|item| item.action.bytes()).sum();
     let items = request.items.len().min(max_items);
-    ORDINARY_FOR_A_REQUEST + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64
+    ORDINARY_FOR_A_REQUEST + Portion { items, bytes }.usual_cost()
 }
 
 /// For each index, a cost that none of its versions exceeds. It spares most requests any lookup.

@@ -1,9 +1,9 @@
 //! Finds the requests that their mapping makes far costlier than their size suggests, before they hold anybody up.
 //!
 //! N-grams in dozens of multi-fields can make a few kilobytes take the whole reserve of an epoch. Under a mapping that could do
-//! that, the beginning of each request is analysed here too. It decides only whether the request takes turns with its like.
+//! that, the beginning of each request is analysed here too. That sets its grant, and whether it takes turns with its like.
 
-use epochal_model::cost::{ALLOWANCE_PER_BYTE, CostMeter, MAX_LIGHT_ALLOWANCE};
+use epochal_model::cost::{CostMeter, Estimate, MAX_LIGHT_ALLOWANCE};
 use epochal_model::{Account, Action, Schema, Write};
 use epochal_platform::in_turn;
 use epochal_source::Analysis;
@@ -24,20 +24,20 @@ pub(super) fn may_amplify(schema: &Schema) -> bool {
         || schema.fields.iter().any(|field| field.flat || field.name != field.path && has_many(&field.path))
 }
 
-/// Whether some writes are heavy, and not for their size. `schemas` has the mappings that [may amplify](may_amplify).
-pub(super) fn is_amplified(writes: &[Write], schemas: &BTreeMap<&str, &Schema>, account: &Account) -> bool {
-    let in_full = || bytes_until_spent(writes, schemas, MAX_LIGHT_ALLOWANCE);
-    let is_few = |bytes: Option<u64>| bytes.is_some_and(|bytes| 2 * ALLOWANCE_PER_BYTE * bytes < MAX_LIGHT_ALLOWANCE);
-    !schemas.is_empty()
-        && bytes_until_spent(writes, schemas, BRIEF).is_some()
-        && in_turn(usize::MAX, account.holder(), || Duration::ZERO, in_full).is_none_or(is_few)
+/// `schemas` has the mappings that [may amplify](may_amplify).
+pub(super) fn estimate(writes: &[Write], schemas: &BTreeMap<&str, &Schema>, account: &Account) -> Estimate {
+    if schemas.is_empty() || spend(writes, schemas, BRIEF).is_none() {
+        return Estimate::Usual;
+    }
+    let in_full = || spend(writes, schemas, MAX_LIGHT_ALLOWANCE).unwrap_or_default();
+    in_turn(usize::MAX, account.holder(), || Duration::ZERO, in_full).unwrap_or(Estimate::Unknown)
 }
 
-/// The size of the sources before the one at which their analysis comes to cost so much, if it does.
-fn bytes_until_spent(writes: &[Write], schemas: &BTreeMap<&str, &Schema>, limit: u64) -> Option<u64> {
+/// Analyses sources until that has cost so much. `None` if all of them cost less.
+fn spend(writes: &[Write], schemas: &BTreeMap<&str, &Schema>, limit: u64) -> Option<Estimate> {
     let meter = CostMeter::new(limit);
     let mut analysis = Analysis::default();
-    let mut bytes = 0;
+    let mut bytes = 0_u64;
     for write in writes {
         let Some(schema) = schemas.get(write.index.as_str()) else { continue };
         let sources = match &write.action {
@@ -47,10 +47,13 @@ fn bytes_until_spent(writes: &[Write], schemas: &BTreeMap<&str, &Schema>, limit:
             Action::Delete | Action::Refuse(_) | Action::Reissue => [None, None],
         };
         for source in sources.into_iter().flatten() {
+            let before = meter.spent();
             // What is wrong with a document is for its partition to say.
             let _ = meter.charge(source.len()).and_then(|()| analysis.read_metered(schema, source, &meter));
             if meter.is_over() {
-                return Some(bytes);
+                let of_others = Estimate::PerByte(limit / bytes.max(1));
+                let is_heavy = before < limit / 2 && of_others.is_amplified();
+                return Some(if is_heavy { Estimate::HeavyDocument } else { of_others });
             }
             bytes += source.len() as u64;
         }
