@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_platform::Host;
-use epochal_platform::rpc::{Error, Heartbeat, Peer, Request, Rpc};
+use epochal_platform::rpc::{Error, Heartbeat, Lane, MaxReply, Peer, Request, Rpc};
 use epochal_platform::sim::World;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -166,6 +166,33 @@ fn a_partition_loses_calls_and_heals_quickly() {
 }
 
 #[test]
+fn once_a_peer_is_back_on_one_lane_the_others_do_not_wait_for_its_former_process() {
+    with_pair(async |world, a, b| {
+        a.call_bulk(&at(b), &Echo::default()).await.unwrap();
+        world.machine("b").power_cut();
+        start(world, "b").await;
+        while a.call(&at(b), &Echo::default()).await.is_err() {
+            sleep(SECOND / 100).await;
+        }
+        sleep(SECOND * 6 / 10).await;
+        let began = world.elapsed();
+        a.call_bulk(&at(b), &Echo::default()).await.unwrap();
+        assert!(world.elapsed() - began < SECOND / 5);
+    });
+}
+
+#[test]
+fn a_reply_is_held_to_its_bound_from_cluster_version_8_on() {
+    with_pair(async |_, a, b| {
+        let echo = Echo { bytes: vec![7; 1 << 20].into(), wait: Duration::ZERO };
+        let call = async |max_reply| a.call_on(Lane::Main, max_reply, &at(b), &echo).await.map(|bytes| bytes.len());
+        assert_eq!(call(MaxReply::Small).await, Ok(1 << 20));
+        a.require_version(epochal_compat::ClusterVersion::V8);
+        assert_eq!([call(MaxReply::Small).await, call(MaxReply::Page).await], [Err(Error::TooLarge), Ok(1 << 20)]);
+    });
+}
+
+#[test]
 fn a_slow_handler_is_not_a_dead_peer() {
     with_pair(async |_, a, b| assert!(a.call(&at(b), &slow(60 * SECOND)).await.is_ok()));
 }
@@ -288,7 +315,7 @@ fn storm(seed: u64) -> u64 {
                     match rpc.call(&peer, &Note(number)).await {
                         Ok(reply) => assert_eq!(reply, !number),
                         Err(Error::NotSent(_) | Error::Refused(_)) => unhandled.lock().push(number),
-                        Err(Error::Lost(_)) => {}
+                        Err(Error::Lost(_) | Error::TooLarge) => {}
                     }
                 }
             };
@@ -337,7 +364,8 @@ fn a_call_for_one_node_never_reaches_another_which_is_left_alone_once_that_one_i
         b.introduce_as("new", None, 3);
         let former = Peer::node("former", b.address());
         let served = b.calls_served();
-        for call in [Rpc::call, Rpc::call_bulk, Rpc::upload, Rpc::download, Rpc::call_for_feed] {
+        let for_feed = |rpc: &Rpc, to: &Peer, request: &_| rpc.call_on(Lane::Feed, MaxReply::Any, to, request);
+        for call in [Rpc::call, Rpc::call_bulk, Rpc::upload, Rpc::download, for_feed] {
             let outcome = call(a, &former, &Echo::default()).await;
             assert!(matches!(outcome, Err(Error::NotSent(why)) if why.contains("new answers there, and not former")));
         }

@@ -7,7 +7,7 @@ use crate::messages::Refusal;
 use crate::routes::Routes;
 use epochal_coordinator::Client;
 use epochal_model::{Epoch, NodeId, Pool, ReplicaSet};
-use epochal_platform::rpc::{Peer, Request, Rpc};
+use epochal_platform::rpc::{self, Lane, MaxReply, Peer, Request, Rpc};
 use epochal_platform::{DiskClaims, Host};
 use epochal_store::Commons;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -20,6 +20,8 @@ const PING: Duration = Duration::from_millis(150);
 const PROGRESS_BYTES: u64 = 1 << 10;
 /// They may be another replica's answers, so they excuse a peer for only so long.
 const MAX_EXCUSED: Duration = Duration::from_secs(5);
+/// How much longer the first peer has, before a second sends the same large reply.
+const PATIENCE_FOR_LARGE: Duration = Duration::from_millis(300);
 
 pub(crate) struct Context {
     pub host: Host,
@@ -95,7 +97,11 @@ impl Context {
         let mut refusal = Refusal::Behind;
         for turn in 0.. {
             if let Some(peer) = lenders.get(turn) {
-                calls.push(self.ask_peer(peer, request));
+                calls.push(self.ask_peer(
+                    peer,
+                    request,
+                    if calls.is_empty() { MaxReply::Any } else { MaxReply::Small },
+                ));
             }
             let is_time_for_the_next = async {
                 match (lenders.get(turn..), patience) {
@@ -129,13 +135,21 @@ impl Context {
         }
     }
 
-    async fn ask_peer<T, R>(&self, peer: &Peer, request: &R) -> Result<T, Refusal>
+    async fn ask_peer<T, R>(&self, peer: &Peer, request: &R, at_first: MaxReply) -> Result<T, Refusal>
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
+        let download = async {
+            match self.rpc.call_on(Lane::Download, at_first, peer, request).await {
+                Err(rpc::Error::TooLarge) => {}
+                reply => return reply,
+            }
+            sleep(PATIENCE_FOR_LARGE).await;
+            self.rpc.download(peer, request).await
+        };
         tokio::select! {
             biased;
-            reply = self.rpc.download(peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
+            reply = download => reply.unwrap_or(Err(Refusal::Behind)),
             () = self.falls_silent(peer) => Err(Refusal::Behind),
         }
     }

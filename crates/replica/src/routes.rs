@@ -15,7 +15,7 @@ use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{GroupId, NodeId, ReplicaSet};
 use epochal_platform::Host;
-use epochal_platform::rpc::{self, Call, Peer, Request, Rpc};
+use epochal_platform::rpc::{self, Call, Lane, MaxReply, Peer, Request, Rpc};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use patience::Patience;
@@ -90,6 +90,20 @@ pub enum Hedge {
     IfSilent,
 }
 
+impl Hedge {
+    /// The lane for a call, and the bound on its reply there. Lanes that small writes need carry no more than a page.
+    fn way_for(self, max_reply: MaxReply) -> (Lane, MaxReply) {
+        let on_own_lane = if max_reply == MaxReply::Page { MaxReply::Any } else { max_reply };
+        match self {
+            Hedge::Feed => (Lane::Feed, on_own_lane),
+            Hedge::LateDownload | Hedge::DownloadIfSilent => (Lane::Download, on_own_lane),
+            _ if max_reply == MaxReply::Any => (Lane::Download, max_reply),
+            Hedge::Late => (Lane::Bulk, max_reply),
+            Hedge::Soon | Hedge::SoonIfSilent | Hedge::Beside(_) | Hedge::IfSilent => (Lane::Main, max_reply),
+        }
+    }
+}
+
 impl Routes {
     /// Routes for a node in this zone.
     pub fn new(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Routes> {
@@ -147,7 +161,10 @@ impl Routes {
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
-        let call = |replica: &Peer| self.call(replica, request, hedge);
+        let call = |replica: &Peer, max_reply| {
+            let (lane, max_reply) = hedge.way_for(max_reply);
+            self.rpc.call_on(lane, max_reply, replica, request)
+        };
         let (answer, by) = self.ask_unless_busy(set, call, hedge, due).await.ok()?;
         if matches!(hedge, Hedge::Soon) {
             let now = Instant::now();
@@ -157,26 +174,18 @@ impl Routes {
         Some(answer)
     }
 
-    fn call<R: Request>(&self, replica: &Peer, request: &R, hedge: Hedge) -> Call<R> {
-        match hedge {
-            Hedge::Soon | Hedge::SoonIfSilent | Hedge::Beside(_) | Hedge::IfSilent => self.rpc.call(replica, request),
-            Hedge::Late => self.rpc.call_bulk(replica, request),
-            Hedge::LateDownload | Hedge::DownloadIfSilent => self.rpc.download(replica, request),
-            Hedge::Feed => self.rpc.call_for_feed(replica, request),
-        }
-    }
-
     /// Only a step can be refused as busy, and that is passed on unless another replica is at work on it.
     async fn ask_unless_busy<T, R, Due: Future>(
         &self,
         set: ReplicaSet,
-        mut call: impl FnMut(&Peer) -> Call<R>,
+        mut call: impl FnMut(&Peer, MaxReply) -> Call<R>,
         hedge: Hedge,
         due: impl Fn() -> Due,
     ) -> Result<(T, Answerer), Refusal>
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
+        let (mut is_large, mut awaits_large) = (false, false);
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (self.patience(), ROUNDS_FOR_THE_BUSY),
             Hedge::SoonIfSilent => (self.patience(), 3 * ROUNDS_FOR_THE_BUSY),
@@ -223,7 +232,12 @@ impl Routes {
                 roster = self.coordinator.roster();
                 idle = self.best_first(&roster, set);
             }
-            if !idle.is_empty() {
+            let rounds_for_the_busy = match is_large {
+                true if awaits_large => 1,
+                true => rounds_for_the_busy.max(2 * ROUNDS_FOR_THE_BUSY),
+                false => rounds_for_the_busy,
+            };
+            if !std::mem::take(&mut awaits_large) && !idle.is_empty() {
                 if is_rationed && !waiting.is_empty() {
                     // The order was made for the first call. Another replica may have been silent even then, or be so by now.
                     self.pass_over_silent_zone(&roster, &mut idle);
@@ -234,7 +248,8 @@ impl Routes {
                 }
                 let node = idle.remove(0);
                 sent.push(Instant::now());
-                calls.push(call(roster.peer(node)));
+                let at_first = if waiting.is_empty() { MaxReply::Page } else { MaxReply::Small };
+                calls.push(call(roster.peer(node), if is_large { MaxReply::Any } else { at_first }));
                 waiting.push(node);
                 untried = untried.saturating_sub(1);
             }
@@ -252,7 +267,7 @@ impl Routes {
             let pulse = calls.last().filter(|_| is_step && stragglers.is_some()).and_then(Call::pulse);
             let straggles = async {
                 // Nothing tells whether a step on this very node is late, or only long.
-                let stragglers = stragglers.filter(|_| !idle.is_empty() && is_step == pulse.is_some())?;
+                let stragglers = stragglers.filter(|_| !idle.is_empty() && !is_large && is_step == pulse.is_some())?;
                 stragglers.await_lateness(*sent.last()?, pulse).await;
                 was_late = true;
                 (idle.iter().any(|&next| self.doubt(&roster, set, next).is_none()) && stragglers.pay()).then_some(())
@@ -283,6 +298,15 @@ impl Routes {
                         Ok(Err(refusal @ Refusal::Busy(wait))) => {
                             self.note_busy(node, wait);
                             busy = Some(refusal);
+                            continue;
+                        }
+                        // All replicas are late with a large reply, and their copies would only fill the links between zones.
+                        Err(rpc::Error::TooLarge) => {
+                            is_large = true;
+                            awaits_large = waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node)));
+                            // If this one had the reply ready, the first is lagging. If it took long, the first is nearly done.
+                            patience = (asked.elapsed() / 2).clamp(self.patience(), SHUN);
+                            idle.insert(0, node);
                             continue;
                         }
                         Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),

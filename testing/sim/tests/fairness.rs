@@ -327,6 +327,75 @@ fn a_small_write_does_not_queue_behind_its_gateways_backup_on_a_slow_link() {
     });
 }
 
+/// A gateway cannot know beforehand that these replies will be large.
+#[test]
+fn a_small_write_does_not_queue_behind_a_large_document_that_another_client_gets_on_a_slow_link() {
+    let shape = Shape::new(["gcd gt", "cd t", "cd t"]).with_sets(1).with_memory(8 << 30);
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        let (near, far) = (0, 1);
+        create_index(cluster).await;
+        time(cluster, near, vec![put("large", 15 << 20)]).await;
+        let slow = cluster.impose(&[far], &[SlowNetwork(SECOND / 10)]);
+        let small = || time(cluster, far, vec![put("small", 10)]);
+        small().await;
+        let alone = small().await;
+        let get_and_update = async |it: Gateway| {
+            let get =
+                async |reader: Reader| reader.get(&*reader.index(INDEX)?, &["large".into()], &Default::default()).await;
+            let got = it.read(ReadOptions { min_epoch: None, pin: None, timeout: 10 * SECOND }, get).await.unwrap();
+            let mut shown = patch("large");
+            shown.extras.get_or_insert_default().show = true;
+            let updated = it.write(vec![shown], None, 10 * SECOND).await.unwrap();
+            [got.value[0].as_ref().unwrap().bytes(), updated[0].shown.as_ref().unwrap().len()]
+        };
+        let bystander = async {
+            loop {
+                let beside = small().await;
+                assert!(beside < alone + SECOND / 2, "{alone:?} alone, and {beside:?} beside a large document");
+            }
+        };
+        tokio::select! {
+            biased;
+            () = bystander => {}
+            sizes = async { (cluster.run_on(far, get_and_update).unwrap().await, sleep(2 * SECOND).await).0 } => {
+                assert!(sizes.unwrap().iter().all(|&bytes| bytes > 15 << 20));
+            }
+        }
+        cluster.lift(slow);
+    });
+}
+
+/// Partitions that cannot hear each other stand in for ones that take long over the bulk, so that every group asks every zone.
+#[test]
+fn a_large_feed_that_is_late_everywhere_is_not_sent_by_every_zone() {
+    let bytes_of_feeds = |delay| {
+        let sent = Cell::new(0);
+        let shape = Shape::new(["gc d t"; 3]).with_sets(1).with_memory(8 << 30);
+        Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+            let partitions = [1, 4, 7];
+            let tagged = |id| {
+                let tags = Vec::from_iter((0..1000).map(|number| format!("{id}{number:0250}")));
+                let action = Action::Index(format!(r#"{{"tags":{tags:?}}}"#).into());
+                vec![Write { index: "tagged".into(), expect: Expect::Nothing, ..write(&format!("{id}"), action) }]
+            };
+            time(cluster, 0, tagged(0)).await;
+            // No feed leaves before a peer has confirmed it.
+            let unconfirmed = cluster.impose(&partitions, &[Deaf(partitions.into())]);
+            let before = cluster.bytes_sent(&partitions);
+            join(time(cluster, 0, tagged(1)), async {
+                sleep(delay).await;
+                cluster.lift(unconfirmed);
+            })
+            .await;
+            sleep(SECOND).await;
+            sent.set(cluster.bytes_sent(&partitions) - before);
+        });
+        sent.get()
+    };
+    let [prompt, late] = [Duration::ZERO, SECOND * 3 / 10].map(bytes_of_feeds);
+    assert!(late < prompt * 3 / 2, "{prompt} bytes if they are prompt, and {late} if they are late");
+}
+
 /// Some 40 MB wait at any time, which is what a partition may take in 7 s.
 #[test]
 fn writes_that_a_partition_has_no_room_for_are_refused_and_leave_no_trace() {

@@ -17,7 +17,7 @@ pub use server::serve_as_relay;
 
 use epochal_coordinator::{Client, Incarnation, ProposalId, Roster, Watermark};
 use epochal_model::{Document, Epoch, IndexId, PartitionId, Seq, SourceFilter};
-use epochal_platform::rpc::{Peer, Request, Rpc};
+use epochal_platform::rpc::{Lane, MaxReply, Peer, Request, Rpc};
 use epochal_platform::{Host, requests};
 use epochal_replica::messages::{ItemResult, Stage};
 use parking_lot::Mutex;
@@ -150,7 +150,7 @@ impl Relay {
         else {
             return without.await;
         };
-        let mut call = self.rpc.call(&relay, &request());
+        let mut call = self.rpc.call_on(Lane::Main, MaxReply::Page, &relay, &request());
         let early = tokio::select! {
             biased;
             reply = &mut call => Some(reply),

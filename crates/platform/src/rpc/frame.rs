@@ -102,9 +102,26 @@ pub enum Kind {
     /// version 8 on, the frame names the call and is a beat of its handler's [`Heartbeat`](super::Heartbeat).
     Progress,
     Introduction,
+    /// A request with [`MaxReply::Small`](super::MaxReply::Small). This and the next two are sent from cluster version 8 on.
+    RequestForSmall,
+    /// One with [`MaxReply::Page`](super::MaxReply::Page).
+    RequestForPage,
+    /// The handler ran, and its reply was larger than the request allows.
+    TooLarge,
 }
 
-const KINDS: [Kind; 8] = [
+impl Kind {
+    /// For a request that bounds its reply.
+    pub fn max_reply_bytes(self) -> Option<usize> {
+        match self {
+            Kind::RequestForSmall => Some(256 << 10),
+            Kind::RequestForPage => Some(2 << 20),
+            _ => None,
+        }
+    }
+}
+
+const KINDS: [Kind; 11] = [
     Kind::Request,
     Kind::Reply,
     Kind::Refused,
@@ -113,6 +130,9 @@ const KINDS: [Kind; 8] = [
     Kind::Pong,
     Kind::Progress,
     Kind::Introduction,
+    Kind::RequestForSmall,
+    Kind::RequestForPage,
+    Kind::TooLarge,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -33,6 +33,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const TICK: Duration = Duration::from_millis(500);
 const SILENT_TICKS_TO_PING: u32 = 2;
 const SILENT_TICKS_TO_DROP: u32 = 6;
+/// The kind of error for a connection that was [doubted](Link::doubt), and stayed silent.
+const OUTLIVED: io::ErrorKind = io::ErrorKind::ConnectionAborted;
 
 type Answer = Result<Vec<u8>, Error>;
 
@@ -42,6 +44,10 @@ pub struct Link {
     calls: Mutex<Calls>,
     next_call: AtomicU64,
     responsive: AtomicBool,
+    /// When the present connection was made, if there is one.
+    connected_at: Mutex<Option<Instant>>,
+    /// For how many milliseconds that may stay silent, if it has just been [doubted](Link::doubt). Otherwise 0.
+    grace: AtomicU64,
     pub bytes_received: AtomicU64,
     pub mismatch: Mutex<Option<Arc<str>>>,
 }
@@ -68,16 +74,18 @@ impl Link {
             calls: Mutex::default(),
             next_call: AtomicU64::new(0),
             responsive: AtomicBool::new(true),
+            connected_at: Mutex::default(),
+            grace: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             mismatch: Mutex::default(),
         }
     }
 
-    pub fn call<R: Request>(self: Arc<Link>, rpc: &Rpc, request: &R) -> Call<R> {
+    pub fn call<R: Request>(self: Arc<Link>, rpc: &Rpc, request: &R, kind: Kind) -> Call<R> {
         let id = self.next_call.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
         let mut sender = Some(sender);
-        let header = Header { kind: Kind::Request, call: id, method: R::METHOD, cluster: rpc.cluster() };
+        let header = Header { kind, call: id, method: R::METHOD, cluster: rpc.cluster() };
         let queued = frame::encode(rpc.versions().oldest, header, request, |frame| {
             // Held over the push, so that a request is never sent after its call has been failed.
             let mut calls = self.calls.lock();
@@ -131,6 +139,15 @@ impl Link {
         }
     }
 
+    /// Takes note that another lane to the peer has failed at some time, and is connected again. The peer may have restarted
+    /// without closing this one, whose calls would then wait for seconds while all else takes the peer to be back.
+    fn doubt(&self, failed_at: Instant, handshake: Duration) {
+        if self.connected_at.lock().is_some_and(|at| at < failed_at) {
+            self.grace.store((TICK + handshake).as_millis() as u64, Relaxed);
+            self.ping();
+        }
+    }
+
     fn ping(&self) {
         let mut calls = self.calls.lock();
         calls.owed += 1;
@@ -158,6 +175,7 @@ impl Link {
         let link = FailOnDrop(self);
         async move {
             let FailOnDrop(link) = &link;
+            let mut failed_at = None;
             loop {
                 // The pause is random, so that nodes which lost the same peer do not all come back at once.
                 let started = Instant::now();
@@ -169,7 +187,15 @@ impl Link {
                 match connected {
                     Ok(stream) => {
                         link.responsive.store(true, Relaxed);
+                        if let Some(failed_at) = failed_at {
+                            let lanes = rpc.0.all_links().filter_map(|links| links.read().get(&link.peer).cloned());
+                            lanes.for_each(|lane| lane.doubt(failed_at, started.elapsed()));
+                        }
+                        *link.connected_at.lock() = Some(Instant::now());
                         let Err(error) = link.exchange(Connection::new(stream)).await;
+                        *link.connected_at.lock() = None;
+                        // On a congested link, two lanes could otherwise end each other for ever.
+                        failed_at = (error.kind() != OUTLIVED).then(Instant::now);
                         super::report(link.peer.address(), &error);
                         // The peer may have got any of the open calls. New ones queue up for the next connection.
                         link.fail(Error::Lost(link.blame(error)), None);
@@ -217,7 +243,8 @@ impl Link {
     }
 
     async fn exchange(&self, mut connection: Connection) -> io::Result<Infallible> {
-        let mut watchdog = Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0 };
+        let mut watchdog =
+            Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0, is_doubted: false };
         let mut is_yielding = false;
         poll_fn(|cx| {
             self.outbox.mark_awake();
@@ -246,6 +273,7 @@ impl Link {
         let cause = || self.blame(body::decode::<String>(body).unwrap_or_else(|undecodable| undecodable));
         let answer = match header.kind {
             Kind::Reply => Some(Ok(copying(body.len(), || body.to_vec()))),
+            Kind::TooLarge => Some(Err(Error::TooLarge)),
             Kind::Refused => Some(Err(Error::Refused(cause()))),
             Kind::Failed => Some(Err(Error::Lost(cause()))),
             Kind::Pong => None,
@@ -255,7 +283,7 @@ impl Link {
                 }
                 return Ok(());
             }
-            Kind::Request | Kind::Ping | Kind::Introduction => {
+            Kind::Request | Kind::RequestForSmall | Kind::RequestForPage | Kind::Ping | Kind::Introduction => {
                 return Err(damage(format!("the peer answered with a {:?}", header.kind)));
             }
         };
@@ -289,12 +317,21 @@ struct Watchdog<'a> {
     /// Whether any bytes came since the last tick.
     heard: bool,
     silent_ticks: u32,
+    is_doubted: bool,
 }
 
 impl Watchdog<'_> {
     fn watch(&mut self, cx: &mut Context, link: &Link) -> io::Result<()> {
+        if link.grace.load(Relaxed) > 0 {
+            (self.armed, self.is_doubted) = (true, true);
+            self.heard = link.calls.lock().owed == 0;
+            self.timer.as_mut().reset(Instant::now() + Duration::from_millis(link.grace.swap(0, Relaxed)));
+        }
         while !self.armed || self.timer.as_mut().poll(cx).is_ready() {
             let heard = std::mem::take(&mut self.heard);
+            if std::mem::take(&mut self.is_doubted) && !heard {
+                return Err(io::Error::new(OUTLIVED, "the peer answers only on a newer connection"));
+            }
             self.silent_ticks = if heard || !self.armed { 0 } else { self.silent_ticks + 1 };
             self.armed = link.calls.lock().owed > 0;
             if !self.armed {

@@ -3,6 +3,7 @@
 //! A request is delivered at most once, and those on one connection reach their handlers in the order of the calls.
 //! Connections are made on first use and made again when they fail. A call has no timeout of its own, but a peer that
 //! is silent for about three seconds, even to pings, loses its connection and with it the calls that were waiting.
+//! That takes only half a second once another of its connections has been made again.
 //! Each call names its [`Peer`], and goes to no other process that may be at that one's address.
 //! A process's calls to itself take no connection, and their handlers begin to run inside the call.
 
@@ -29,6 +30,7 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::frame::Kind;
 pub use self::heartbeat::{Heartbeat, Pulse};
 use self::identity::Identity;
 pub use self::identity::{Introduction, Peer, cluster_uuid, keyed_hash};
@@ -58,7 +60,7 @@ macro_rules! requests {
 /// `host:port`, where the host is a name or an IP address.
 pub type Address = Arc<str>;
 
-/// Why a call has no reply. Each names the peer and the cause.
+/// Why a call has no reply. Most name the peer and the cause.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The request never left, so the handler did not run.
@@ -70,6 +72,35 @@ pub enum Error {
     /// The peer turned the request down, and the handler did not run.
     #[error("refused by {0}")]
     Refused(Arc<str>),
+    /// The handler ran, and its reply was over the call's [`MaxReply`].
+    #[error("the reply was larger than the call allows")]
+    TooLarge,
+}
+
+/// The connections to one peer. What travels on one does not queue behind what is on another.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    /// For small requests with small replies.
+    Main,
+    /// For small writes, and whatever else could delay those calls.
+    Bulk,
+    /// For a request so large that small writes must not queue behind it.
+    Upload,
+    /// For a request with so large a reply.
+    Download,
+    /// For replies that may be large, but that must not wait behind downloads either.
+    Feed,
+}
+
+/// The largest reply that is wanted over the network. Before cluster version 8, any is sent.
+#[derive(Clone, Copy, PartialEq)]
+pub enum MaxReply {
+    /// 256 KB, which costs little if it turns out to be needless.
+    Small,
+    /// 2 MB, which does for a page of ordinary documents.
+    Page,
+    /// There is no bound.
+    Any,
 }
 
 /// A request that is on its way, and the future of its reply.
@@ -266,33 +297,41 @@ impl Rpc {
 
     /// Queues a request at once. It goes out even if the future is dropped, so this is also a one-way send.
     pub fn call<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
-        self.call_on(&self.0.links, to, request)
+        self.call_on(Lane::Main, MaxReply::Any, to, request)
     }
 
-    /// Like [`Rpc::call`], on a second connection, so that a large transfer does not delay small calls.
+    /// Like [`Rpc::call`], on [`Lane::Bulk`].
     pub fn call_bulk<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
-        self.call_on(&self.0.bulk_links, to, request)
+        self.call_on(Lane::Bulk, MaxReply::Any, to, request)
     }
 
-    /// Like [`Rpc::call_bulk`], on a third connection, for a request so large that small writes must not queue behind it.
+    /// Likewise on [`Lane::Upload`].
     pub fn upload<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
-        self.call_on(&self.0.upload_links, to, request)
+        self.call_on(Lane::Upload, MaxReply::Any, to, request)
     }
 
-    /// Likewise on a fourth, for a request with so large a reply.
+    /// Likewise on [`Lane::Download`].
     pub fn download<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
-        self.call_on(&self.0.download_links, to, request)
+        self.call_on(Lane::Download, MaxReply::Any, to, request)
     }
 
-    /// Likewise on a fifth, for replies that may be large, but that must not wait behind downloads either.
-    pub fn call_for_feed<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
-        self.call_on(&self.0.feed_links, to, request)
-    }
-
-    fn call_on<R: Request>(&self, links: &Links, to: &Peer, request: &R) -> Call<R> {
+    /// Like [`Rpc::call`], on any lane. A request whose reply is bounded must be one that can be repeated.
+    pub fn call_on<R: Request>(&self, lane: Lane, max_reply: MaxReply, to: &Peer, request: &R) -> Call<R> {
+        let links = match lane {
+            Lane::Main => &self.0.links,
+            Lane::Bulk => &self.0.bulk_links,
+            Lane::Upload => &self.0.upload_links,
+            Lane::Download => &self.0.download_links,
+            Lane::Feed => &self.0.feed_links,
+        };
+        let kind = match (max_reply, self.versions().oldest >= ClusterVersion::V8) {
+            (MaxReply::Small, true) => Kind::RequestForSmall,
+            (MaxReply::Page, true) => Kind::RequestForPage,
+            _ => Kind::Request,
+        };
         let link = self.link(links, to);
         Call(match link.check_if_own(self) {
-            None => Way::Sent(link.call(self, request)),
+            None => Way::Sent(link.call(self, request, kind)),
             Some(Ok(())) => Way::Own(own::call(self, request)),
             Some(Err(cause)) => Way::Own(own::Outcome::Known(Some(Err(Error::NotSent(cause))))),
         })

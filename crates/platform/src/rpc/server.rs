@@ -54,15 +54,18 @@ pub struct Caller {
     call: u64,
     /// One that it is known to support.
     version: ClusterVersion,
+    max_bytes: Option<usize>,
 }
 
 impl Caller {
     /// This may be run by the connection's task, which would be taken for dead if it answered no ping for seconds.
     async fn reply(self, reply: impl Serialize) {
         let send = |frame: &mut Vec<u8>| self.outbox.push_or_take(frame);
-        if frame::encode_within(MAX_BYTES_AT_ONCE, self.version, Header::new(Kind::Reply, self.call), &reply, send)
-            .is_err()
-        {
+        let limit = self.max_bytes.unwrap_or(MAX_BYTES_AT_ONCE);
+        if frame::encode_within(limit, self.version, Header::new(Kind::Reply, self.call), &reply, send).is_err() {
+            if self.max_bytes.is_some() {
+                return self.answer(Kind::TooLarge, &());
+            }
             tokio::task::yield_now().await;
             self.answer(Kind::Reply, &reply);
         }
@@ -162,7 +165,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
             }
             match connection.next_frame()? {
                 Some((header, body)) => match header.kind {
-                    Kind::Request => {
+                    Kind::Request | Kind::RequestForSmall | Kind::RequestForPage => {
                         let ours = rpc.cluster();
                         copying(body.len(), || dispatch(rpc, ours, peer, header, body, &outbox));
                         // For as long as the connection worked, the caller would not look its peer's name up again.
@@ -199,7 +202,8 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
 fn dispatch(rpc: &Rpc, cluster: Option<u64>, peer: &str, header: Header, body: &[u8], outbox: &Arc<Outbox>) {
     let host = &rpc.0.host;
     rpc.0.calls_served.fetch_add(1, Relaxed);
-    let caller = Caller { outbox: outbox.clone(), call: header.call, version: rpc.versions().oldest };
+    let max_bytes = header.kind.max_reply_bytes();
+    let caller = Caller { outbox: outbox.clone(), call: header.call, version: rpc.versions().oldest, max_bytes };
     let started = catch_unwind(AssertUnwindSafe(|| {
         let mut work = handler(rpc, cluster, header)?(body, caller.clone())
             .inspect_err(|cause| tracing::warn!(peer, cause, "a request is unreadable"))?;

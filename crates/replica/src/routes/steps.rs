@@ -36,10 +36,11 @@ impl Routes {
             request.insistence = if may_spill { Insistence::UnlessBusy } else { utmost };
             // Where all are busy, even pings are late, and a second copy would take the place of another search.
             let hedge = if may_spill { hedge } else { Hedge::IfSilent };
-            let call = |replica: &Peer| {
+            let call = |replica: &Peer, _| {
                 // A second copy must stop when the first would have.
                 request.time_left = time_allowed.saturating_sub(began.elapsed());
-                self.call(replica, &*request, hedge)
+                // Its reply has no bound, since the step is too much work to do twice.
+                self.rpc.call(replica, &*request)
             };
             match self.ask_unless_busy(set, call, hedge, || async {}).await {
                 Ok((StepReply { answer, mut timing, work }, by)) => {
