@@ -23,6 +23,7 @@ pub mod sim;
 mod system;
 mod time_taken;
 pub mod tls;
+mod token_bucket;
 mod wal;
 
 pub use arrival::{has_hung_up, is_backed_up, since_arrival};
@@ -34,4 +35,5 @@ pub use host::{Host, Task};
 pub use long_work::{copying, in_proportion_to, in_turn, off_the_workers};
 pub use real::runtime_within;
 pub use time_taken::TimeTaken;
+pub use token_bucket::TokenBucket;
 pub use wal::{Stretch, Wal};

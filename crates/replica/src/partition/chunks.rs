@@ -12,7 +12,7 @@ use super::budget::{Budget, Payer};
 use super::edit::{Edited, Editor};
 use crate::messages::ItemRef;
 use epochal_compat::ClusterVersion;
-use epochal_model::cost::{ALLOWANCE_PER_BYTE, ALLOWANCE_PER_ITEM};
+use epochal_model::cost::Portion;
 use epochal_model::{Action, EpochHead, Index, Seq};
 use epochal_platform::Host;
 use epochal_store::Snapshot;
@@ -86,7 +86,7 @@ impl Editor {
 
 /// About what a write is expected to cost.
 fn weight(item: &ItemRef) -> u64 {
-    ALLOWANCE_PER_ITEM + ALLOWANCE_PER_BYTE * item.action.bytes() as u64
+    Portion { items: 1, bytes: item.action.bytes() }.usual_cost()
 }
 
 /// `None` if the writes are one chunk. Otherwise each is a stretch of them, but for those that follow a [leader](leaders)

@@ -12,10 +12,11 @@
 
 use crate::messages::LARGE_SLICE_BYTES;
 use epochal_coordinator::ProposalId;
+use epochal_platform::TokenBucket;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 /// A little more than the time from a write's arrival until the horizon passes it.
 pub(super) const HELD_FOR: Duration = Duration::from_secs(7);
@@ -47,27 +48,28 @@ pub(crate) struct WriteThrottle {
     /// What may be held at once.
     max_bytes: usize,
     is_hurrying: AtomicBool,
-    paid_until: Mutex<PaidUntil>,
+    accounts: Mutex<Accounts>,
     /// The costly slices that have come in together and are not yet applied: what each is expected to owe, and when it came.
     sharing: Mutex<BTreeMap<ProposalId, (Duration, Instant)>>,
 }
 
-/// When all that counts against each kind of slice would have come in, at the rate.
+/// What counts against each kind of slice.
 #[derive(Clone, Copy)]
-struct PaidUntil {
-    large: Instant,
-    small: Instant,
-    costly: Instant,
+struct Accounts {
+    large: TokenBucket,
+    small: TokenBucket,
+    costly: TokenBucket,
+    /// When the present costly slice's turn ends.
     turn: Instant,
 }
 
 impl WriteThrottle {
     pub fn new(max_bytes: usize) -> WriteThrottle {
-        let now = Instant::now();
+        let (large, small, costly) = Default::default();
         WriteThrottle {
             max_bytes,
             is_hurrying: AtomicBool::new(false),
-            paid_until: Mutex::new(PaidUntil { large: now, small: now, costly: now, turn: now }),
+            accounts: Mutex::new(Accounts { large, small, costly, turn: Instant::now() }),
             sharing: Mutex::default(),
         }
     }
@@ -79,29 +81,26 @@ impl WriteThrottle {
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
     pub async fn admit(&self, bytes: usize) -> bool {
-        let PaidUntil { large, small, .. } = *self.paid_until.lock();
-        let now = Instant::now();
-        let (paid_until, lead) =
-            if bytes < LARGE_SLICE_BYTES { (small, LEAD_OF_SMALL) } else { (large, LEAD_OF_LARGE) };
-        let wait = paid_until.saturating_duration_since(now + lead);
+        let Accounts { large, small, .. } = *self.accounts.lock();
+        let wait = if bytes < LARGE_SLICE_BYTES { small.wait(LEAD_OF_SMALL) } else { large.wait(LEAD_OF_LARGE) };
         if wait > MAX_WAIT {
             return false;
         }
         self.charge(bytes, bytes);
         if !wait.is_zero() {
-            sleep_until(now + wait).await;
+            sleep(wait).await;
         }
         true
     }
 
     /// What costly requests have yet to wait out, beyond their lead.
     pub fn debt(&self) -> Duration {
-        self.paid_until.lock().costly.saturating_duration_since(Instant::now() + LEAD_OF_COSTLY)
+        self.accounts.lock().costly.wait(LEAD_OF_COSTLY)
     }
 
     /// Whether all that costly requests have made is paid for.
     pub fn is_settled(&self) -> bool {
-        self.paid_until.lock().costly <= Instant::now()
+        self.accounts.lock().costly.wait(Duration::ZERO).is_zero()
     }
 
     /// Lets a costly slice in beside others, if what they are all expected to owe would keep nobody waiting. Without that
@@ -109,7 +108,7 @@ impl WriteThrottle {
     pub fn share_turn(&self, batch: ProposalId, excess: u64) -> bool {
         let time = self.time_for((excess / COST_OF_A_BYTE) as usize).max(Duration::from_nanos(excess));
         let (expected, now) = (COSTLY_SHARE * time, Instant::now());
-        let owed = self.paid_until.lock().costly.saturating_duration_since(now);
+        let owed = self.accounts.lock().costly.wait(Duration::ZERO);
         let mut sharing = self.sharing.lock();
         // One that is never sealed must not keep its share.
         sharing.retain(|&other, &mut (_, came)| other != batch && now < came + LEAD_OF_COSTLY);
@@ -128,44 +127,39 @@ impl WriteThrottle {
     /// Lets a costly slice in by itself, or tells the least that it has to wait.
     pub fn take_turn(&self) -> Result<(), Duration> {
         let wait = self.debt().saturating_sub(LEAD_OF_COSTLY);
-        let mut paid_until = self.paid_until.lock();
+        let mut accounts = self.accounts.lock();
         let now = Instant::now();
-        if !wait.is_zero() || now < paid_until.turn {
+        if !wait.is_zero() || now < accounts.turn {
             return Err(wait);
         }
-        paid_until.turn = now + MAX_TURN;
+        accounts.turn = now + MAX_TURN;
         Ok(())
     }
 
     /// Does some applying. A turn that has been taken does not run out meanwhile.
     pub fn keeping_turn<T>(&self, work: impl FnOnce() -> T) -> T {
-        let taken = Some(self.paid_until.lock().turn).filter(|&turn| turn > Instant::now());
+        let taken = Some(self.accounts.lock().turn).filter(|&turn| turn > Instant::now());
         let Some(taken) = taken else { return work() };
         let prolonged = taken + HELD_FOR;
-        self.paid_until.lock().turn = prolonged;
+        self.accounts.lock().turn = prolonged;
         let outcome = work();
-        let mut paid_until = self.paid_until.lock();
-        if paid_until.turn == prolonged {
-            paid_until.turn = taken;
+        let mut accounts = self.accounts.lock();
+        if accounts.turn == prolonged {
+            accounts.turn = taken;
         }
         outcome
     }
 
     /// Counts the time that an epoch's excess took, and the bytes that came of it.
     pub fn charge_costly(&self, took: Duration, bytes: usize) {
-        let mut paid_until = self.paid_until.lock();
-        let PaidUntil { large, small, costly, .. } = *paid_until;
-        let now = Instant::now();
+        let mut accounts = self.accounts.lock();
         let time = self.time_for(bytes);
-        let after = |paid_until: Instant, time, most| (paid_until.max(now) + time).min(now + most).max(paid_until);
-        let spare = time.min((now + LEAD_TO_SPARE).saturating_duration_since(large.max(now)));
+        let spare = time.min(LEAD_TO_SPARE.saturating_sub(accounts.large.wait(Duration::ZERO)));
         let of_rate = spare + COSTLY_SHARE * (time - spare);
-        *paid_until = PaidUntil {
-            large: after(large, time, MAX_AGAINST_LARGE),
-            small: after(small, time, MAX_AGAINST_SMALL),
-            costly: after(costly, of_rate.max(COSTLY_SHARE * took), HELD_FOR),
-            turn: now,
-        };
+        accounts.large.charge(time, MAX_AGAINST_LARGE);
+        accounts.small.charge(time, MAX_AGAINST_SMALL);
+        accounts.costly.charge(of_rate.max(COSTLY_SHARE * took), HELD_FOR);
+        accounts.turn = Instant::now();
     }
 
     fn time_for(&self, bytes: usize) -> Duration {
@@ -175,17 +169,12 @@ impl WriteThrottle {
     /// Counts bytes that will be held. A small patch can make many, so those of applying count as well.
     /// `slice_bytes` is the size of the largest slice that they come from.
     pub fn charge(&self, bytes: usize, slice_bytes: usize) {
-        let mut paid_until = self.paid_until.lock();
-        let now = Instant::now();
+        let mut accounts = self.accounts.lock();
         let time = self.time_for(bytes) / if self.is_hurrying.load(Relaxed) { HURRY } else { 1 };
-        let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
-        paid_until.large = after(paid_until.large, time);
+        accounts.large.charge(time, HELD_FOR);
         // No one request, however much it makes, is to keep other clients' small writes waiting.
-        paid_until.small = if slice_bytes < LARGE_SLICE_BYTES {
-            after(paid_until.small, time.min(LEAD_OF_SMALL))
-        } else {
-            after(paid_until.small, time).min(now + MAX_AGAINST_SMALL).max(paid_until.small)
-        };
+        let max_debt = if slice_bytes < LARGE_SLICE_BYTES { HELD_FOR } else { MAX_AGAINST_SMALL };
+        accounts.small.charge(time.min(LEAD_OF_SMALL), max_debt);
     }
 }
 

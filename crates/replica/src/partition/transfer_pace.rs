@@ -5,6 +5,7 @@
 //! what the writes leave, but never so little that they could run away from its cursor.
 
 use super::throttle::HELD_FOR;
+use epochal_platform::TokenBucket;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -25,14 +26,13 @@ pub(super) struct TransferPace {
     counted: Instant,
     /// How many times a parcel counts.
     copies: f64,
-    /// When all the parcels so far would have been sent, at the rate.
-    paid_until: Instant,
+    sent: TokenBucket,
 }
 
 impl TransferPace {
     pub fn new(max_bytes: usize) -> TransferPace {
-        let now = Instant::now();
-        TransferPace { max_bytes: max_bytes as f64, held: 0.0, rows: 0.0, counted: now, copies: 2.0, paid_until: now }
+        let (counted, sent) = (Instant::now(), TokenBucket::default());
+        TransferPace { max_bytes: max_bytes as f64, held: 0.0, rows: 0.0, counted, copies: 2.0, sent }
     }
 
     /// Takes note of what an epoch's writes hold, and of the rows among that.
@@ -47,13 +47,12 @@ impl TransferPace {
     pub fn charge(&mut self, bytes: usize, copies: u16) {
         self.copies = copies.into();
         let time = (bytes as f64 / self.bytes_a_second()).min(HELD_FOR.as_secs_f64());
-        let now = Instant::now();
-        self.paid_until = (self.paid_until.max(now) + Duration::from_secs_f64(time)).min(now + HELD_FOR);
+        self.sent.charge(Duration::from_secs_f64(time), HELD_FOR);
     }
 
     /// How long the next stride is to wait.
     pub fn backlog(&self) -> Duration {
-        self.paid_until.saturating_duration_since(Instant::now() + LEAD)
+        self.sent.wait(LEAD)
     }
 
     /// The most bytes for one stride.
