@@ -122,6 +122,8 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, more: &dyn
 
         ("DELETE", None, ["_epochal", "nodes", names]) => orders::remove_nodes(request, names).await,
         ("POST", None, ["_epochal", "upgrade", "finish"]) => orders::finish_upgrade(request).await,
+        ("PUT", None, ["_epochal", "evacuation", zone]) => Box::pin(orders::evacuate(request, zone)).await,
+        ("DELETE", None, ["_epochal", "evacuation", zone]) => Box::pin(orders::end_evacuation(request, zone)).await,
         ("PUT", None, ["_epochal", "policy"]) => orders::set_policy(request).await,
         ("PUT", Some(index), ["_block", kind]) => Box::pin(settings::block(request, index, kind)).await,
 

@@ -32,6 +32,16 @@ pub enum Command {
         #[command(flatten)]
         gateways: Target,
     },
+    /// Rebuild a lost zone's replicas on the nodes of the other two, so that any one more node may fail
+    Evacuate {
+        /// The zone's name, as `epochal status` shows it
+        zone: String,
+        /// Move the replicas back into the zone
+        #[arg(long)]
+        end: bool,
+        #[command(flatten)]
+        gateways: Target,
+    },
     /// Say when and how fast replicas are moved, and show what holds from now on
     Set {
         /// How long a node may be silent before its replicas are rebuilt elsewhere, such as 90s or 10m
@@ -51,6 +61,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Wait { names, gateways } => wait(&gateways.clients()?, &names, || Ok(())),
         Command::Remove { names, gateways } => remove(&gateways.clients_of_one_cluster()?, &names),
+        Command::Evacuate { zone, end, gateways } => evacuate(&gateways.clients_of_one_cluster()?, &zone, end),
         Command::FinishUpgrade(gateways) => {
             let (gateway, _) = order(&gateways.clients_of_one_cluster()?, "POST", "/_epochal/upgrade/finish")?;
             println!("the cluster is at version {}", Status::from_any(&[gateway])?.cluster_version);
@@ -77,14 +88,34 @@ pub fn wait(gateways: &[Client], names: &[String], keep_waiting: impl Fn() -> Re
 }
 
 pub fn remove(gateways: &[Client], names: &[String]) -> Result<()> {
-    let (_, taken) = order(gateways, "DELETE", &format!("/_epochal/nodes/{}", segment(&names.join(","))))?;
+    see_through(gateways, "DELETE", &format!("/_epochal/nodes/{}", segment(&names.join(","))), |status| {
+        names.iter().filter_map(|name| status.node(name)).map(describe_holdings).collect()
+    })
+}
+
+fn evacuate(gateways: &[Client], zone: &str, end: bool) -> Result<()> {
+    let path = format!("/_epochal/evacuation/{}", segment(zone));
+    if end {
+        return see_through(gateways, "DELETE", &path, |Status { sets_sharing_a_zone: left, .. }| {
+            Vec::from_iter((*left > 0).then(|| format!("replicas that have yet to return: {left}")))
+        });
+    }
+    see_through(gateways, "PUT", &path, |status| {
+        status.nodes.iter().filter(|node| node.zone == zone && !node.holds.is_empty()).map(describe_holdings).collect()
+    })
+}
+
+fn describe_holdings(node: &crate::status::Node) -> String {
+    format!("{}: holds {}", node.name, node.holds.len())
+}
+
+/// Gives an order, and shows its progress until nothing more is `awaited`.
+fn see_through(gateways: &[Client], method: &str, path: &str, awaited: impl Fn(&Status) -> Vec<String>) -> Result<()> {
+    let (_, taken) = order(gateways, method, path)?;
     show_progress(gateways, |status| {
-        // It may never have heard of these nodes, which would pass for their being gone.
-        if status.roster_version.is_some_and(|version| version < taken.roster_version) {
-            return Ok(vec!["the gateway has not heard of the order yet".into()]);
-        }
-        let left = names.iter().filter_map(|name| status.node(name));
-        Ok(left.map(|node| format!("{}: holds {}", node.name, node.holds.len())).collect())
+        // An older status may pass for one in which all is done.
+        let is_older = status.roster_version.is_some_and(|version| version < taken.roster_version);
+        Ok(if is_older { vec!["the gateway has not heard of the order yet".into()] } else { awaited(status) })
     })
 }
 

@@ -30,6 +30,9 @@ pub struct Status {
     #[serde(default)]
     pub obstacles: Vec<String>,
     pub vacant_seat: Option<String>,
+    evacuated_zone: Option<String>,
+    #[serde(default)]
+    pub sets_sharing_a_zone: usize,
     write_block: Option<String>,
     pub nodes: Vec<Node>,
     pub moves: Vec<Move>,
@@ -264,6 +267,12 @@ impl fmt::Display for Status {
         writeln!(f, "watermark {}, leader {leader}, cluster version {}", self.watermark, self.cluster_version)?;
         if let Some(name) = &self.vacant_seat {
             writeln!(f, "the coordinator's seat of {name} is vacant, and it votes again once all three members run")?;
+        }
+        if let Some(zone) = &self.evacuated_zone {
+            writeln!(f, "zone {zone} is evacuated; once its nodes serve, run `epochal nodes evacuate {zone} --end`")?;
+        }
+        if let sets @ 1.. = self.sets_sharing_a_zone {
+            writeln!(f, "{sets} replica sets have two copies in one zone, whose loss could lose acknowledged writes")?;
         }
         self.obstacles.iter().chain(&self.write_block).try_for_each(|trouble| writeln!(f, "{trouble}"))?;
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();

@@ -104,6 +104,32 @@ fn a_node_that_stays_dead_is_rebuilt_elsewhere_and_can_be_removed() {
 }
 
 #[test]
+fn a_lost_zone_is_evacuated_so_that_one_more_node_may_fail_and_later_gets_its_replicas_back() {
+    let cluster = Cluster::start(6);
+    let client = cluster.client(0);
+    let ledger = Ledger::create(&client);
+    let before = loads(&client);
+    assert_refused(cluster.run(&["nodes", "evacuate", "z"]), "z is not one of them");
+    under_load(&ledger, std::slice::from_ref(&client), || {
+        cluster.kill(2);
+        cluster.kill(5);
+        stdout(cluster.run(&["nodes", "evacuate", "c"]));
+        assert!(stdout(cluster.run(&["status"])).contains("8 replica sets have two copies in one zone"));
+        cluster.kill(3);
+    });
+    ledger.write_and_find(&client);
+    for node in [3, 2, 5] {
+        cluster.start_node(node);
+    }
+    stdout(cluster.run(&["nodes", "wait", "a2,c1,c2"]));
+    under_load(&ledger, std::slice::from_ref(&client), || {
+        drop(stdout(cluster.run(&["nodes", "evacuate", "c", "--end"])))
+    });
+    assert_eq!(loads(&client), before);
+    ledger.verify(&cluster.client(2));
+}
+
+#[test]
 fn a_dead_coordinator_is_replaced_at_its_address_or_at_another() {
     let cluster = Cluster::start(3);
     let client = cluster.client(0);

@@ -240,7 +240,8 @@ mod tests {
             POST /shop/_delete_by_query, POST /shop/_update_by_query, POST /_reindex";
         let admin = "PUT /shop, DELETE /shop, DELETE /metrics, PUT /shop/_mapping, POST /_aliases, PUT /shop/_alias/a, \
             DELETE /shop/_alias/a, GET /_search/point_in_time/_all, DELETE /_search/point_in_time/_all, \
-            DELETE /_epochal/nodes/a1, PUT /_epochal/policy, POST /_epochal/backup, GET /_epochal/backup/1, \
+            DELETE /_epochal/nodes/a1, PUT /_epochal/policy, PUT /_epochal/evacuation/a, \
+            POST /_epochal/backup, GET /_epochal/backup/1, \
             GET /_new, POST /_epochal/ready, GET /_epochal/ready/../backup/1, GET /shop/_epochal/ready, GET //, \
             GET /_snapshot, GET /_snapshot/a/_all, PUT /_snapshot/a/b, POST /_snapshot/a/_restore, GET /_cat/snapshots/a, \
             PUT /shop/_settings, PUT /_index_template/a, DELETE /_template/a, POST /shop/_close, \

@@ -14,6 +14,10 @@ pub struct Status {
     pub leader: Option<String>,
     /// The member of the coordinator whose seat the other two have vacated, so that neither needs it to restart.
     pub vacant_seat: Option<String>,
+    /// The zone whose replicas an operator wants kept in the other two.
+    pub evacuated_zone: Option<String>,
+    /// How many replica sets have two copies in one zone, as they do until the last replica is back from an evacuation.
+    pub sets_sharing_a_zone: usize,
     /// Of the roster that the nodes, the moves and the policy are taken from. It grows with each change to those.
     pub roster_version: u64,
     /// The version at which the nodes work together.

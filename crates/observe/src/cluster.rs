@@ -57,6 +57,8 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "next_version": status.next_version,
         "available": status.available,
         "vacant_seat": status.vacant_seat,
+        "evacuated_zone": status.evacuated_zone,
+        "sets_sharing_a_zone": status.sets_sharing_a_zone,
         "obstacles": status.obstacles,
         "write_block": status.write_block,
         "progress": status.progress.as_ref().map(describe_progress),
@@ -170,7 +172,7 @@ fn describe_node(status: &NodeStatus) -> Json {
 pub enum Health {
     /// Something lacks a majority.
     Red,
-    /// Everything has a majority, but some node is not serving, or writes are refused for want of space.
+    /// Everything has a majority, but some node is not serving, a set has two copies in one zone, or writes are refused for want of space.
     Yellow,
     Green,
 }
@@ -179,7 +181,10 @@ impl Health {
     pub fn of(status: &Status, indexes: Option<&[String]>) -> Health {
         if !status.available || (indexes.is_some() && shards(status, indexes) == 0) {
             Health::Red
-        } else if status.write_block.is_none() && status.nodes.iter().all(|node| node.state == NodeState::Serving) {
+        } else if status.write_block.is_none()
+            && status.sets_sharing_a_zone == 0
+            && status.nodes.iter().all(|node| node.state == NodeState::Serving)
+        {
             Health::Green
         } else {
             Health::Yellow

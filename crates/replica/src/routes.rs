@@ -39,6 +39,8 @@ pub struct Routes {
     rpc: Rpc,
     coordinator: Arc<Client>,
     zone: String,
+    /// Its place among a set's replicas. Copies that an evacuation has put in the zone are not asked first, to spare the page cache.
+    place: std::sync::OnceLock<Option<usize>>,
     shunned_until: Mutex<BTreeMap<(ReplicaSet, NodeId), Duration>>,
     busy_until: Mutex<BTreeMap<NodeId, Duration>>,
     /// The groups that have lately refused a step.
@@ -112,6 +114,7 @@ impl Routes {
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             zone: zone.into(),
+            place: Default::default(),
             shunned_until: Mutex::default(),
             busy_until: Mutex::default(),
             refusing_until: Mutex::default(),
@@ -414,7 +417,8 @@ impl Routes {
     pub(crate) fn best_first(&self, roster: &Roster, set: ReplicaSet) -> Replicas {
         let mut replicas = Replicas::from_slice(roster.replicas(set));
         // Each zone falls back on the next, so that their hedges do not all land on one.
-        let own = replicas.iter().position(|&node| roster.member(node).zone == self.zone);
+        let find_place = || roster.zones().iter().position(|&zone| zone == self.zone);
+        let own = replicas.first().and_then(|_| *self.place.get_or_init(find_place));
         replicas.rotate_left(own.unwrap_or(0));
         let doubt = |&node: &NodeId| self.doubt(roster, set, node);
         if replicas.first().and_then(doubt).is_some() {

@@ -29,7 +29,8 @@ impl Cluster {
         self.order(self.shape.gateways()[0], order).await.expect("it serves").expect("it takes a policy");
     }
 
-    pub(crate) async fn order(&self, gateway: usize, order: Order) -> Option<Result<(), Error>> {
+    /// Gives an order. `None` if the gateway does not answer.
+    pub async fn order(&self, gateway: usize, order: Order) -> Option<Result<(), Error>> {
         tracing::info!("the operator orders {order:?}");
         let patience = Duration::from_secs(1);
         let given = self.run_on(gateway, |gateway| async move { gateway.order(order, patience).await })?;

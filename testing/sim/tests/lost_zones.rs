@@ -1,5 +1,6 @@
-//! A zone stays down while the nodes of the others restart.
+//! A zone stays down while the nodes of the others restart, or take its replicas.
 
+use epochal_model::{ErrorKind, Order, Status};
 use epochal_sim::Condition::{self, Down, Frozen};
 use epochal_sim::{Shape, Simulation};
 use std::time::Duration;
@@ -38,6 +39,88 @@ fn any_other_node_restarts_with_any_disk_and_the_zone_comes_back() {
             sleep(SECOND).await;
             let _another_zone = cluster.impose(&[0, 1], &[Down]);
             client.write(2).await.unwrap();
+        });
+    }
+}
+
+/// How many replicas each data node of a zone holds.
+fn holdings(status: &Status, zone: &str) -> Vec<usize> {
+    let nodes = status.nodes.iter().filter(|node| node.member.zone == zone && node.member.roles.terms);
+    nodes.map(|node| node.holds.len()).collect()
+}
+
+#[test]
+fn a_lost_zone_is_rebuilt_in_the_others_so_that_any_one_more_node_may_fail_and_is_moved_back() {
+    for seed in 0..6 {
+        Simulation::run(
+            seed,
+            Shape::new(["g c dt dt"; 3]).with_sets(4),
+            async |simulation @ Simulation { cluster, .. }| {
+                let place = seed as usize / 2;
+                let (zone, lost) = (["a", "b", "c"][place], cluster.shape.zone_of(4 * place));
+                let (member, survivors) = (lost[1], cluster.shape.except(&lost));
+                let gateway = survivors[0];
+                let write_and_read = async || {
+                    let mut client = simulation.client();
+                    let written = client.write(gateway).await.unwrap();
+                    assert!(client.read(survivors[4]).await.unwrap().epoch >= written);
+                };
+                let under_load = async |order, sets_sharing_a_zone| {
+                    cluster.order(gateway, order).await.unwrap().unwrap();
+                    let is_done = |it: &Status| it.moves.is_empty() && it.sets_sharing_a_zone == sets_sharing_a_zone;
+                    for _ in 0..400 {
+                        write_and_read().await;
+                        if let Some(status) = cluster.status(gateway).await.filter(is_done) {
+                            return status;
+                        }
+                        sleep(SECOND / 4).await;
+                    }
+                    panic!("the moves do not end: {:#?}", cluster.status(gateway).await)
+                };
+                for _ in 0..20 {
+                    write_and_read().await;
+                }
+                let conditions = if seed % 2 == 0 { vec![Down] } else { Condition::apart_from(&survivors).into() };
+                let outage = cluster.impose(&[lost[0], lost[2], lost[3]], &conditions);
+                let without_member = cluster.impose(&[member], &[Down]);
+                sleep(20 * SECOND).await;
+
+                let evacuated = under_load(Order::Evacuate(zone.into()), 8).await;
+                for other in ["a", "b", "c"] {
+                    let (held, share) = (holdings(&evacuated, other), if other == zone { 0..=0 } else { 5..=7 });
+                    assert!(held.iter().all(|it| share.contains(it)), "{other} holds {held:?}");
+                    let again = cluster.order(gateway, Order::Evacuate(other.into())).await.unwrap();
+                    assert_eq!(again.is_ok(), other == zone);
+                }
+                // The operator replaces the zone's member.
+                cluster.tamper(member).wipe();
+                cluster.lift(without_member);
+                assert!(cluster.comes_to_serve(member).await);
+                for &node in survivors.iter().filter(|&node| node % 4 > 0) {
+                    let down = cluster.impose(&[node], &[Down]);
+                    write_and_read().await;
+                    cluster.lift(down);
+                    assert!(cluster.comes_to_serve(node).await);
+                }
+
+                cluster.lift(outage);
+                cluster.await_serving().await;
+                let restored = under_load(Order::EndEvacuation(zone.into()), 0).await;
+                assert_eq!(["a", "b", "c"].map(|zone| holdings(&restored, zone)), [[4; 2]; 3]);
+                let _another_zone = cluster.impose(&survivors[4..], &[Down]);
+                simulation.client().write(gateway).await.unwrap();
+            },
+        );
+    }
+}
+
+#[test]
+fn an_evacuation_needs_a_known_zone_three_other_nodes_and_cluster_version_8() {
+    let (small, large) = (|| Shape::new(["gc dt"; 3]), || Shape::new(["gc dt dt"; 3]));
+    for (shape, zone) in [(large(), "z"), (small(), "c"), (large().of_previous_build(), "c")] {
+        Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+            let refusal = cluster.order(0, Order::Evacuate(zone.into())).await.unwrap().unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::IllegalArgument);
         });
     }
 }

@@ -21,6 +21,14 @@ pub async fn finish_upgrade(request: Request<'_>) -> Result<Reply> {
     give(request, Order::FinishUpgrade).await
 }
 
+pub async fn evacuate(request: Request<'_>, zone: &str) -> Result<Reply> {
+    give(request, Order::Evacuate(zone.into())).await
+}
+
+pub async fn end_evacuation(request: Request<'_>, zone: &str) -> Result<Reply> {
+    give(request, Order::EndEvacuation(zone.into())).await
+}
+
 async fn give(mut request: Request<'_>, order: Order) -> Result<Reply> {
     let roster_version = request.params.number("if_roster_version")?;
     request.finish_without_body()?;

@@ -1,5 +1,6 @@
 //! Who is in the cluster, and who holds what.
 
+mod evacuation;
 mod groups;
 mod moves;
 mod partitions;
@@ -76,6 +77,8 @@ enum Membership {
     /// It is removed as soon as it holds nothing.
     Leaving,
     Removed,
+    /// It stays, but its zone's replicas are [wanted elsewhere](evacuation). From cluster version 8.
+    Evacuated,
 }
 
 impl Roster {
@@ -134,7 +137,7 @@ impl Roster {
         self.entry(node).lost
     }
 
-    /// The nodes that count towards a set's majority, one in each zone. There are none before the layout is made.
+    /// The nodes that count towards a set's majority: one in each zone, unless one has been evacuated. There are none before the layout is made.
     pub fn replicas(&self, set: ReplicaSet) -> &[NodeId] {
         self.layout.as_ref().map_or(&[], |layout| layout.replicas(set))
     }
@@ -208,10 +211,11 @@ impl Roster {
     pub(crate) fn enter(&mut self, member: Member, seat: Option<usize>, new: bool) -> NodeId {
         let node = self.find(&member.name).unwrap_or(NodeId(self.nodes.len() as u16));
         let address: Address = member.address.as_str().into();
+        let is_evacuated = self.evacuated_zone() == Some(&member.zone);
         let mut entry = Entry {
             member,
             address,
-            membership: Membership::Staying,
+            membership: if is_evacuated { Membership::Evacuated } else { Membership::Staying },
             lost: false,
             space: SpaceReport::default(),
             versions: Supported { oldest: self.cluster_version, newest: self.cluster_version },

@@ -1,4 +1,4 @@
-//! Moving a replica to another node of its zone.
+//! Moving a replica to another node of its zone, or for an [evacuation](super::evacuation) of another.
 //!
 //! ```text
 //!            planned                 handed over, after epoch S        the horizon passes S + MAX_QUORUM_LEAD
@@ -6,7 +6,7 @@
 //!  new node  | copies, then keeps up | counts ---------------------------------------------->
 //! ```
 //!
-//! Exactly one of the two counts in any roster, so a majority is always two zones of three. Those who still go by an
+//! Exactly one of the two counts in any roster, so a majority is always two nodes of three. Those who still go by an
 //! older roster are dealt with thus:
 //!
 //! - A **gateway that reads** may ask the old node, which answers in full or not at all, like any replica.
@@ -19,7 +19,8 @@
 use super::{Membership, Roster, SpaceReport};
 use epochal_model::{Epoch, Layout, Member, NodeId, Order, Policy, ReplicaSet, Roles};
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, time::Duration};
 
 /// How far beyond the epochs in its own log a member goes by its roster. It is not zero, so that a follower which
 /// hears of an epoch a moment after the replicas do holds nothing up.
@@ -94,6 +95,8 @@ impl Roster {
                 };
             }
             Change::Order(Order::FinishUpgrade) => self.finish_upgrade()?,
+            Change::Order(Order::Evacuate(zone)) => self.evacuate(&zone)?,
+            Change::Order(Order::EndEvacuation(zone)) => self.end_evacuation(&zone)?,
             Change::Lost(node, lost) => self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?.lost = lost,
             Change::Space(node, report) => {
                 let entry = self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?;
@@ -205,12 +208,14 @@ impl Roster {
 
     /// A move of one of these sets in the zone at this place, to a node that has the fewest of them among those with
     /// room: from one that is not fit to hold any, or else from one that has the most. Of equals, the node that holds
-    /// least of anything takes it. A node takes one copy at a time, and gives one.
+    /// least of anything takes it. A node takes one copy at a time, and gives one. None takes a second replica of a set.
     fn next_move(&self, zone: usize, sets: &[ReplicaSet], willing: fn(Roles) -> bool) -> Option<Move> {
         let holder = |set| self.replicas(set)[zone];
         let moving = |set| self.moves_of(set).find(|it| [it.from, it.to].contains(&holder(set)));
-        let name = &self.member(holder(sets[0])).zone;
-        let fit = self.members().filter(|&(node, it)| it.zone == *name && willing(it.roles) && self.is_fit(node));
+        let name = self.zones()[zone];
+        let is_evacuated = self.evacuated_zone() == Some(name);
+        let able = self.members().filter(|(_, it)| (it.zone == name || is_evacuated) && willing(it.roles));
+        let fit = able.filter(|&(node, _)| self.is_fit(node));
 
         // What each will have once the moves under way are over.
         let mut loads: BTreeMap<NodeId, usize> = fit.map(|(node, _)| (node, 0)).collect();
@@ -218,24 +223,37 @@ impl Roster {
             loads.entry(moving(set).map_or(holder(set), |it| it.to)).and_modify(|load| *load += 1);
         }
 
-        // Where a replica would go.
-        let takers = || loads.iter().filter(|&(&node, _)| self.takes_replicas(node));
-        let (&fewest, &most) = takers().map(|(_, load)| load).min().zip(loads.values().max())?;
-        let free = takers().filter(|&(&node, &load)| load == fewest && self.arriving_at(node).is_none());
+        // Where a set's replica would go, and what that node has.
+        let (&least, &most) = loads.values().min().zip(loads.values().max())?;
+        let busy = BTreeSet::from_iter(self.moves.iter().filter(|it| it.handed_over.is_none()).map(|it| it.to));
         let holdings = self.holdings();
-        let to = free.map(|(&node, _)| node).min_by_key(|node| holdings.get(node))?;
+        let destination = |set| {
+            let keepers =
+                Vec::from_iter(self.moves_of(set).map(Move::bystander).chain(self.replicas(set).iter().copied()));
+            let takers = || loads.iter().filter(|&(node, _)| self.takes_replicas(*node) && !keepers.contains(node));
+            let &fewest = takers().map(|(_, load)| load).min()?;
+            let free = takers().filter(|&(&node, &load)| load == fewest && !busy.contains(&node));
+            Some((free.map(|(&node, _)| node).min_by_key(|node| holdings.get(node))?, fewest))
+        };
 
         // Which one goes there, if any.
         let is_giving = |node| self.moves.iter().any(|it| it.from == node && it.handed_over.is_none());
         let settled = || sets.iter().copied().filter(|&set| moving(set).is_none());
         // Evening out waits for the replicas on unfit nodes, whose moves may do it anyway.
-        let has_unfit_holders = settled().any(|set| !self.is_fit(holder(set)));
-        let must_go = |&set: &ReplicaSet| match (holder(set), loads.get(&holder(set))) {
-            // A lost node does not give the copy itself, so all of its replicas may go at once.
-            (from, None) => self.is_lost(from) || !is_giving(from),
-            (from, Some(&load)) => !has_unfit_holders && load == most && most > fewest + 1 && !is_giving(from),
-        };
-        let set = settled().filter(must_go).min_by_key(|&set| (!self.is_lost(holder(set)), Reverse(set)))?;
-        Some(Move { set, from: holder(set), to, began: self.version, handed_over: None })
+        let has_unfit_holders = settled().any(|set| !loads.contains_key(&holder(set)));
+        let mut candidates = Vec::from_iter(settled());
+        candidates.sort_by_key(|&set| (!self.is_lost(holder(set)), Reverse(set)));
+        candidates.into_iter().find_map(|set| {
+            let from = holder(set);
+            let (to, _) = match loads.get(&from) {
+                // A lost node does not give the copy itself, so all of its replicas may go at once.
+                None if self.is_lost(from) || !is_giving(from) => destination(set),
+                Some(&load) if !has_unfit_holders && load == most && most > least + 1 && !is_giving(from) => {
+                    destination(set).filter(|&(_, fewest)| most > fewest + 1)
+                }
+                _ => None,
+            }?;
+            Some(Move { set, from, to, began: self.version, handed_over: None })
+        })
     }
 }

@@ -44,10 +44,9 @@ impl Roster {
         holdings
     }
 
-    /// The zones that hold data, in the order of each set's replicas.
-    pub(super) fn zones(&self) -> Vec<&str> {
-        let holders = self.layout.iter().flat_map(|layout| &layout.newest_partitions().replicas[0]);
-        holders.map(|&node| self.member(node).zone.as_str()).collect()
+    /// The zones that the data belongs in, in the order of each set's replicas.
+    pub fn zones(&self) -> Vec<&str> {
+        self.by_zone(|node| self.layout.is_some() && self.member(node).roles.documents).into_keys().collect()
     }
 
     fn by_zone(&self, is_wanted: impl Fn(NodeId) -> bool) -> BTreeMap<&str, Vec<NodeId>> {

@@ -149,7 +149,11 @@ impl Cluster {
                 );
             }
             ensure!(status.leader.is_some(), "the coordinator has no leader");
-            let mut others = status.nodes.iter().filter(|other| other.zone != node.zone && other.is_needed());
+            // After an evacuation, it has peers in its own zone too.
+            let held = status.node(&node.name).map_or(&[][..], |it| &it.holds);
+            let is_peer = |other: &Node| other.name != node.name && other.holds.iter().any(|set| held.contains(set));
+            let mut others =
+                status.nodes.iter().filter(|other| other.zone != node.zone && other.is_needed() || is_peer(other));
             match others.find(|other| other.state != "serving") {
                 Some(other) => bail!("{} in zone {} is {}", other.name, other.zone, other.state),
                 None => Ok(()),

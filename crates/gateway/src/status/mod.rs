@@ -149,6 +149,8 @@ impl Gateway {
             watermark,
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
             vacant_seat: vacant_seat.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
+            evacuated_zone: roster.evacuated_zone().map(String::from),
+            sets_sharing_a_zone: roster.sets_sharing_a_zone(),
             roster_version: roster.version,
             cluster_version: roster.cluster_version,
             next_version: roster.next_version(),
