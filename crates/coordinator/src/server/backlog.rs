@@ -5,11 +5,12 @@
 //! writes are arriving, only as many are let in as delay an epoch by [`MAX_DELAY`], which their latest epochs tell. Otherwise
 //! as many as take [`MAX_TRANSIT_OF_A_LOAD`], up to a bound that grows with the partitions. If an epoch
 //! of them has kept others waiting for long, the next waits about as long again, which lets requests of many steps get on.
+//! After a lesser delay it waits for up to two pauses, or the light writes that have queued up would wait for both.
 //!
 //! A [second try](crate::Batch::second_try) can be a patch of ten bytes that takes many seconds. That time is owed afterwards, and
 //! no other second try is taken until it has been paid. Only here can that be counted, as they may go to any gateway and partition.
 
-use crate::tuning::pace::MAX_EPOCH_WORK;
+use crate::tuning::pace::{MAX_EPOCH_WORK, MAX_PAUSE};
 use crate::{Intent, Proposal, ProposalId, Sender};
 use epochal_model::cost::MAX_LIGHT_ALLOWANCE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -155,6 +156,10 @@ impl Backlog {
         if self.last_light > sealed_at {
             self.rest_ends = self.rest_ends.max(now + took.saturating_sub(MAX_EPOCH_WORK).min(MAX_REST));
         }
+        if self.light_spell_ends > sealed_at + LIGHT_SPELL {
+            let overrun = took.saturating_sub(self.usual_transit + MAX_DELAY);
+            self.rest_ends = self.rest_ends.max(now + 2 * overrun.min(MAX_PAUSE));
+        }
         if let Some(finished) = self.second_try.take_if(|it| batches.contains(&it.id)).filter(|it| it.holds_up_writes) {
             let debt = if took > FREE_TIME { DEBT_FOR_A_SECOND * took } else { Duration::ZERO };
             self.debt_ends.insert(finished.sender, now + debt.min(MAX_DEBT));
@@ -247,6 +252,16 @@ mod tests {
             assert_eq!(held(&backlog, &waiting, 19 * SECOND), if in_its_epoch == 1 { [4] } else { [3] });
             assert_eq!(held(&backlog, &waiting, 20 * SECOND), [4]);
         }
+    }
+
+    #[test]
+    fn light_writes_that_have_queued_behind_one_bulk_are_sealed_before_the_next() {
+        let mut backlog = Backlog::default();
+        let first = backlog.begin(&[batch(1, MAX_UNDER_WAY)]);
+        backlog.note_arrival(&batch(3, 1), SECOND / 10);
+        backlog.finish(&first, Duration::ZERO, Duration::from_millis(150));
+        let is_held = |now| held(&backlog, &[batch(2, MAX_UNDER_WAY)], Duration::from_millis(now)) == [2];
+        assert_eq!([250, 300].map(is_held), [true, false]);
     }
 
     #[test]
