@@ -20,7 +20,8 @@ At first any new field turned the batch away. A tester of the fix found that one
 `a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing` failed until only the changes above counted. The script holds.
 A second tester found that flat objects had been left out of those (`limit_refusal_outlives_a_flat_object.py`). The first test now has them too, and failed until they counted.
 
-## What is still open
+## Flat objects
 
-Two testers found that the bulk still starves while others keep bringing flat or disabled objects, as a dynamic template can (`flat_objects_starve_a_bulk.py`). The limit on fields ends that.
-The grounds would have to name the document's paths, which was not tried. `a_document_over_a_limit_is_refused_though_others_keep_bringing_flat_objects` is expected to fail.
+Two testers found that the bulk still starved while others kept bringing flat or disabled objects, as a dynamic template can (`flat_objects_starve_a_bulk.py`).
+Grounds that name the document's paths would have changed the log. The leader already has changes of rules wait for a batch that they have turned away twice (`coordinator/server/precedence.rs`), and now does
+the same with those objects. `a_document_over_a_limit_is_refused_though_others_keep_bringing_flat_objects`, which was expected to fail, passes.

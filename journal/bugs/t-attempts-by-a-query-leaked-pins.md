@@ -26,4 +26,5 @@ The coordinator now refuses a first batch whose pin has gone, and a request that
 
 The same tester found that a client's own point in time stayed open for its `keep_alive` if its opening got a 503 at its timeout (`refused_pit_stays_open.py`). The gateway now waits for that in the background too, and closes it
 (`openings_of_a_point_in_time_that_time_out_leave_none`). One whose gateway dies or is cut off just then still stays until it expires.
-So does one whose outage lasts over 5 s more, as a later tester saw: to wait for longer would keep a task for every refused opening. `a_point_in_time_that_is_refused_during_a_long_outage_does_not_stay_open` is expected to fail.
+So did one whose outage lasted over 5 s more, as a later tester saw. To wait for longer would keep a task for every refused opening, so only 32 at a time wait for as long as their `keep_alive`.
+Sealing stops a few epochs into an outage, so the first are the ones that may have a pin. `a_point_in_time_that_is_refused_during_a_long_outage_does_not_stay_open`, which was expected to fail, passes.
