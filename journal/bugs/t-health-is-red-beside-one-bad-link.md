@@ -7,6 +7,7 @@ and acknowledged every write. The other gateways told the truth, and the alert t
 
 **The fix.** To believe a follower, or a young watermark, could hide a real outage, which is worse than a false alarm. We had thought that a proof needed a new request, but an empty proposal is one: only a true leader
 can commit it. The status sends one if a majority of the members has answered, none of them leads, and one is silent.
+A first form proved only the leader, and passed the simulation but not the script, whose gateway is a member too and so saw only one member serving. The proposal must now be confirmed, which proves every majority.
 
 **What it cost.** Such a status takes up to 300 ms longer, and may seal an epoch.
 

@@ -6,15 +6,13 @@
 //! roster says has been replaced: it must never again count, or its seat would vote twice.
 
 use super::Client;
+use crate::Roster;
 use crate::messages::ReadLaidOut;
 use crate::tuning::client::{CALM_RETRY, PROBE_PATIENCE};
-use crate::{Intent, Proposal, ProposalId, Roster};
-use epochal_model::LogTime;
 use epochal_platform::rpc::Peer;
 use futures::future::join_all;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 impl Client {
     /// Looks for the members for as long as the process runs.
@@ -33,10 +31,9 @@ impl Client {
         }
     }
 
-    /// Finds a leader that is out of reach, by having a follower pass it an empty proposal. Only a true leader can commit that.
-    pub async fn find_leader(&self, id: ProposalId, deadline: LogTime, patience: Duration) -> Option<usize> {
-        self.propose(Proposal::new(id, deadline, Intent::Nothing), Instant::now() + patience).await.ok()?;
-        Some(self.leader.load(Relaxed))
+    /// The seat that the latest answer to a proposal has named as the leader's.
+    pub fn last_leader(&self) -> usize {
+        self.leader.load(Relaxed)
     }
 
     /// Takes note that rosters of this version, and later ones, know of all that happened before this process started.

@@ -12,7 +12,7 @@ pub use usage::{Queues, ReplicaUsage};
 
 use crate::Gateway;
 use epochal_compat::Since;
-use epochal_coordinator::{Overview, Roster, majority};
+use epochal_coordinator::{Intent, Overview, Roster, majority};
 use epochal_model::{
     CatchUp, DiskSpace, Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status,
 };
@@ -23,7 +23,7 @@ use shards::Indexes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const PATIENCE: Duration = Duration::from_millis(300);
 /// A write that has waited this long for the watermark has failed, unless it was given more time.
@@ -93,16 +93,16 @@ impl Gateway {
 
         let watermark =
             overviews.iter().flatten().map(|overview| overview.progress.watermark).max().unwrap_or_default();
-        let mut leader =
-            overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
+        let leader = overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
         let obstacles: BTreeSet<String> = overviews.iter().flatten().filter_map(|it| it.obstacle.clone()).collect();
         let vacant_seat =
             overviews.iter().flatten().filter(|it| it.leading || leader.is_none()).find_map(|it| it.vacant_seat.0);
+        // The silent member may lead. Followers pass a proposal on, and its confirmation proves every majority.
         let heard = overviews.iter().flatten().count();
-        if leader.is_none() && (gateway.coordinator.majority()..overviews.len()).contains(&heard) {
-            let deadline = crate::proposal_deadline(gateway.watermarks.last_time());
-            leader = gateway.coordinator.find_leader(gateway.new_id(), deadline, PATIENCE).await;
-        }
+        let is_proven = leader.is_none()
+            && (gateway.coordinator.majority()..overviews.len()).contains(&heard)
+            && Box::pin(gateway.decide(Intent::Nothing, Instant::now() + PATIENCE)).await.is_ok();
+        let leader = leader.or(is_proven.then(|| gateway.coordinator.last_leader()));
         let progress = best_informed(overviews);
         let stall = progress.as_ref().filter(|progress| progress.watermark_age > STALL);
         self.mark_stranded(&mut healths, watermark, stall).await;
@@ -154,7 +154,7 @@ impl Gateway {
             roster_version: roster.version,
             cluster_version: roster.cluster_version,
             next_version: roster.next_version(),
-            available: leader.is_some() && stall.is_none() && has_majorities(&roster, &healths),
+            available: is_proven || leader.is_some() && stall.is_none() && has_majorities(&roster, &healths),
             write_block: roster.write_block().map(|block| block.reason),
             obstacles: obstacles.into_iter().collect(),
             nodes: nodes.collect(),
