@@ -67,3 +67,8 @@ had told of a later watermark, which hid this.
 
 **The test.** With only four writes lost, no gateway makes a round in time. That is `rolled_back_coordinator_outruns_reports.py`. It failed in 13 runs of 24 with the first fix alone, and in none of 48 with both.
 A story for the simulation passed without the fix too, for a reason that was not found, and was not kept.
+
+## A leader that the replicas could not reach
+
+The cost above stopped all writes in seed 164 of the simulation. The leader restarted while most nodes' names for it led to another machine. It was elected again by the one member that reached it, and never heard a majority of reports.
+Such a leader now steps down after 0.6 to 1.2 s, if another member has a watermark within its log (`coordinator/server/stepping_down.rs`). To borrow that member's reports would have weakened the proof, since those may be old.

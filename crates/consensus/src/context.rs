@@ -76,6 +76,7 @@ pub struct Context {
     /// By this replica's log, as of when it last took part.
     pub seating: watch::Sender<Seating>,
     pub is_disk_stalled: Arc<AtomicBool>,
+    pub must_step_down: Arc<AtomicBool>,
     /// Whether the log has committed that this process has its place.
     pub is_admitted: watch::Sender<bool>,
 }

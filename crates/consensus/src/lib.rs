@@ -57,6 +57,7 @@ pub struct Consensus<S: StateMachine> {
     obstacle: watch::Receiver<Option<Obstacle>>,
     seating: watch::Receiver<Seating>,
     is_disk_stalled: Arc<AtomicBool>,
+    must_step_down: Arc<AtomicBool>,
     is_admitted: watch::Sender<bool>,
 }
 
@@ -73,14 +74,16 @@ impl<S: StateMachine> Consensus<S> {
             obstacle: Default::default(),
             seating: Default::default(),
             is_disk_stalled: Arc::default(),
+            must_step_down: Arc::default(),
             is_admitted: Default::default(),
         };
         let obstacle = context.obstacle.subscribe();
         let seating = context.seating.subscribe();
         let is_disk_stalled = context.is_disk_stalled.clone();
+        let must_step_down = context.must_step_down.clone();
         let is_admitted = context.is_admitted.clone();
         host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
-        Self { events, standing, obstacle, seating, is_disk_stalled, is_admitted }
+        Self { events, standing, obstacle, seating, is_disk_stalled, must_step_down, is_admitted }
     }
 
     /// Says that a command has been committed which gives this process its place. One that takes the place
@@ -108,6 +111,11 @@ impl<S: StateMachine> Consensus<S> {
     /// of its peers to commit.
     pub fn is_disk_stalled(&self) -> bool {
         self.is_disk_stalled.load(Relaxed)
+    }
+
+    /// Has this replica stop leading, if it does. It is then last in line for the election.
+    pub fn step_down(&self) {
+        self.must_step_down.store(true, Relaxed);
     }
 
     /// Which replicas vote, by this one's log.
@@ -149,6 +157,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             obstacle: self.obstacle.clone(),
             seating: self.seating.clone(),
             is_disk_stalled: self.is_disk_stalled.clone(),
+            must_step_down: self.must_step_down.clone(),
             is_admitted: self.is_admitted.clone(),
         }
     }

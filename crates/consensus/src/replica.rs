@@ -210,11 +210,12 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         let is_stalled = self.unsynced.front().is_some_and(|oldest| self.ticks > oldest.since + STALLED_DISK_TICKS);
         self.context.is_disk_stalled.store(is_stalled, Relaxed);
 
+        let must_step_down = self.context.must_step_down.swap(false, Relaxed);
         // The library looks back only at the end of each lease, so it could take two to notice. With three members,
         // any one peer makes a majority.
         if !self.is_leader() || self.context.is_alone() {
             self.supported_at = self.ticks;
-        } else if self.ticks > self.supported_at + LEASE_TICKS as u64 {
+        } else if must_step_down || self.ticks > self.supported_at + LEASE_TICKS as u64 {
             self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
         }
 

@@ -22,6 +22,7 @@ mod regulars;
 mod renewals;
 mod sealer;
 mod standstill;
+mod stepping_down;
 mod time_of_day;
 mod watchdog;
 
@@ -130,6 +131,7 @@ impl Coordinator {
         rpc.serve_with(&this, Self::hold_renewal);
         host.spawn(this.clone().keep_renewals()).detach();
         host.spawn(this.clone().detect_failures()).detach();
+        host.spawn(this.clone().step_down_if_unreachable()).detach();
         this
     }
 
