@@ -37,6 +37,9 @@ This was not measured by itself.
 On six nodes and six shared cores, a trace showed one bulk of 5 MB under way at a time, for 150 to 360 ms each, and edits with a p99 of 502 ms. Those under 200 ms were followed at once by the next.
 A gateway has one small batch under way, so the edits behind it waited for two bulks. An epoch that overruns its 60 ms is now followed by a rest of twice the overrun, up to 140 ms, if a light write has arrived meanwhile.
 
+This and the final form of the hedges were measured only together, by turns with `fc72b947`, on six nodes of a machine whose load was about 160. At 500 searches a second, the edits' p99 went from 980 to 644 ms and from 1,043 to 365 ms,
+and the feed from 13,900 to 19,400 listings a second and from 18,400 to 29,000. The feed's gain is probably the machine's noise, and so may part of the other be. They have not been run on quiet cores.
+
 ## One way to pace
 
 There is one formula for what writes usually cost (`Portion::usual_cost`), where there were four, and slices and transfers share one `TokenBucket`. **The rest was not done, and pacing has more lines than before.**
