@@ -108,7 +108,7 @@ impl Heard {
 /// Who asks the members for their watermarks.
 #[derive(Clone, Copy, PartialEq)]
 enum Asker {
-    /// There is one at a time, and it also fetches the catalog if that has changed.
+    /// There are only a few at a time, and they also fetch the catalog if that has changed.
     Round,
     /// A request that waits for its epoch. There may be thousands, so they do not each get a copy of the catalog.
     Waiter,
@@ -297,8 +297,11 @@ impl Watermarks {
                 ended = oldest_round => ended,
                 never = count_ticks => never,
             };
-            // An earlier round may have had its answers later.
-            let epoch = recent.back().map_or(epoch, |last| epoch.max(last.epoch));
+            // An earlier round may have had its answers later. Only its own catalog is sure to cover its epoch.
+            let (epoch, sealed, time, catalog) = match recent.back().filter(|last| last.epoch > epoch) {
+                Some(last) => (last.epoch, last.sealed, last.time.max(time), last.catalog.clone()),
+                None => (epoch, sealed, time, catalog),
+            };
             let view = View { epoch, time, catalog, sealed, asked, learnt: Instant::now() };
             if recent.back().is_some_and(|last| last.epoch == epoch) {
                 recent.pop_back();

@@ -62,3 +62,47 @@ fn an_answer_that_outlives_its_round_brings_the_roster_with_the_catalog() {
         assert_eq!(owners.await.unwrap(), (WATERMARK, Some(NEW)));
     });
 }
+
+/// Each epoch changes the catalog, and a member takes so uneven a time that a round often ends before an earlier one.
+#[test]
+fn a_round_that_overtakes_another_gives_no_epoch_with_an_older_catalog() {
+    const MILLISECOND: Duration = Duration::from_millis(1);
+    World::run(0, async |world| {
+        let host = world.machine("all").boot().with_own_cores(true);
+        let process = host.clone();
+        let test = async move {
+            let (seeds, began) = (["all:1", "all:2", "all:3"].map(String::from), Instant::now());
+            let present = move |()| {
+                let epoch = Epoch(began.elapsed().as_millis() as u64 / 20);
+                let mut catalog = Catalog::default();
+                catalog.version = epoch.0;
+                Some(Watermark { epoch, catalog: Some(Arc::new(catalog)), ..answer(epoch) })
+            };
+            let mut members = Vec::new();
+            for (seat, seed) in seeds.iter().enumerate() {
+                let (member, dice) = (Rpc::bind(&process, seed, seed).await.unwrap(), process.clone());
+                member.introduce_as(seed, Some(seat), seeds.len());
+                member.serve(move |_: ReadWatermark| sleep((dice.random() % 16) as u32 * MILLISECOND).map(present));
+                members.push(member);
+            }
+            let rpc = Rpc::bind(&process, "all:4", "all:4").await.unwrap();
+            rpc.introduce_as("gateway", None, seeds.len());
+            let coordinator = Client::new(&rpc, &seeds);
+            let routes = Routes::new(&process, &rpc, &coordinator, "a");
+            let watermarks = &Watermarks::start(&process, &rpc, &coordinator, &routes, None);
+            let read = |number: u32| async move {
+                sleep(number * MILLISECOND).await;
+                watermarks.fresh().await
+            };
+            let views = join_all((0..10_000).map(read)).await;
+            (views, watermarks.speculates())
+        };
+        let (sender, outcome) = oneshot::channel();
+        host.spawn(async move { _ = sender.send(test.await) }).detach();
+        let (views, have_rounds_overlapped) = outcome.await.unwrap();
+        assert!(have_rounds_overlapped);
+        for View { epoch, catalog, sealed, .. } in views.into_iter().map(Result::unwrap) {
+            assert!(sealed >= epoch && catalog.version >= epoch.0, "epoch {epoch} has the catalog of {sealed}");
+        }
+    });
+}
