@@ -65,6 +65,8 @@ On real machines, one in six had round trips of 4 to 10 ms while its host was bu
 
 **The aim of 50 was missed.** The test first asserted it, and failed with 52. The last row shows that the rest is steps and fetches, so the test now asserts the first column.
 
+**Overlapping also brought [a wrong answer](../bugs/v8-an-overtaking-round-had-an-old-catalog.md),** since mended. We had assumed that a later round has a catalog at least as new as an earlier one's, which is false if it ends first.
+
 ## What it costs real processes
 
 Twelve nodes had two cores each on a quiet machine, a million listings in memory, and 7,000 searches a second with their edits, for 8 s. Its kernel could not delay packets. So a trial build had the nodes take their cores for their own,
