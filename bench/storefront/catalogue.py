@@ -12,6 +12,9 @@ MAPPING = {
     },
     "brand": {"type": "text"},
     "description": {"type": "text"},
+    "label": {"type": "search_as_you_type"},
+    "completion": {"type": "completion"},
+    "popularity": {"type": "rank_feature"},
     **{name: KEYWORD for name in [*FACETS, "sku", "seller", "family"]},
     "price": {"type": "integer"},
     "rating": {"type": "double"},
@@ -25,6 +28,7 @@ ANALYSIS = {
     "filter": {"prefixes": {"type": "edge_ngram", "min_gram": 1, "max_gram": 3}},
     "analyzer": {"prefixes": {"tokenizer": "standard", "filter": ["lowercase", "prefixes"]}},
 }
+ALIASES = {"in-stock": {"filter": {"term": {"in_stock": True}}}}
 
 SMALL_WORDS = "the and a to of with for this is in your it or any you that on an are from home".split()
 IDIOMS = ["living room", "for the home", "easy to clean", "solid wood", "made of", "dining room", "assembly required"]
@@ -114,6 +118,10 @@ class Catalogue:
             "in_stock": rng.random() < 0.85,
             "place": self.place(rng),
             "variants": [variant() for _ in range(rng.randint(1, 5))],
+            "label": f"{name} {kind}",
+            # No two weights are the same, since ties fall in another order on each server.
+            "completion": {"input": f"{name} {kind}", "weight": number * 2_654_435_761 % 2**24},
+            "popularity": round(rng.paretovariate(1.2), 2),
         }
 
     def place(self, rng):

@@ -105,6 +105,43 @@ def terms(field, values):
     return {"terms": {field: sorted(set(values))}}
 
 
+def script(source, **params):
+    return {"source": source, "params": params}
+
+
+def discounted(s):
+    return script("doc['price'].value * (doc['in_stock'].value ? params.share : 1)", share=s.rng.randint(50, 95) / 100)
+
+
+def script_score(s):
+    source = "_score * Math.log(2 + doc['sold'].value) + params.weight * doc['rating'].value"
+    return page({"script_score": {"query": usual(s)["query"], "script": script(source, weight=s.rng.randint(1, 9))}})
+
+
+def script_filter(s):
+    is_good_value = script("doc['price'].value < params.each * doc['rating'].value", each=s.rng.randint(1000, 9000))
+    return page(both(usual(s)["query"], {"script": {"script": is_good_value}}))
+
+
+def suggest(**suggester):
+    return {"size": 0, "suggest": {"words": suggester}}
+
+
+def completion(s):
+    label = s.product["label"]
+    return suggest(prefix=label[: s.rng.randint(1, 8)].strip(), completion={"field": "completion"})
+
+
+def as_you_type(s):
+    fields = ["label", "label._2gram", "label._3gram"]
+    return page(anywhere(s.unfinished(s.run_of("label", [1, 2, 3])), type="bool_prefix", fields=fields))
+
+
+def like_this(s):
+    like = [{"_id": str(s.rng.randrange(s.catalogue.size))}]
+    return page({"more_like_this": {"fields": ["title", "description"], "like": like, "min_term_freq": 1, "max_query_terms": 12}})
+
+
 SEARCHES = {
     "title, all words": lambda s: page(title(s.words(), operator="and")),
     "title, any word": lambda s: page(title(s.words())),
@@ -164,7 +201,16 @@ SEARCHES = {
         title(s.misspelt(), fuzziness="AUTO", operator="and", prefix_length=1)
     ),
     "fuzzy multi_match": lambda s: page(anywhere(s.misspelt(), fuzziness="AUTO")),
-    "did you mean": lambda s: {"size": 0, "suggest": {"words": {"text": s.misspelt(), "term": {"field": "title"}}}},
+    "did you mean": lambda s: suggest(text=s.misspelt(), term={"field": "title"}),
+    "phrase suggester": lambda s: suggest(text=s.misspelt(), phrase={"field": "title"}),
+    "completion suggester": completion,
+    "search_as_you_type": as_you_type,
+    "more_like_this": like_this,
+    "rank_feature": lambda s: page(both(usual(s)["query"], should={"rank_feature": {"field": "popularity", "saturation": {"pivot": 2}}})),
+    "script score": script_score,
+    "script sort": lambda s: usual(s, sort=[{"_script": {"type": "number", "script": discounted(s)}}, {"sku": "asc"}]),
+    "script filter": script_filter,
+    "script field": lambda s: usual(s, _source=True, script_fields={"offer": {"script": discounted(s)}}),
     "8 facets": lambda s: usual(s, aggs=EIGHT_FACETS),
     "8 facets, any word": lambda s: page(anywhere(s.words()), aggs=EIGHT_FACETS),
     "8 facets, whole shop": lambda s: page({"match_all": {}}, aggs=EIGHT_FACETS, sort=CHEAPEST),
@@ -191,6 +237,11 @@ def some_ids(s, count):
 def mget(s):
     ids = [str(number) for number in some_ids(s, 50)]
     return lambda server: [it.get("_source") for it in server.send("POST", "/listings/_mget", {"ids": ids})["docs"]]
+
+
+def through_alias(s):
+    search = usual(s, sort=CHEAPEST)
+    return lambda server: [hit["_id"] for hit in server.search("in-stock", search)["hits"]["hits"]]
 
 
 def scroll(s):
@@ -221,7 +272,7 @@ def repriced(s, count):
 
 
 # Each gives a function that asks a server, and returns what both must agree on.
-OTHER_READS = {"mget of 50": mget, "scroll of a category": scroll}
+OTHER_READS = {"mget of 50": mget, "scroll of a category": scroll, "a filtered alias": through_alias}
 WRITES = {
     "a bulk of 1,000": lambda s: bulk(whole(s, s.rng.sample(range(s.catalogue.size, 1 << 40), 1000))),
     "200 partial updates": lambda s: bulk(repriced(s, 200)),

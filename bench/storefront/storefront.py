@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "testing/differential"))
-from catalogue import ANALYSIS, MAPPING, Catalogue, Shopper
+from catalogue import ALIASES, ANALYSIS, MAPPING, Catalogue, Shopper
 from kinds import OTHER_READS, SEARCHES, WRITES
 from main import Server, compare_search, difference
 
@@ -65,7 +65,7 @@ def load(server, catalogue, settings):
     if server.send("GET", "/listings/_count").get("count") == catalogue.size:
         return
     server.send("DELETE", "/listings")
-    definition = {"settings": {"analysis": ANALYSIS, **settings}, "mappings": {"properties": MAPPING}}
+    definition = {"settings": {"analysis": ANALYSIS, **settings}, "mappings": {"properties": MAPPING}, "aliases": ALIASES}
     answer = server.send("PUT", "/listings", definition)
     assert answer.get("acknowledged"), answer
     global CATALOGUE
