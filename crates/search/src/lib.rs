@@ -35,44 +35,34 @@
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
 //! A phrase is a list whose frequencies the pass works out from its words' positions (`group/positions.rs`). Short documents have none.
 //! What only a document's text can decide is left until the best candidates are known (`gateway/two_phase.rs`).
-//! A query of nested objects has ordinary lists for its drivers, and is decided by a record in each candidate's row (`nested/`).
+//! A query of nested objects has ordinary lists for its drivers, and is decided by a record in each candidate's row.
 //!
 //! Steps speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every replica, and no state outlives
 //! one but the [`FilterCache`], which only spares probes. So any step may go to any replica, or to two, and the result is the same.
 //!
-//! This crate does no I/O, and knows nothing of JSON, nodes or retries.
+//! What the two sides share is in [`epochal_steps`]. This crate does no I/O, and knows nothing of JSON, nodes or retries.
 
-mod arithmetic;
-mod buckets;
-mod condition;
-mod functions;
 mod gateway;
 mod group;
-mod limits;
-mod nested;
-mod order;
-mod packing;
-mod phrase;
-mod place;
-mod score;
-mod scripts;
-mod slop;
-mod spelling;
-mod step;
 #[cfg(test)]
 mod tests;
-mod tree;
 mod tuning;
+
+use epochal_steps::{
+    arithmetic, buckets, condition, functions, limits, nested, order, packing, phrase, place, score, scripts, slop,
+    spelling, step, tree,
+};
 
 pub use functions::of_value;
 pub use gateway::{
     Estimates, Frequency, Groups, Plan, Profile, Spelling, Watched, field_length, frequencies, holders,
-    holds_throughout, occurrences, rewrite, search, spellings,
+    holds_throughout, rewrite, search, spellings,
 };
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;
 pub use nested::{matches_object, rank_objects};
 pub use order::{TopHits, compare_values};
+pub use phrase::occurrences;
 pub use slop::windows;
 pub use spelling::Speller;
 pub use step::{Answer, Step};

@@ -79,7 +79,7 @@ impl Check {
         Ok(Check {
             field: id,
             test: Test::Phrase(Phrase::new(stretches, slop, weight)),
-            candidates: without_positions(phrase::with_words(id, stretches)),
+            candidates: without_positions(crate::phrase::with_words(id, stretches)),
             upper_bound: without_positions(phrase::upper_bound(id, stretches, slop, weight)),
         })
     }

@@ -1,14 +1,14 @@
 //! Turns a query into a condition and a score over lists and columns.
 
 use super::expand::TermRange;
-use super::phrase::{bounding_words, with_words};
+use super::phrase::bounding_words;
 use super::plan::is_exhaustive;
 use super::{Estimates, Groups, Searcher};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::functions::{Clause, Functions};
 use crate::nested::{flatten, uniform_score};
 use crate::order;
-use crate::phrase::{NumberedPhrase, PhraseList};
+use crate::phrase::{NumberedPhrase, PhraseList, with_words};
 use crate::place::Place;
 use crate::score::{Bm25, PhraseScore, Score, times};
 use crate::step::{Expansion, Terms};

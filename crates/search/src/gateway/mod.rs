@@ -22,7 +22,6 @@ mod statistics;
 mod two_phase;
 
 pub use estimates::Estimates;
-pub use phrase::{occurrences, with_words};
 pub use plan::Plan;
 pub use profile::{Profile, Watched};
 pub use rewrite::holds_throughout;

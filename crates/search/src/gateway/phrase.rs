@@ -2,6 +2,7 @@
 
 use super::Groups;
 use super::check::{COMPARISONS_BETWEEN_PAUSES, COMPARISONS_FOR_A_BYTE, Texts, Yielder};
+use crate::phrase::{occurrences, with_words};
 use crate::score::Bm25;
 use crate::slop::windows;
 use epochal_model::{Account, Bool, Error, FieldId, PhraseBound, Query, Reading, Stretch, Weight, length};
@@ -152,56 +153,6 @@ impl Phrase {
         }
         Ok(frequency)
     }
-}
-
-/// Where a text has a phrase that begins at one of `starts`, given whether it `has` a word at a position. A gap in the
-/// phrase stands for any word. As in Lucene, each reading of the first stretch makes an occurrence of its own, which ends
-/// as soon as it can.
-pub fn occurrences<'a, W>(
-    stretches: &'a [Vec<Vec<Option<W>>>],
-    has: impl Fn(usize, &W) -> bool + Copy + 'a,
-    starts: impl Iterator<Item = usize> + 'a,
-) -> impl Iterator<Item = Range<usize>> + 'a {
-    let fits = move |reading: &[Option<W>], at: usize| {
-        (at..).zip(reading).all(|(at, word)| word.as_ref().is_none_or(|word| has(at, word)))
-    };
-    let ends_from = move |stretch: &'a [Vec<Option<W>>], at: usize| {
-        stretch.iter().filter(move |reading| fits(reading, at)).map(move |reading| at + reading.len())
-    };
-    let beginnings = starts.flat_map(move |start| {
-        stretches.iter().take(1).flat_map(move |first| ends_from(first, start)).map(move |end| start..end)
-    });
-    let mut ends = Vec::new();
-    let mut next_ends = Vec::new();
-    beginnings.filter_map(move |beginning| {
-        ends.clear();
-        ends.push(beginning.end);
-        for stretch in &stretches[1..] {
-            next_ends.extend(ends.drain(..).flat_map(|at| ends_from(stretch, at)));
-            if next_ends.is_empty() {
-                return None;
-            }
-            next_ends.sort_unstable();
-            next_ends.dedup();
-            std::mem::swap(&mut ends, &mut next_ends);
-        }
-        Some(beginning.start..ends[0])
-    })
-}
-
-/// The documents that have all the words of some reading, in any order.
-pub fn with_words(field: FieldId, stretches: &[Stretch]) -> Query {
-    let all = |filter| Query::Bool(Bool { filter, ..Bool::default() });
-    let term = |word: &String| Query::Term(field, word.clone());
-    // Lone words that share a group become one list.
-    let reading = |words: &Reading| match &words[..] {
-        [Some(word)] => term(word),
-        _ => all(words.iter().flatten().map(term).collect()),
-    };
-    let stretch = |stretch: &Stretch| {
-        Query::Bool(Bool { should: stretch.iter().map(reading).collect(), minimum_should_match: 1, ..Bool::default() })
-    };
-    all(stretches.iter().map(stretch).collect())
 }
 
 /// The words by whose frequencies a phrase's is bounded, and its other stretches. `None` if it has no such bound.

@@ -81,6 +81,7 @@ impl Table {
         Table { parent, ..Table::default() }
     }
 
+    #[expect(clippy::len_without_is_empty, reason = "nothing asks that")]
     pub fn len(&self) -> usize {
         self.cells.len()
     }

@@ -4,8 +4,10 @@
 
 use crate::condition::{Condition, Truth};
 use crate::functions::{Clause, Functions, of_distances, of_value, usable};
+use crate::phrase::occurrences;
 use crate::score::{Bm25, blend, times};
-use crate::{Speller, occurrences, windows};
+use crate::slop::windows;
+use crate::spelling::Speller;
 use epochal_model::{
     Bool, FieldId, FieldKind, Function, FunctionScore, Nested, NestedId, NestedLevel, ObjectSort, Query, Reduction,
     Value, WeighedPhrase, Weight, WeightedFunction, length, number,

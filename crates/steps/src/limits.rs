@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A limit on the count that is taken for none. Below it, passes can afford to name their matches.
-pub(crate) const HIGH_COUNT_LIMIT: u64 = 16 << 10;
+pub const HIGH_COUNT_LIMIT: u64 = 16 << 10;
 
 /// They decide what a search costs, and never what it finds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ impl Limits {
 
 /// How far each of so many even shares of a list is counted at first: a little over its part of the limit. If that leaves
 /// the total short, they are counted again. A count that has no limit has none in its shares.
-pub(crate) fn share_of_limit(limit: u64, shares: u64) -> u64 {
+pub fn share_of_limit(limit: u64, shares: u64) -> u64 {
     let share = limit / shares;
     if limit == u64::MAX { limit } else { share.saturating_add(share / 4 + 32).min(limit) }
 }

@@ -1,6 +1,6 @@
 //! What can be told of a nested query without looking at any object.
 
-use crate::gateway::with_words;
+use crate::phrase::with_words;
 use crate::score::{blend, times};
 use epochal_model::{Bool, Nested, Query, Reduction};
 

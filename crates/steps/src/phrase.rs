@@ -2,10 +2,11 @@
 
 use crate::condition::Condition;
 use crate::place::Place;
-use crate::{occurrences, windows};
-use epochal_model::{FieldId, Index, Position, Reading, Term, WeighedPhrase};
+use crate::slop::windows;
+use epochal_model::{Bool, FieldId, Index, Position, Query, Reading, Stretch, Term, WeighedPhrase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// What makes a list that of a phrase. Such a list has no terms and is in no group. A version's frequency in it is that of
@@ -130,4 +131,54 @@ impl<'a> Matcher<'a> {
         let near_enough = windows(&self.text, self.places.iter().copied()).filter(|window| window.moves <= slop);
         near_enough.fold(0.0, |frequency, window| frequency + 1.0 / (1.0 + window.moves as f32))
     }
+}
+
+/// Where a text has a phrase that begins at one of `starts`, given whether it `has` a word at a position. A gap in the
+/// phrase stands for any word. As in Lucene, each reading of the first stretch makes an occurrence of its own, which ends
+/// as soon as it can.
+pub fn occurrences<'a, W>(
+    stretches: &'a [Vec<Vec<Option<W>>>],
+    has: impl Fn(usize, &W) -> bool + Copy + 'a,
+    starts: impl Iterator<Item = usize> + 'a,
+) -> impl Iterator<Item = Range<usize>> + 'a {
+    let fits = move |reading: &[Option<W>], at: usize| {
+        (at..).zip(reading).all(|(at, word)| word.as_ref().is_none_or(|word| has(at, word)))
+    };
+    let ends_from = move |stretch: &'a [Vec<Option<W>>], at: usize| {
+        stretch.iter().filter(move |reading| fits(reading, at)).map(move |reading| at + reading.len())
+    };
+    let beginnings = starts.flat_map(move |start| {
+        stretches.iter().take(1).flat_map(move |first| ends_from(first, start)).map(move |end| start..end)
+    });
+    let mut ends = Vec::new();
+    let mut next_ends = Vec::new();
+    beginnings.filter_map(move |beginning| {
+        ends.clear();
+        ends.push(beginning.end);
+        for stretch in &stretches[1..] {
+            next_ends.extend(ends.drain(..).flat_map(|at| ends_from(stretch, at)));
+            if next_ends.is_empty() {
+                return None;
+            }
+            next_ends.sort_unstable();
+            next_ends.dedup();
+            std::mem::swap(&mut ends, &mut next_ends);
+        }
+        Some(beginning.start..ends[0])
+    })
+}
+
+/// The documents that have all the words of some reading, in any order.
+pub fn with_words(field: FieldId, stretches: &[Stretch]) -> Query {
+    let all = |filter| Query::Bool(Bool { filter, ..Bool::default() });
+    let term = |word: &String| Query::Term(field, word.clone());
+    // Lone words that share a group become one list.
+    let reading = |words: &Reading| match &words[..] {
+        [Some(word)] => term(word),
+        _ => all(words.iter().flatten().map(term).collect()),
+    };
+    let stretch = |stretch: &Stretch| {
+        Query::Bool(Bool { should: stretch.iter().map(reading).collect(), minimum_should_match: 1, ..Bool::default() })
+    };
+    all(stretches.iter().map(stretch).collect())
 }

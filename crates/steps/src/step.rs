@@ -1,8 +1,8 @@
 //! What gateways and groups say to each other.
 
-use crate::Limits;
 use crate::buckets::Buckets;
 use crate::condition::{Condition, ListId, Predicate};
+use crate::limits::Limits;
 use crate::nested::READS_FOR_A_RECORD;
 use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::phrase::PhraseList;
@@ -21,11 +21,11 @@ use std::sync::Arc;
 
 /// One request to one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Step(pub(crate) Request);
+pub struct Step(pub Request);
 
 /// The reply to a [`Step`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Answer(pub(crate) Reply);
+pub struct Answer(pub Reply);
 
 impl Step {
     /// One that asks for nothing. A replica answers it only if it could answer any other.

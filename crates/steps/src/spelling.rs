@@ -62,19 +62,19 @@ impl<'a> Speller<'a> {
     }
 
     /// Whether any keyword at all is near enough. The work is [counted](count_values).
-    pub(crate) fn is_near(&mut self, keyword: &[u8]) -> bool {
+    pub fn is_near(&mut self, keyword: &[u8]) -> bool {
         count_values(keyword.len().min(Fuzzy::MAX_CHARS) * (1 + self.wanted.len()));
         keyword.starts_with(&self.beginning.as_bytes()[..self.fixed_bytes])
             && str::from_utf8(keyword).is_ok_and(|keyword| self.edits(keyword).is_some())
     }
 
     /// Whether the last word was given up on before its end, or at that.
-    pub(crate) fn is_hopeless(&self) -> bool {
+    pub fn is_hopeless(&self) -> bool {
         self.is_hopeless
     }
 
     /// After a word that is hopeless, the first string that a word which is near enough can begin with, if there is any.
-    pub(crate) fn next_beginning(&mut self) -> Option<&str> {
+    pub fn next_beginning(&mut self) -> Option<&str> {
         let max_edits = usize::from(self.fuzzy.edits);
         let rows = self.distances.chunks(self.wanted.len() + 1);
         let (len, letter) = self.seen.iter().zip(rows).enumerate().rev().find_map(|(len, (&letter, row))| {
