@@ -130,9 +130,15 @@ impl PositionCode {
         FIRST_OCCURRENCE + (place << self.tag_bits | i64::from(tag))
     }
 
-    /// The tag of an occurrence.
+    /// So many of an occurrence's lowest bits depend on its tag alone, and tell it.
     #[inline]
-    pub fn tag_of(self, occurrence: i64) -> u32 {
+    pub fn tag_bits(self) -> u32 {
+        self.tag_bits
+    }
+
+    /// The tag of an occurrence.
+    #[cfg(test)]
+    fn tag_of(self, occurrence: i64) -> u32 {
         ((occurrence - FIRST_OCCURRENCE) & ((1 << self.tag_bits) - 1)) as u32
     }
 

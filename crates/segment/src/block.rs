@@ -101,6 +101,9 @@ impl<'a> Block<'a> {
     }
 
     pub fn append_frequencies(&self, out: &mut Vec<u32>) {
+        if self.repeats_often() {
+            return out.extend((0..self.len).map(|place| self.frequency(place)));
+        }
         let start = out.len();
         out.resize(start + self.len, 1);
         self.each_repeat(|place, repeats| out[start + place] += repeats);
@@ -114,9 +117,22 @@ impl<'a> Block<'a> {
 
     /// The postings whose frequency is above 1.
     pub fn repeating(&self) -> Mask {
+        if self.repeats_often() {
+            let half = |first: usize| {
+                (first..self.len.min(first + 64))
+                    .rfold(0, |mask, place| mask << 1 | u64::from(self.frequency(place) > 1))
+            };
+            return Mask::from(half(64)) << 64 | Mask::from(half(0));
+        }
         let mut mask = 0;
         self.each_repeat(|place, _| mask |= 1 << place);
         mask
+    }
+
+    /// Whether so many frequencies are likely to be above 1 that it is quicker to unpack all.
+    #[inline]
+    fn repeats_often(&self) -> bool {
+        self.frequency_bits > 2
     }
 
     /// Visits the few postings whose frequency is above 1, with how much it is above.

@@ -29,6 +29,7 @@ pub mod time_limit;
 pub mod tuning;
 pub mod vocabulary;
 
+mod arrays;
 mod blobs;
 mod block;
 mod block_rows;
@@ -39,6 +40,7 @@ mod covered;
 mod dictionary;
 mod extremes;
 mod features;
+mod field_copies;
 mod file;
 mod footprint;
 mod items;
@@ -63,6 +65,7 @@ mod stream;
 mod style;
 mod term_run;
 
+pub use arrays::RowArray;
 pub use block::{Decoded, Finder};
 pub use breaks::{Breaks, check_open};
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};

@@ -79,10 +79,16 @@ impl Lines {
     /// The same for a longer range, by way of a buffer that the caller keeps.
     #[inline]
     pub fn read_into<'b>(&self, range: Range<usize>, buffer: &'b mut Vec<u8>) -> &'b [u8] {
+        self.read_padded(range, 0, buffer)
+    }
+
+    /// The same, followed by so many bytes that mean nothing.
+    #[inline]
+    pub fn read_padded<'b>(&self, range: Range<usize>, padding: usize, buffer: &'b mut Vec<u8>) -> &'b [u8] {
         let lines = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
-        buffer.resize(buffer.len().max(lines.len() * LINE_BYTES), 0);
+        buffer.resize(buffer.len().max(lines.len() * LINE_BYTES + padding), 0);
         self.copy(lines, buffer);
-        &buffer[range.start % CONTENT_BYTES..][..range.len()]
+        &buffer[range.start % CONTENT_BYTES..][..range.len() + padding]
     }
 
     /// The same for a short range. Bytes that mean nothing follow it, so that its last number can be loaded as a whole word.

@@ -13,15 +13,17 @@
 //! - If some row has several values, it holds the place of the row's first in an array of plain distances. The next
 //!   record tells where they end, so there is one record more than there are rows. Blobs are found in the same way.
 
+use super::arrays::{self, RowArray};
 use super::blobs::{self, Codebook};
 use super::codes::Encoding;
 use super::covered::Covered;
+use super::field_copies::{FieldCopies, FieldCopy, MIN_RECORD_BYTES};
 use super::file::{self, Array, Format, Opened, Soundness};
 use super::lines::{CONTENT_BYTES, Lines, Window};
 use super::outliers::Outliers;
 use super::rows_writer::RECORDS_AT_ONCE;
 use super::stream::Stream;
-use super::{SPAN, SourceColumn, ranks::Ranks};
+use super::{Allowance, SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, fixed_at, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
@@ -33,7 +35,9 @@ use std::{io, ops::Range, sync::Arc};
 /// Among so many, a column is found sooner by looking at each than by bisecting.
 const FEW_COLUMNS: usize = 16;
 /// So many rows' arrays are loaded ahead of the one that is read.
-const ARRAYS_AHEAD: usize = 12;
+const ARRAYS_AHEAD: usize = 16;
+/// Likewise their records.
+const RECORDS_AHEAD: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Footer {
@@ -171,6 +175,8 @@ pub struct Rows {
     pub code_bytes: usize,
     /// How many of the lowest bits hold all of its rows' marks.
     pub mark_bits: usize,
+    /// Of the columns, in their order, if the records are wide.
+    copies: Option<FieldCopies>,
 }
 
 impl Rows {
@@ -188,7 +194,9 @@ impl Rows {
             footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list().is_none());
         let mark_bits = marks.map_or(0, |marks| (i64::BITS - marks.bounds.max.leading_zeros()) as usize);
         let keys = footer.columns.iter().map(|layout| layout.key).collect();
+        let are_wide = footer.record_bytes >= MIN_RECORD_BYTES;
         Ok(Rows {
+            copies: are_wide.then(|| FieldCopies::new(footer.columns.len(), footer.rows)),
             file,
             checksum,
             format,
@@ -203,6 +211,14 @@ impl Rows {
             code_bytes,
             mark_bits,
         })
+    }
+
+    /// Lets searches [copy](super::field_copies) its columns.
+    #[inline]
+    pub fn allow_copies(&self, allowance: &Arc<Allowance>) {
+        if let Some(copies) = &self.copies {
+            copies.allowance.get_or_init(|| allowance.clone());
+        }
     }
 
     pub fn len(&self) -> u32 {
@@ -381,7 +397,7 @@ impl Rows {
 
     fn cells<'a>(&'a self, layout: &'a Layout) -> Cells<'a> {
         let start = self.footer.records_start + layout.field.at;
-        Cells { layout, file: &self.file, start, record_bytes: self.footer.record_bytes }
+        Cells { layout, file: &self.file, rows: self, start, record_bytes: self.footer.record_bytes }
     }
 }
 
@@ -390,6 +406,7 @@ impl Rows {
 pub struct Cells<'a> {
     pub layout: &'a Layout,
     file: &'a Lines,
+    rows: &'a Rows,
     /// Where this column's field is in the first record.
     start: usize,
     record_bytes: usize,
@@ -406,6 +423,53 @@ impl<'a> Cells<'a> {
     #[inline(always)]
     pub fn single(&self, window: &mut Window<'_>, row: RowId) -> Option<i64> {
         self.layout.value(self.whole_field(row, self.field(window, row)))
+    }
+
+    /// Its copy in memory, if that has all of some rows.
+    #[inline]
+    fn copy_of(&self, rows: &[RowId]) -> Option<FieldCopy<'a>> {
+        let (copies, mut window) = (self.rows.copies.as_ref()?, self.window());
+        let field = (self.rows.keys.binary_search(&self.layout.key).ok()?, self.layout.field.mask.count_ones());
+        copies.covering(field, rows, &mut |row| self.field(&mut window, row))
+    }
+
+    /// Appends the rows' values from that copy, if there is one, in a column that has no `list`.
+    pub fn append_copied(&self, rows: &[RowId], out: &mut Vec<Option<i64>>) -> Option<()> {
+        let (copy, mut fields) = (self.copy_of(rows)?, [0; 128]);
+        out.reserve(rows.len());
+        for rows in rows.chunks(fields.len()) {
+            // This loop is short, so that many of its cache misses overlap.
+            for (field, &row) in fields.iter_mut().zip(rows) {
+                *field = copy.get(row, 0);
+            }
+            if matches!(self.layout.overflow, Overflow::Outliers(_)) {
+                fields.iter_mut().zip(rows).for_each(|(field, &row)| *field = self.whole_field(row, *field));
+            }
+            out.extend(fields[..rows.len()].iter().map(|&field| self.layout.value(field)));
+        }
+        Some(())
+    }
+
+    /// Each of some rows, once the cache misses of its record and the next few have been started.
+    #[inline]
+    pub fn prefetched(self, rows: &[RowId]) -> impl Iterator<Item = RowId> {
+        rows.iter().take(RECORDS_AHEAD).for_each(|&row| self.prefetch(row));
+        rows.iter().enumerate().map(move |(place, &row)| {
+            if let Some(&ahead) = rows.get(place + RECORDS_AHEAD) {
+                self.prefetch(ahead);
+            }
+            row
+        })
+    }
+
+    /// Where in its `list` each row's values are.
+    fn places_in_list(&self, rows: &[RowId]) -> Vec<Range<usize>> {
+        if let Some(copy) = self.copy_of(rows) {
+            return rows.iter().map(|&row| copy.get(row, 0) as usize..copy.get(row, 1) as usize).collect();
+        }
+        let mut window = self.window();
+        let mut start = |row| self.field(&mut window, row) as usize;
+        self.prefetched(rows).map(|row| start(row)..start(row + 1)).collect()
     }
 
     /// A row's field, given what its record has in that place.
@@ -437,10 +501,8 @@ impl<'a> Cells<'a> {
 
     /// Visits the rows' values in order, each with its row's place. All records are read first, so that the values can be
     /// loaded ahead.
-    pub fn each_listed(&self, list: &Array, rows: impl Iterator<Item = RowId>, mut each: impl FnMut(usize, i64)) {
-        let mut window = self.window();
-        let mut start = |row| self.field(&mut window, row) as usize;
-        let ranges = Vec::from_iter(rows.map(|row| start(row)..start(row + 1)));
+    pub fn each_listed(&self, list: &Array, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        let (ranges, mut window) = (self.places_in_list(rows), self.window());
         for (place, range) in ranges.iter().enumerate() {
             ranges.get(place + ARRAYS_AHEAD).into_iter().for_each(|it| self.file.prefetch(list.position(it.start), 1));
             crate::time_limit::count_values(range.len());
@@ -450,25 +512,18 @@ impl<'a> Cells<'a> {
         }
     }
 
-    /// Shows each row's values at once, with its place. `rows` reads the records, and may be ahead of that.
-    pub fn each_array(&self, list: &Array, rows: impl Iterator<Item = RowId>, mut each: impl FnMut(usize, &[i64])) {
-        let mut window = self.window();
-        let mut start = |row| list.position(self.field(&mut window, row) as usize);
-        let ranges = Vec::from_iter(rows.map(|row| start(row)..start(row + 1)));
-        ranges.iter().take(ARRAYS_AHEAD).for_each(|range| self.file.prefetch(range.start, 1));
-        let (min, mask) = (self.layout.bounds.min, u64::MAX >> (u64::BITS as usize - 8 * list.width));
-        let (mut buffer, mut values) = (Vec::new(), Vec::new());
+    /// Shows each row's values at once, with its place.
+    #[inline]
+    pub fn each_array(&self, list: &Array, rows: &[RowId], mut each: impl FnMut(usize, RowArray)) {
+        let in_file = |places: &Range<usize>| list.position(places.start)..list.position(places.end);
+        let load = |Range { start, end }| self.file.prefetch_range(start..usize::min(end, start + 4 * CONTENT_BYTES));
+        let (ranges, mut buffer) = (self.places_in_list(rows), Vec::new());
+        ranges.iter().take(ARRAYS_AHEAD).map(in_file).for_each(load);
         for (place, range) in ranges.iter().enumerate() {
-            ranges
-                .get(place + ARRAYS_AHEAD)
-                .into_iter()
-                .for_each(|ahead| self.file.prefetch(ahead.start, ahead.len().div_ceil(CONTENT_BYTES).min(4) + 1));
-            // A number is read by way of a whole word, and the records always follow the arrays.
-            let bytes = self.file.read_into(range.start..range.end + size_of::<u64>(), &mut buffer);
-            values.clear();
-            let starts = (0..range.len()).step_by(list.width);
-            values.extend(starts.map(|at| min.wrapping_add_unsigned(u64_at(bytes, at) & mask)));
-            each(place, &values);
+            ranges.get(place + ARRAYS_AHEAD).map(in_file).map(load);
+            crate::time_limit::count_values(range.len());
+            let bytes = self.file.read_padded(in_file(range), arrays::OVERREAD, &mut buffer);
+            each(place, RowArray::Packed { bytes, width: list.width, min: self.layout.bounds.min });
         }
     }
 

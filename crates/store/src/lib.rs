@@ -72,7 +72,7 @@ pub use epochal_segment::damage::Damage;
 pub use epochal_segment::interner::Key;
 pub use epochal_segment::mask::{Mask, Masks, Verdict};
 pub use epochal_segment::time_limit::{OutOfTime, count_values, read_within};
-pub use epochal_segment::{BLOCK, Footprint, RowId, SUPERBLOCK, Soundness, check_file, letters::Letters};
+pub use epochal_segment::{BLOCK, Footprint, RowArray, RowId, SUPERBLOCK, Soundness, check_file, letters::Letters};
 pub use maintain::ByHand;
 pub use read::rows_read;
 pub use read::{

@@ -63,6 +63,8 @@ pub(crate) struct Shared {
     pub commons: Arc<Commons>,
     pub vocabulary_room: Arc<Room>,
     allowance: Arc<Allowance>,
+    /// For the copies of columns, which could take any amount.
+    allowance_for_copies: Arc<Allowance>,
     /// Held while an epoch is applied, and while parts are replaced, so that no kill falls between the two.
     pub writer: Mutex<Writer>,
     /// Only ever held for a moment.
@@ -206,6 +208,7 @@ impl Store {
             commons,
             vocabulary_room: room,
             allowance: Allowance::new(options.memtable_bytes / 2),
+            allowance_for_copies: Allowance::new(options.memtable_bytes),
             writer: Mutex::new(Writer {
                 active: Generation::default(),
                 active_since: applied.1,
@@ -301,6 +304,7 @@ impl Store {
             drop(state);
             self.read(|| pinned?.table(index, epoch)).map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
         };
+        table.segments.iter().for_each(|settled| settled.segment.rows.allow_copies(&self.0.allowance_for_copies));
         self.read(|| Snapshot::new(table, epoch, self.0.allowance.clone())).map_err(|_| Unreadable::Damaged)
     }
 

@@ -49,28 +49,26 @@ pub fn answer(snapshot: &Snapshot, wanted: &PositionsWanted) -> Result<Reply, Er
         let [first, end] = [part.seqs().start, part.seqs().end].map(|end| seqs.partition_point(|&seq| seq < end));
         let Some(numbers) = part.numbers(field.positions()).filter(|_| first < end) else { continue };
         let held = held_terms(part, terms.iter().map(|term| term.as_bytes()), &seqs[first..end]);
-        let texts = Vec::from_iter(held.chunk_by(|a, b| a.0 == b.0));
-        let mut rows = Vec::new();
-        part.rows(&Vec::from_iter(texts.iter().map(|held| seqs[first + held[0].0 as usize])), &mut rows);
-        let (texts, rows): (Vec<_>, Vec<_>) =
-            texts.into_iter().zip(rows).filter_map(|(it, row)| Some((it, row?))).unzip();
+        let mut living = Vec::new();
+        part.rows(&seqs[first..end], &mut living);
+        let (mut texts, mut rows) = (Vec::with_capacity(living.len()), Vec::with_capacity(living.len()));
+        for text in held.chunk_by(|a, b| a.0 == b.0) {
+            if let Some(row) = living[text[0].0 as usize] {
+                texts.push(text);
+                rows.push(row);
+            }
+        }
 
         numbers.each_array(&rows, |text, numbers| {
             let Some((code, occurrences)) = numbers.split_first().filter(|_| found.terms.len() <= max) else { return };
-            let Some(code) = PositionCode::from_number(*code) else { return };
+            let Some(code) = PositionCode::from_number(code) else { return };
             for &(seq, term) in texts[text] {
-                let tag = code.tag(tagged[term as usize]);
-                for occurrences in occurrences.chunks(u64::BITS as usize) {
-                    // Which of them are the word's cannot be predicted.
-                    let mut own =
-                        occurrences.iter().rev().fold(0, |own, &it| own << 1 | u64::from(code.tag_of(it) == tag));
-                    found.counts[first + seq as usize] += own.count_ones();
-                    while own != 0 {
-                        found.terms.push(term);
-                        found.positions.push(code.position_of(occurrences[own.trailing_zeros() as usize]).0);
-                        own &= own - 1;
-                    }
-                }
+                let at_start = code.occurrence(Position(0), code.tag(tagged[term as usize]));
+                occurrences.each_ending_as(at_start, code.tag_bits(), |occurrence| {
+                    found.counts[first + seq as usize] += 1;
+                    found.terms.push(term);
+                    found.positions.push(code.position_of(occurrence).0);
+                });
             }
         });
         if found.terms.len() > max {

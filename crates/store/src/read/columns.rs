@@ -5,11 +5,8 @@ use crate::memtable::Memtable;
 use crate::{Key, RowId};
 use epochal_segment::column::{Bounds, Column, ColumnKey, Shape};
 use epochal_segment::time_limit::count_values;
-use epochal_segment::{Cells, Encoding, SourceColumn};
+use epochal_segment::{Cells, Encoding, RowArray, SourceColumn};
 use std::{cell::Cell, ops::RangeInclusive};
-
-/// How many rows ahead a gather starts its cache misses.
-const AHEAD: usize = 64;
 
 /// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
 /// rows' other columns are in the cache.
@@ -98,7 +95,14 @@ impl<'a> Numbers<'a> {
             Vec::from_iter(columns.filter_map(|it| it.in_segment()).filter(|it| it.layout.list().is_none()));
         cells.sort_unstable_by_key(|cells| (cells.layout.field.first_bit(), cells.layout.key));
         cells.dedup_by_key(|cells| cells.layout.key);
-        let Some(first) = cells.first() else { return Vec::new() };
+        let mut read = Vec::new();
+        cells.retain(|&cells| {
+            let mut values = Vec::new();
+            let is_copied = append_copied(cells, rows, &mut values);
+            read.extend(is_copied.then_some((Numbers(Of::Segment(cells)), values)));
+            !is_copied
+        });
+        let Some(first) = cells.first() else { return read };
         ROWS_READ.set(ROWS_READ.get() + (rows.len() * cells.len()) as u64);
         let mut values = Vec::from_iter(cells.iter().map(|_| Vec::with_capacity(rows.len())));
         let mut window = first.window();
@@ -107,7 +111,7 @@ impl<'a> Numbers<'a> {
             rows.get(place + RECORDS_AHEAD).into_iter().for_each(|&ahead| first.prefetch_record(ahead));
             cells.iter().zip(&mut values).for_each(|(cells, values)| values.push(cells.single(&mut window, row)));
         }
-        cells.into_iter().map(|cells| Numbers(Of::Segment(cells))).zip(values).collect()
+        cells.into_iter().map(|cells| Numbers(Of::Segment(cells))).zip(values).chain(read).collect()
     }
 
     /// Replaces `out` with each row's last number.
@@ -120,7 +124,7 @@ impl<'a> Numbers<'a> {
         match self.0 {
             Of::Segment(cells) => {
                 if let Some(list) = cells.layout.list() {
-                    return cells.each_listed(list, prefetched(cells, rows), each);
+                    return cells.each_listed(list, counted(rows), each);
                 }
                 let mut window = cells.window();
                 for (place, row) in prefetched(cells, rows).enumerate() {
@@ -139,26 +143,27 @@ impl<'a> Numbers<'a> {
     }
 
     /// Shows all the numbers of each of these rows at once, with its place among them. It is quicker for rows that have dozens.
-    pub fn each_array(&self, rows: &[RowId], mut each: impl FnMut(usize, &[i64])) {
-        let mut each = |place, values: &[i64]| {
+    #[inline]
+    pub fn each_array(&self, rows: &[RowId], mut each: impl FnMut(usize, RowArray)) {
+        fn plain(values: &[i64]) -> RowArray<'_> {
             count_values(values.len());
-            each(place, values);
-        };
+            RowArray::Plain(values)
+        }
         match self.0 {
             Of::Segment(cells) => match cells.layout.list().filter(|list| list.width > 0) {
-                Some(list) => cells.each_array(list, prefetched(cells, rows), each),
+                Some(list) => cells.each_array(list, counted(rows), each),
                 None => {
                     let (mut window, mut values) = (cells.window(), Vec::new());
                     for (place, row) in prefetched(cells, rows).enumerate() {
                         values.clear();
                         cells.each_value(&mut window, row, |value| values.push(value));
-                        each(place, &values);
+                        each(place, plain(&values));
                     }
                 }
             },
             Of::Memtable(memtable, column, _) => {
                 let contents = memtable.read();
-                contents.column_at(column).gather(rows).enumerate().for_each(|(place, values)| each(place, values));
+                contents.column_at(column).gather(rows).enumerate().for_each(|(place, it)| each(place, plain(it)));
             }
         }
     }
@@ -216,6 +221,9 @@ impl<'a> Numbers<'a> {
         out.clear();
         match self.0 {
             Of::Segment(cells) if cells.layout.list().is_none() => {
+                if append_copied(cells, rows, out) {
+                    return;
+                }
                 let mut window = cells.window();
                 out.extend(prefetched(cells, rows).map(|row| cells.single(&mut window, row)));
             }
@@ -247,15 +255,18 @@ pub fn rows_read() -> u64 {
     ROWS_READ.get()
 }
 
-fn prefetched(cells: Cells<'_>, rows: &[RowId]) -> impl Iterator<Item = RowId> {
+fn counted(rows: &[RowId]) -> &[RowId] {
     ROWS_READ.set(ROWS_READ.get() + rows.len() as u64);
-    rows.iter().take(AHEAD).for_each(|&row| cells.prefetch(row));
-    rows.iter().enumerate().map(move |(place, &row)| {
-        if let Some(&ahead) = rows.get(place + AHEAD) {
-            cells.prefetch(ahead);
-        }
-        row
-    })
+    rows
+}
+
+fn prefetched(cells: Cells<'_>, rows: &[RowId]) -> impl Iterator<Item = RowId> {
+    cells.prefetched(counted(rows))
+}
+
+/// Appends each row's number in a column that has no more, and tells so, if its copy in memory has them all.
+fn append_copied(cells: Cells<'_>, rows: &[RowId], out: &mut Vec<Option<i64>>) -> bool {
+    cells.append_copied(rows, out).map(|()| counted(rows)).is_some()
 }
 
 /// One part's keywords in one column. The part numbers them, so that rows can be compared and counted by ordinal.

@@ -156,6 +156,18 @@ impl<'a> Part<'a> {
         }
     }
 
+    /// Each of some rows, once the cache misses of its blob and of the next few have been started.
+    pub fn loading_blobs(self, rows: &[RowId]) -> impl Iterator<Item = RowId> {
+        const AHEAD: usize = 8;
+        rows.iter().enumerate().map(move |(place, &row)| {
+            if let Kind::Segment(segment, _) = self.kind {
+                rows.get(place + 2 * AHEAD).inspect(|&&row| segment.rows.prefetch_record(row));
+                rows.get(place + AHEAD).inspect(|&&row| segment.rows.prefetch_blob(row));
+            }
+            row
+        })
+    }
+
     pub(super) fn row(&self, seq: Seq) -> Option<RowId> {
         match self.kind {
             Kind::Segment(segment, dead) => {

@@ -126,6 +126,12 @@ impl Sieve<'_> {
 
     /// Only the blocks of the postings that repeat the term are read.
     fn append_own_times(&self, wanted: &Masks, out: &mut Vec<Frequency>) {
+        if !self.postings.is_covering() && !self.has_signatures() {
+            // In a long text, that is nearly all of them.
+            let mut frequencies = Vec::with_capacity(wanted.len());
+            self.append_frequencies(wanted, &mut frequencies);
+            return out.extend(frequencies.into_iter().map(Frequency::exactly));
+        }
         let start = out.len();
         out.resize(start + wanted.len(), Frequency::exactly(1));
         let repeating = self.has_own(2, wanted.clone());
