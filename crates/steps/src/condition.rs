@@ -239,6 +239,17 @@ impl Condition {
         }
     }
 
+    /// Whether it takes frequencies to decide it, and not only presence.
+    pub fn has_scores(&self) -> bool {
+        match self {
+            Condition::Reaches(..) => true,
+            Condition::In(_) | Condition::Column { .. } | Condition::Among(_) => false,
+            Condition::Nested(_) | Condition::Script(_) => false,
+            Condition::Not(inner) => inner.has_scores(),
+            Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().any(Condition::has_scores),
+        }
+    }
+
     /// Whether it takes a list to decide it, and not only a row.
     pub fn names_lists(&self) -> bool {
         match self {

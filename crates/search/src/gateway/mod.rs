@@ -19,6 +19,7 @@ mod scripts;
 mod spellings;
 mod stages;
 mod statistics;
+mod texts;
 mod two_phase;
 
 pub use estimates::Estimates;
@@ -172,7 +173,9 @@ impl<G: Groups> Searcher<'_, G> {
         }
         if query.is_cheaper_apart(search, limits) {
             let (page, counts) = (page(), Search { size: 0, ..search.clone() });
-            let counting = async { self.run_compiled(self.compile(&counts).await?, &counts, seqs.clone()).await };
+            let mut unscored = self.compile(&counts).await?;
+            unscored.learn_from(&query);
+            let counting = self.run_compiled(unscored, &counts, seqs.clone());
             let (page, counts) =
                 futures::future::try_join(self.run_compiled(query, &page, seqs.clone()), counting).await?;
             return Ok(Found { hits: page.hits, max_score: page.max_score, ..counts });

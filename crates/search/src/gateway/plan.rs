@@ -6,7 +6,7 @@ use crate::condition::{Condition, ListId, Predicate};
 use crate::limits::HIGH_COUNT_LIMIT;
 use crate::order::{self, Threshold};
 use crate::phrase::PhraseList;
-use crate::score::Bm25;
+use crate::score::{Bm25, Score};
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
 use crate::tuning::plan::{
     HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, SCORED_UNSIGNED_HANDICAP,
@@ -36,7 +36,7 @@ pub struct Plan<'a> {
     pub(super) index: &'a Index,
     pub(super) query: &'a Compiled,
     pub(super) search: &'a Search,
-    limits: Limits,
+    pub(super) limits: Limits,
     seqs: Range<Seq>,
     goal: Arc<Goal>,
     /// A driver set, in the order of its passes.
@@ -93,9 +93,15 @@ impl<'a> Plan<'a> {
         let postings = |id: &ListId| query.list(*id).estimate.unwrap_or(0);
         match overlap {
             // The first list is tested against no other, so it had better be the longest.
-            Overlap::Excluded if !query.is_scored => drivers.sort_by_key(|id| Reverse(postings(id))),
+            Overlap::Excluded if !query.is_scored => {
+                drivers.sort_by_key(|id| Reverse(postings(id)));
+                query.order_by_probes(&mut drivers);
+            }
             // Rare terms score best, and may raise the threshold above all that the common ones can offer, as in MaxScore.
             _ => drivers.sort_by_key(postings),
+        }
+        if overlap == Overlap::Merged && stood_for.is_empty() {
+            query.put_words_first(&mut drivers);
         }
 
         let count_limit = match search.aggregations.is_empty() {
@@ -149,10 +155,20 @@ impl<'a> Plan<'a> {
             }
         }
         earlier.sort_unstable();
+        if self.stood_for.is_empty() {
+            absent = query.namesakes(&earlier);
+        }
+        if absent.contains(&driver) {
+            // An earlier pass has had the very same postings.
+            return None;
+        }
+        let present = query.namesakes(&[driver]);
         let is_absent = |list| earlier.binary_search(&list).is_ok() || absent.contains(&list);
-        let known = |list| if list == driver { Some(true) } else { is_absent(list).then_some(false) };
+        let known = |list| {
+            if list == driver || present.contains(&list) { Some(true) } else { is_absent(list).then_some(false) }
+        };
         let mut condition = query.condition.given(&known);
-        let score = query.score.given(&known);
+        let mut score = query.score.given(&known);
         if self.overlap == Overlap::Excluded {
             condition =
                 Condition::all(earlier.iter().filter_map(|&list| self.exclusion(list, driver)).chain([condition]));
@@ -173,6 +189,13 @@ impl<'a> Plan<'a> {
             || count_limit == 0 && (self.depth() == 0 || threshold.is_some_and(is_outscored))
         {
             return None;
+        }
+
+        // To count, a pass needs neither frequencies nor lengths.
+        let only_counts = threshold.is_some_and(is_outscored) && !condition.has_scores();
+        let mut goal = self.goal.clone();
+        if only_counts {
+            (score, Arc::make_mut(&mut goal).depth) = (Score::ZERO, 0);
         }
 
         let mut lists = vec![driver];
@@ -197,7 +220,7 @@ impl<'a> Plan<'a> {
                 probed: ProbedList {
                     id,
                     terms: list.terms.clone(),
-                    is_scored: list.is_scored,
+                    is_scored: list.is_scored && !only_counts,
                     measure: list.pattern.is_none() && (!list.is_measured || !score.is_weighed()),
                     pattern: Since(list.pattern.clone()),
                 },
@@ -216,7 +239,7 @@ impl<'a> Plan<'a> {
             condition,
             score,
             seqs: self.seqs.clone(),
-            goal: self.goal.clone(),
+            goal,
             count_limit,
             threshold: threshold.cloned(),
             max_postings: self.max_postings,

@@ -19,6 +19,20 @@ const MAX_SCORED_PASSES_AT_ONCE: usize = 8;
 impl Plan<'_> {
     /// The places of the drivers in each stage. None is empty.
     pub(super) fn stages(&self) -> Vec<Range<usize>> {
+        let mut stages = self.stages_by_weight();
+        // A long list of another text must be probed for, or have its rows read. The passes before it often leave it nothing to do.
+        let long = u64::from(self.limits.short_list) / 2;
+        let cut = self.query.first_of_another_text(&self.drivers, long).filter(|_| self.overlap == Overlap::Merged);
+        if let Some(cut) = cut
+            && let Some(place) = stages.iter().position(|stage| stage.start < cut && cut < stage.end)
+        {
+            let end = std::mem::replace(&mut stages[place].end, cut);
+            stages.insert(place + 1, cut..end);
+        }
+        stages
+    }
+
+    fn stages_by_weight(&self) -> Vec<Range<usize>> {
         let all = self.drivers.len();
         if self.overlap != Overlap::Merged || !order::is_led_by_score(&self.search.sort) {
             return chunks(0..all, MAX_PASSES_AT_ONCE).collect();
