@@ -68,6 +68,7 @@ impl Default for Summary {
 
 impl Summary {
     /// Takes in an encoded number.
+    #[inline]
     pub fn add(&mut self, kind: FieldKind, encoded: i64) {
         let value = number::decode(kind, encoded);
         self.count += 1;

@@ -26,6 +26,8 @@ pub struct Scope<'a> {
     pub is_global: bool,
     /// Whether it is in a bucket that only fills a gap, such as an empty one of a histogram.
     pub is_filler: bool,
+    /// How many documents it has, if they have been counted.
+    pub count: Option<u64>,
     steps: Vec<Step<'a>>,
 }
 
@@ -51,7 +53,7 @@ impl<'a> Scope<'a> {
     }
 
     fn then(&self, step: Step<'a>) -> Scope<'a> {
-        Scope { steps: [&self.steps[..], &[step]].concat(), ..*self }
+        Scope { steps: [&self.steps[..], &[step]].concat(), count: None, ..*self }
     }
 
     fn is_empty(&self) -> bool {
@@ -187,7 +189,10 @@ impl<'a> Narrower<'a> {
             }
             let mut narrowed = body.inside(outer, self.narrow(scope).await?);
             narrowed.total_as_number = self.searcher.total_as_number;
-            run_on(self.searcher.reader, &narrowed, self.index.clone()).await
+            narrowed.count_up_to = narrowed.count_up_to.filter(|_| scope.count.is_none());
+            let mut answer = run_on(self.searcher.reader, &narrowed, self.index.clone()).await?;
+            answer.found.total = scope.count.map_or(answer.found.total, Total::Exactly);
+            Ok(answer)
         };
         answer.boxed()
     }

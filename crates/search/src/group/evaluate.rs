@@ -3,7 +3,7 @@
 //! A frequency that is still open leaves a condition undecided, and makes a score an upper bound. With all of them known,
 //! the same code gives the exact answer.
 
-use super::candidates::{Candidates, Values};
+use super::candidates::{Candidates, Values, places_where};
 use super::{columns, scripts};
 use crate::condition::{Condition, Truth};
 use crate::functions::{self, Clause, Functions};
@@ -18,7 +18,19 @@ use epochal_store::Frequency;
 pub fn all<'c>(clauses: impl IntoIterator<Item = &'c Condition>, candidates: &Candidates) -> Values<Truth> {
     let mut all = Values::Same(Truth::Yes);
     for clause in clauses {
-        all = all.zip(&truth(clause, candidates), Ord::min);
+        match &mut all {
+            // Rows are read only for the candidates that the earlier clauses have left.
+            Values::Each(all)
+                if clause.column_reads() > 0 && all.contains(&Truth::No) && candidates.read_ahead.is_empty() =>
+            {
+                let left = places_where(&Vec::from_iter(all.iter().map(|&truth| truth == Truth::No)), false);
+                let truths = truth(clause, &candidates.pick(&left));
+                for (at, place) in left.into_iter().enumerate() {
+                    all[place as usize] = all[place as usize].min(truths.get(at));
+                }
+            }
+            _ => all = all.zip(&truth(clause, candidates), Ord::min),
+        }
         // A pass may have a clause for each earlier pass, and each may read a long row.
         if (0..candidates.len()).all(|place| all.get(place) == Truth::No) {
             break;
@@ -91,6 +103,11 @@ pub fn scores(score: &Score, candidates: &Candidates) -> Values<f64> {
 
 fn norms(term: &Bm25, candidates: &Candidates) -> Vec<f32> {
     let lengths = columns::numbers(candidates, term.field.column(), SortMode::Min);
+    if lengths.len() > 2 << u8::BITS {
+        // Each takes two divisions, and a length's code is one byte.
+        let norms: [f32; 1 << u8::BITS] = std::array::from_fn(|code| term.norm(code as i64));
+        return lengths.iter().map(|code| norms[code.unwrap_or(i64::MAX).clamp(0, u8::MAX.into()) as usize]).collect();
+    }
     lengths.iter().map(|length| term.norm(length.unwrap_or(i64::MAX))).collect()
 }
 

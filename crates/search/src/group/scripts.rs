@@ -8,11 +8,12 @@ use crate::functions::usable;
 use crate::step::Pass;
 use epochal_model::{Error, FieldId, OnFailure, ScriptResult, ScriptUse, ScriptedValues, Value};
 use epochal_script::{DocValues, Runner};
-use epochal_store::{Part, RowId};
 use std::cell::Cell;
 
 /// Of scripts, for the work of reading one row.
 const COST_OF_A_ROW: u64 = 50;
+/// No account is charged for their values.
+const MAX_GATHERED_COLUMNS: usize = 8;
 
 thread_local!(static SPENT: Cell<u64> = const { Cell::new(0) });
 
@@ -70,9 +71,9 @@ pub fn each_values(
     matches: &Candidates,
     mut each: impl FnMut(&mut Vec<Value>) -> bool,
 ) -> Result<(), Error> {
-    let (mut row, mut values) = (Row { part: matches.part, row: 0, keyword: Vec::new() }, Vec::new());
-    for &id in matches.rows() {
-        row.row = id;
+    let (mut row, mut values) = (Row::new(matches), Vec::new());
+    for place in 0..matches.len() {
+        row.place = place;
         values.clear();
         let cost = runner.values(&mut row, wanted, &mut values)?;
         SPENT.set(SPENT.get() + cost);
@@ -93,10 +94,10 @@ fn map<T>(
     let idle = script.idle.lock().ok().and_then(|mut idle| idle.pop()?.downcast::<Runner>().ok());
     let runner = idle.map_or_else(|| Runner::new(script.script.clone()).map(Box::new), Ok);
     let mut runner = runner.map_err(|error| script.failure.set(error)).ok();
-    let (mut row, mut spent) = (Row { part: of.part, row: 0, keyword: Vec::new() }, 0);
-    let results = of.rows().iter().enumerate().map(|(place, &id)| {
+    let (mut row, mut spent) = (Row::new(of), 0);
+    let results = (0..of.len()).map(|place| {
         let runner = runner.as_mut().filter(|_| script.failure.get().is_none())?;
-        row.row = id;
+        row.place = place;
         let result = run(runner, &mut row, place);
         spent += runner.cost();
         let ends_pass = script.on_failure == OnFailure::Stop || runner.is_exhausted();
@@ -110,23 +111,37 @@ fn map<T>(
     results
 }
 
-struct Row<'a> {
-    part: Part<'a>,
-    row: RowId,
+struct Row<'c, 'a> {
+    of: &'c Candidates<'a>,
+    place: usize,
+    /// The first few that the script has read, for all the candidates.
+    columns: Vec<(FieldId, Vec<Option<i64>>)>,
     keyword: Vec<u8>,
 }
 
-impl DocValues for Row<'_> {
+impl<'c, 'a> Row<'c, 'a> {
+    fn new(of: &'c Candidates<'a>) -> Row<'c, 'a> {
+        Row { of, place: 0, columns: Vec::new(), keyword: Vec::new() }
+    }
+}
+
+impl DocValues for Row<'_, '_> {
     fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
-        if let Some(numbers) = self.part.numbers(field.column()) {
-            numbers.each(&[self.row], |_, number| each(number));
+        if let Some((_, values)) = self.columns.iter().find(|(own, _)| *own == field) {
+            return values[self.place].into_iter().for_each(each);
         }
+        let Some(numbers) = self.of.part.numbers(field.column()) else { return };
+        if numbers.is_multi_valued() || self.columns.len() == MAX_GATHERED_COLUMNS {
+            return numbers.each(&[self.of.rows()[self.place]], |_, number| each(number));
+        }
+        self.columns.push((field, super::columns::pick(numbers, epochal_model::SortMode::Min, self.of)));
+        self.numbers(field, each);
     }
 
     fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8])) {
-        let Some(keywords) = self.part.keywords(field.column()) else { return };
+        let Some(keywords) = self.of.part.keywords(field.column()) else { return };
         let mut ordinals = smallvec::SmallVec::<[u32; 8]>::new();
-        keywords.ordinals().each(&[self.row], |_, ordinal| ordinals.push(ordinal as u32));
+        keywords.ordinals().each(&[self.of.rows()[self.place]], |_, ordinal| ordinals.push(ordinal as u32));
         for ordinal in ordinals {
             self.keyword.clear();
             keywords.keyword(ordinal, &mut self.keyword);

@@ -49,6 +49,7 @@ pub struct NestedText<'a>(pub(super) &'a [u8]);
 
 impl<'a> Objects<'a> {
     /// In the order of the source.
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = NestedObject<'a>> {
         let mut rest = self.0;
         from_fn(move || {
@@ -67,6 +68,7 @@ impl<'a> NestedObject<'a> {
     }
 
     /// `None` if it has no value there.
+    #[inline]
     pub fn values(self, field: FieldId) -> Option<Values<'a>> {
         let mut rest = self.fields;
         loop {
@@ -81,17 +83,20 @@ impl<'a> NestedObject<'a> {
 }
 
 impl<'a> Values<'a> {
+    #[inline]
     fn bytes_if(self, tag: u64) -> &'a [u8] {
         if self.tag == tag { self.bytes } else { &[] }
     }
 
     /// The encoded numbers, ascending, if it is a field of numbers.
+    #[inline]
     pub fn numbers(self) -> impl Iterator<Item = i64> + 'a {
         let mut rest = self.bytes_if(NUMBERS);
         from_fn(move || take_number(&mut rest).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))
     }
 
     /// The distinct keywords, ascending, if it is a field of keywords.
+    #[inline]
     pub fn keywords(self) -> impl Iterator<Item = &'a [u8]> {
         let mut rest = self.bytes_if(KEYWORDS);
         from_fn(move || take_sized(&mut rest))
@@ -134,8 +139,13 @@ pub(super) fn put_sized(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
-#[inline]
+#[inline(always)]
 fn take_number(rest: &mut &[u8]) -> Option<u64> {
+    if *rest.first()? < 0x80 { rest.split_off_first().map(|&byte| byte.into()) } else { take_long_number(rest) }
+}
+
+#[inline]
+fn take_long_number(rest: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = *rest.split_off_first()?;

@@ -75,6 +75,7 @@ pub fn each_with_path<'a>(objects: Objects<'a>, path: NestedId, visit: &mut dyn 
     }
 }
 
+#[inline]
 pub fn values_of(object: NestedObject, field: FieldId) -> Option<Values> {
     count_values(object.size());
     object.values(field)

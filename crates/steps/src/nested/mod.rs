@@ -22,11 +22,11 @@ pub const READS_FOR_A_RECORD: usize = 4;
 /// What `read` makes of the record of each row.
 pub fn map_records<T>(part: Part, rows: &[RowId], mut read: impl FnMut(Objects) -> T) -> Vec<T> {
     let mut record = Vec::new();
-    let of_row = |&row: &RowId| {
+    let of_row = |row: RowId| {
         record.clear();
         part.blob(row, &mut record);
         count_values(record.len() / 16);
         read(Objects(&record))
     };
-    rows.iter().map(of_row).collect()
+    part.loading_blobs(rows).map(of_row).collect()
 }

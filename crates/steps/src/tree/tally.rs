@@ -12,6 +12,9 @@ use std::hash::BuildHasher;
 /// The cells of the first so many parents and keywords are found without hashing.
 const FEW_PARENTS: u32 = 32;
 const FEW_KEYWORDS: i64 = 2048;
+/// Likewise the first key of so many parents.
+const MANY_PARENTS: u32 = 8192;
+const RECENT_KEYWORD_BITS: u32 = 7;
 /// With its place in the index.
 const CELL_BYTES: usize = 48;
 const KEYWORD_BYTES: usize = 24;
@@ -64,6 +67,10 @@ struct Cell {
 struct Index {
     /// By parent and key, one more than the place of the cell.
     few: Vec<Vec<u32>>,
+    /// Likewise by parent for the key 0, which is the only one of a metric or a filter.
+    firsts: Vec<u32>,
+    /// Some short keywords that were met lately, each as a number that is not 0, with its key.
+    recent: Vec<(u64, u32)>,
     others: HashMap<(u32, i64), u32>,
     keywords: HashTable<u32>,
     hasher: RandomState,
@@ -92,7 +99,21 @@ impl Table {
     }
 
     /// The key that stands for a keyword.
+    #[inline]
     pub fn key_of(&mut self, keyword: &[u8]) -> u32 {
+        // Nested objects spell out the same few again and again.
+        if keyword.len() >= size_of::<u64>() || self.cells.is_empty() {
+            return self.look_up(keyword);
+        }
+        let short = keyword.iter().fold(1, |short: u64, &byte| short << u8::BITS | u64::from(byte));
+        let place = (short.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - RECENT_KEYWORD_BITS)) as usize;
+        if grown(&mut self.index.recent, place).0 != short {
+            self.index.recent[place] = (short, self.look_up(keyword));
+        }
+        self.index.recent[place].1
+    }
+
+    fn look_up(&mut self, keyword: &[u8]) -> u32 {
         let (Index { keywords: keys, hasher, .. }, keywords) = (&mut self.index, &mut self.keywords);
         let hash = hasher.hash_one(keyword);
         keys.find(hash, |&key| keywords.get(key.into()) == Some(keyword)).copied().unwrap_or_else(|| {
@@ -104,11 +125,14 @@ impl Table {
     }
 
     /// Adds to the count of a cell, and gives its place.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, parent: u32, key: i64, count: u64) -> u32 {
         let next = self.cells.len() as u32;
-        let place = if parent < FEW_PARENTS && (0..FEW_KEYWORDS).contains(&key) {
-            let slot = grown(grown(&mut self.index.few, parent as usize), key as usize);
+        let place = if key == 0 && parent < MANY_PARENTS || parent < FEW_PARENTS && (0..FEW_KEYWORDS).contains(&key) {
+            let slot = match parent < FEW_PARENTS {
+                true => grown(grown(&mut self.index.few, parent as usize), key as usize),
+                false => grown(&mut self.index.firsts, parent as usize),
+            };
             *slot = if *slot == 0 { next + 1 } else { *slot };
             *slot - 1
         } else {

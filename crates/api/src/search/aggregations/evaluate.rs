@@ -38,6 +38,8 @@ struct Selection<'a> {
     buckets: Vec<(usize, usize)>,
     /// Its count and its inner results, if they take no search.
     known: Option<(u64, Vec<Aggregated>)>,
+    /// See [`Scope::count`].
+    count: Option<u64>,
 }
 
 impl<'a> Evaluation<'a> {
@@ -179,6 +181,7 @@ impl<'a> Evaluation<'a> {
             let mut scope = selection.destination.map_or_else(|| scope.and(&selection.filter), |to| scope.moved_to(to));
             scope.is_global |= selection.is_global;
             scope.is_filler |= selection.is_filler;
+            scope.count = selection.count;
             let below: Vec<&Aggregation> = selection.buckets.iter().flat_map(|&(at, _)| &level[at].inner).collect();
             let requests = || below.iter().flat_map(|aggregation| aggregation.requests()).collect();
             let needs_search = selection.buckets.iter().any(|&(at, _)| matches!(level[at].kind, Kind::Filters(_)))
@@ -250,6 +253,10 @@ fn select<'a>(level: &[&'a Aggregation], outcomes: &mut [Outcome]) -> Vec<Select
         }
         let selection = |(bucket, filter): (_, Cow<'a, Query>)| Selection {
             is_filler: is_filler(&filter),
+            count: match &outcome.result {
+                Some(Aggregated::Terms(result)) => result.buckets.get::<usize>(bucket).map(|bucket| bucket.count),
+                _ => None,
+            },
             known: aggregation.take_subtree(outcome, bucket, &filter),
             filter,
             is_global,

@@ -128,7 +128,7 @@ impl<'a> TreeCounter<'a> {
         self.batches += 1;
         let (mut records, mut ends) = (Vec::new(), Vec::new());
         if self.tree.nodes.iter().any(|node| matches!(node.rule, Rule::Move(_))) {
-            for &row in matches.rows() {
+            for row in matches.part.loading_blobs(matches.rows()) {
                 matches.part.blob(row, &mut records);
                 ends.push(records.len());
                 (records.len() <= MAX_RECORD_BYTES).then_some(()).ok_or(TooMuch)?;
@@ -241,7 +241,7 @@ impl<'a> TreeCounter<'a> {
         let mut read =
             ValuesOfDocuments { values: Vec::with_capacity(matches.len()), starts: vec![0; matches.len() + 1] };
         let rule = &self.tree.nodes[node].rule;
-        let mut add = |place: usize, value: i64| {
+        let add = |place: usize, value: i64| {
             if read.values.len() <= MAX_VALUES {
                 read.values.push(value);
                 read.starts[place + 1] += 1;
@@ -251,8 +251,9 @@ impl<'a> TreeCounter<'a> {
             None => {}
             Some(numbers) if numbers.is_multi_valued() => numbers.each(matches.rows(), add),
             Some(numbers) => {
-                let values = columns::pick(numbers, SortMode::Min, matches).into_iter().enumerate();
-                values.for_each(|(place, value)| value.into_iter().for_each(|value| add(place, value)));
+                let values = columns::pick(numbers, SortMode::Min, matches);
+                read.starts[1..].iter_mut().zip(&values).for_each(|(count, value)| *count = value.is_some().into());
+                read.values.extend(values.into_iter().flatten());
             }
         }
         (read.values.len() <= MAX_VALUES).then_some(()).ok_or(TooMuch)?;
