@@ -41,6 +41,13 @@ impl NumberedPhrase {
             slop: *slop,
         }
     }
+
+    /// How far into every occurrence of the phrase a word is, if that is certain.
+    pub fn place_of(&self, word: u32) -> Option<u32> {
+        let is_one_long = |stretch: &&Vec<Vec<_>>| self.slop == 0 && stretch.iter().all(|reading| reading.len() == 1);
+        let mut leading = self.stretches.iter().take(u64::BITS as usize).take_while(is_one_long);
+        leading.position(|stretch| stretch.len() == 1 && stretch[0][0] == Some(word)).map(|place| place as u32)
+    }
 }
 
 /// Finds one phrase in text after text.

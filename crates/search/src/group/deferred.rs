@@ -6,6 +6,7 @@
 
 use super::Peers;
 use super::pass::Execution;
+use super::positions::phrases_of;
 use super::prefilter::Prefiltered;
 use super::scan::Source;
 use super::verify::{Answers, Question};
@@ -73,9 +74,10 @@ impl Routes {
 }
 
 impl<'a, P: Peers> Execution<'a, P> {
-    /// It takes masks for every list, and windows whose seqs do not overlap.
+    /// It takes masks for every list but those of phrases, and windows whose seqs do not overlap.
     pub fn can_defer(&self) -> bool {
-        self.presence.tests.len() + 1 == self.pass.lists.len() && self.pass.lists[self.driver].terms.len() == 1
+        self.presence.tests.len() + 1 + phrases_of(self.pass).count() == self.pass.lists.len()
+            && self.pass.lists[self.driver].terms.len() == 1
     }
 
     /// Takes the open postings of a window out and puts them aside, if other groups can tell more of them.

@@ -494,7 +494,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.work_since_pause += work;
     }
 
-    fn score(&self, candidates: &mut Candidates<'a>) {
+    pub fn score(&self, candidates: &mut Candidates<'a>) {
         if let Some(score) = &self.score {
             candidates.scores = evaluate::scores(score, candidates);
         }

@@ -1,19 +1,19 @@
 //! Decides the phrases of a [pass](super::pass), in a round of their own after each round of probes.
 //!
 //! By then the pass knows which candidates have all of a phrase's words. It asks each word's group where in those texts the
-//! word is, unless the candidate is sure to match anyway and cannot reach the page.
+//! word is. Candidates that the count does not need go best first, so that most fall below the threshold before their turn.
 
 use super::Peers;
-use super::candidates::{Candidates, Values};
+use super::candidates::{Candidates, Values, places_where};
 use super::evaluate;
 use super::pass::{Execution, Purpose};
 use super::verify::Site;
 use crate::condition::Truth;
-use crate::order;
+use crate::order::{self, Threshold};
 use crate::packing::{PackedFrequencies, PackedSeqs};
-use crate::phrase::{Matcher, NumberedPhrase};
-use crate::step::{PositionsWanted, Reply, Request, Step, WordPositions, unexpected};
-use epochal_model::{ColumnId, Error, FieldId, GroupId, Position, PositionCode, Seq, TaggedWord};
+use crate::phrase::{Matcher, NumberedPhrase, PhraseList};
+use crate::step::{Pass, PositionsWanted, Reply, Request, Step, WordPositions, unexpected};
+use epochal_model::{Account, ColumnId, Error, FieldId, GroupId, Position, PositionCode, Seq, TaggedWord};
 use epochal_store::{Frequency, Key, Part, Snapshot};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
@@ -28,6 +28,12 @@ const SHRINKING: usize = 4;
 const COMPARISONS_PER_ROW: usize = 8;
 /// A position is unpacked, and then gathered with those of the other groups.
 const BYTES_FOR_A_POSITION: usize = 24;
+/// Each share of the candidates that are only ranked is so many times the last.
+const SHARE_GROWTH: usize = 8;
+/// A text's positions take as long to fetch as so many postings take to scan.
+const POSTINGS_PER_TEXT: usize = 16;
+/// Further words would rule few more candidates out.
+const MAX_SIFTING_WORDS: usize = 4;
 
 /// Whether some of the group's versions with a text may have positions, and whether some may have none.
 pub fn survey(snapshot: &Snapshot, field: FieldId) -> Reply {
@@ -108,23 +114,64 @@ struct Found {
 type Address = (Seq, u32, u32);
 
 impl<'a, P: Peers> Execution<'a, P> {
-    /// Gives candidates whose words are all known their frequencies in the lists of phrases. Where one cannot matter, it is 0.
-    pub async fn decide_phrases(&mut self, batches: &mut [Candidates<'a>], purposes: &[Purpose]) -> Result<(), Error> {
-        let lists = self.pass.lists.iter().enumerate();
-        let phrases = Vec::from_iter(lists.filter_map(|(place, list)| Some((place, list.phrase.0.as_ref()?))));
-        if phrases.is_empty() {
-            return Ok(());
+    /// Collects the matches among candidates whose words are all known.
+    pub async fn collect_by_phrases(&mut self, batches: Vec<(Purpose, Candidates<'a>)>) -> Result<(), Error> {
+        let sort = &self.pass.goal.sort;
+        let has_bounds = self.is_scored() && self.is_weighed() && order::is_led_by_score(sort);
+        let (mut due, mut waiting) = (Vec::new(), Vec::new());
+        for (purpose, mut batch) in batches {
+            self.add_work(self.driver, batch.len() as u64);
+            for (list, phrase) in phrases_of(self.pass) {
+                let bound =
+                    |has_words| if has_words == Truth::Yes { Frequency::UNKNOWN } else { Frequency::exactly(0) };
+                batch.frequencies[list] = evaluate::all([&phrase.has_words], &batch).map(bound);
+            }
+            batch.retain(&self.truths(&batch).map(|truth| truth != Truth::No));
+            let is_due = |truth| truth == Truth::Undecided && purpose == Purpose::Count || !has_bounds;
+            due.push((purpose, batch.extract(&self.truths(&batch).map(is_due))));
+            batch.drop_deleted();
+            if purpose == Purpose::Count {
+                self.counters.collect(&mut batch);
+            }
+            if !batch.is_empty() {
+                self.score(&mut batch);
+                batch.keys = evaluate::keys(&sort[0], &batch);
+                waiting.push(batch);
+            }
+            self.pause_if_due().await;
         }
+
+        let mut share = self.first_share().saturating_add(self.pass.limits.spare_nominees as usize);
+        while !(due.is_empty() && waiting.is_empty()) {
+            let best = take_best(&mut waiting, self.top_k.exact_threshold(), share);
+            due.extend(best.into_iter().map(|batch| (Purpose::Rank, batch)));
+            due.retain(|(_, batch)| !batch.is_empty());
+            self.decide_phrases(&mut due).await?;
+            for (purpose, mut batch) in std::mem::take(&mut due) {
+                batch.retain(&self.truths(&batch).map(|truth| truth == Truth::Yes));
+                self.add_work(self.driver, batch.len() as u64);
+                self.collect(batch, purpose);
+                self.pause_if_due().await;
+            }
+            share = share.saturating_mul(SHARE_GROWTH);
+        }
+        Ok(())
+    }
+
+    /// Gives candidates their frequencies in the lists of phrases. Where one cannot matter, it is 0.
+    async fn decide_phrases(&mut self, batches: &mut [(Purpose, Candidates<'a>)]) -> Result<(), Error> {
+        let phrases = Vec::from_iter(phrases_of(self.pass));
         let mut wanted: Vec<Vec<Address>> = vec![Vec::new(); phrases.len()];
-        for ((number, batch), &purpose) in (0..).zip(batches.iter_mut()).zip(purposes) {
-            phrases.iter().for_each(|&(list, _)| batch.frequencies[list] = Values::Same(Frequency::UNKNOWN));
-            batch.retain(&self.truths(batch).map(|truth| truth != Truth::No));
-            let have_words = Vec::from_iter(phrases.iter().map(|(_, it)| evaluate::all([&it.has_words], batch)));
-            let matter = self.where_phrases_matter(batch, purpose);
-            for ((&(list, _), have_words), wanted) in phrases.iter().zip(have_words).zip(&mut wanted) {
-                let places = (0..batch.len()).filter(|&it| have_words.get(it) == Truth::Yes && matter.get(it));
-                wanted.extend(places.map(|place| (batch.seqs()[place], number, place as u32)));
-                batch.frequencies[list] = Values::Same(Frequency::exactly(0));
+        // In this order, their seqs hardly need sorting.
+        batches.sort_by_key(|(_, batch)| batch.seqs()[0]);
+        for (number, (_, batch)) in (0..).zip(batches.iter_mut()) {
+            let matter =
+                if self.is_scored() { Values::Same(true) } else { self.truths(batch).map(|it| it != Truth::Yes) };
+            for (&(list, _), wanted) in phrases.iter().zip(&mut wanted) {
+                let bounds = std::mem::replace(&mut batch.frequencies[list], Values::Same(Frequency::exactly(0)));
+                let are_wanted = bounds.zip(&matter, |bound, matters| (bound.max > 0) & matters).into_vec(batch.len());
+                let seqs = batch.seqs();
+                wanted.extend(places_where(&are_wanted, true).into_iter().map(|at| (seqs[at as usize], number, at)));
             }
         }
 
@@ -137,26 +184,61 @@ impl<'a, P: Peers> Execution<'a, P> {
             self.results.cost.steps += steps;
             self.results.cost.candidates_moved += if steps > 0 { wanted.len() as u64 } else { 0 };
             for (&(_, batch, place), frequency) in wanted.iter().zip(frequencies).filter(|(_, it)| *it > 0.0) {
-                let batch = &mut batches[batch as usize];
+                let (_, batch) = &mut batches[batch as usize];
                 let len = batch.len();
                 batch.frequencies[list].each_mut(len)[place as usize] = Frequency::exactly(frequency.to_bits());
             }
         }
         Ok(())
     }
+}
 
-    /// Whether phrases decide if each candidate matches, or could lift it onto the page.
-    fn where_phrases_matter(&self, batch: &Candidates<'a>, purpose: Purpose) -> Values<bool> {
-        let are_undecided = self.truths(batch).map(|truth| truth == Truth::Undecided);
-        let Some(score) = self.score.as_ref().filter(|_| !batch.is_empty()) else { return are_undecided };
-        let sort = &self.pass.goal.sort;
-        if !order::is_led_by_score(sort) || !self.is_weighed() {
-            return Values::Same(true);
+/// Each after its place among the lists.
+pub fn phrases_of(pass: &Pass) -> impl Iterator<Item = (usize, &PhraseList)> {
+    pass.lists.iter().enumerate().filter_map(|(place, list)| Some((place, list.phrase.0.as_deref()?)))
+}
+
+/// Drops the candidates whose keys are below a threshold, and takes out about so many of the best.
+fn take_best<'a>(waiting: &mut Vec<Candidates<'a>>, threshold: Threshold, share: usize) -> Vec<Candidates<'a>> {
+    let reaching = |least: Threshold, batch: &Candidates| {
+        Values::Each(batch.keys.iter().zip(batch.seqs()).map(|(&key, &seq)| least.admits(key, seq)).collect())
+    };
+    let mut standings = Vec::new();
+    for batch in waiting.iter_mut() {
+        batch.retain(&reaching(threshold, batch));
+        standings.extend(batch.keys.iter().copied().zip(batch.seqs().iter().copied()));
+    }
+    if standings.len() / 2 <= share {
+        return std::mem::take(waiting);
+    }
+    let (key, seq) = *standings.select_nth_unstable_by(share, |a, b| b.cmp(a)).1;
+    waiting.iter_mut().map(|batch| batch.extract(&reaching(Threshold { key, seq }, batch))).collect()
+}
+
+/// What one group has told of some of a phrase's words.
+struct Told {
+    group: GroupId,
+    words: Vec<u32>,
+    /// The places of the candidates that it was asked about.
+    asked: Vec<u32>,
+    found: Found,
+}
+
+impl Told {
+    /// Visits each occurrence: the place of its candidate, its position and its word.
+    #[inline]
+    fn each(&self, mut visit: impl FnMut(usize, Position, u32)) {
+        // How many a candidate has cannot be predicted, so this goes by the occurrences, and counts the candidates that end.
+        let (mut ending, mut end) = (vec![0_u32; self.found.terms.len() + 1], 0);
+        for &count in &self.found.counts {
+            end += count as usize;
+            ending[end] += 1;
         }
-        let least = self.top_k.threshold().key;
-        evaluate::scores(score, batch).zip(&are_undecided, |bound, is_undecided| {
-            is_undecided && purpose == Purpose::Count || order::score_key(&sort[0], bound) >= least
-        })
+        let mut at = 0;
+        for ((&ending, &term), &position) in ending.iter().zip(&self.found.terms).zip(&self.found.positions) {
+            at += ending as usize;
+            visit(self.asked[at] as usize, Position(position), self.words[term as usize]);
+        }
     }
 }
 
@@ -186,66 +268,123 @@ impl<P: Peers> Site<'_, P> {
         phrase: &NumberedPhrase,
         wanted: &[Address],
     ) -> Result<Option<(Vec<f32>, u32)>, Error> {
-        let mut words_by_group = BTreeMap::<GroupId, Vec<u32>>::new();
-        for (word, (_, place)) in (0..).zip(&phrase.words) {
-            place.groups().into_iter().for_each(|group| words_by_group.entry(group).or_default().push(word));
-        }
         let account = self.peers.account().part();
-        let ask = async |(&group, words): (&GroupId, &Vec<u32>)| {
-            let words = || words.iter().map(|&word| &phrase.words[word as usize]);
-            let is_there = |&at: &usize| words().any(|(_, place)| place.group_at(wanted[at].0) == Some(group));
-            let asked = Vec::from_iter((0..wanted.len()).filter(is_there));
-            let mut found = Found::default();
-            if asked.is_empty() {
-                return Ok(Some((asked, found)));
+        let (mut left, mut all_told) = (Vec::from_iter(0..wanted.len() as u32), Vec::new());
+        let mut starts = vec![u64::MAX; wanted.len()];
+        for words in self.stages(phrase, wanted.len()) {
+            let mut by_group = BTreeMap::<GroupId, Vec<u32>>::new();
+            for &word in &words {
+                phrase.words[word as usize]
+                    .1
+                    .groups()
+                    .iter()
+                    .for_each(|&it| by_group.entry(it).or_default().push(word));
             }
-            let seqs = PackedSeqs::new(&Vec::from_iter(asked.iter().map(|&at| wanted[at].0)));
-            let (terms, max) = (words().map(|it| it.0.clone()).collect(), self.pass.limits.chunk_postings);
-            let request = PositionsWanted { field: phrase.field, terms, seqs, max };
-            let reply = match group == self.group {
-                true => answer(self.snapshot, &request)?,
-                false => self.peers.ask(group, Step(Request::Positions(request))).await?.0,
+            let steps = by_group.into_iter().map(|share| self.ask_where(phrase, share, wanted, &left, &account));
+            let Some(told) = Option::<Vec<Told>>::from_iter(try_join_all(Vec::from_iter(steps)).await?) else {
+                return Ok(None);
             };
-            let WordPositions { counts, terms, positions } = match reply {
-                Reply::Positions(Some(positions)) => positions,
-                Reply::Positions(None) if asked.len() > 1 => return Ok(None),
-                _ => return Err(unexpected(group)),
-            };
-            counts.unpack(asked.len(), &mut found.counts)?;
-            let total = found.counts.iter().map(|&count| count as usize).sum::<usize>();
-            account.charge(total.saturating_mul(BYTES_FOR_A_POSITION))?;
-            terms.unpack(total, &mut found.terms)?;
-            positions.unpack(total, &mut found.positions)?;
-            let are_known = found.terms.iter().all(|&term| (term as usize) < words().count());
-            if are_known { Ok(Some((asked, found))) } else { Err(unexpected(group)) }
-        };
-        let answers = try_join_all(Vec::from_iter(words_by_group.iter().map(ask))).await?;
-        let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
-        let is_a_step =
-            |(group, (asked, _)): &(&GroupId, &(Vec<usize>, Found))| **group != self.group && !asked.is_empty();
-        let steps = words_by_group.keys().zip(&answers).filter(is_a_step).count() as u32;
-
-        // For each group, how many of its candidates and of its positions have been taken.
-        let mut taken = vec![(0, 0); answers.len()];
-        let mut matcher = Matcher::new(phrase);
-        let (mut frequencies, mut text) = (Vec::with_capacity(wanted.len()), Vec::new());
-        for at in 0..wanted.len() {
-            text.clear();
-            for (((asked, found), words), (next, start)) in answers.iter().zip(words_by_group.values()).zip(&mut taken)
+            for (word, place) in words.iter().filter_map(|&it| Some((it, phrase.place_of(it)?))).take(MAX_SIFTING_WORDS)
             {
-                if asked.get(*next) == Some(&at) {
-                    let own = *start..*start + found.counts[*next] as usize;
-                    (*next, *start) = (*next + 1, own.end);
-                    text.extend(own.map(|it| (Position(found.positions[it]), words[found.terms[it] as usize])));
+                // A bit for each position, modulo 64, at which the phrase could begin for all that this word says.
+                let mut own = vec![0_u64; wanted.len()];
+                for told in told.iter().filter(|told| told.words.contains(&word)) {
+                    told.each(|at, position, it| {
+                        own[at] |= u64::from(it == word) << (position.0.wrapping_sub(place) % 64)
+                    });
                 }
+                starts.iter_mut().zip(own).for_each(|(starts, own)| *starts &= own);
             }
-            text.sort_unstable();
-            frequencies.push(matcher.frequency(&text));
+            left = places_where(&Vec::from_iter(starts.iter().map(|&starts| starts != 0)), true);
+            all_told.extend(told);
+        }
+        let steps = all_told.iter().filter(|told| told.group != self.group && !told.asked.is_empty()).count() as u32;
+
+        // The occurrences of each candidate are brought together, as a counting sort does it.
+        let mut ends = vec![0; wanted.len() + 1];
+        for (&at, &count) in all_told.iter().flat_map(|told| told.asked.iter().zip(&told.found.counts)) {
+            ends[at as usize + 1] += count as usize;
+        }
+        (1..ends.len()).for_each(|at| ends[at] += ends[at - 1]);
+        let mut texts = vec![(Position(0), 0); ends[wanted.len()]];
+        for told in all_told.iter().filter(|_| !left.is_empty()) {
+            told.each(|at, position, word| {
+                texts[ends[at]] = (position, word);
+                ends[at] += 1;
+            });
+        }
+        let (mut matcher, mut frequencies) = (Matcher::new(phrase), vec![0.0; wanted.len()]);
+        for at in left {
+            let at = at as usize;
+            let text = &mut texts[at.checked_sub(1).map_or(0, |before| ends[before])..ends[at]];
+            text.sort_unstable_by_key(|&(position, word)| u64::from(position.0) << 32 | u64::from(word));
+            frequencies[at] = matcher.frequency(text);
             if matcher.work / COMPARISONS_PER_ROW >= crate::tuning::scan::WORK_BETWEEN_PAUSES as usize {
                 matcher.work = 0;
                 self.peers.pause().await;
             }
         }
         Ok(Some((frequencies, steps)))
+    }
+
+    /// The words to ask about first, and those that wait for the candidates which these leave. That is worth a round if the
+    /// candidates are many: few have even the two rarest words in their places.
+    fn stages(&self, phrase: &NumberedPhrase, candidates: usize) -> [Vec<u32>; 2] {
+        let (all, pass) = (0..phrase.words.len() as u32, self.pass);
+        // A pass tests its rarest words first.
+        let required = [pass.driver].into_iter().chain(pass.condition.clauses().iter().filter_map(|it| it.as_list()));
+        let words = required.take(MAX_SIFTING_WORDS).filter_map(|id| {
+            let [term] = &pass.lists.iter().find(|list| list.id == id)?.terms[..] else { return None };
+            all.clone().find(|&word| phrase.words[word as usize].0 == *term).filter(|&it| phrase.place_of(it).is_some())
+        });
+        let rarest = Vec::from_iter(words.take(2));
+        if rarest.len() < 2 || candidates * POSTINGS_PER_TEXT < pass.limits.short_list as usize {
+            return [all.collect(), Vec::new()];
+        }
+        let group_of = |word: u32| phrase.words[word as usize].1.whole();
+        let shares_a_row = |a: u32, b: u32| a == b || group_of(a).is_some() && group_of(a) == group_of(b);
+        let (first, later) = all.partition(|&word| rarest.iter().any(|&rare| shares_a_row(word, rare)));
+        [first, later]
+    }
+
+    /// Asks a group about its words, in those of the candidates at some places that it could have.
+    async fn ask_where(
+        &self,
+        phrase: &NumberedPhrase,
+        (group, words): (GroupId, Vec<u32>),
+        wanted: &[Address],
+        places: &[u32],
+        account: &Account,
+    ) -> Result<Option<Told>, Error> {
+        let own = Vec::from_iter(words.iter().map(|&word| &phrase.words[word as usize]));
+        let mut asked = places.to_vec();
+        if own.iter().all(|(_, place)| place.whole().is_none()) {
+            let has = |seq: Seq| own.iter().fold(false, |any, (_, place)| any | (place.group_at(seq) == Some(group)));
+            asked = places_where(&Vec::from_iter(places.iter().map(|&at| has(wanted[at as usize].0))), true);
+            asked.iter_mut().for_each(|at| *at = places[*at as usize]);
+        }
+        let mut found = Found::default();
+        if asked.is_empty() {
+            return Ok(Some(Told { group, words, asked, found }));
+        }
+        let seqs = PackedSeqs::new(&Vec::from_iter(asked.iter().map(|&at| wanted[at as usize].0)));
+        let (terms, max) = (own.iter().map(|it| it.0.clone()).collect(), self.pass.limits.chunk_postings);
+        let request = PositionsWanted { field: phrase.field, terms, seqs, max };
+        let reply = match group == self.group {
+            true => answer(self.snapshot, &request)?,
+            false => self.peers.ask(group, Step(Request::Positions(request))).await?.0,
+        };
+        let WordPositions { counts, terms, positions } = match reply {
+            Reply::Positions(Some(positions)) => positions,
+            Reply::Positions(None) if asked.len() > 1 => return Ok(None),
+            _ => return Err(unexpected(group)),
+        };
+        counts.unpack(asked.len(), &mut found.counts)?;
+        let total = found.counts.iter().map(|&count| count as usize).sum::<usize>();
+        account.charge(total.saturating_mul(BYTES_FOR_A_POSITION))?;
+        terms.unpack(total, &mut found.terms)?;
+        positions.unpack(total, &mut found.positions)?;
+        let are_known = found.terms.iter().max().is_none_or(|&term| (term as usize) < words.len());
+        if are_known { Ok(Some(Told { group, words, asked, found })) } else { Err(unexpected(group)) }
     }
 }

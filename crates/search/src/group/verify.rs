@@ -2,6 +2,7 @@
 
 use super::candidates::{Candidates, Values, is_open, places_where};
 use super::pass::{Execution, Purpose};
+use super::positions::phrases_of;
 use super::{Peers, probe};
 use crate::condition::Truth;
 use crate::packing::PackedSeqs;
@@ -83,6 +84,18 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     /// Decides all the candidates and windows that wait for probes.
     pub async fn verify(&mut self) -> Result<(), Error> {
+        self.probe_and_collect().await?;
+        if !self.sample.is_empty() && phrases_of(self.pass).next().is_some() {
+            // The windows have had their words probed for, and left candidates for their phrases.
+            Box::pin(self.probe_and_collect()).await?;
+        }
+        match self.sample.is_empty() {
+            true => Ok(()),
+            false => Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its condition names")),
+        }
+    }
+
+    async fn probe_and_collect(&mut self) -> Result<(), Error> {
         // The nominees go first, since they raise the threshold most.
         let nominees = self.nominees.take(self.top_k.threshold()).into_iter().map(|batch| (Purpose::Nominate, batch));
         let (purposes, mut batches): (Vec<_>, Vec<_>) = nominees.chain(std::mem::take(&mut self.sample)).unzip();
@@ -115,21 +128,19 @@ impl<'a, P: Peers> Execution<'a, P> {
         for (Addresses { lists, candidates }, answers) in addresses.values().zip(&answers) {
             lists.iter().zip(answers).for_each(|(&list, found)| raise(&mut batches, list, candidates, found));
         }
-        if self.pass.lists.iter().any(|list| list.phrase.0.is_some()) {
+        let mut batches = purposes.into_iter().zip(batches);
+        if phrases_of(self.pass).next().is_some() {
             // Boxed, lest every pass's future be larger.
-            Box::pin(self.decide_phrases(&mut batches, &purposes)).await?;
+            Box::pin(self.collect_by_phrases(batches.by_ref().collect())).await?;
         }
-        for (purpose, mut batch) in purposes.into_iter().zip(batches) {
+        for (purpose, mut batch) in batches {
             batch.retain(&self.truths(&batch).map(|truth| truth == Truth::Yes));
             self.add_work(self.driver, batch.len() as u64);
             self.collect(batch, purpose);
             self.pause_if_due().await;
         }
         self.resume(deferred, &routes, &mut answers).await;
-        match self.sample.is_empty() {
-            true => Ok(()),
-            false => Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its condition names")),
-        }
+        Ok(())
     }
 
     /// Has the questions answered, and the statistics of all scored lists fetched.
