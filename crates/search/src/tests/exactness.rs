@@ -268,3 +268,48 @@ fn reading_only_the_best_candidates_of_a_phrase_with_a_slop_gives_the_same_page(
         }
     });
 }
+
+/// Such a search names each word several times, for and against, and its passes wait for each other.
+#[test]
+fn the_same_words_in_a_short_text_a_long_one_and_their_phrases_are_exact() {
+    World::run(1, async |world| {
+        let mut random = Random::new(1, 1);
+        // The numbers make the records wide enough to be copied.
+        let kind = |id| if id < 2 { FieldKind::Text } else { FieldKind::Long };
+        let fields = (0..8).map(|id| field(id, kind(id), true, id >= 2)).collect();
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 3, 240, 20_000).await;
+        let words = |random: &mut Random, count| {
+            Vec::from_iter((0..count).map(|_| format!("w{}", random.rng.usize(..24).min(random.rng.usize(..24)))))
+        };
+        for batch in 0..40 {
+            let document = |n: usize| {
+                let texts = [1 + n % 5, 20 + 3 * n]
+                    .map(|len| words(&mut random, len).into_iter().map(Value::Keyword).collect());
+                let numbers = (2..8).map(|_| vec![Value::Number(random.rng.i64(0..1 << 50))]);
+                ((n + 20 * batch).to_string(), Some(texts.into_iter().chain(numbers).collect()))
+            };
+            cluster.write(Vec::from_iter((0..25).map(document)), false).await;
+        }
+
+        for round in 0..300 {
+            let words = words(&mut random, 1 + round % 3);
+            let term = |text, word: &String| Query::Term(FieldId(text), word.clone());
+            let all =
+                |text| Query::Bool(Bool { must: words.iter().map(|it| term(text, it)).collect(), ..Bool::default() });
+            let phrase =
+                |text| Query::Phrase(FieldId(text), words.iter().map(|it| vec![vec![Some(it.clone())]]).collect());
+            let either = |[short, long]: [Query; 2]| Query::Best(vec![Query::Boost(short.into(), 3.0), long], 0.0);
+            let mut clauses = Bool { must: vec![either([0, 1].map(all))], ..Bool::default() };
+            let further = random.pick(&[either([0, 1].map(phrase)), phrase(1), term(0, &words[0]), Query::All]);
+            match random.rng.usize(..4) {
+                0 => clauses.must.push(further),
+                1 => clauses.must_not.push(further),
+                _ => clauses.should.push(further),
+            }
+            let (query, sort) = (Query::Bool(clauses), vec![SortKey::new(SortBy::Score, true)]);
+            let count_up_to = random.pick(&[0, 50, 10_000, 1 << 40]);
+            let search = Search { query, sort, after: None, from: 0, size: 3, count_up_to, aggregations: Vec::new() };
+            cluster.check(random.limits(), cluster.latest(), &search).await;
+        }
+    });
+}
