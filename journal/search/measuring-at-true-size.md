@@ -1,7 +1,7 @@
 # Measuring a group at its true size
 
 > **In short.** `search_cost` builds one whole group of 400 million listings on one machine in 13 minutes. On `b2e1ba4` a search takes 5.0 ms there, as it does on a real cluster.
-> With covering lists it takes 3.5 ms, where the aim was 1.0.
+> With covering lists it took 3.5 ms, and with wide windows and lean segments it takes 2.0, where the aim was 1.0.
 
 **The problem.** The last rewrite of the search was tuned at 20 million listings, and its costs at 400 million showed only on a cluster of 255 cores. Fixed costs
 decide at the one size, and the lengths of lists at the other. [The program's guide](../../bench/costs/README.md) says what it does now, and what it leaves out.
@@ -68,6 +68,14 @@ The five dearest searches had a topic tag, and were driven by a word of 60 milli
 verifying and copying lines 7%, liveness 7%, other copies 6%, finding features 5%, and counting codes 3%.
 
 Both runs had 16 searches at a time, each after reading 16 MiB, so they may have been short of memory bandwidth. The other twelve groups were not run.
+
+## With wide windows and lean segments
+
+[`714a5a40`](../../results/a-group-at-400-million.md) takes 2,035 µs at the mean and 24,111 at the p99, in the 20 lean segments of [a machine that is nearly full](../storage/a-machine-that-is-nearly-full.md).
+That is 0.40 and 0.36 of the baseline, so **the three aims are still missed.** The run cannot tell what lean segments, or more of them, cost by themselves.
+
+Searches of all words without a facet, which are three in five, take 0.28 of the baseline. Facets are a tenth of the searches and 35% of the CPU, and topic tags a tenth and 27%.
+A facet still tests each match for being alive, so [deaths by term and lists in the order of the category](wide-windows.md#not-built) are what should come next.
 
 ## Wrong guesses
 

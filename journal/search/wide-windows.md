@@ -2,7 +2,7 @@
 
 > **In short.** A test now covers up to 512 blocks at once, and a ranking looks at its best candidates first. At 100 million listings the mean fell from 1,157 to 772 µs
 > and the p99 from 12.7 to 6.7 ms. Part of that is the instrument's change of allocator, and part may be a difference between two machines.
-> **Nothing was measured at 400 million,** and the target there (1.0 and 13.3 ms) is very probably still missed.
+> [A later run at 400 million](measuring-at-true-size.md#with-wide-windows-and-lean-segments) gave 2.0 and 24 ms, where the target is 1.0 and 13.3.
 
 **The problem.** At 400 million listings a search took 3.47 ms at the mean and 51 at the p99. The prototype takes 0.44 and 5. It runs a tight loop over a whole list, where
 [the pass](one-pass-over-windows.md) set up every test again for each superblock. It also has no deaths to follow and no memtables.

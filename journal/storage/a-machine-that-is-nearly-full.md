@@ -46,6 +46,9 @@ None of these was measured by itself.
 
 A node that has mapped over 1.25 times its memory keeps the usual garbage, since less would not make it fit.
 
+Three nodes with 120,000 listings were told that their machine was 91% full, and gave exact answers through a pin and a rebuild. A container's limit is read from its control group,
+which has only a test on made-up files. **No node was run under such a limit.**
+
 ## Not chosen
 
 | Option | Why not |

@@ -9,7 +9,7 @@ At 400 million, with a little too much, the cluster took over 200,000 such fault
 
 | Sign | Verdict |
 | --- | --- |
-| The machine's free memory | It knows nothing of a container's limit. It is used only to [make segments lean](lean-segments.md) in good time. |
+| The machine's free memory | It cannot tell whether what is evicted is missed. It is used to [make segments lean](lean-segments.md) and [keep less garbage](a-machine-that-is-nearly-full.md) in good time. |
 | The process's major faults | A start has thousands. |
 | **Those, and the kernel's count of pages that were evicted and read again** | **Chosen.** It takes 100 and 256 in a second, and then holds for half a minute, since reading ahead hides the faults. |
 

@@ -1,0 +1,25 @@
+# The merges after a load
+
+> **In short.** [A patch](one-lane-after-a-load.patch) has a group merge the backlog of a load in one lane, with its usual rests. By a model that writes up to three tenths less, at a quarter of the rate.
+> **It was never timed, and so is not applied:** searches would meet many segments for longer, which might cost more than edits gain.
+
+**The problem.** At 10 million listings on one machine, [edits missed their limit](../../results/against-b2e1ba4.md) for a minute after a load. A group may have twenty segments while it is loaded, and five after.
+So all twelve replicas found themselves far behind at the same moment, and each ran two merges without rests, on one disk.
+
+The second lane was also wasteful. A merge beside another may write only a seventh of the table, so it joined pairs, which the next merge then wrote again.
+
+| The real policy on a table of 1.9 GB; bytes merged for each that was flushed | During the load | After it, in two lanes | In one |
+| --- | --: | --: | --: |
+| 18 flushes, which is about what 10 million listings make | 0 | 1.33 | 0.94 |
+| 25 | 0.40 | 0.56 | 0.60 |
+| 40 | 0.57 | 0.42 | 0.42 |
+
+So a load writes each byte of a group twice, which is the least for a table that ends in few segments. The logs write more than both together.
+
+## Not chosen
+
+| Option | Why not |
+| --- | --- |
+| Lean flushes under a load, since the merge makes again what they leave out | It was built. By reckoning it saves 5% of what a load writes. But a test showed that the last segments are not merged, and so stay lean for as long as nobody edits the index. |
+| Lean segments always, for the size on disk | [Searches lose more](lean-segments.md#when). |
+| Let the limit fall from twenty segments to five over some minutes | Each segment costs every search 20 µs meanwhile, and narrow merges write more in all. |
