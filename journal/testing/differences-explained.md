@@ -1,6 +1,7 @@
 # Differences from OpenSearch that looked like wrong counts, and the order of ties
 
 > **In short.** Each of the counts that differed here was OpenSearch's fault, as it showed by disagreeing with itself. Ties stay newest first, since its order would double the work of a category page.
+> The three differences in a shop's requests come from ties, nested objects and segments.
 
 ## Counts inside aggregations
 
@@ -50,3 +51,49 @@ on 3 million documents in one process of a debug build (medians of 15, from `pro
 
 That is 1.4 to 2 times the work for every category page, to copy an order that OpenSearch does not promise and that its own merges change. We kept ours, and those tests fail.
 Reordering ties only when all the matches fit on one page would have passed them for nothing, but the order would then depend on `size`.
+
+## A shop's requests
+
+**The problem.** [The benchmark of a shop](../../bench/storefront/README.md) failed with `--seed 2`, because three kinds of answer differed, and their causes were only guessed.
+We loaded just the fields that those requests read, and changed one thing at a time. None is a wrong answer, so no code changed, and the benchmark still fails.
+
+### One `rescore` in 120
+
+The cause is a tie at the edge of the window. For each request we checked that our window was a right top 100 by OpenSearch's scores, and worked out the page from its scores for that window.
+All 200 pages were exact at 100,000 products, also on `b2e1ba4`, and so were all 120 at a million.
+
+At first none differed from OpenSearch's either, and the request that had failed was not kept. Ties go by the order of writing, which varies since the benchmark loads with three senders.
+Of the seed's first 61 requests, none can depend on that order at 100,000 products, and two can at a million, going by their best 3,000 hits. One of those gave the same scores in all of 1,000 random orders.
+
+The other is `oest clus`, which gave seven different lists of scores. It has 81 hits above the edge, and 106 that tie for the last 19 places, of which 8 have the exact phrase.
+Writing the 106 again, unchanged and shuffled, made our thirteenth score 6.090 against 6.326. The windows differed only in tied hits, ours was still exact, and with a `window_size` of 187 the servers agreed.
+Two later requests of the seed differed in the same way at 100,000 products without any rewriting, and did so on `b2e1ba4` too.
+
+### `more_like_this`
+
+Both servers rank a word by its repeats times `1 + ln((N + 1) / (documents with it + 1))`. OpenSearch's `N` includes nested objects: 40,111 for 10,000 products.
+That adds 1.39 to each word's rarity, so "the" and "and", which repeat, displace rare words. A few such words then satisfy the 30% that must match.
+
+| Epochal's index | OpenSearch's index | Equal answers of 60 | Median matches, ours and theirs |
+| --- | --- | --: | --- |
+| With variants | With variants | 3 | 3 and 1,049 |
+| With variants | Without | 60 | 3 and 3 |
+| With an empty document in place of each variant | With variants | 58 | 1,049 and 1,049 |
+
+In the other two of the last row, words tied for the last place. We also chose the words by the formula and sent them as a `bool` query. With each server's own `N`, and either side of such a tie, that gave its total and scores all 60 times.
+
+We keep our count, since adding a size to a product should not change which descriptions are alike. It has a cost on these random sentences: 14 of the 60 had no hit, against 1 in OpenSearch.
+With a `minimum_should_match` of 1, all 60 filled their page.
+
+### The phrase suggester
+
+A word's chance is `(1 + its occurrences) / (all occurrences + T)`. For us, `T` is the number of documents. OpenSearch takes the number of different words if it has one segment, and otherwise that of documents and nested objects.
+
+| Epochal's index | OpenSearch's index | Answers of 200 with other scores |
+| --- | --- | --: |
+| With variants | One segment, with or without variants | 164 |
+| With variants | Two segments, with variants | 175 |
+| With variants | Two segments, without variants | 0 |
+| With an empty document in place of each variant | Two segments, with variants | 0 |
+
+The corrections and their order were the same in every row. We had blamed nested objects as well as segments, but the benchmark merges to one segment, where they play no part.
