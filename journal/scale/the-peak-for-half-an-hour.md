@@ -62,3 +62,40 @@ The smallest cluster that holds the data is the one above.
 2. Do the limits hold at that rate through a frozen term node, a killed document node, a frozen leader, a rebuilt machine, a flash sale and a zone that is cut off?
 3. What is its capacity, and what limits it?
 4. Does it hold 2,500 of a shop's searches a second?
+
+### The answers at 400 million
+
+All are no, and [these are the figures](../../results/cluster-sizes.md#half-an-hour-of-the-peak-at-400-million-listings). The cluster answered 99.9% of the peak for a minute, and then settled at about 21,500 searches and 51,000 edits a second.
+It met the limits at no rate that was tried, down to 6,000. No answer was wrong, and no write was lost.
+
+## What limits it
+
+**1. Memory, under steady edits.** A term machine has 18.1 GB of page cache. The mean group grew to 17.5 GB, as [the model](../storage/a-machine-that-is-nearly-full.md) had said, but the largest reached 19.5 with a merge under way.
+Our wrong guess was to size for the mean: most searches need several groups, so one that pages holds many of them up. On such a machine half of the workers' time was in the kernel, and `kswapd` had another 5% of the cores.
+
+Merges seem to set it off. When the pin held the large ones back, major faults fell from 75,000 a second to 21,000. Refused searches fell from 9% to 1%, and rose to 6% as garbage grew. When it closed, all replicas merged at once, and for four minutes a quarter of the searches were refused.
+
+| Mean ms of a search | Watermark | Network | Replica's queue | Retries | Working | Probes, and their queue | Fetch |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| The peak's first 100 s | 1.1 | 7.0 | 3.9 | 1.1 | 1.4 | 3.5 | 8.0 |
+| Its 30 minutes | 1.6 | 7.4 | 13.7 | 7.0 | 1.9 | 6.4 | 8.9 |
+| Their 21% over 50 ms | 4.4 | 12.0 | 56.2 | 29.7 | 4.0 | 22.8 | 12.3 |
+| 12,000 a second, afterwards | 1.0 | 4.8 | 1.0 | 0.5 | 1.7 | 2.3 | 5.6 |
+
+**2. The hosts.** With everything in memory, the p99 was still 80 ms at 6,000 a second, just after the load, and 120 to 180 at the peak. The run before had 41 and 73, with half the stolen cores and a round trip of 1.8 ms, against 3 here.
+The builds and the layouts differ too, and were never run on the same machines. **So it is not shown that the hosts explain it all,** nor that the new layout or the new hedging gains anything at this size.
+The peak kept 145 cores busy before it paged, against 135 then.
+
+**3. A document node's `--memory` has no good value.** With 4G, edits alone waited for 1.6 s at the median, most likely in the throttle. With 6G and a later build they did not, but the heap grew to 3.5 GB and pushed a tenth of the documents out.
+
+Before it paged, a term machine's profile was flat: `Lines::copy` had 2.1% of the machine, an iterator's `fold` 2.0, cached filters 1.8 and `List::contains` 1.5. The network's tunnel had 9%.
+
+## What should close the gap
+
+None of this was measured.
+
+- **A tenth more memory, or a tenth fewer bytes.** Term machines of 6 cores would do, which makes 294 in all. Within 256, [the savings that were not built](../storage/lean-segments.md#not-built) add up to some 90 of a listing's 570 bytes.
+- **Even groups.** They ranged from 15.7 to 17.4 GB after the load, which is more than the slack that there is.
+- **Let a group's replicas take turns at large merges,** and send its searches to the other two meanwhile. That also spreads out the merges that a pin has put off.
+- **Let the throttle go by the memory that writes really take,** also at 4G, and have a node that pages give its freed pages back.
+- **Have clients leave a slow gateway.** `referee run --least-busy` is there to measure that. Its one run lay between two of the ordinary kind that differed by more than twice, so it showed nothing.
