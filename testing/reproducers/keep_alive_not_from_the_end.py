@@ -31,7 +31,7 @@ def body(c):
         say(f"{name}: {status} after {took:.1f} s; {keep_alive - 1.5} s later, with a keep-alive of {keep_alive} s: {following}")
         return following == 404 and name
 
-    trials = [("control", 20, 0, "60s", {}, 200), ("a use that timed out", 20, 300, "4800ms", {}, 503),
+    trials = [("control", 20, 0, "60s", {}, 200), ("a use that timed out", 20, 300, "4800ms", {}, 429),
               ("an msearch with a shorter keep-alive among its searches", 20, 30, "40s", {"keep_alive": "1s"}, 200)]
     with ThreadPoolExecutor() as pool:
         control, *others = pool.map(lambda it: trial(*it), trials)
