@@ -1,7 +1,7 @@
 # Clients that wait for the pause between epochs
 
 > **In short.** The pause grew with the rate of requests, and so it capped clients that each wait for an answer. The leader now finds that out by trial, and then hardly pauses.
-> In the simulator a write among 32 such clients takes 11 ms, from 25. **Whether 32 real buyers reach the 4,400 a second that were wanted is not known:** the one quiet run was limited by its client.
+> In the simulator a write among 32 such clients takes 11 ms, from 25. **32 real buyers get [0.9 times a warm OpenSearch's sales](#beside-opensearch),** where twice was wanted.
 
 **The problem.** [32 buyers of one item](../features/scripts.md#updates) sold 2,300 a second in a cluster's first run, and 1,700 later. A pause that is proportional to the rate, and a rate that is 32 over the pause, meet at about that figure.
 The first run was faster because the rate is smoothed over a second.
@@ -33,3 +33,15 @@ By the phases, three nodes should sell some 3,600 a second. The next wait to rem
 
 That the simulator's usual requests would do for the test. They are small bulks, so haste came and went, and gained nothing. The trials were lengthened from 50 to 100 ms before that was understood, and were left so, since one of
 a few epochs is skewed by where it ends.
+
+## Beside OpenSearch
+
+`8c96472a`, without whole-program optimization, alternated with OpenSearch 3.9.0 on 32 quiet cores, each with three copies. Each run had a new cluster, and repeated
+`bench/scenarios/buyers.py URLS --stock 15000`. A figure is the median of its last four rounds. The stock always added up.
+
+| Sales a second | Run 1 | Run 2 | Run 3 | p99, ms | Cold |
+| --- | --: | --: | --: | --- | --- |
+| Epochal, 3 nodes | 3,442 | 3,583 | 3,562 | 16 to 22 | 3,010 to 3,267 |
+| OpenSearch, after 138,000 sales or more | 3,936 | 3,939 | 4,096 | 26 to 29 | 835 to 928 |
+
+Twelve nodes sold 3,087, 3,270 and 2,744 a second in one cold round.
