@@ -15,3 +15,17 @@ The transfer goes on by itself when there is room.
 ## Attacked
 
 One short disk does hold the change up for as long as it is short, but it does not block the cure: in the simulation, that node was removed meanwhile, and the change then ended.
+
+## The script lost its ballast
+
+On `a26c20ab`, `repartitioning_fills_disks.py` saw no repartitioning, and we blamed a change to the disks' reserve. That was wrong. The nodes' logs show one that took 4.8 s, and had ended before the script looked.
+The script had kept the transfer busy with 70 tiny indexes, each of which cost a second at its copy rate. Since `bf6ccccf`, a stride is charged only for the bytes that it moves.
+
+Each replacement ran on `561f1393`, and on that build without the fix above:
+
+| What keeps the transfer busy | With the fix | Without it |
+| --- | --- | --- |
+| 140 MB of noise | Holds | **Holds too,** with 33 MB free. Too little of the load is left to be transferred. |
+| **280 MB that compress to nothing,** which again take 70 s | Holds, with 122 MB free | Fails, with three disks full. |
+
+The script now also insists that the disks fill while the transfer is under way. Its verdicts are unchanged.
