@@ -1,8 +1,8 @@
-//! A summary of the [`live_docs`](super::live_docs) in a sixth of their size, for those who count rows and do not read them.
+//! That part of the [`live_docs`](super::live_docs) which is enough for those who count rows and do not read them.
 //!
 //! One cache line tells of 504 seqs, so a scan of a long list meets few lines. A row's bit is cleared as it dies, so a bit
 //! that is set needs no second look. Deletes that some snapshots do not see yet are rare in a large table, so there is just
-//! one more bit for 32 seqs, which says that the live docs must be asked about their dead rows.
+//! one more bit for 32 seqs, which says that the deletes must be asked about their dead rows.
 
 use crate::checked::{Dwindling, Mirrored};
 use crate::codec::{prefetch, prefetch_among_many};
@@ -84,6 +84,12 @@ impl LiveBitmap {
         } else {
             ones(wanted).for_each(|place| prefetch_among_many(&self.words, word_at(place)));
         }
+    }
+
+    /// Whether an offset within the segment has a row that has not died.
+    #[inline]
+    pub fn contains(&self, offset: u32) -> bool {
+        self.words[(offset / LIVE_SPAN) as usize].contains(offset % LIVE_SPAN)
     }
 
     /// Clears some bits, which count from an offset.

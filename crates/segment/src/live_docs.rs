@@ -1,17 +1,17 @@
-//! What one cache miss can tell about a seq: its row, and nearly always whether that is alive.
+//! What memory can tell about a seq without a lock: its row, and nearly always whether that is alive.
 //!
 //! [`Deletes`](crate::deletes::Deletes) are exact for every epoch, but they go by row, and a recent one takes another
-//! look to find its epoch. Yet nearly all snapshots are fresh. So `LiveDocs` keeps a copy of the rank words in memory,
-//! and beside each of them two bits an offset: the row is *doubtful* if it has died at all, and *gone* if that was a
-//! while ago. Only rows that are doubtful and not gone need the exact answer.
+//! look to find its epoch. Yet nearly all snapshots are fresh. So `LiveDocs` keeps a copy of the rank words, and a
+//! [`LiveBitmap`]. A row is *doubtful* if it has died lately, and *gone* if that was a while ago. Only the dead rows near a
+//! doubtful one need the exact answer.
 
-use super::live_bitmap::LiveBitmap;
-use crate::RowId;
-use crate::checked::{Checked, Mirrored};
-use crate::codec::{gallop, prefetch, read_ahead};
+use super::live_bitmap::{LiveBitmap, RUN};
+use crate::checked::Checked;
+use crate::codec::{gallop, prefetch, prefetch_among_many, read_ahead};
 use crate::damage::{evened, unevened};
 use crate::deletes::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
+use crate::{RowId, mask};
 use epochal_model::{Epoch, Seq};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -35,22 +35,39 @@ pub struct LiveDocs {
     live: LiveBitmap,
     /// The epoch by which all rows that are gone had died. It rises before their bits are set.
     gone_by: AtomicU64,
-    /// Those of recent epochs, oldest first.
-    recent: Mutex<VecDeque<Checked<Kills>>>,
-    /// The offsets whose deletes were taken over since the last kill. They are treated as that of the next.
-    inherited: Mutex<Vec<u32>>,
+    doubts: Mutex<Doubts>,
 }
 
+/// The doubtful rows. No reader looks at this.
+struct Doubts {
+    /// Those of recent epochs, oldest first.
+    recent: VecDeque<Checked<Kills>>,
+    /// The offsets whose deletes were taken over since the last kill. They are treated as that of the next.
+    inherited: Vec<u32>,
+    /// How many each word has, under a bit of parity.
+    counts: Vec<u8>,
+}
+
+impl Doubts {
+    /// Changes the count of an offset's word, and gives the new one.
+    #[inline]
+    fn count(&mut self, offset: u32, change: i64) -> u64 {
+        const PARITY_BIT: u32 = u8::BITS - 1;
+        let stored = &mut self.counts[(offset / WORD_SPAN) as usize];
+        let count = unevened((*stored).into(), PARITY_BIT, "a count of dead rows").wrapping_add_signed(change);
+        *stored = evened(count, PARITY_BIT) as u8;
+        count
+    }
+}
+
+/// See [`RankWords`](crate::rank::RankWords). It has a bit of parity too.
 struct Word {
-    /// See [`RankWords`](crate::rank::RankWords). It has a bit of parity too.
     ranks: u64,
-    doubtful: Mirrored,
-    gone: Mirrored,
 }
 
 impl Word {
     fn new(ranks: u64) -> Word {
-        Word { ranks: evened(ranks, PARITY_BIT), doubtful: Mirrored::default(), gone: Mirrored::default() }
+        Word { ranks: evened(ranks, PARITY_BIT) }
     }
 
     #[inline]
@@ -64,11 +81,12 @@ impl LiveDocs {
         // The last word stands for all seqs outside the segment.
         let words: Vec<Word> = rank_words.chain([0]).map(Word::new).collect();
         let live = LiveBitmap::new(words.iter().map(|word| word.ranks() as u32));
-        LiveDocs { base, words, live, gone_by: 0.into(), recent: Mutex::default(), inherited: Mutex::default() }
+        let doubts = Doubts { recent: VecDeque::new(), inherited: Vec::new(), counts: vec![0; words.len()] };
+        LiveDocs { base, words, live, gone_by: 0.into(), doubts: doubts.into() }
     }
 
-    /// Replaces `out` with `make(row, is_alive)` for each seq, taking the doubtful to be alive. Returns the places and rows
-    /// of those, or `None` if the epoch is too old for the live docs.
+    /// Replaces `out` with `make(row, is_alive)` for each seq, taking any that may be doubtful to be alive. Returns the places
+    /// and rows of those, or `None` if the epoch is too old for the live docs.
     #[inline]
     pub fn look_up<T>(
         &self,
@@ -82,28 +100,29 @@ impl LiveDocs {
         }
         out.clear();
         out.reserve(seqs.len());
-        // With these in registers, the loop need not read them again after each atomic load.
-        let base = self.base;
         let words = &self.words[..];
-        let mut doubtful = Vec::new();
-        let word_of = move |seq: Seq| {
-            let offset = seq.wrapping_sub(base);
-            (&words[place(offset, words)], offset as u32 % WORD_SPAN)
-        };
-        for run in self.read_ahead(seqs) {
-            // Deletes cannot be predicted, so there is no branch on them, nor on doubts until the run is over.
-            let mut doubts = 0;
-            out.extend(seqs[run.clone()].iter().map(|&seq| {
-                let (word, bit) = word_of(seq);
-                let ranks = word.ranks();
-                let standing = ranks as u32 & !word.gone.load();
-                doubts = doubts << 1 | u64::from((standing & word.doubtful.load()) >> bit & 1 == 1);
-                make(rank::rows_before(ranks, bit), standing >> bit & 1 == 1)
-            }));
-            for place in ones(doubts).map(|back| run.end - 1 - back as usize) {
-                let (word, bit) = word_of(seqs[place]);
-                doubtful.push((place, rank::rows_before(word.ranks(), bit)));
+        let row_at = |offset: u32| rank::rows_before(words[place(offset.into(), words)].ranks(), offset % WORD_SPAN);
+        let mut runs = seqs.chunks(RUN).map(|seqs| {
+            let mut offsets = [0; RUN];
+            for (offset, seq) in offsets.iter_mut().zip(seqs) {
+                *offset = seq.wrapping_sub(self.base).min(u32::MAX.into()) as u32;
+                prefetch_among_many(words, (*offset / WORD_SPAN) as usize);
             }
+            self.live.prefetch_run(&offsets, mask::first(seqs.len()) as u64);
+            (offsets, seqs.len())
+        });
+        let mut doubtful = Vec::new();
+        let mut next = runs.next();
+        while let Some((offsets, len)) = std::mem::replace(&mut next, runs.next()) {
+            let fates = self.live.look_up(&offsets, mask::first(len) as u64);
+            let mut standing = fates.alive;
+            for at in ones(fates.doubtful).map(|at| at as usize) {
+                if let Some(row) = rank::row_in_word(words[place(offsets[at].into(), words)].ranks(), offsets[at]) {
+                    doubtful.push((out.len() + at, row));
+                    standing |= 1 << at;
+                }
+            }
+            out.extend((0..len).map(|at| make(row_at(offsets[at]), standing >> at & 1 == 1)));
         }
         self.serves(epoch).then_some(doubtful)
     }
@@ -138,45 +157,43 @@ impl LiveDocs {
 
     /// Takes note of an epoch's kills, and returns their rows.
     pub fn kill(&self, seqs: &[Seq], epoch: Epoch) -> Vec<RowId> {
-        let mut recent = self.recent.lock();
-        while recent.front().is_some_and(|oldest| oldest.unchecked().0.0 + DOUBTFUL_EPOCHS <= epoch.0) {
-            let oldest = recent.pop_front().expect("it has a front");
+        let doubts = &mut *self.doubts.lock();
+        while doubts.recent.front().is_some_and(|oldest| oldest.unchecked().0.0 + DOUBTFUL_EPOCHS <= epoch.0) {
+            let oldest = doubts.recent.pop_front().expect("it has a front");
             let (died, offsets) = oldest.get();
             self.gone_by.fetch_max(died.0, Relaxed);
             for offsets in offsets.chunks(AHEAD) {
-                offsets.iter().for_each(|&offset| prefetch(&self.words, (offset / WORD_SPAN) as usize));
-                for &offset in offsets {
-                    self.mark_gone((offset / WORD_SPAN) as usize, 1 << (offset % WORD_SPAN));
-                    self.live.set_doubt(offset, self.has_doubt_near(offset));
-                }
+                offsets.iter().for_each(|&offset| prefetch(&doubts.counts, (offset / WORD_SPAN) as usize));
+                offsets.iter().for_each(|&offset| self.live.set_doubt(offset, doubts.count(offset, -1) > 0));
             }
         }
-        let mut offsets = std::mem::take(&mut *self.inherited.lock());
+        let mut offsets = std::mem::take(&mut doubts.inherited);
         let mut rows = Vec::with_capacity(seqs.len());
         offsets.reserve(seqs.len());
         for seqs in seqs.chunks(AHEAD) {
             for &seq in seqs {
                 prefetch(&self.words, self.place(seq));
+                prefetch(&doubts.counts, self.place(seq));
                 self.live.prefetch(seq.wrapping_sub(self.base) as u32);
             }
             for &seq in seqs {
                 let offset = seq.wrapping_sub(self.base) as u32;
                 if let Some(row) = rank::row_in_word(self.words[self.place(seq)].ranks(), offset) {
-                    self.mark_doubtful(offset);
-                    offsets.push(offset);
+                    offsets.extend(self.mark_doubtful(offset, doubts));
                     rows.push(row);
                 }
             }
         }
-        recent.push_back(Checked::new((epoch, offsets)));
+        doubts.recent.push_back(Checked::new((epoch, offsets)));
         rows
     }
 
     /// Takes note of a row that died no later than the next kill.
     pub fn doubt(&self, row: RowId) {
         let offset = rank::offset_of(self.words.len() - 1, |place| self.words[place].ranks(), row);
-        self.mark_doubtful(offset);
-        self.inherited.lock().push(offset);
+        let doubts = &mut *self.doubts.lock();
+        let doubtful = self.mark_doubtful(offset, doubts);
+        doubts.inherited.extend(doubtful);
     }
 
     /// Takes note of the rows that were dead at a checkpoint, given those that it was told of before.
@@ -190,27 +207,21 @@ impl LiveDocs {
             let bit = ones(self.words[word].ranks() & u64::from(u32::MAX)).nth((row - first_row(word)) as usize);
             let Some(bit) = bit else { break };
             // As a rule it has been gone for some time.
-            if !self.words[word].gone.contains(bit) {
-                self.live.remove(word as u32 * WORD_SPAN, 1 << bit);
-                self.mark_gone(word, 1 << bit);
+            let offset = word as u32 * WORD_SPAN + bit;
+            if self.live.contains(offset) {
+                self.live.remove(offset, 1);
             }
         }
     }
 
-    fn mark_doubtful(&self, offset: u32) {
-        self.words[(offset / WORD_SPAN) as usize].doubtful.set(1 << (offset % WORD_SPAN));
-        self.live.set_doubt(offset, true);
-        self.live.remove(offset, 1);
-    }
-
-    fn mark_gone(&self, word: usize, bits: u32) {
-        self.words[word].gone.set(bits);
-    }
-
-    /// Whether a row is doubtful and not gone, in an offset's word.
-    fn has_doubt_near(&self, offset: u32) -> bool {
-        let word = &self.words[(offset / WORD_SPAN) as usize];
-        word.doubtful.load() & !word.gone.load() != 0
+    /// Gives the offset back, unless its row had died before. Only a first deletion counts.
+    fn mark_doubtful(&self, offset: u32, doubts: &mut Doubts) -> Option<u32> {
+        self.live.contains(offset).then(|| {
+            doubts.count(offset, 1);
+            self.live.set_doubt(offset, true);
+            self.live.remove(offset, 1);
+            offset
+        })
     }
 
     #[inline]
@@ -252,13 +263,14 @@ fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
 #[test]
 fn a_flipped_bit_neither_kills_a_row_nor_gives_it_anothers_number() {
     let flips: [fn(&mut LiveDocs); 3] =
-        [|it| it.words[0].ranks ^= 1 << 32, |it| it.words[0].gone.flip(0), |it| it.live.flip(0)];
+        [|it| it.words[0].ranks ^= 1 << 32, |it| it.doubts.get_mut().counts[0] ^= 1, |it| it.live.flip(0)];
     for flip in flips {
         let mut live_docs = LiveDocs::new(0, [1].into_iter());
         flip(&mut live_docs);
         let read = || {
             live_docs.look_up(&[0], Epoch(1), |row, _| row, &mut Vec::new());
-            live_docs.with_live_bitmap(Epoch(1), |bitmap| bitmap.look_up(&[0; super::RUN], 1).alive)
+            live_docs.with_live_bitmap(Epoch(1), |bitmap| bitmap.look_up(&[0; super::RUN], 1).alive);
+            live_docs.kill(&[0], Epoch(2))
         };
         assert!(crate::Damage::catch(read).is_err());
     }
