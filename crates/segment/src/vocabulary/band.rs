@@ -12,10 +12,8 @@ const COMMONEST: Class = (1 << CLASS_BITS) - 1;
 /// A word that is in one of 256 rows is covered by every other. That takes few bytes, since there are few such words, and
 /// it is among them that a collection which is loaded in some order changes most.
 const COVERED_BY_ALL: Class = COMMONEST - 16;
-/// Gateways choose a driver by lengths that they recall only roughly.
-const SLACK: f32 = 1.15;
-/// Each change has to be saved, so a band is not narrowed by fewer classes.
-const MIN_NARROWING: u8 = 2;
+/// Gateways choose a driver by lengths that they recall only to within an eighth. Either word's band allows for half of that.
+const SLACK: f32 = 1.07;
 const MAX_ERAS: usize = 6;
 
 /// The classes among which a word's is.
@@ -84,11 +82,7 @@ pub fn revise(history: &mut History, count: u32, sample: Sample, next_seq: Seq) 
         // Earlier postings have all that a narrower band would have given them, so it is as true of those.
         let narrowed =
             Band { low: wanted.low.clamp(band.low, band.high), high: wanted.high.clamp(band.low, band.high) };
-        let is_worth_it = (narrowed.low - band.low) + (band.high - narrowed.high) >= MIN_NARROWING;
-        if is_worth_it {
-            *band = narrowed;
-        }
-        return is_worth_it;
+        return std::mem::replace(band, narrowed) != narrowed;
     }
     history.push(Era { since: next_seq, band: wanted });
     if history.len() > MAX_ERAS {
