@@ -9,6 +9,7 @@ use crate::codec::u64_at;
 use crate::{BLOCK, RowId};
 use std::ops::Range;
 
+const CONTENT_BITS: usize = 8 * CONTENT_BYTES;
 /// Each row may lie across two lines.
 const MAX_BYTES: usize = 2 * LINE_BYTES * BLOCK;
 /// So many rows of the next block are fetched for each column that is read of this one.
@@ -21,10 +22,10 @@ pub struct BlockRows<'a> {
     len: usize,
     /// How many of those are in the cache, or on their way.
     fetched: usize,
-    /// The contents of the lines that have these bytes of each record, and where in them each row's begin.
+    /// The contents of the lines that have these bytes of each record, and the bit of them at which each row's begin.
     lines: Box<[u8; MAX_BYTES + size_of::<u64>()]>,
     loaded: Range<usize>,
-    starts: [u16; BLOCK],
+    starts: [u32; BLOCK],
     /// Those of the lines.
     numbers: [usize; 2 * BLOCK],
     fields: [u64; BLOCK],
@@ -74,11 +75,12 @@ impl<'a> BlockRows<'a> {
         self.fetched = ahead.end;
         self.rows[ahead].iter().for_each(|&row| prefetch_record(self.segment, row));
 
-        let at = field.at - self.loaded.start;
+        let first_bit = field.first_bit() - 8 * self.loaded.start;
         let fields = &mut self.fields[..self.len];
         let mut has_all_ones = false;
         for (out, &start) in fields.iter_mut().zip(&self.starts) {
-            *out = field.extract(u64_at(&*self.lines, (usize::from(start) + at) % MAX_BYTES));
+            let bit = start as usize + first_bit;
+            *out = u64_at(&*self.lines, bit / 8 % MAX_BYTES) >> (bit % 8) & field.mask;
             has_all_ones |= *out == field.mask;
         }
         if has_all_ones && let Overflow::Outliers(outliers) = &layout.overflow {
@@ -92,19 +94,19 @@ impl<'a> BlockRows<'a> {
         let (file, first) = (&self.segment.file, self.segment.record(0));
         let start = at.min(first.len().saturating_sub(CONTENT_BYTES));
         self.loaded = start..first.len().min(start + CONTENT_BYTES);
-        let len = self.loaded.len();
+        let bits = self.segment.record_bits.min(8 * self.loaded.len());
         // Rows ascend, and neighbours share their lines. Which do cannot be predicted, so each is written, and then kept or not.
         let (mut lines, mut next) = (0, 0);
         for (start_in_lines, &row) in self.starts.iter_mut().zip(&self.rows[..self.len]) {
-            let position = first.start + row as usize * first.len() + start;
-            let (number, offset) = (position / CONTENT_BYTES, position % CONTENT_BYTES);
-            let last = number + usize::from(offset + len > CONTENT_BYTES);
+            let bit = self.segment.first_bit(row) + 8 * start;
+            let (number, offset) = (bit / CONTENT_BITS, bit % CONTENT_BITS);
+            let last = number + usize::from(offset + bits > CONTENT_BITS);
             for number in [number, last] {
                 self.numbers[lines % (2 * BLOCK)] = number;
                 lines += usize::from(number >= next);
                 next = next.max(number + 1);
             }
-            *start_in_lines = ((lines - (next - number)) * CONTENT_BYTES + offset) as u16;
+            *start_in_lines = ((lines - (next - number)) * CONTENT_BITS + offset) as u32;
         }
         file.gather(&self.numbers[..lines], &mut *self.lines);
     }

@@ -131,7 +131,7 @@ impl<'a> ListValues<'a> {
                 }
                 return layout.value(recorded);
             };
-            let code = code_window.number(codes.first_bit(place) / 8, codes.bits / 8) as u32;
+            let code = codes.code_in(code_window.number(codes.first_bit(place) / 8, codes.bits / 8));
             let lowest = (code > 0).then(|| *encoding.values(layout.bounds, code).start())?;
             Some(lowest.wrapping_add_unsigned(recorded.wrapping_mul(layout.divisor)))
         }));

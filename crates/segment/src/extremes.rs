@@ -5,6 +5,8 @@
 //! end      = (place in the block:u8)*8 bound        the bound is a distance from the column's minimum
 //! ```
 //!
+//! In a [packed](super::packing) segment, a place has seven bits, and the bound is a code.
+//!
 //! No other posting of the block is beyond the bound. A block's maximum rules it out only if none of its 128 postings is
 //! competitive, which is seldom so. This spares fifteen rows in sixteen for as long as no more than eight are.
 
@@ -12,7 +14,7 @@ use super::codes::Encoding;
 use super::items::each_item;
 use super::lines::Lines;
 use super::rows::{Cells, Layout, Rows};
-use crate::codec::{fixed_at, put_fixed};
+use crate::codec::{fixed_at, put_fixed, u64_at};
 use crate::column::Bounds;
 use crate::{BLOCK, Mask, Masks, mask};
 use std::ops::RangeInclusive;
@@ -32,13 +34,54 @@ pub fn is_kept_for(layout: &Layout) -> bool {
 /// The columns that have them, each with the bytes of one end.
 pub fn columns(rows: &Rows) -> impl Iterator<Item = (Cells<'_>, usize)> {
     let columns = rows.bounded_columns().filter(|cells| is_kept_for(cells.layout));
-    columns.map(|cells| (cells, PLACES + cells.layout.value_width()))
+    columns.map(|cells| (cells, EndLayout::new(rows, cells.layout).bytes()))
+}
+
+/// How one column's ends are stored.
+#[derive(Clone, Copy)]
+pub struct EndLayout<'a> {
+    column: &'a Layout,
+    /// Set if they are packed.
+    encoding: Option<&'a Encoding>,
+}
+
+impl<'a> EndLayout<'a> {
+    pub fn new(rows: &Rows, column: &'a Layout) -> EndLayout<'a> {
+        EndLayout { column, encoding: rows.packing.and(column.encoding.as_ref()) }
+    }
+
+    /// The eight places take as many bytes.
+    fn place_bits(self) -> usize {
+        if self.encoding.is_some() { BLOCK.ilog2() as usize } else { u8::BITS as usize }
+    }
+
+    fn bound_bytes(self) -> usize {
+        self.encoding.map_or(self.column.value_width(), Encoding::width)
+    }
+
+    fn bytes(self) -> usize {
+        self.place_bits() + self.bound_bytes()
+    }
+
+    /// What is stored for a bound. It never falls as the value rises, so if one is below another, so is its value.
+    fn stored(self, value: i64) -> u64 {
+        let bounds = self.column.bounds;
+        let value = value.clamp(bounds.min, bounds.max);
+        self.encoding.map_or(value.abs_diff(bounds.min), |encoding| encoding.code(bounds, value).into())
+    }
+
+    /// Appends an end, whose bound is given as a field.
+    fn put(self, out: &mut Vec<u8>, places: [u8; PLACES], bound: u64) {
+        let places = places.into_iter().rfold(0, |all, place| all << self.place_bits() | u64::from(place));
+        put_fixed(out, places, self.place_bits());
+        put_fixed(out, self.stored(self.column.value(bound).unwrap_or(i64::MIN)), self.bound_bytes());
+    }
 }
 
 /// One column's extremes in one list.
 pub struct Extremes<'a> {
     pub file: &'a Lines,
-    pub layout: &'a Layout,
+    pub layout: EndLayout<'a>,
     pub start: usize,
     pub blocks: usize,
 }
@@ -46,9 +89,9 @@ pub struct Extremes<'a> {
 impl Extremes<'_> {
     /// Drops the postings that are known to have no value in a range.
     pub fn narrow(&self, range: &RangeInclusive<i64>, postings: &mut Masks) {
-        let column = self.layout.bounds;
-        let width = self.layout.value_width();
-        let stride = PLACES + width;
+        let column = self.layout.column.bounds;
+        let (place_bits, width, stride) = (self.layout.place_bits(), self.layout.bound_bytes(), self.layout.bytes());
+        let [from, to] = [*range.start(), *range.end()].map(|value| self.layout.stored(value));
         for (is_highest, can_tell) in [(true, *range.start() > column.min), (false, *range.end() < column.max)] {
             if !can_tell {
                 continue;
@@ -56,9 +99,9 @@ impl Extremes<'_> {
             let start = self.start + if is_highest { 0 } else { self.blocks * stride };
             let mut kept = Masks::like(postings);
             let judge = |block: usize, mut mask: Mask, end: &[u8]| {
-                let bound = column.min.wrapping_add_unsigned(fixed_at(end, PLACES, width));
-                if if is_highest { bound < *range.start() } else { *range.end() < bound } {
-                    mask &= end[..PLACES].iter().fold(0, |ends, &place| ends | 1 << (place % BLOCK as u8));
+                let (places, bound) = (u64_at(end, 0), fixed_at(end, place_bits, width));
+                if if is_highest { bound < from } else { to < bound } {
+                    mask &= (0..PLACES).fold(0, |ends, at| ends | 1 << ((places >> (at * place_bits)) % BLOCK as u64));
                 }
                 kept.push(block, mask);
             };
@@ -77,10 +120,9 @@ pub struct ExtremesWriter {
 
 impl ExtremesWriter {
     /// Takes a block's fields.
-    pub fn add_block(&mut self, layout: &Layout, fields: &[u64]) {
-        let Bounds { min, max, missing } = layout.bounds;
-        let distance = |field: u64| layout.value(field).map_or(0, |value| value.abs_diff(min));
-        let top = layout.field_from(max);
+    pub fn add_block(&mut self, ends: EndLayout<'_>, fields: &[u64]) {
+        let Bounds { max, missing, .. } = ends.column.bounds;
+        let top = ends.column.field_from(max);
         // Four fields are compared at once if they have 31 bits. To leave the lowest out only loosens the bound a little.
         let shift = (u64::BITS - top.leading_zeros()).saturating_sub(i32::BITS - 1);
         let widened = |bound: i32| top.min((bound as u64) << shift | ((1 << shift) - 1));
@@ -88,8 +130,7 @@ impl ExtremesWriter {
 
         values.iter_mut().zip(fields).for_each(|(value, &field)| *value = (field >> shift) as i32);
         let (places, bound) = highest(&values);
-        self.highest.extend(places);
-        put_fixed(&mut self.highest, distance(widened(bound)), layout.value_width());
+        ends.put(&mut self.highest, places, widened(bound));
 
         // Upside down. A row with no value is at the bottom either way.
         if shift == 0 && !missing {
@@ -100,8 +141,7 @@ impl ExtremesWriter {
             }
         }
         let (places, bound) = highest(&values);
-        self.lowest.extend(places);
-        put_fixed(&mut self.lowest, distance(top - widened(bound)), layout.value_width());
+        ends.put(&mut self.lowest, places, top - widened(bound));
     }
 
     pub fn bytes(&self) -> usize {

@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The contents are cut into [`lines`](super::lines), and the zeros fill the last. The footer is a structure in
-//! `postcard`'s encoding, which says where things are in the body. From format 4 on, another follows it. The checksum is the
-//! XXH3 of all that precedes it.
+//! `postcard`'s encoding, which says where things are in the body. From format 4 on, another follows it. If that ends in
+//! a `None`, which is a zero, it may leave that out. The checksum is the XXH3 of all that precedes it.
 
 use super::lines::{CONTENT_BYTES, LINE_BYTES, Lines, Seed, Window};
 use crate::Breaks;
@@ -101,7 +101,9 @@ pub fn open<Footer: DeserializeOwned, Supplement: DeserializeOwned>(
     let start = file.number(end, size_of::<u64>()) as usize;
     let footer = file.read(start.min(end)..end, |bytes| match format {
         Format::V3 => postcard::from_bytes(bytes).map(|footer| (footer, None)),
-        Format::V4 => postcard::from_bytes(bytes).map(|(footer, supplement)| (footer, Some(supplement))),
+        Format::V4 => {
+            postcard::from_bytes(&[bytes, &[0]].concat()).map(|(footer, supplement)| (footer, Some(supplement)))
+        }
     });
     let (footer, supplement) = footer.map_err(|_| damaged(format!("{name} has a malformed footer")))?;
     Ok(Opened { file, format, footer, supplement, checksum })

@@ -54,6 +54,7 @@ mod live_postings;
 mod map;
 mod merged_terms;
 mod outliers;
+mod packing;
 mod payload;
 mod payload_writer;
 mod ranks;
@@ -121,7 +122,7 @@ const SPAN: u64 = u32::MAX as u64;
 /// Where memory is short, so much of a list is read when it is opened. Of a longer one, a search needs only parts.
 const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
 
-/// Live docs take most of a byte for each seq, and one partition of many has few of those. Nor do they save much on a row that is
+/// Live docs take nearly half of a byte for each seq, and one partition of many has few of those. Nor do they save much on a row that is
 /// read for its blob.
 const MAX_SEQS_PER_LIVE_BLOB: u64 = 6;
 

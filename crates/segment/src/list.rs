@@ -14,7 +14,7 @@
 
 use super::block::{Block, Decoded, Finder, OVERREAD};
 use super::dictionary::Entry;
-use super::extremes::{self, Extremes};
+use super::extremes::{self, EndLayout, Extremes};
 use super::features::Features;
 use super::file::Format;
 use super::items::each_item;
@@ -262,6 +262,7 @@ impl<'a> List<'a> {
         let mut start = self.extremes_start();
         for (Cells { layout, .. }, bytes) in self.columns_with_extremes() {
             if layout.key == key {
+                let layout = EndLayout::new(self.rows, layout);
                 return Some(Extremes { file: self.file, layout, start, blocks: self.blocks() });
             }
             start += 2 * bytes * self.blocks();

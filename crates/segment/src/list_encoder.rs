@@ -3,7 +3,7 @@
 use super::Style;
 use super::block::{self, Block, OVERREAD};
 use super::block_rows::BlockRows;
-use super::extremes::{self, ExtremesWriter};
+use super::extremes::{self, EndLayout, ExtremesWriter};
 use super::list::{SKIP_BYTES, has_bounds, has_summary};
 use super::map::{self, MapWriter};
 use super::payload::Contents;
@@ -152,7 +152,8 @@ impl<'a> ListEncoder<'a> {
                 if !(has_bounds && layout.bounded) {
                     continue;
                 }
-                extremes.iter_mut().filter(|_| !contents.is_long).for_each(|it| it.add_block(layout, fields));
+                let ends = EndLayout::new(self.rows, layout);
+                extremes.iter_mut().filter(|_| !contents.is_long).for_each(|it| it.add_block(ends, fields));
                 bounds_of_fields(layout, fields)
             };
             put_bounds(of_blocks, layout, bounds);

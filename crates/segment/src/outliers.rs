@@ -107,15 +107,30 @@ impl Widths {
         let outliers = self.shares.get(left_out as usize)? * f64::from((self.full + RUN_BITS).next_multiple_of(8));
         Some(f64::from(self.full - left_out) + outliers + if left_out > 0 { BITS_FOR_RUNS } else { 0.0 })
     }
+
+    /// How many bits to leave out for the least cost.
+    fn cheapest(&self) -> u32 {
+        let costs = (0..).map_while(|left_out| Some((self.cost(left_out)?, left_out)));
+        costs.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |(_, left_out)| left_out)
+    }
 }
 
-/// The bits to give each field of a record. That takes whole bytes, so there are outliers only if they save one.
-pub fn choose_widths(fields: &[Widths]) -> Vec<u32> {
-    let cheapest = |widths: &Widths| {
-        let costs = (0..).map_while(|left_out| Some((widths.cost(left_out)?, left_out)));
-        costs.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |(_, left_out)| left_out)
+/// The bits to give each field of a record that may end at any bit. The last to be left out of each makes the most outliers, and
+/// stays unless that saves most of it.
+pub fn narrowest_widths(fields: &[Widths]) -> Vec<u32> {
+    const MIN_SAVED_BITS: f64 = 0.5;
+    let bits = |widths: &Widths| {
+        let left_out = widths.cheapest();
+        let costs = widths.cost(left_out.saturating_sub(1)).zip(widths.cost(left_out));
+        let saves_little = costs.is_some_and(|(wider, narrower)| wider - narrower < MIN_SAVED_BITS);
+        widths.full - left_out.saturating_sub(saves_little.into())
     };
-    let mut left_out: Vec<u32> = fields.iter().map(cheapest).collect();
+    fields.iter().map(bits).collect()
+}
+
+/// The same for a record of whole bytes, where there are outliers only if they save one.
+pub fn choose_widths(fields: &[Widths]) -> Vec<u32> {
+    let mut left_out: Vec<u32> = fields.iter().map(Widths::cheapest).collect();
     let excess = fields.iter().zip(&left_out).map(|(widths, left_out)| widths.full - left_out).sum::<u32>() % 8;
     if let Some(place) = (0..fields.len()).find(|&place| fields[place].cost(left_out[place] + excess).is_some()) {
         left_out[place] += excess;

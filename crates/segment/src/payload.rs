@@ -15,6 +15,7 @@
 //! [`codes`](super::codes) and a [covering](super::covered) list's records are copies of what the rows have. A signature is kept nowhere else.
 
 use super::lines::Lines;
+use super::packing::CodeBits;
 use super::rows::Rows;
 use crate::column::ColumnKey;
 use crate::{BLOCK, Mask, SUPERBLOCK};
@@ -64,9 +65,17 @@ pub struct Stride {
     /// The bytes of each block that come before it in a superblock.
     before: usize,
     pub bits: usize,
+    /// Set if the item has the codes of two columns.
+    pub own_bits: Option<CodeBits>,
 }
 
 impl Stride {
+    /// The code that an item has.
+    #[inline(always)]
+    pub fn code_in(&self, item: u64) -> u32 {
+        self.own_bits.map_or(item as u16, |own| own.extract(item as u16)).into()
+    }
+
     /// Where a block's items start.
     #[inline]
     pub fn of_block(&self, block: usize) -> usize {
@@ -133,12 +142,16 @@ impl Payload<'_> {
     /// Where a column's codes are, if it has any.
     #[inline]
     pub fn code_stride(&self, key: ColumnKey) -> Option<Stride> {
+        let shared = self.rows.packing.and_then(|packing| packing.shared_codes);
+        let is_high = |key| shared.is_some_and(|shared| shared.high == key);
+        let stored_with = shared.filter(|_| is_high(key)).map_or(key, |shared| shared.low);
         let mut before = self.plane_bytes();
         for (cells, encoding) in self.rows.coded_columns().filter(|_| self.contents.is_long) {
-            if cells.layout.key == key {
-                return Some(self.stride(before, 8 * encoding.width()));
+            if cells.layout.key == stored_with {
+                let own_bits = shared.and_then(|shared| shared.bits_of(key));
+                return Some(Stride { own_bits, ..self.stride(before, 8 * encoding.width()) });
             }
-            before += BLOCK * encoding.width();
+            before += if is_high(cells.layout.key) { 0 } else { BLOCK * encoding.width() };
         }
         None
     }
@@ -168,7 +181,7 @@ impl Payload<'_> {
     #[inline]
     fn stride(&self, before: usize, bits: usize) -> Stride {
         let blocks = self.postings.div_ceil(BLOCK);
-        Stride { start: self.start, bytes_per_block: self.bytes_per_block(), blocks, before, bits }
+        Stride { start: self.start, bytes_per_block: self.bytes_per_block(), blocks, before, bits, own_bits: None }
     }
 
     #[inline]

@@ -24,6 +24,8 @@ pub struct PayloadWriter<'a> {
     facets: Vec<(ColumnId, bool)>,
     /// For each of the segment's columns.
     columns: Vec<Copied>,
+    /// The places of the two that [share their codes](super::packing::SharedCodes), and the bits of the first.
+    shared_codes: Option<([usize; 2], u32)>,
     marks: Vec<u64>,
     /// Each word of the records of a block.
     words: Vec<[u64; BLOCK]>,
@@ -72,8 +74,11 @@ impl<'a> PayloadWriter<'a> {
             _ => None,
         });
         let record_bits = rows.covered.short.bits.max(rows.covered.long.bits);
+        let place_of = |key| rows.columns().position(|cells| cells.layout.key == key).expect("it has that column");
+        let shared_codes = rows.packing.and_then(|packing| packing.shared_codes);
         PayloadWriter {
             rows,
+            shared_codes: shared_codes.map(|shared| ([shared.low, shared.high].map(place_of), shared.low_bits)),
             min_long_postings: dir.limit(MIN_LONG_POSTINGS),
             min_long_covering_postings: style.min_long_covering_postings(dir),
             facets: facets.collect(),
@@ -177,6 +182,12 @@ impl<'a> PayloadWriter<'a> {
             self.marks.resize(padded, 0);
             put_planes(&self.marks, mark_planes(self.rows), out);
             self.marks.clear();
+            if let Some(([low, high], low_bits)) = self.shared_codes {
+                let [low, high] = self.columns.get_disjoint_mut([low, high]).expect("they are two columns");
+                for (both, high) in low.codes.as_chunks_mut().0.iter_mut().zip(high.codes.drain(..)) {
+                    *both = (u16::from_le_bytes(*both) | u16::from(high) << low_bits).to_le_bytes();
+                }
+            }
             for Copied { codes, .. } in &mut self.columns {
                 codes.resize(codes.len() / postings * padded, 0);
                 out.append(codes);

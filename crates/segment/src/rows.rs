@@ -21,6 +21,7 @@ use super::field_copies::{FieldCopies, FieldCopy, MIN_RECORD_BYTES};
 use super::file::{self, Array, Format, Opened, Soundness};
 use super::lines::{CONTENT_BYTES, Lines, Window};
 use super::outliers::Outliers;
+use super::packing::Packing;
 use super::rows_writer::RECORDS_AT_ONCE;
 use super::stream::Stream;
 use super::{Allowance, SPAN, SourceColumn, ranks::Ranks};
@@ -45,6 +46,7 @@ pub struct Footer {
     pub rows: u32,
     pub ranks: Ranks,
     pub records_start: usize,
+    /// Rounded up, if there is a [`Packing`].
     pub record_bytes: usize,
     /// Ascending by key.
     pub columns: Vec<Layout>,
@@ -63,6 +65,7 @@ pub struct Covering {
     pub vocabulary: Range<usize>,
     /// A list of fewer postings has no bounds or extremes, unless its payload is long.
     pub min_bounded_postings: usize,
+    pub packing: Option<Packing>,
 }
 
 /// Some of the bits of each record. They lie within eight bytes, so that one load gets them.
@@ -165,6 +168,9 @@ pub struct Rows {
     pub covered: Covered,
     vocabulary: Range<usize>,
     pub min_bounded_postings: usize,
+    pub packing: Option<Packing>,
+    /// From one record to the next. If there are blobs, that is whole bytes.
+    pub record_bits: usize,
     /// Those of the columns, apart from the layouts so that finding one touches a single line of the cache.
     keys: Box<[ColumnKey]>,
     /// The places of the columns that are `bounded`, and the bytes of all their bounds.
@@ -184,12 +190,13 @@ impl Rows {
         let Opened { file, format, mut footer, supplement, checksum } =
             file::open::<Footer, Covering>(dir, name, soundness)?;
         footer.codebook = footer.codebook.map(Codebook::shared);
-        let Covering { columns, vocabulary, min_bounded_postings } = supplement.unwrap_or_default();
+        let Covering { columns, vocabulary, min_bounded_postings, packing } = supplement.unwrap_or_default();
         let covered = Covered::new(footer.columns.iter().filter(|layout| columns.contains(&layout.key)));
         let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
         let bounds_bytes = footer.columns.iter().filter(|layout| layout.bounded).map(Layout::bounds_bytes).sum();
         let coded = (0..footer.columns.len()).filter(|&place| footer.columns[place].encoding.is_some()).collect();
-        let code_bytes = footer.columns.iter().flat_map(|layout| &layout.encoding).map(Encoding::width).sum();
+        let code_bytes = footer.columns.iter().flat_map(|layout| &layout.encoding).map(Encoding::width).sum::<usize>()
+            - usize::from(packing.is_some_and(|packing| packing.shared_codes.is_some()));
         let marks =
             footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list().is_none());
         let mark_bits = marks.map_or(0, |marks| (i64::BITS - marks.bounds.max.leading_zeros()) as usize);
@@ -197,6 +204,8 @@ impl Rows {
         let are_wide = footer.record_bytes >= MIN_RECORD_BYTES;
         Ok(Rows {
             copies: are_wide.then(|| FieldCopies::new(footer.columns.len(), footer.rows)),
+            record_bits: packing.map_or(8 * footer.record_bytes, |packing| packing.record_bits),
+            packing,
             file,
             checksum,
             format,
@@ -278,18 +287,22 @@ impl Rows {
         }
     }
 
-    /// Where a row's record is in the file.
+    /// The bit of the file at which a row's record begins.
+    #[inline(always)]
+    pub fn first_bit(&self, row: RowId) -> usize {
+        8 * self.footer.records_start + row as usize * self.record_bits
+    }
+
+    /// The bytes that have any of it.
     #[inline(always)]
     pub fn record(&self, row: RowId) -> Range<usize> {
-        let start = self.footer.records_start + row as usize * self.footer.record_bytes;
-        start..start + self.footer.record_bytes
+        self.first_bit(row) / 8..(self.first_bit(row) + self.record_bits).div_ceil(8)
     }
 
     /// Starts loading a row's record, and the front of the next, which tells where its blob ends.
     pub fn prefetch_record(&self, row: RowId) {
-        let Footer { records_start, record_bytes, .. } = self.footer;
-        self.file.prefetch(records_start + row as usize * record_bytes, 1);
-        self.file.prefetch(records_start + (row as usize + 2) * record_bytes, 1);
+        self.file.prefetch(self.record(row).start, 1);
+        self.file.prefetch(self.record(row + 1).end, 1);
         self.file.will_need(self.record(row).start..self.record(row + 1).end);
     }
 
@@ -375,16 +388,15 @@ impl Rows {
     }
 
     fn blob_range(&self, row: RowId, mut number: impl FnMut(usize, usize) -> u64) -> Range<usize> {
-        let Footer { records_start, record_bytes, blob_field: field, blobs_start, .. } = self.footer;
-        let mut start = |row: usize| {
-            blobs_start + field.extract(number(records_start + row * record_bytes + field.at, field.width)) as usize
-        };
-        start(row as usize)..start(row as usize + 1)
+        let Footer { blob_field: field, blobs_start, .. } = self.footer;
+        let mut start =
+            |row: RowId| blobs_start + field.extract(number(self.record(row).start + field.at, field.width)) as usize;
+        start(row)..start(row + 1)
     }
 
     /// The bytes of its contents, by what they are for.
     pub fn footprint(&self) -> [(&'static str, usize); 3] {
-        let records = self.len() as usize * self.footer.record_bytes;
+        let records = self.len() as usize * self.record_bits / 8;
         let blobs = self.blob_range(self.len().saturating_sub(1), |at, width| self.file.number(at, width));
         let blobs = if self.has_blobs() { blobs.end - self.footer.blobs_start } else { 0 };
         [("records", records), ("blobs", blobs), ("ranks, keywords and outliers", self.file.len() - records - blobs)]
@@ -396,8 +408,8 @@ impl Rows {
     }
 
     fn cells<'a>(&'a self, layout: &'a Layout) -> Cells<'a> {
-        let start = self.footer.records_start + layout.field.at;
-        Cells { layout, file: &self.file, rows: self, start, record_bytes: self.footer.record_bytes }
+        let (start, bits) = (self.first_bit(0) + layout.field.first_bit(), layout.field.mask.count_ones());
+        Cells { layout, file: &self.file, rows: self, start, bits, record_bits: self.record_bits as u32 }
     }
 }
 
@@ -407,9 +419,10 @@ pub struct Cells<'a> {
     pub layout: &'a Layout,
     file: &'a Lines,
     rows: &'a Rows,
-    /// Where this column's field is in the first record.
+    /// The bit at which this column's field begins in the first record, and how many it has.
     start: usize,
-    record_bytes: usize,
+    bits: u32,
+    record_bits: u32,
 }
 
 impl<'a> Cells<'a> {
@@ -495,8 +508,8 @@ impl<'a> Cells<'a> {
     /// Starts loading a row's whole record.
     #[inline]
     pub fn prefetch_record(&self, row: RowId) {
-        let start = self.position(row) - self.layout.field.at;
-        self.file.prefetch(start, self.record_bytes.div_ceil(CONTENT_BYTES).min(3) + 1);
+        let record = self.rows.record(row);
+        self.file.prefetch(record.start, record.len().div_ceil(CONTENT_BYTES).min(3) + 1);
     }
 
     /// Visits the rows' values in order, each with its row's place. All records are read first, so that the values can be
@@ -530,11 +543,11 @@ impl<'a> Cells<'a> {
     #[inline]
     pub fn prefetch(&self, row: RowId) {
         // Some fields lie across two cache lines, and to wait for those would cost more than all the rest.
-        self.file.prefetch_among_many(self.position(row));
-        self.file.prefetch_among_many(self.position(row) + self.layout.field.width - 1);
+        self.file.prefetch_among_many(self.first_bit(row) / 8);
+        self.file.prefetch_among_many((self.first_bit(row) + self.bits as usize - 1) / 8);
         if self.layout.list().is_some() {
             // The next record tells where its values end.
-            self.file.prefetch_among_many(self.position(row + 1));
+            self.file.prefetch_among_many(self.first_bit(row + 1) / 8);
         }
     }
 
@@ -556,12 +569,13 @@ impl<'a> Cells<'a> {
 
     #[inline(always)]
     fn field(&self, window: &mut Window<'_>, row: RowId) -> u64 {
-        self.layout.field.extract(window.number(self.position(row), self.layout.field.width))
+        let bit = self.first_bit(row);
+        window.number(bit / 8, (bit % 8 + self.bits as usize).div_ceil(8)) >> (bit % 8) & self.layout.field.mask
     }
 
     #[inline(always)]
-    fn position(&self, row: RowId) -> usize {
-        self.start + row as usize * self.record_bytes
+    fn first_bit(&self, row: RowId) -> usize {
+        self.start + row as usize * self.record_bits as usize
     }
 }
 
@@ -576,17 +590,18 @@ impl SourceColumn for Cells<'_> {
 
     fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool {
         let Layout { bounds: Bounds { min, missing, .. }, field, divisor, .. } = *self.layout;
-        if missing || self.layout.list().is_some() || self.record_bytes > CONTENT_BYTES {
+        if missing || self.layout.list().is_some() || self.record_bits as usize > 8 * CONTENT_BYTES {
             return false;
         } else if field.width == 0 {
             out.extend(rows.iter().map(|_| min));
             return true;
         }
-        let (first, record_bytes) = (rows[0], self.record_bytes);
+        let [first, last] = [rows[0], rows[rows.len() - 1]].map(|row| self.first_bit(row) / 8);
         // A field is read by way of a whole word, and the footer always follows the records.
-        self.file.read(self.position(first)..self.position(rows[rows.len() - 1]) + size_of::<u64>(), |records| {
+        self.file.read(first..last + size_of::<u64>(), |records| {
             out.extend(rows.iter().map(|&row| {
-                let recorded = field.extract(u64_at(records, (row - first) as usize * record_bytes));
+                let bit = self.first_bit(row);
+                let recorded = u64_at(records, bit / 8 - first) >> (bit % 8) & field.mask;
                 let whole = if recorded == field.mask { self.whole_field(row, recorded) } else { recorded };
                 min.wrapping_add_unsigned(whole.wrapping_mul(divisor))
             }));

@@ -4,7 +4,8 @@ use super::blobs::{BlobWriter, Codebook};
 use super::codes::{Encoding, even_cuts};
 use super::covered;
 use super::file::{Array, Format, Output};
-use super::outliers::{OutliersWriter, Widths, choose_widths};
+use super::outliers::{OutliersWriter, Widths, choose_widths, narrowest_widths};
+use super::packing::Packing;
 use super::ranks::Ranks;
 use super::rows::{Covering, Field, Footer, Layout, Overflow};
 use super::{Input, Source, SourceColumn, Style};
@@ -63,7 +64,7 @@ pub fn write<S: Source>(
     let sampled = inputs.iter().map(|input| input.kept().step_by(rows as usize / SAMPLED_VALUES + 1).collect());
     let sampled: Vec<Vec<RowId>> = sampled.collect();
     widths.extend(columns.iter().map(|column| column.widths(&sampled)));
-    let bits = choose_widths(&widths);
+    let bits = if style == Style::Lean && !has_blobs { narrowest_widths(&widths) } else { choose_widths(&widths) };
     let mut record_bits = 0;
     let blob_field = Field::append(&mut record_bits, bits[0]);
     for ((column, &bits), widths) in columns.iter_mut().zip(&bits[1..]).zip(&widths[1..]) {
@@ -79,6 +80,9 @@ pub fn write<S: Source>(
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
     bounded.take(MAX_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
     choose_encodings(&mut columns, &sampled, out.format);
+    let layouts = columns.iter().map(|column| &column.layout);
+    let packing = (style == Style::Lean).then(|| Packing::choose(layouts, record_bits, has_blobs));
+    let record_bits = packing.map_or(8 * record_bytes, |packing| packing.record_bits);
 
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
@@ -87,14 +91,17 @@ pub fn write<S: Source>(
     for run in runs(inputs).map(Some).chain([None]) {
         let run = run.as_ref().map(|(input, rows)| (*input, &rows[..]));
         let len = run.map_or(1, |(_, rows)| rows.len());
-        let mut records = Records::append(&mut out.buffer, len, 8 * record_bytes);
+        let mut records = Records::append(&mut out.buffer, first_row, len, record_bits);
         blob_starts.by_ref().take(len).enumerate().for_each(|(place, start)| records.set(place, blob_field, start));
         for column in columns.iter_mut().filter(|column| column.layout.field.width > 0) {
             column.fill(run, first_row, &mut records, &mut values);
         }
         first_row += len as RowId;
         drop(records);
+        // The next record may begin in the last byte.
+        let last = out.buffer.pop();
         out.drain()?;
+        out.buffer.extend(last);
     }
     for column in &mut columns {
         if let Some(outliers) = column.outliers.take() {
@@ -106,6 +113,7 @@ pub fn write<S: Source>(
         columns: covered::choose(columns.iter().filter(|_| style == Style::Full).map(|column| &column.layout)),
         min_bounded_postings: style.min_bounded_postings(dir),
         vocabulary: out.position()..out.position() + vocabulary_changes.len(),
+        packing,
     };
     out.buffer.extend_from_slice(vocabulary_changes);
     let footer = Footer {
@@ -147,21 +155,22 @@ fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &
 /// Records at the end of a buffer, whose fields are zero until they are set.
 struct Records<'a> {
     buffer: &'a mut Vec<u8>,
-    start: usize,
+    first_bit: usize,
     record_bits: usize,
 }
 
 impl<'a> Records<'a> {
     /// A field is set by way of a whole word, so the buffer has one more until the records are dropped.
-    fn append(buffer: &'a mut Vec<u8>, len: usize, record_bits: usize) -> Records<'a> {
-        let start = buffer.len();
-        buffer.resize(start + (len * record_bits).div_ceil(8) + size_of::<u64>(), 0);
-        Records { buffer, start, record_bits }
+    fn append(buffer: &'a mut Vec<u8>, first_row: RowId, len: usize, record_bits: usize) -> Records<'a> {
+        let bits_before = first_row as usize * record_bits;
+        let first_bit = 8 * buffer.len() - (bits_before.next_multiple_of(8) - bits_before);
+        buffer.resize((first_bit + len * record_bits).div_ceil(8) + size_of::<u64>(), 0);
+        Records { buffer, first_bit, record_bits }
     }
 
     #[inline]
     fn set(&mut self, place: usize, field: Field, value: u64) {
-        add_bits(self.buffer, 8 * self.start + place * self.record_bits + field.first_bit(), value);
+        add_bits(self.buffer, self.first_bit + place * self.record_bits + field.first_bit(), value);
     }
 }
 

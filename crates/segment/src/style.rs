@@ -16,7 +16,8 @@ const MIN_TELLING_POSTINGS: usize = 8;
 pub enum Style {
     /// Covering lists have exact [values](super::covered), so that a search of one reads no row.
     Full,
-    /// They leave those to the rows, and short lists and rare words have less. That is for a machine that is filling.
+    /// They leave those to the rows, and short lists and rare words have less. The rest is [packed](super::packing) closer. That is
+    /// for a machine that is filling.
     Lean,
 }
 

@@ -103,7 +103,7 @@ impl<'a> Sieve<'a> {
     /// The postings with the highest codes in a column, or the lowest: as few as are at least so many. `None` unless the list has
     /// codes of one byte.
     pub fn leading(&self, numbers: Numbers<'a>, highest: bool, wanted: &Masks, at_least: usize) -> Option<Masks> {
-        let codes = self.codes(numbers).filter(|codes| codes.stride.bits == 8)?;
+        let codes = self.codes(numbers).filter(|_| numbers.encoding().is_some_and(|it| it.width() == 1))?;
         let mut counts = [0; 1 << u8::BITS];
         self.count_codes(numbers, wanted, &mut counts);
         let mut taken = 0;
@@ -162,7 +162,17 @@ impl Codes<'_> {
     #[inline(always)]
     pub fn each_block(&self, wanted: &Masks, mut each: impl FnMut(usize, Mask, &[u8])) {
         let bytes = self.stride.block_bytes();
-        let each = |block, mask, item: &[u8]| each(block, mask, &item[..bytes]);
+        let mut own_codes = [[0; 2]; BLOCK];
+        let each = |block, mask, item: &[u8]| {
+            let codes = self.stride.own_bits.map_or(&item[..bytes], |own| {
+                let shared: &[[u8; 2]; BLOCK] = item.as_chunks().0.first_chunk().expect("each has two bytes");
+                for (code, &both) in own_codes.iter_mut().zip(shared) {
+                    *code = own.extract(u16::from_le_bytes(both)).to_le_bytes();
+                }
+                own_codes.as_flattened()
+            });
+            each(block, mask, codes)
+        };
         each_item(self.payload.file, wanted.entries(), bytes, |block| self.stride.of_block(block), each);
     }
 
@@ -180,7 +190,7 @@ impl Codes<'_> {
         places.iter().take(AHEAD).for_each(|&place| file.prefetch_among_many(position(place)));
         for at in 0..places.len() {
             places.get(at + AHEAD).inspect(|&&place| file.prefetch_among_many(position(place)));
-            places[at] = file.number(position(places[at]), self.stride.bits / 8) as u32;
+            places[at] = self.stride.code_in(file.number(position(places[at]), self.stride.bits / 8));
         }
     }
 

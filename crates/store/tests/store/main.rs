@@ -6,13 +6,14 @@ mod formats;
 mod liveness;
 mod merging;
 mod model;
+mod packing;
 mod rules;
 mod threads;
 mod tight_disk;
 
 use epochal_model::Epoch;
 use epochal_platform::{Dir, Host, Task, sim::World};
-use epochal_store::{Export, Options, Store};
+use epochal_store::{ByHand, Export, Options, Store};
 use model::History;
 use std::{io::Write, time::Duration};
 
@@ -67,7 +68,7 @@ fn every_snapshot_agrees_with_the_model() {
         World::run(seed, |world| {
             // This makes lists of a few postings long enough for codes.
             world.shrink_limits([1, 100][seed as usize % 2]);
-            live_through_history(world, History::new(seed))
+            live_through_history(world, History::new(seed), false)
         })
     });
 }
@@ -75,10 +76,29 @@ fn every_snapshot_agrees_with_the_model() {
 #[test]
 fn every_snapshot_agrees_with_the_model_where_some_rows_are_wide() {
     let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(|seed| World::run(seed, |world| live_through_history(world, History::with_wide_rows(seed))));
+    (0..seeds)
+        .for_each(|seed| World::run(seed, |world| live_through_history(world, History::with_wide_rows(seed), false)));
 }
 
-async fn live_through_history(world: World, mut history: History) {
+#[test]
+fn every_snapshot_agrees_with_the_model_where_merged_segments_are_lean() {
+    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
+    (0..seeds).for_each(|seed| {
+        World::run(seed, |world| {
+            world.shrink_limits(100);
+            live_through_history(world, History::without_blobs(seed), true)
+        })
+    });
+}
+
+async fn live_through_history(world: World, mut history: History, is_lean: bool) {
+    let open = async |host: &Host| {
+        let store = open(host).await;
+        if is_lean {
+            ByHand::new(store.clone(), 0).spare_bytes();
+        }
+        store
+    };
     let mut machine = world.machine("first");
     // Slow jobs let epochs arrive while segments are written.
     machine.set_disk_delay(Duration::from_millis(world.below(8)));

@@ -7,12 +7,12 @@ use epochal_platform::sim::World;
 use epochal_store::{ByHand, ChangeWriter, Options, Store};
 use std::{ops::Range, time::Duration};
 
-const INDEX: IndexId = IndexId(0);
+pub const INDEX: IndexId = IndexId(0);
 const PRICE: ColumnId = ColumnId(9);
 /// Each epoch is flushed by itself.
-const OPTIONS: Options = Options { searched: true, memtable_bytes: 1, memtable_age: Duration::from_secs(20) };
+pub const OPTIONS: Options = Options { searched: true, memtable_bytes: 1, memtable_age: Duration::from_secs(20) };
 
-fn apply(store: &Store, seconds: u64, pinned: bool, changes: ChangeWriter) {
+pub fn apply(store: &Store, seconds: u64, pinned: bool, changes: ChangeWriter) {
     let (last, time) = store.applied();
     let (epoch, time) = (last.next(), LogTime(time.0 + 1000 * seconds));
     let cluster_version = Since(ClusterVersion::NEWEST);

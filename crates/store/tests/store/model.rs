@@ -35,6 +35,7 @@ pub struct History {
     /// The most rows in one set of changes, and the widest usual gap between seqs.
     scale: (usize, u64),
     has_wide_rows: bool,
+    has_blobs: bool,
     /// The first of the newest cluster version.
     upgrade: Epoch,
     tables: BTreeMap<IndexId, Table>,
@@ -51,6 +52,7 @@ impl History {
             rng,
             scale,
             has_wide_rows: false,
+            has_blobs: true,
             upgrade: Epoch([0, 15, 60][seed as usize % 3]),
             tables: Default::default(),
             indexes: vec![IndexId(0), IndexId(1)],
@@ -62,6 +64,11 @@ impl History {
     /// One in which most changes have a wide row or two, anywhere among their others.
     pub fn with_wide_rows(seed: u64) -> History {
         History { has_wide_rows: true, ..History::new(seed) }
+    }
+
+    /// One whose rows are like a group's: without blobs, and with no number of nearly 64 bits.
+    pub fn without_blobs(seed: u64) -> History {
+        History { has_blobs: false, ..History::new(seed) }
     }
 
     pub fn last(&self) -> EpochHead {
@@ -104,7 +111,11 @@ impl History {
             let leap = rng.usize(..100 * self.scale.0) == 0;
             let seq = table.next_seq + if leap { 1 << rng.u32(23..34) } else { rng.u64(..self.scale.1) };
             table.next_seq = seq + 1;
-            let row = Row { born: epoch, ..random_row(rng, seq, bare) };
+            let mut row = Row { born: epoch, ..random_row(rng, seq, bare) };
+            if !self.has_blobs {
+                row.blob.clear();
+                row.numbers.iter_mut().flatten().for_each(|value| *value = (*value).clamp(-1 << 50, 1 << 50));
+            }
             writer.row(seq);
             for (term, &frequency) in &row.terms {
                 writer.term(term, frequency);
