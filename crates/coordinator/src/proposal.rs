@@ -197,6 +197,8 @@ pub enum Intent {
     ChangeKey(String, Option<Arc<epochal_model::ApiKey>>),
     /// Keeps a repository's definition under a name, or without one forgets it. From cluster version 8 on.
     SetRepository(String, Option<Arc<str>>),
+    /// Like [`Intent::PlaceTerm`], but it gives the term no mark. From version 8.
+    PlaceUnmarked(IndexId, Term, Vec<u32>),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

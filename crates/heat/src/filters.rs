@@ -27,7 +27,9 @@ impl Heat {
         };
         let earned =
             || self.filter_uses.iter().filter(has_paid).map(|(term, _)| term).find(|term| index.can_mark(term));
-        let hot = index.unmarked_terms().find(|term| is_much_searched(term) && is_cheap(term));
+        // Other words' lists cover a common word, and its score takes a probe in any case.
+        let mut keywords = index.unmarked_terms().filter(|term| !is_word(index, term.as_bytes()));
+        let hot = keywords.find(|term| is_much_searched(term) && is_cheap(term));
         hot.or_else(earned).cloned().into_iter().collect()
     }
 

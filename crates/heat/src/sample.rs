@@ -186,6 +186,5 @@ pub fn keywords_without_columns(index: &Index, query: &Query, visit: &mut impl F
 
 /// Whether a term is of a text, and not a keyword.
 pub(crate) fn is_word(index: &Index, term: &[u8]) -> bool {
-    let field = Term::field_of(term).and_then(|field| index.schema.fields.get(usize::from(field.0)));
-    field.is_some_and(|field| field.kind == FieldKind::Text)
+    index.is_word(term)
 }

@@ -122,6 +122,17 @@ fn once_a_filter_is_known_other_keywords_are_marked_only_if_they_are_searched() 
 }
 
 #[test]
+fn a_term_that_is_placed_unmarked_gets_no_mark_and_loses_none() {
+    let mut index = Bench::new().index;
+    index.edit_split(&term("marked"), |split| split.place(Placement { from: 0, pieces: vec![3, 4] }));
+    let has_mark = ["marked", "whole"].map(term).map(|term| {
+        index.place_unmarked(&term, Placement { from: 0, pieces: vec![1, 2] });
+        index.split(&term).unwrap().mark().is_some()
+    });
+    assert_eq!(has_mark, [true, false]);
+}
+
+#[test]
 fn a_common_keyword_earns_a_mark_by_being_filtered_on_however_large_the_index() {
     let mut bench = Bench::new();
     let sample = bench.sample(20_000, &[("vintage", 5), ("unsought", 5), ("rare", 1)]);

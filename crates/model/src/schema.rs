@@ -1,6 +1,6 @@
 //! Indexes and their mappings.
 
-use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Seq, Split, Term};
+use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Placement, Regrouping, Seq, Split, Term};
 use crate::{MappingOptions, Variety};
 use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
@@ -140,6 +140,21 @@ impl Index {
         }
     }
 
+    /// Adds a placement. A term that was whole gets no mark for that.
+    pub fn place_unmarked(&mut self, term: &Term, placement: Placement) {
+        let mark = self.split(term).and_then(|split| split.mark);
+        self.edit_split(term, |split| {
+            split.mark = mark;
+            split.place(placement);
+        });
+    }
+
+    /// Whether a term is of a text, and not a keyword.
+    pub fn is_word(&self, term: &[u8]) -> bool {
+        let field = Term::field_of(term).and_then(|field| self.schema.fields.get(usize::from(field.0)));
+        field.is_some_and(|field| field.kind == FieldKind::Text)
+    }
+
     /// Takes note that searches often filter on a term, which so gets a mark from a seq on, if one is free.
     pub fn mark_filter(&mut self, term: &Term, from: Seq) {
         let free_mark = self.free_mark();
@@ -167,8 +182,7 @@ impl Index {
 
     /// A word that is often written is often searched for. A keyword is taken to be only while no filter is known.
     fn may_be_filter(&self, term: &Term) -> bool {
-        let field = Term::field_of(term.as_bytes()).and_then(|field| self.schema.fields.get(usize::from(field.0)));
-        field.is_some_and(|field| field.kind == FieldKind::Text) || self.splits.iter().all(|split| !split.is_filter)
+        self.is_word(term.as_bytes()) || self.splits.iter().all(|split| !split.is_filter)
     }
 
     /// The group of a term's home shard.

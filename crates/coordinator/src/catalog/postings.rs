@@ -48,13 +48,22 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn place_term(&mut self, id: IndexId, term: &Term, placement: Placement) -> Result<Arc<Index>, Error> {
+    pub(crate) fn place_term(
+        &mut self,
+        id: IndexId,
+        term: &Term,
+        placement: Placement,
+        may_mark: bool,
+    ) -> Result<Arc<Index>, Error> {
         let Entry { index, .. } = self.current_entry(id)?;
         let pieces = &placement.pieces;
         if !index.can_place(term, 0) || pieces.is_empty() || pieces.iter().any(|&shard| shard >= index.shards) {
             return Err(ErrorKind::IllegalArgument.because(format!("{term:?} cannot be placed on {pieces:?} now")));
         }
-        Arc::make_mut(index).edit_split(term, |split| split.place(placement));
+        match may_mark {
+            true => Arc::make_mut(index).edit_split(term, |split| split.place(placement)),
+            false => Arc::make_mut(index).place_unmarked(term, placement),
+        }
         Ok(index.clone())
     }
 

@@ -223,13 +223,14 @@ impl State {
         id: IndexId,
         term: &Term,
         pieces: Vec<u32>,
+        may_mark: bool,
         draft: &mut Draft,
     ) -> Result<Outcome, Error> {
         // This epoch's seqs are yet to be allotted, so the placement holds for its earlier batches too.
         let from = self.next_seqs.get(&id).copied().unwrap_or(0);
         let placement = Placement { from, pieces };
         self.catalog.check_room_to_place(id, term, &placement)?;
-        let index = self.edit_catalog().place_term(id, term, placement)?;
+        let index = self.edit_catalog().place_term(id, term, placement, may_mark)?;
         draft.indexes.entry(id).and_modify(|written| *written = index);
         Ok(Outcome::Done)
     }

@@ -44,7 +44,11 @@ fn follow(heat: &Heat, index: &mut Index) {
     let (filters, advice) = (heat.unmarked_filters(index), heat.advise(index));
     filters.iter().for_each(|term| index.mark_filter(term, 0));
     for (term, pieces) in advice {
-        index.edit_split(&term, |split| split.place(Placement { from: 0, pieces }));
+        let placement = Placement { from: 0, pieces };
+        match index.is_word(term.as_bytes()) {
+            true => index.place_unmarked(&term, placement),
+            false => index.edit_split(&term, |split| split.place(placement)),
+        }
     }
     if let Some(words) = heat.common_words(index) {
         Arc::make_mut(&mut index.common_words).replace(0, words);
