@@ -6,13 +6,17 @@
 
 use crate::context::Context;
 use crate::home::Home;
+use crate::keeper::{loans::CHUNK_BYTES, window::Window};
 use crate::messages::{BeginCopy, CopyOffer, OfferedFile, ReadCopy, VerifyStore};
+use bytes::Bytes;
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::{Dir, is_damage, rpc::Peer};
 use epochal_store::check_file;
+use futures::{FutureExt, StreamExt, future::join, stream::FuturesOrdered};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cmp::Reverse, convert::Infallible, io, io::Write, time::Duration};
+use std::{cmp::Reverse, convert::Infallible, future::pending, io, io::Write, time::Duration};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -20,6 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const VERIFY_PATIENCE: Duration = Duration::from_secs(1800);
 /// Putting a copy in place takes one more small file, before it frees anything.
 const ADOPTION_BYTES: u64 = 512;
+/// So many keep the link busy while the disk syncs.
+const UNWRITTEN_CHUNKS: usize = 4;
 /// The name of a file until it is whole and synced.
 const PARTIAL: &str = "partial";
 
@@ -177,39 +183,99 @@ impl Loan<'_> {
             emit(Event::CopyResumed);
         }
 
-        let mut copied = total - missing;
-        for (place, file) in offer.files.iter().enumerate().filter(|(_, file)| is_missing(file)) {
-            // A file gets its name only once it is whole and synced, so an interrupted copy can trust what it finds.
-            let dir = self.home.copy.clone();
-            let mut offset = 0;
-            let mut writer = host.blocking(move || dir.create(PARTIAL)).await?;
-            while offset < file.length {
-                let began = host.now();
-                let call = self.context.rpc.download(peer, &ReadCopy { set: *set, id: offer.id, file: place, offset });
-                let Ok(Ok(Ok(chunk))) = timeout(PATIENCE, call).await else { return Err(CopyError::Interrupted) };
-                let bytes = chunk.len();
-                offset += bytes;
-                copied += bytes as u64;
-                writer = host.blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
-                if !on_chunk(Chunk { bytes, took: host.now() - began, progress: (copied, total) }).await {
-                    return Err(CopyError::Interrupted);
-                }
+        // Fetching, writing and checking go on side by side. Where one stops short, those after it finish what they have.
+        let wanted = Vec::from_iter(offer.files.iter().enumerate().filter(|(_, file)| is_missing(file)));
+        let (to_write, chunks) = mpsc::channel(UNWRITTEN_CHUNKS);
+        let (to_check, unchecked) = mpsc::unbounded_channel();
+        let written = async {
+            tokio::select! {
+                biased;
+                written = self.write(&wanted, chunks, to_check, (total - missing, total), on_chunk) => written,
+                never = self.fetch(&wanted, to_write).then(|()| pending::<Infallible>()) => match never {},
             }
-            let dir = self.home.copy.clone();
-            let name = file.name.clone();
-            host.blocking(move || writer.sync().and_then(|()| dir.rename(PARTIAL, &name))).await?;
-            self.check_arrival(&file.name).await?;
-            *files_fetched += 1;
-        }
+        };
+        let checked = async {
+            let mut unchecked = unchecked;
+            while let Some(name) = unchecked.recv().await {
+                self.check_arrival(&name).await?;
+                *files_fetched += 1;
+            }
+            Ok::<_, CopyError>(())
+        };
+        let (written, checked) = join(written, checked).await;
+        checked.and(written)?;
 
         // This is the moment at which the new store takes the place of the old.
-        assert!(copied >= total, "every file has arrived");
+        assert_eq!(*files_fetched, wanted.len(), "every file has arrived");
         let home = self.home.clone();
         let lineage = offer.lineage.clone();
         let names = offer.files.iter().map(|file| file.name.clone()).collect();
         host.blocking(move || home.adopt_copy(lineage, names)).await?;
         tracing::info!("{set}: copied a checkpoint");
         emit(Event::CheckpointCopied);
+        Ok(())
+    }
+
+    /// Sends on the chunks of some files, given with their places in the offer, in order. It stops if the lender fails.
+    async fn fetch(&self, files: &[(usize, &OfferedFile)], to_write: mpsc::Sender<Bytes>) {
+        let Loan { context: Context { host, rpc, .. }, set, peer, offer, .. } = self;
+        let mut files = files.iter().peekable();
+        let (mut calls, mut window, mut offset) = (FuturesOrdered::new(), Window::default(), 0);
+        loop {
+            while calls.len() < window.chunks()
+                && let Some(&&(file, OfferedFile { length, .. })) = files.peek()
+            {
+                let expected = CHUNK_BYTES.min(length - offset);
+                if expected == 0 {
+                    (_, offset) = (files.next(), 0);
+                    continue;
+                }
+                let (asked, patience) = (host.now(), PATIENCE * (1 + calls.len() as u32));
+                let call = timeout(patience, rpc.download(peer, &ReadCopy { set: *set, id: offer.id, file, offset }));
+                calls.push_back(call.map(move |reply| (reply, expected, asked)));
+                offset += expected;
+            }
+            let Some((Ok(Ok(Ok(chunk))), expected, asked)) = calls.next().await else { return };
+            if expected == CHUNK_BYTES {
+                window.observe(host.now() - asked);
+            }
+            if chunk.len() != expected || to_write.send(chunk).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Writes those files, and sends on the name of each that is whole. It stops by itself once nobody checks them, and is
+    /// never dropped, so that no job of its own outlasts it and meets the next attempt's.
+    async fn write<Paced: Future<Output = bool>>(
+        &self,
+        files: &[(usize, &OfferedFile)],
+        mut chunks: mpsc::Receiver<Bytes>,
+        to_check: mpsc::UnboundedSender<String>,
+        (mut copied, total): (u64, u64),
+        on_chunk: impl Fn(Chunk) -> Paced,
+    ) -> Result<(), CopyError> {
+        let host = &self.context.host;
+        for (_, file) in files {
+            // A file gets its name only once it is whole and synced, so an interrupted copy can trust what it finds.
+            let dir = self.home.copy.clone();
+            let mut writer = host.blocking(move || dir.create(PARTIAL)).await?;
+            while writer.position() < file.length as u64 {
+                let began = host.now();
+                let chunk = chunks.recv().await.ok_or(CopyError::Interrupted)?;
+                let bytes = chunk.len();
+                copied += bytes as u64;
+                writer = host.blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
+                let chunk = Chunk { bytes, took: host.now() - began, progress: (copied, total) };
+                if to_check.is_closed() || !on_chunk(chunk).await {
+                    return Err(CopyError::Interrupted);
+                }
+            }
+            let dir = self.home.copy.clone();
+            let name = file.name.clone();
+            host.blocking(move || writer.sync().and_then(|()| dir.rename(PARTIAL, &name))).await?;
+            let _ = to_check.send(file.name.clone());
+        }
         Ok(())
     }
 

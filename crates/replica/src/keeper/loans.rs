@@ -8,7 +8,8 @@ use epochal_store::{Export, Store};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 
-const CHUNK_BYTES: usize = 1 << 20;
+/// Borrowers count on this, in order to ask for several at a time.
+pub(super) const CHUNK_BYTES: usize = 1 << 20;
 /// A loan ends this long after its last use. That covers the borrower's opening of what it has copied.
 const LOAN: Duration = Duration::from_secs(30);
 const LOG_LOAN: Duration = Duration::from_secs(5);

@@ -15,6 +15,7 @@ pub mod loans;
 pub mod poison;
 pub mod reporting;
 mod space;
+mod window;
 
 use crate::context::Context;
 use crate::home::Verdict;
