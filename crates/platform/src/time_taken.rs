@@ -27,6 +27,8 @@ pub struct TimeTaken {
     pub cpu_time: Duration,
     /// The same, or all the time that passed if it may have waited for pages from the disk.
     pub own_time: Duration,
+    /// For how long, at least, it waited for pages or for a core.
+    pub stalled: Duration,
 }
 
 impl TimeTaken {
@@ -40,7 +42,8 @@ impl TimeTaken {
         let stretch = (ended - began > negligible).then(|| {
             let (_, used) = read_cpu_time(ended);
             let cpu_time = used.saturating_sub(used_before + (began - read_at));
-            TimeTaken { cpu_time, own_time: if has_paged_in() { ended - began } else { cpu_time } }
+            let stalled = (ended - began).saturating_sub(used.saturating_sub(used_before));
+            TimeTaken { cpu_time, own_time: if has_paged_in() { ended - began } else { cpu_time }, stalled }
         });
         (output, stretch)
     }
@@ -81,5 +84,6 @@ fn computing_counts_and_being_off_the_core_does_not() {
     };
     assert!(TimeTaken::of(Duration::MAX, || ()).1.is_none());
     assert!(TimeTaken::of(TIME / 2, compute).1.unwrap().cpu_time >= TIME - MAX_AGE_OF_A_READING);
-    assert!(TimeTaken::of(TIME / 2, || std::thread::sleep(TIME)).1.unwrap().cpu_time < TIME / 2);
+    let asleep = TimeTaken::of(TIME / 2, || std::thread::sleep(TIME)).1.unwrap();
+    assert!(asleep.cpu_time < TIME / 2 && asleep.stalled > TIME / 3);
 }

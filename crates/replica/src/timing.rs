@@ -19,11 +19,11 @@ pub enum Phase {
     Network,
     /// Waiting for the replica to reach the epoch.
     Epoch,
-    /// Waiting for a core at the replica.
+    /// Waiting for a core at the replica, or for its disk.
     ReplicaQueue,
     /// Waiting while the replica applies a later epoch. Only one of the last release does that, during an upgrade.
     Paused,
-    /// Running at the replica, with its page faults, and any time that the kernel gave to other threads.
+    /// Running at the replica, with those of its waits for pages and for the kernel that are too brief to measure.
     Working,
     /// Waiting for probes of other groups, except as below.
     Probes,
@@ -104,6 +104,13 @@ impl Timing {
     pub fn fill(mut self, phase: Phase, total: Duration) -> Timing {
         self.add(phase, total.saturating_sub(self.total()));
         self
+    }
+
+    /// Takes note that so much of the work was really a wait at the replica.
+    pub(crate) fn count_as_waiting(&mut self, stalls: Duration) {
+        let stalls = stalls.min(self.of(Phase::Working));
+        self.0[Phase::Working as usize] -= stalls.as_micros() as u32;
+        self.add(Phase::ReplicaQueue, stalls);
     }
 
     /// How long a step waited for each of its turns on a core. It has one for about every millisecond of work.

@@ -180,10 +180,11 @@ impl Scheduler {
     }
 
     /// Runs a step up to its next pause, and takes note if that was slow. Time that the kernel gave to other threads does not
-    /// count, or every busy machine would seem to have slow steps.
-    pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
+    /// count, or every busy machine would seem to have slow steps. It adds any such time, or any wait for pages, to `stalls`.
+    pub fn watch<T>(&self, stalls: &mut Duration, work: impl FnOnce() -> T) -> T {
         let (output, stretch) = TimeTaken::of(SLOW_STRETCH / 10, work);
-        if let Some(TimeTaken { own_time, cpu_time }) = stretch {
+        if let Some(TimeTaken { own_time, cpu_time, stalled }) = stretch {
+            *stalls += stalled;
             self.note_stretch(own_time);
             self.note_cpu_time(cpu_time);
         }

@@ -55,13 +55,16 @@ pub(crate) async fn run_step(
         ranges: AtomicUsize::new(0),
         state: Mutex::new(State::new(admitted, arrived)),
     };
+    let mut stalls = Duration::ZERO;
     // By the time of this refusal, the gateway has given up too.
-    let answer = timeout_at(running.deadline.instant(), running.run()).await.map_err(|_| Refusal::Behind)?;
+    let answer = timeout_at(running.deadline.instant(), running.run(&mut stalls)).await.map_err(|_| Refusal::Behind)?;
     if running.is_collected.load(Relaxed) {
         return Err(Refusal::Collected);
     }
     let mut state = running.state.lock();
     state.end(Phase::Working);
+    // Its callers then send their steps to its peers, while this replica pages or other work takes its cores.
+    state.timing.count_as_waiting(stalls);
     if state.slot.is_some() {
         scheduler.note_work(class, state.admitted.ran);
     }
@@ -142,7 +145,7 @@ impl<'a> State<'a> {
 }
 
 impl Running<'_> {
-    async fn run(&self) -> Result<Result<Answer, Error>, Refusal> {
+    async fn run(&self, stalls: &mut Duration) -> Result<Result<Answer, Error>, Refusal> {
         let Running { replica, request, .. } = *self;
         if replica.progress.borrow().applied < request.epoch {
             replica.reach_soon(request.epoch).await?;
@@ -166,7 +169,7 @@ impl Running<'_> {
         };
         let while_short = poll_fn(|cx| match self.is_long() {
             true => Poll::Ready(None),
-            false => self.scheduler.watch(|| advance(cx)).map(Some),
+            false => self.scheduler.watch(stalls, || advance(cx)).map(Some),
         });
         if let Some(answer) = while_short.await {
             return answer;
