@@ -4,6 +4,7 @@ use crate::keeper::lagging::CatchUpThrottle;
 use crate::keeper::large::Turns;
 use crate::keeper::poison::Blame;
 use crate::messages::Refusal;
+use crate::partition::HURRY;
 use crate::routes::Routes;
 use epochal_coordinator::Client;
 use epochal_model::{Epoch, NodeId, Pool, ReplicaSet};
@@ -51,9 +52,18 @@ impl Context {
         peers.map(|node| roster.peer(node).clone()).collect()
     }
 
-    /// Only a node that holds groups too can tell by its own memory how much writes take of theirs.
-    pub fn has_memory_to_spare(&self, me: NodeId) -> bool {
-        self.pool.has_memory_to_spare() && self.coordinator.roster().present(me).is_some_and(|me| me.roles.terms)
+    /// How many times their usual rate of writes this node's partitions may take just now.
+    pub fn haste(&self, me: NodeId) -> u32 {
+        /// Partitions take less than half of the memory that a write does.
+        const WITHOUT_GROUPS: usize = 2;
+        let roster = self.coordinator.roster();
+        // Only a node that holds groups too can tell by its own memory how much writes take of theirs.
+        if roster.present(me).is_some_and(|me| me.roles.terms) {
+            return if self.pool.has_memory_to_spare() { HURRY } else { 1 };
+        }
+        let with_documents = roster.members().filter(|(_, it)| it.roles.documents).count();
+        let with_only_terms = roster.members().filter(|(_, it)| it.roles.terms && !it.roles.documents).count();
+        (with_only_terms / with_documents.max(1)).clamp(1, WITHOUT_GROUPS) as u32
     }
 
     /// Whether logs are to compress their records just now.

@@ -40,6 +40,7 @@ pub use edit::{Edited, Editor};
 pub use histories::read_remains;
 pub(crate) use records::{SealedEpochs, cluster_of, fingerprints_of};
 pub use salvage::Survivor;
+pub(crate) use throttle::HURRY;
 pub use uncertain::SetAside;
 pub use witness::Witnesses;
 
@@ -356,7 +357,7 @@ impl Partition {
     }
 
     pub async fn stage(&self, context: &Context, stage: Stage) -> Result<Incarnation, Refusal> {
-        self.staging.throttle.hurry(context.has_memory_to_spare(self.incarnation.node));
+        self.staging.throttle.hurry(context.haste(self.incarnation.node));
         self.staging.packs_slices.store(context.packs_logs(), Relaxed);
         let is_vouched = self.screen(&stage).await?;
         let batch = stage.batch;

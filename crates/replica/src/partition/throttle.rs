@@ -5,7 +5,8 @@
 //! bound the rate at which slices are staged.
 //!
 //! The rate is safe whatever is written. Most writes take far less memory than it allows for, so while the node measures that
-//! it has memory to spare, ordinary slices may *hurry*. Memory stops growing as soon as they stop doing so.
+//! it has memory to spare, ordinary slices may *hurry*. Memory stops growing as soon as they stop doing so. They also hurry, though
+//! less, where the groups have nodes of their own, since most of that memory is then theirs.
 //!
 //! There are three accounts, so that whoever makes the bytes is the one who waits: for small slices, for large ones, and
 //! for [`costly`](super::costly) ones of any size.
@@ -14,14 +15,14 @@ use crate::messages::LARGE_SLICE_BYTES;
 use epochal_coordinator::ProposalId;
 use epochal_platform::TokenBucket;
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// A little more than the time from a write's arrival until the horizon passes it.
 pub(super) const HELD_FOR: Duration = Duration::from_secs(7);
-/// How many times the rate slices get while they hurry.
-const HURRY: u32 = 4;
+/// How many times the rate slices get while there is memory to spare.
+pub(crate) const HURRY: u32 = 4;
 /// How far ahead of the rate slices may get. Small ones may go further, so a bulk load does not hold them up.
 const LEAD_OF_LARGE: Duration = Duration::from_millis(500);
 const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
@@ -47,7 +48,8 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 pub(crate) struct WriteThrottle {
     /// What may be held at once.
     max_bytes: usize,
-    is_hurrying: AtomicBool,
+    /// How many times the rate ordinary slices get.
+    haste: AtomicU32,
     accounts: Mutex<Accounts>,
     /// The costly slices that have come in together and are not yet applied: what each is expected to owe, and when it came.
     sharing: Mutex<BTreeMap<ProposalId, (Duration, Instant)>>,
@@ -68,15 +70,15 @@ impl WriteThrottle {
         let (large, small, costly) = Default::default();
         WriteThrottle {
             max_bytes,
-            is_hurrying: AtomicBool::new(false),
+            haste: AtomicU32::new(1),
             accounts: Mutex::new(Accounts { large, small, costly, turn: Instant::now() }),
             sharing: Mutex::default(),
         }
     }
 
-    /// Says whether ordinary slices may hurry from now on.
-    pub fn hurry(&self, may_hurry: bool) {
-        self.is_hurrying.store(may_hurry, Relaxed);
+    /// Says how many times the rate ordinary slices get from now on.
+    pub fn hurry(&self, times: u32) {
+        self.haste.store(times, Relaxed);
     }
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
@@ -170,7 +172,7 @@ impl WriteThrottle {
     /// `slice_bytes` is the size of the largest slice that they come from.
     pub fn charge(&self, bytes: usize, slice_bytes: usize) {
         let mut accounts = self.accounts.lock();
-        let time = self.time_for(bytes) / if self.is_hurrying.load(Relaxed) { HURRY } else { 1 };
+        let time = self.time_for(bytes) / self.haste.load(Relaxed);
         accounts.large.charge(time, HELD_FOR);
         // No one request, however much it makes, is to keep other clients' small writes waiting.
         let max_debt = if slice_bytes < LARGE_SLICE_BYTES { HELD_FOR } else { MAX_AGAINST_SMALL };
@@ -202,8 +204,8 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
 fn a_load_hurries_only_for_as_long_as_it_may() {
     epochal_platform::sim::World::run(0, |_| async {
         let throttle = WriteThrottle::new(70 << 20);
-        for (may_hurry, expected) in [(false, 1000), (true, 4000), (false, 1000)] {
-            throttle.hurry(may_hurry);
+        for (times, expected) in [(1, 1000), (HURRY, 4000), (1, 1000)] {
+            throttle.hurry(times);
             let (began, mut megabytes) = (Instant::now(), 0_u32);
             while began.elapsed() < Duration::from_secs(100) {
                 megabytes += u32::from(throttle.admit(1 << 20).await);
