@@ -1,13 +1,14 @@
 //! Notices when the mapped files that a process reads no longer fit in memory.
 //!
-//! While they fit, a read of one never waits, and no hint to the system is worth its call. Once they do not, readers ask the
+//! While they fit, a read of one never waits, and no hint to the system is worth its call. Once many reads do, readers ask the
 //! disk for all that they will need at once, and wait for it off the workers. Nothing but speed depends on any of this, and a
 //! simulation never finds memory short.
 
-use crate::long_work::off_the_workers;
-use crate::real::{mapped_bytes, pool_size};
+use crate::{Host, real::mapped_bytes};
 use rustix::param::page_size;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use tokio::sync::Semaphore;
 
 /// Memory is short if between two looks the process waited for the disk so often,
 const MIN_FAULTS: u64 = 100;
@@ -23,11 +24,19 @@ const MAX_UNCROWDED_SHARE: f64 = 0.8;
 const MAX_FILES_THAT_MAY_FIT: f64 = 1.25;
 /// A file is looked at so much at a time.
 const STEP_BYTES: usize = 4 << 20;
+/// While memory is short, one read in so many looks whether its pages are there. It is a prime, since reads come in patterns.
+const SAMPLED_ONE_IN: u32 = 61;
+/// A hint takes about a twentieth as long as the wait that it may spare.
+const MIN_MISSES_IN_64: u32 = 4;
+/// A longer read is a merge's, which is worth a hint in any case.
+const LONG_READ_BYTES: usize = 512 << 10;
+/// Enough to keep a disk busy.
+const THREADS_WAITING: usize = 32;
 
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
 static TOTAL_BYTES: AtomicU64 = AtomicU64::new(MemoryUse::UNLIMITED.total_bytes);
 static USED_BYTES: AtomicU64 = AtomicU64::new(MemoryUse::UNLIMITED.used_bytes);
-static READERS_ASIDE: AtomicUsize = AtomicUsize::new(0);
+static MISSES: Misses = Misses(AtomicU64::new(0));
 
 /// The memory of a machine, or of a container that has a limit.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -80,22 +89,47 @@ pub fn is_memory_crowded() -> bool {
     MemoryUse::now().share() > MAX_UNCROWDED_SHARE || is_memory_short()
 }
 
-/// Runs work that reads mapped files. If it may have to wait for them, it is done [`off_the_workers`], as far as there are
-/// threads to spare.
+/// Whether memory is so short that many reads find their pages missing. If few do, to guard against that costs more than to wait.
 #[inline]
-pub fn reading_files<T>(work: impl FnOnce() -> T) -> T {
-    struct Aside;
-    impl Drop for Aside {
-        fn drop(&mut self) {
-            READERS_ASIDE.fetch_sub(1, Relaxed);
-        }
+pub fn are_misses_common() -> bool {
+    is_memory_short() && MISSES.are_common()
+}
+
+/// Like [`will_need`], but only if that is likely to be worth its call. For while memory is short.
+pub fn may_need(bytes: &[u8]) {
+    thread_local!(static CALLS: Cell<u32> = const { Cell::new(0) });
+    let is_long = bytes.len() > LONG_READ_BYTES;
+    if !is_long && !bytes.is_empty() && CALLS.replace(CALLS.get().wrapping_add(1)).is_multiple_of(SAMPLED_ONE_IN) {
+        MISSES.observe(missing_bytes(bytes) > 0);
+    }
+    if is_long || MISSES.are_common() {
+        will_need(bytes);
+    }
+}
+
+/// A bit for each of the last 64 reads that were sampled, which is set if it found a page missing.
+struct Misses(AtomicU64);
+
+impl Misses {
+    fn observe(&self, is_miss: bool) {
+        self.0.store(self.0.load(Relaxed) << 1 | u64::from(is_miss), Relaxed);
     }
 
-    if !is_memory_short() {
-        return work();
+    fn are_common(&self) -> bool {
+        self.0.load(Relaxed).count_ones() >= MIN_MISSES_IN_64
     }
-    let (others, _aside) = (READERS_ASIDE.fetch_add(1, Relaxed), Aside);
-    if others < pool_size() / 4 { off_the_workers(work) } else { work() }
+}
+
+impl Host {
+    /// Runs work that is likely to wait for pages of mapped files, on one of a few threads.
+    ///
+    /// It does not go [`off_the_workers`](crate::off_the_workers). Done for every request, that hands the workers' part round
+    /// hundreds of threads, and what the allocator keeps for those makes memory shorter still.
+    pub async fn waiting_for_pages<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        static THREADS: Semaphore = Semaphore::const_new(THREADS_WAITING);
+        let thread = THREADS.acquire().await;
+        self.blocking(move || (work(), thread).0).await
+    }
 }
 
 /// Starts reading part of a mapped file from the disk, unless it is in memory.
@@ -217,6 +251,16 @@ fn memory_is_short_only_if_the_process_waits_for_pages_that_had_been_evicted() {
         verdicts.filter(|&is_short| is_short).count()
     };
     assert_eq!([judge(5000, 0), judge(3, 5000), judge(5000, 5000)], [0, 0, 3 + SHORT_FOR_LOOKS as usize]);
+}
+
+#[test]
+fn misses_are_common_only_while_many_of_the_latest_reads_have_one() {
+    let misses = Misses(AtomicU64::new(0));
+    let are_common_at = |one_in: u32| {
+        (1..=100_u32).for_each(|read| misses.observe(read.is_multiple_of(one_in)));
+        misses.are_common()
+    };
+    assert_eq!([50, 10, 50].map(are_common_at), [false, true, false]);
 }
 
 #[cfg(target_os = "linux")]

@@ -14,7 +14,7 @@
 use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead};
 use crate::damage::Damage;
 use bytes::Bytes;
-use epochal_platform::paging::{is_memory_short, will_need};
+use epochal_platform::paging::{is_memory_short, may_need};
 use std::hint::black_box;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
@@ -146,7 +146,7 @@ impl Lines {
     #[inline]
     pub fn will_need(&self, Range { start, end }: Range<usize>) {
         if is_memory_short() {
-            will_need(
+            may_need(
                 self.stored
                     .get(stored_position(start)..stored_position(end).min(self.stored.len()))
                     .unwrap_or_default(),

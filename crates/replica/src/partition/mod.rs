@@ -491,8 +491,12 @@ impl Partition {
 
     pub async fn fetch(self: &Arc<Self>, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {
         let snapshot = self.snapshot(request.index, request.epoch).await?;
-        let fetch = || documents::fetch(&snapshot, &request.wanted, &request.filter);
-        Ok(epochal_platform::paging::reading_files(|| self.replica.store.read(fetch))?)
+        let fetch = move || documents::fetch(&snapshot, &request.wanted, &request.filter);
+        if !epochal_platform::paging::are_misses_common() {
+            return Ok(self.replica.store.read(fetch)?);
+        }
+        let store = self.replica.store.clone();
+        Ok(Box::pin(self.replica.host.waiting_for_pages(move || store.read(fetch))).await?)
     }
 
     pub async fn list_old(
