@@ -2,6 +2,7 @@
 
 mod forecast;
 mod groups;
+mod sizes;
 
 use crate::tuning::searches::MAX_GROUPS_TO_WEIGH;
 use crate::tuning::writes::{FILLED, MIN_MOVED, OVERLOADED, PIECE, SHARE_OF_A_GROUP, TOLERATED_IF_LARGE};
@@ -47,7 +48,7 @@ impl Heat {
         let forecast = if writes.events >= MIN_WRITES { Forecast::new(index, writes) } else { Forecast::default() };
         let mut draft = Draft::new(index, samples, forecast);
         if self.is_sure() || self.is_unwritten {
-            draft.shrink(|term| self.filter_uses.contains_key(term));
+            draft.shrink(|term| self.filter_uses.contains_key(term) || sizes::may_fill_a_group(index, writes, term));
         }
         // A shard must be over the limit by more than chance would put one of some hundreds.
         let lists_a_shard = searches.events as f64 / f64::from(index.shards);
@@ -59,6 +60,9 @@ impl Heat {
             searches.busy_groups(index).for_each(|group| draft.relieve_group(group));
         } else if searches.events < MIN_SEARCHES && self.is_sure() && self.is_being_filled() {
             draft.follow_forecast();
+            if draft.advice.is_empty() {
+                draft.even_sizes(writes);
+            }
         }
         draft.advice
     }
@@ -97,15 +101,15 @@ impl<'a> Draft<'a> {
         draft
     }
 
-    /// Sends cold terms home, and gives fewer pieces to those that have far too many. A filter that is in use stays, or it
-    /// would lose its mark.
-    fn shrink(&mut self, is_filter: impl Fn(&Term) -> bool) {
+    /// Sends cold terms home, and gives fewer pieces to those that have far too many. Some have another reason to stay, such
+    /// as a filter that is in use and would lose its mark.
+    fn shrink(&mut self, stays: impl Fn(&Term) -> bool) {
         let index = self.index;
         for split in index.splits.iter().filter(|split| index.can_place(&split.term, 0)) {
             let term = &split.term;
             let home = vec![self.index.shard_of(split.term.as_bytes())];
             let (load, pieces) = &self.terms[term];
-            if peak(*load) < MIN_MOVED / 2.0 && !self.forecast.is_heavy(term) && !is_filter(term) && *pieces != home {
+            if peak(*load) < MIN_MOVED / 2.0 && !self.forecast.is_heavy(term) && !stays(term) && *pieces != home {
                 self.lift(term);
                 self.put(term, home.clone());
                 self.advice.insert(term.clone(), home);

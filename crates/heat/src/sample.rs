@@ -3,7 +3,7 @@
 //! It takes no account of splits, so a sample stays true when placements change.
 
 use crate::common_words::SignedWords;
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{FieldId, FieldKind, GroupId, Index, Query, Signature, SignedWord, Term};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub struct Sample {
     pub(crate) signed: SignedWords,
     /// How many searches have named each keyword that no column has.
     pub(crate) filters: Since<8, BTreeMap<Term, u64>>,
+    /// Those of the written postings in `by_home` that are of covering lists.
+    pub(crate) covering_by_home: Since<8, Vec<u64>>,
 }
 
 /// Makes a [`Sample`], in bounded memory.
@@ -51,6 +53,7 @@ pub struct Counter {
     delays: BTreeMap<GroupId, u64>,
     signed: SignedWords,
     filters: BTreeMap<Term, u64>,
+    covering_by_home: Vec<u64>,
 }
 
 impl Counter {
@@ -72,8 +75,12 @@ impl Counter {
         };
         let signed: Vec<FieldId> = lengths.filter(is_signed).map(|(field, _)| field).collect();
         let mut words = Vec::new();
+        self.covering_by_home.resize(index.shards as usize, 0);
         for term in terms {
             self.add(index, term, 1);
+            if is_covering(index, term) {
+                self.covering_by_home[index.shard_of(term) as usize] += 1;
+            }
             if Term::field_of(term).is_some_and(|field| signed.binary_search(&field).is_ok()) {
                 words.push(SignedWord::new(term).hash());
             }
@@ -112,9 +119,10 @@ impl Counter {
 
     /// All that was counted.
     pub fn finish(self) -> Sample {
-        let Counter { events, by_home, words, terms, delays, signed, filters } = self;
+        let Counter { events, by_home, words, terms, delays, signed, filters, covering_by_home } = self;
+        let (filters, covering_by_home) = (Since(filters), Since(covering_by_home));
         let mut sample =
-            Sample { events, by_home, words, terms: BTreeMap::new(), delays, signed, filters: Since(filters) };
+            Sample { events, by_home, words, terms: BTreeMap::new(), delays, signed, filters, covering_by_home };
         let least = NAMED * sample.mean();
         sample.terms.extend(terms.into_iter().filter(|&(_, count)| count as f64 >= least));
         sample
@@ -122,6 +130,13 @@ impl Counter {
 }
 
 impl Sample {
+    /// Leaves out what a sample of writes cannot have in a cluster of some version.
+    pub fn fit_to(&mut self, version: ClusterVersion) {
+        if version < ClusterVersion::V8 {
+            self.covering_by_home = Since::default();
+        }
+    }
+
     /// The postings of a mean shard.
     pub(crate) fn mean(&self) -> f64 {
         self.by_home.iter().sum::<u64>() as f64 / self.by_home.len().max(1) as f64
@@ -151,14 +166,19 @@ impl Sample {
             self.words /= 2;
             self.by_home
                 .iter_mut()
+                .chain(&mut self.covering_by_home.0)
                 .chain(self.terms.values_mut())
                 .chain(self.delays.values_mut())
                 .for_each(|count| *count /= 2);
         }
         self.events += newer.events;
         self.words += newer.words;
-        self.by_home.resize(self.by_home.len().max(newer.by_home.len()), 0);
-        self.by_home.iter_mut().zip(newer.by_home).for_each(|(sum, count)| *sum += count);
+        for (sums, counts) in
+            [(&mut self.by_home, newer.by_home), (&mut self.covering_by_home.0, newer.covering_by_home.0)]
+        {
+            sums.resize(sums.len().max(counts.len()), 0);
+            sums.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
+        }
         newer.terms.into_iter().for_each(|(term, count)| *self.terms.entry(term).or_default() += count);
         newer.delays.into_iter().for_each(|(group, count)| *self.delays.entry(group).or_default() += count);
         let least = NAMED / 4.0 * self.mean();
@@ -182,6 +202,12 @@ pub fn keywords_without_columns(index: &Index, query: &Query, visit: &mut impl F
     if index.schema.fields.get(usize::from(id.0)).is_some_and(|it| it.kind == FieldKind::Keyword && !it.doc_values) {
         visit(Term::new(*id, value.as_bytes()));
     }
+}
+
+/// Whether a term's postings keep values and other words beside them, as a word's and a category's do.
+pub(crate) fn is_covering(index: &Index, term: &[u8]) -> bool {
+    let field = Term::field_of(term).and_then(|field| index.schema.fields.get(usize::from(field.0)));
+    field.is_some_and(|field| field.kind == FieldKind::Text || field.kind == FieldKind::Keyword && field.doc_values)
 }
 
 /// Whether a term is of a text, and not a keyword.

@@ -62,6 +62,7 @@ impl Bench {
             sample.terms.insert(term, postings);
         }
         sample.words = sample.by_home.iter().sum();
+        sample.covering_by_home.0 = sample.by_home.clone();
         sample.delays = self.index.groups.ids().map(|group| (group, events)).collect();
         sample
     }
@@ -262,6 +263,40 @@ fn the_commonest_words_of_a_new_index_are_dealt_out_before_any_search_and_those_
         |versions| (0..4).map(|language| load_texts(&mut bench_of_texts(), language, versions)).sum::<f64>() / 4.0;
     let [new, large] = [16_000, 400_000_000].map(mean_unevenness);
     assert!(new < 1.3 && large > 1.45, "{new} and {large}");
+}
+
+#[test]
+fn the_groups_of_a_new_index_get_about_as_many_words_each_and_keep_them() {
+    let words = Vec::from_iter((0..400).map(|rank| (term(&format!("word{rank}")), 30 + rank)));
+    let largest_group = |versions| {
+        let mut bench = bench_of_texts();
+        bench.index.groups.count = 13;
+        let look = |bench: &mut Bench, versions| {
+            let mut counter = Counter::default();
+            for _ in 0..2000 {
+                let mut terms = Vec::from_iter((0..30).map(|_| Term::new(FieldId(1), &bench.random().to_le_bytes())));
+                terms.extend((0..6).map(|_| term(&bench.random().to_string())));
+                terms.extend(words.iter().filter(|it| bench.random().is_multiple_of(it.1)).map(|it| it.0.clone()));
+                counter.version(&bench.index, std::iter::empty(), terms.iter().map(Term::as_bytes));
+            }
+            bench.heat.add_writes(counter.finish(), versions);
+            bench.follow_advice()
+        };
+        (0..12).for_each(|_| _ = look(&mut bench, versions));
+        assert_eq!((0..12).map(|_| look(&mut bench, 400_000_000)).sum::<usize>(), 0);
+
+        let (index, mut groups) = (&bench.index, [0.0; 13]);
+        let mut add = |shard, postings: f64| groups[usize::from(index.group_of_shard(shard).0)] += postings;
+        (0..240).for_each(|shard| add(shard, 6.0 / 240.0));
+        for (word, rarity) in &words {
+            let home = vec![index.shard_of(word.as_bytes())];
+            let pieces = index.split(word).map_or(&home, |it| &it.newest().pieces);
+            pieces.iter().for_each(|&shard| add(shard, 1.0 / *rarity as f64 / pieces.len() as f64));
+        }
+        groups.into_iter().fold(0.0, f64::max) * 13.0 / groups.iter().sum::<f64>()
+    };
+    let [new, large] = [16_000, 400_000_000].map(largest_group);
+    assert!(new < 1.035 && large > 1.06, "{new} and {large}");
 }
 
 #[test]

@@ -47,6 +47,21 @@ pub mod forecast {
     pub const MIN_MOVED: f64 = 0.06;
 }
 
+/// How the bytes of the groups are evened out. All sizes are in units of a mean group's lists.
+pub mod sizes {
+    use std::ops::RangeInclusive;
+
+    /// Fewer groups have so many shards each that they are about even. More are taken to be small ones that share machines.
+    pub const GROUPS_EVENED: RangeInclusive<u16> = 6..=32;
+    /// The bytes of a posting that is only a seq, over those of one in a covering list.
+    pub const OF_A_PLAIN_POSTING: f64 = 0.06;
+    /// Once a group is larger than the first, all are brought down to the second.
+    pub const TOLERATED: f64 = 1.01;
+    pub const EVENED: f64 = 1.005;
+    /// A smaller list is not worth moving.
+    pub const MIN_MOVED: f64 = 0.004;
+}
+
 /// Which keywords get a mark.
 pub mod filters {
     /// Before any search, so many of the commonest keywords are taken to be filters. Their lists would be the dearest

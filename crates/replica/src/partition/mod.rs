@@ -476,11 +476,13 @@ impl Partition {
         kept.map_err(|_| Refusal::Behind)
     }
 
-    pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
+    pub async fn sample_writes(&self, context: &Context, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
         self.replica.ready()?;
         let replica = self.replica.clone();
         let sample = move || replica.read_latest(request.index.id, |snapshot| sampling::sample(snapshot, &request));
-        Ok(self.replica.host.blocking(sample).await?)
+        let (mut sample, end) = self.replica.host.blocking(sample).await?;
+        sample.fit_to(context.coordinator.roster().cluster_version);
+        Ok((sample, end))
     }
 
     async fn snapshot(self: &Arc<Self>, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
