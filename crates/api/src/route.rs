@@ -37,8 +37,17 @@ impl MoreEndpoints for () {
     }
 }
 
-/// Runs the endpoint that a method and a path name.
-pub async fn route(method: &Method, path: &str, request: Request<'_>, more: &dyn MoreEndpoints) -> Result<Reply> {
+/// Runs the endpoint that a method and a path name. It is boxed, lest each crate that calls it compile them all.
+pub fn route<'a>(
+    method: &'a Method,
+    path: &'a str,
+    request: Request<'a>,
+    more: &'a dyn MoreEndpoints,
+) -> BoxFuture<'a, Result<Reply>> {
+    Box::pin(run_endpoint(method, path, request, more))
+}
+
+async fn run_endpoint(method: &Method, path: &str, request: Request<'_>, more: &dyn MoreEndpoints) -> Result<Reply> {
     let segments = segments(path)?;
     let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
     let (index, rest) = split_index(&segments);

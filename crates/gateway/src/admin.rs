@@ -11,6 +11,7 @@ use epochal_model::{
     Alias, AliasChange, Analyzers, Epoch, Error, ErrorKind, Fill, FillChange, IdempotencyKey, IndexId, IndexTemplate,
     LogTime, MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime,
 };
+use futures::future::BoxFuture;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
@@ -502,29 +503,33 @@ impl Shared {
         Ok(timeout_at(deadline, self.watermarks.good_enough()).await.map_err(|_| no_majority())??.time)
     }
 
-    pub(crate) async fn propose_at(
+    pub(crate) fn propose_at(
         &self,
         time: LogTime,
         intent: Intent,
         limits: Limits,
         key: Option<KeyUse>,
         deadline: Instant,
-    ) -> Result<Decision, Error> {
-        let proposal = Proposal {
-            id: self.new_id(),
-            deadline: proposal_deadline(time),
-            intent,
-            limits: Since(limits),
-            key: Since(key.map(Box::new)),
-        };
-        match self.coordinator.propose(proposal, deadline).await {
-            Ok(Verdict::Decided(decision)) => {
-                timeout_at(deadline, self.watermarks.confirm(decision.epoch)).await.map_err(|_| outcome_unknown())?;
-                Ok(decision)
+    ) -> BoxFuture<'_, Result<Decision, Error>> {
+        Box::pin(async move {
+            let proposal = Proposal {
+                id: self.new_id(),
+                deadline: proposal_deadline(time),
+                intent,
+                limits: Since(limits),
+                key: Since(key.map(Box::new)),
+            };
+            match self.coordinator.propose(proposal, deadline).await {
+                Ok(Verdict::Decided(decision)) => {
+                    timeout_at(deadline, self.watermarks.confirm(decision.epoch))
+                        .await
+                        .map_err(|_| outcome_unknown())?;
+                    Ok(decision)
+                }
+                Ok(_) | Err(Unanswered::NeverSealed | Unanswered::PutOff(_)) => Err(not_sealed()),
+                Err(Unanswered::Unknown) => Err(outcome_unknown()),
             }
-            Ok(_) | Err(Unanswered::NeverSealed | Unanswered::PutOff(_)) => Err(not_sealed()),
-            Err(Unanswered::Unknown) => Err(outcome_unknown()),
-        }
+        })
     }
 }
 

@@ -311,7 +311,7 @@ pub async fn call(job: Request<'_>, more: &dyn MoreEndpoints, method: &str, url:
         warnings: &warnings,
         ..job
     };
-    match route(&method, uri.path(), request, more).boxed().await?.into_parts() {
+    match route(&method, uri.path(), request, more).await?.into_parts() {
         (..300, _) => Ok(()),
         (status, body) => Err(Failure::new(status, "snapshot_exception", String::from_utf8_lossy(&body))),
     }

@@ -317,7 +317,12 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
 
 /// Answers a search of one index. An ordinary one takes just `body.plan`, `searcher.search` and [`fetch`], and the rest
 /// is for its options. It may be run more than once for a request, so it must have no effect but its result.
-async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
+fn run_on<'a>(reader: &'a Reader, body: &'a SearchBody, index: Arc<Index>) -> BoxFuture<'a, Result<Answer>> {
+    // Boxed, so that all callers share one copy of its code.
+    Box::pin(find_answer(reader, body, index))
+}
+
+async fn find_answer(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
     let narrowed = match &body.target {
         // The hits inside another search have its reader.
         Target::Index(expression) if body.outer.is_none() => {

@@ -30,7 +30,7 @@ impl Searcher<'_> {
     pub async fn search_by_groups(&self, search: &Search) -> Result<Found, Error> {
         match &self.profile {
             None => self.reader.search(self.index, search).await,
-            Some(profile) => Box::pin(self.reader.profile(self.index, search, profile)).await,
+            Some(profile) => self.reader.profile(self.index, search, profile).await,
         }
     }
 

@@ -6,7 +6,7 @@ use crate::relay::{FetchPage, READ_PATIENCE};
 use epochal_model::{Account, Document, Error, ErrorKind, Hit, Index, PartitionId, ReplicaSet, Slot, SourceFilter};
 use epochal_replica::messages::{Fetch, Wanted};
 use epochal_replica::{Hedge, Phase};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use std::collections::BTreeMap;
 
 /// Keeps each request's work, and the size of its reply, within bounds.
@@ -14,16 +14,26 @@ pub(super) const MAX_DOCUMENTS_IN_A_FETCH: usize = 256;
 
 impl Reader {
     /// The documents of some hits, in order.
-    pub async fn fetch(&self, index: &Index, hits: &[Hit], filter: &SourceFilter) -> Result<Vec<Document>, Error> {
-        let Some(found) = self.fetch_jointly(index, hits, filter).await? else {
-            return self.fetch_for(self.account(), index, hits, filter).await;
-        };
-        let missed = hits.iter().zip(&found).filter(|(_, document)| document.is_none());
-        let missed: Vec<Hit> = missed.map(|(hit, _)| hit.clone()).collect();
-        let rest =
-            if missed.is_empty() { Vec::new() } else { self.fetch_for(self.account(), index, &missed, filter).await? };
-        let mut rest = rest.into_iter();
-        Ok(found.into_iter().filter_map(|document| document.or_else(|| rest.next())).collect())
+    pub fn fetch<'a>(
+        &'a self,
+        index: &'a Index,
+        hits: &'a [Hit],
+        filter: &'a SourceFilter,
+    ) -> BoxFuture<'a, Result<Vec<Document>, Error>> {
+        Box::pin(async move {
+            let Some(found) = self.fetch_jointly(index, hits, filter).await? else {
+                return self.fetch_for(self.account(), index, hits, filter).await;
+            };
+            let missed = hits.iter().zip(&found).filter(|(_, document)| document.is_none());
+            let missed: Vec<Hit> = missed.map(|(hit, _)| hit.clone()).collect();
+            let rest = if missed.is_empty() {
+                Vec::new()
+            } else {
+                self.fetch_for(self.account(), index, &missed, filter).await?
+            };
+            let mut rest = rest.into_iter();
+            Ok(found.into_iter().filter_map(|document| document.or_else(|| rest.next())).collect())
+        })
     }
 
     /// Fetches a page in the same calls as those of other reads, which this gateway or its relay gathers. `None` if the
@@ -62,33 +72,37 @@ impl Reader {
         Ok(found)
     }
 
-    pub(super) async fn fetch_for(
-        &self,
-        account: &Account,
-        index: &Index,
-        hits: &[Hit],
-        filter: &SourceFilter,
-    ) -> Result<Vec<Document>, Error> {
-        let wanted = hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect();
-        let documents = self.documents(account, index, wanted, filter);
-        let lost = || ErrorKind::Unavailable.because(format!("a hit at epoch {} has no document", self.epoch));
-        documents.await?.into_iter().map(|document| document.ok_or_else(lost)).collect()
+    pub(super) fn fetch_for<'a>(
+        &'a self,
+        account: &'a Account,
+        index: &'a Index,
+        hits: &'a [Hit],
+        filter: &'a SourceFilter,
+    ) -> BoxFuture<'a, Result<Vec<Document>, Error>> {
+        Box::pin(async move {
+            let wanted = hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect();
+            let documents = self.documents(account, index, wanted, filter);
+            let lost = || ErrorKind::Unavailable.because(format!("a hit at epoch {} has no document", self.epoch));
+            documents.await?.into_iter().map(|document| document.ok_or_else(lost)).collect()
+        })
     }
 
     /// The documents with these ids, in order.
-    pub async fn get(
-        &self,
-        index: &Index,
-        ids: &[String],
-        filter: &SourceFilter,
-    ) -> Result<Vec<Option<Document>>, Error> {
-        self.check_revealed(index)?;
-        let wanted = ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect();
-        let mut documents = self.documents(self.account(), index, wanted, filter).await?;
-        if self.sight.is_some() {
-            futures::FutureExt::boxed(self.keep_visible(index, ids, &mut documents)).await?;
-        }
-        Ok(documents)
+    pub fn get<'a>(
+        &'a self,
+        index: &'a Index,
+        ids: &'a [String],
+        filter: &'a SourceFilter,
+    ) -> BoxFuture<'a, Result<Vec<Option<Document>>, Error>> {
+        Box::pin(async move {
+            self.check_revealed(index)?;
+            let wanted = ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect();
+            let mut documents = self.documents(self.account(), index, wanted, filter).await?;
+            if self.sight.is_some() {
+                futures::FutureExt::boxed(self.keep_visible(index, ids, &mut documents)).await?;
+            }
+            Ok(documents)
+        })
     }
 
     async fn documents(

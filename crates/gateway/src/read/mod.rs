@@ -36,7 +36,7 @@ use epochal_replica::messages::Refusal;
 use epochal_replica::{Hedge, Phase, Timing};
 use epochal_search::{Profile, Spelling, Watched};
 use futures::FutureExt;
-use futures::future::{join, try_join};
+use futures::future::{BoxFuture, join, try_join};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -94,6 +94,8 @@ impl<T> Read<T> {
 }
 
 /// The collection at one epoch.
+///
+/// Its larger futures are boxed. Otherwise each caller would compile its own copy of the whole search.
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) gateway: Arc<Shared>,
@@ -544,76 +546,98 @@ impl Reader {
     }
 
     /// The best matches, without their documents.
-    pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
-        let search = &*self.within_sight(index, search)?;
-        self.check_revealed(index)?;
-        if self.cluster_version() >= ClusterVersion::V8 {
-            self.gateway.work.note_filters(index, &search.query);
-        }
-        let groups = IndexAtEpoch::new(self, index, Some(search));
-        let found = epochal_search::search(&groups, &self.gateway.estimates, index, search).await;
-        self.keep(found.map_err(|error| self.without_secrets(error))?)
+    pub fn search<'a>(&'a self, index: &'a Index, search: &'a Search) -> BoxFuture<'a, Result<Found, Error>> {
+        Box::pin(async move {
+            let search = &*self.within_sight(index, search)?;
+            self.check_revealed(index)?;
+            if self.cluster_version() >= ClusterVersion::V8 {
+                self.gateway.work.note_filters(index, &search.query);
+            }
+            let groups = IndexAtEpoch::new(self, index, Some(search));
+            let found = epochal_search::search(&groups, &self.gateway.estimates, index, search).await;
+            self.keep(found.map_err(|error| self.without_secrets(error))?)
+        })
     }
 
     /// The same, adding what it cost to a profile.
-    pub async fn profile(&self, index: &Index, search: &Search, profile: &Mutex<Profile>) -> Result<Found, Error> {
-        self.require_all_documents("[profile]")?;
-        let search = &*self.within_sight(index, search)?;
-        self.check_revealed(index)?;
-        let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
-        self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
+    pub fn profile<'a>(
+        &'a self,
+        index: &'a Index,
+        search: &'a Search,
+        profile: &'a Mutex<Profile>,
+    ) -> BoxFuture<'a, Result<Found, Error>> {
+        Box::pin(async move {
+            self.require_all_documents("[profile]")?;
+            let search = &*self.within_sight(index, search)?;
+            self.check_revealed(index)?;
+            let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
+            self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
+        })
     }
 
     /// A query that means the same at this epoch, and has no phrases or fuzzy words left to look up.
-    pub async fn rewrite(
-        &self,
-        index: &Index,
-        query: &Query,
-        profile: Option<&Mutex<Profile>>,
-    ) -> Result<Query, Error> {
-        let groups = IndexAtEpoch::new(self, index, None);
-        let estimates = &self.gateway.estimates;
-        match profile {
-            None => epochal_search::rewrite(&groups, estimates, index, query).await,
-            Some(profile) => {
-                epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query).await
+    pub fn rewrite<'a>(
+        &'a self,
+        index: &'a Index,
+        query: &'a Query,
+        profile: Option<&'a Mutex<Profile>>,
+    ) -> BoxFuture<'a, Result<Query, Error>> {
+        Box::pin(async move {
+            let groups = IndexAtEpoch::new(self, index, None);
+            let estimates = &self.gateway.estimates;
+            match profile {
+                None => epochal_search::rewrite(&groups, estimates, index, query).await,
+                Some(profile) => {
+                    epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query).await
+                }
             }
-        }
+        })
     }
 
     /// The words that a fuzzy one could stand for, and how common each is.
-    pub async fn spellings(&self, index: &Index, fuzzy: &Fuzzy) -> Result<Vec<Spelling>, Error> {
-        self.require_all_documents("a correction of spelling")?;
-        let groups = IndexAtEpoch::new(self, index, None);
-        let spellings = epochal_search::spellings(&groups, &self.gateway.estimates, index, fuzzy).await?;
-        self.account().charge(spellings.iter().map(|it| size_of::<Spelling>() + it.word.len()).sum())?;
-        Ok(spellings)
+    pub fn spellings<'a>(&'a self, index: &'a Index, fuzzy: &'a Fuzzy) -> BoxFuture<'a, Result<Vec<Spelling>, Error>> {
+        Box::pin(async move {
+            self.require_all_documents("a correction of spelling")?;
+            let groups = IndexAtEpoch::new(self, index, None);
+            let spellings = epochal_search::spellings(&groups, &self.gateway.estimates, index, fuzzy).await?;
+            self.account().charge(spellings.iter().map(|it| size_of::<Spelling>() + it.word.len()).sum())?;
+            Ok(spellings)
+        })
     }
 
     /// How common each of some words of a field is.
-    pub async fn frequencies(
-        &self,
-        index: &Index,
+    pub fn frequencies<'a>(
+        &'a self,
+        index: &'a Index,
         field: epochal_model::FieldId,
-        words: &[String],
+        words: &'a [String],
         wanted: epochal_search::Frequency,
-    ) -> Result<Vec<u64>, Error> {
-        self.require_all_documents("the frequency of a word")?;
-        epochal_search::frequencies(
-            &IndexAtEpoch::new(self, index, None),
-            &self.gateway.estimates,
-            index,
-            field,
-            words,
-            wanted,
-        )
-        .await
+    ) -> BoxFuture<'a, Result<Vec<u64>, Error>> {
+        Box::pin(async move {
+            self.require_all_documents("the frequency of a word")?;
+            epochal_search::frequencies(
+                &IndexAtEpoch::new(self, index, None),
+                &self.gateway.estimates,
+                index,
+                field,
+                words,
+                wanted,
+            )
+            .await
+        })
     }
 
     /// How many words a field has in all documents together.
-    pub async fn field_length(&self, index: &Index, field: epochal_model::FieldId) -> Result<u64, Error> {
-        self.require_all_documents("the length of a field")?;
-        epochal_search::field_length(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field).await
+    pub fn field_length<'a>(
+        &'a self,
+        index: &'a Index,
+        field: epochal_model::FieldId,
+    ) -> BoxFuture<'a, Result<u64, Error>> {
+        Box::pin(async move {
+            self.require_all_documents("the length of a field")?;
+            epochal_search::field_length(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field)
+                .await
+        })
     }
 
     fn keep(&self, found: Found) -> Result<Found, Error> {
