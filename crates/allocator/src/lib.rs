@@ -18,16 +18,20 @@ const CLASSES: usize = class_of(LARGEST).0 + 1;
 /// A stack takes no more blocks once it holds this much.
 const STACK_BYTES: usize = 32 << 10;
 const MIN_BLOCKS: usize = 3;
+/// With this many, no two stacks begin in the same set of the cache.
+const MAX_BLOCKS: usize = 199;
 
 /// For `#[global_allocator]`.
 pub struct Allocator;
 
 struct Stacks([Stack; CLASSES]);
 
-/// Freed blocks of one size. Each begins with the address of the next.
+/// Freed blocks of one size. They are not linked to each other, since many were last used on another core, and to follow a
+/// link would mean waiting for that.
+#[repr(C)]
 struct Stack {
-    top: Cell<*mut u8>,
-    blocks: Cell<usize>,
+    len: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_BLOCKS],
 }
 
 /// See [`large_block_bytes`].
@@ -38,7 +42,7 @@ static TIDYINGS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static TIDIED: Cell<usize> = const { Cell::new(0) };
-    static STACKS: Stacks = const { Stacks([const { Stack { top: Cell::new(ptr::null_mut()), blocks: Cell::new(0) } }; CLASSES]) };
+    static STACKS: Stacks = const { Stacks([const { Stack::empty() }; CLASSES]) };
 }
 
 /// Has each thread give back what it keeps for itself, when it next needs a new block. No other thread can: not its
@@ -78,6 +82,7 @@ fn tidy_if_asked() {
 }
 
 /// A size's class, and the size of that class's blocks. There are two classes to each doubling.
+#[inline]
 const fn class_of(size: usize) -> (usize, usize) {
     if size <= 2 * GRAIN {
         return if size <= GRAIN { (0, GRAIN) } else { (1, 2 * GRAIN) };
@@ -99,24 +104,26 @@ fn classify(layout: Layout) -> (Option<usize>, Layout) {
 }
 
 impl Stack {
+    const fn empty() -> Stack {
+        Stack { len: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; MAX_BLOCKS] }
+    }
+
     #[inline]
     fn pop(&self) -> Option<*mut u8> {
-        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push` wrote a link there, and nobody else has had the block since.
-        self.top.set(unsafe { block.cast::<*mut u8>().read() });
-        self.blocks.set(self.blocks.get() - 1);
+        let top = self.len.get().wrapping_sub(1);
+        let block = self.blocks.get(top)?.get();
+        self.len.set(top);
         Some(block)
     }
 
     /// Takes a block of this stack's size that nobody uses any more, if there is room for it.
     #[inline]
     unsafe fn push(&self, block: *mut u8, size: usize) -> bool {
-        let blocks = self.blocks.get();
-        let has_room = blocks < MIN_BLOCKS || blocks * size < STACK_BYTES;
+        let len = self.len.get();
+        let has_room = len < MAX_BLOCKS && (len < MIN_BLOCKS || len * size < STACK_BYTES);
         if has_room {
-            // SAFETY: the block is ours, and is large enough and aligned for an address.
-            unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
-            self.blocks.set(blocks + 1);
+            self.blocks[len].set(block);
+            self.len.set(len + 1);
         }
         has_room
     }
@@ -201,7 +208,7 @@ fn each_class_has_one_size_that_is_large_enough() {
 #[test]
 fn a_thread_that_is_asked_to_tidy_keeps_no_blocks() {
     let allocate = |bytes| drop(std::hint::black_box(Vec::<u8>::with_capacity(bytes)));
-    let kept = || STACKS.with(|stacks| stacks.0[CLASSES - 1].blocks.get());
+    let kept = || STACKS.with(|stacks| stacks.0[CLASSES - 1].len.get());
     allocate(LARGEST);
     assert_eq!(kept(), 1);
     ask_threads_to_tidy();
