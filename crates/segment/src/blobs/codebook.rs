@@ -9,7 +9,7 @@
 //! register. So the cache misses for a blob's tokens overlap, which matters since a fetch finds its codebook cold.
 
 use super::tokenizer::Tokenizer;
-use crate::codec::u64_at;
+use crate::codec::{prefetch_among_many, u64_at};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Weak};
@@ -21,7 +21,9 @@ pub const MAX_PLACE_BITS: u32 = 12;
 pub const OVERREAD: usize = size_of::<u64>();
 /// A word that is loaded from any bit on holds so many whole codes.
 const CODES_PER_WORD: u32 = (u64::BITS - 7) / (CLASS_BITS + MAX_PLACE_BITS);
-const BUFFER_BYTES: usize = 1024;
+/// So many tokens are on their way into the cache before the first is copied.
+const TOKENS_AT_ONCE: usize = 42 * CODES_PER_WORD as usize;
+const TOKENS_IN_A_COPY: usize = TOKENS_AT_ONCE / 2;
 
 /// Its bytes, then zeros, and last its length. One load and one store copy it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,31 +91,45 @@ impl Codebook {
 
     /// Appends a blob, given what is stored of it and [`OVERREAD`] bytes more.
     pub fn decode(&self, stored: &[u8], out: &mut Vec<u8>) {
-        let end = 8 * (stored.len() - OVERREAD);
-        let mut position = 0;
+        let (mut position, mut numbers) = (0, [0; TOKENS_AT_ONCE]);
         // Where a vector's length lives in memory, appending to it would make each token wait for the last.
-        let mut buffer = [0; BUFFER_BYTES + (CODES_PER_WORD as usize + 1) * size_of::<Token>()];
-        let mut len = 0;
+        let mut buffer = [0; TOKENS_IN_A_COPY * size_of::<Token>()];
         loop {
-            if len >= BUFFER_BYTES {
-                out.extend_from_slice(&buffer[..std::mem::take(&mut len)]);
-            }
-            let mut word = u64_at(stored, position / 8) >> (position % 8);
-            for _ in 0..CODES_PER_WORD {
-                let class = word as usize % CLASSES;
-                let width = self.width(class);
-                position += (CLASS_BITS + width) as usize;
-                if position > end {
-                    return out.extend_from_slice(&buffer[..len]);
+            let count = self.read_codes(stored, &mut position, &mut numbers);
+            for numbers in numbers[..count].chunks(TOKENS_IN_A_COPY) {
+                let mut len = 0;
+                for token in numbers.iter().map(|&number| &self.tokens[usize::from(number)]) {
+                    buffer[len..][..size_of::<Token>()].copy_from_slice(&token.0);
+                    len += token.bytes().len();
                 }
-                let place = (word >> CLASS_BITS) as usize & ((1 << width) - 1);
-                word >>= CLASS_BITS + width;
-
-                let token = &self.tokens[usize::from(self.firsts[class]) + place];
-                buffer[len..][..size_of::<Token>()].copy_from_slice(&token.0);
-                len += token.bytes().len();
+                out.extend_from_slice(&buffer[..len]);
+            }
+            if count < TOKENS_AT_ONCE {
+                return;
             }
         }
+    }
+
+    /// Finds the numbers of the tokens from a bit on, and starts loading those. Tells how many there are.
+    #[inline(always)]
+    fn read_codes(&self, stored: &[u8], position: &mut usize, numbers: &mut [u16; TOKENS_AT_ONCE]) -> usize {
+        let (end, mut count) = (8 * (stored.len() - OVERREAD), 0);
+        for numbers in numbers.as_chunks_mut::<{ CODES_PER_WORD as usize }>().0 {
+            let mut word = u64_at(stored, *position / 8) >> (*position % 8);
+            for number in numbers {
+                let class = word as usize % CLASSES;
+                let width = self.width(class);
+                *position += (CLASS_BITS + width) as usize;
+                if *position > end {
+                    return count;
+                }
+                *number = self.firsts[class] + ((word >> CLASS_BITS) as u16 & ((1 << width) - 1));
+                prefetch_among_many(&self.tokens, usize::from(*number));
+                word >>= CLASS_BITS + width;
+                count += 1;
+            }
+        }
+        count
     }
 
     #[inline(always)]
