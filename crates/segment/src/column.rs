@@ -60,6 +60,8 @@ pub struct Shape {
 /// A column is sparse once it has more rows than this for each value, not counting the first few.
 const MAX_ROWS_FOR_A_VALUE: usize = 16;
 const FEW_ROWS: usize = 256;
+const ROWS_PER_SKIP: usize = 256;
+const MIN_VALUES_PER_SKIP: usize = 2;
 /// How many rows ahead a gather starts its cache misses.
 const AHEAD: usize = 48;
 
@@ -92,6 +94,8 @@ pub struct Column {
     starts: Vec<Place>,
     /// In its place, the row of each value of a sparse column. A thousand rare fields would otherwise cost every row 4 KB.
     owners: Vec<Place>,
+    /// Where those of each [`ROWS_PER_SKIP`] rows start, for as many rows as keeps these far fewer than the values.
+    skips: Vec<Place>,
     bounds: Bounds,
     rows_with_values: u32,
     /// How many of the values only fill gaps.
@@ -114,6 +118,7 @@ impl Column {
                 parities: Vec::new(),
                 starts,
                 owners: Vec::new(),
+                skips: Vec::new(),
                 bounds: Bounds::EMPTY,
                 rows_with_values: 0,
                 fillers: 0,
@@ -164,6 +169,10 @@ impl Column {
         }
         self.rows_with_values += u32::from(self.owners.last() != Some(&Place::new(row)));
         self.owners.push(Place::new(row));
+        for skip in self.skips.len()..(row as usize / ROWS_PER_SKIP + 1).min(self.owners.len() / MIN_VALUES_PER_SKIP) {
+            let start = self.owners.partition_point(|owner| (owner.get() as usize) < skip * ROWS_PER_SKIP);
+            self.skips.push(Place::new(start as u32));
+        }
     }
 
     /// Adds one value to each row from `first` on, none of which has any yet.
@@ -233,8 +242,11 @@ impl Column {
     }
 
     fn sparse_places(&self, row: RowId) -> Range<usize> {
-        let start = self.owners.partition_point(|owner| owner.get() < row);
-        let len = self.owners[start..].iter().take_while(|owner| owner.get() == row).count();
+        let skip = row as usize / ROWS_PER_SKIP;
+        let first = self.skips.get(skip).or(self.skips.last()).map_or(0, |first| first.get() as usize);
+        let end = self.skips.get(skip + 1).map_or(self.owners.len(), |end| end.get() as usize);
+        let start = first + self.owners[first..end].partition_point(|owner| owner.get() < row);
+        let len = self.owners[start..end].iter().take_while(|owner| owner.get() == row).count();
         start..start + len
     }
 
@@ -302,8 +314,23 @@ impl Column {
             + self.parities.len()
             + size_of_val(&self.starts[..])
             + size_of_val(&self.owners[..])
+            + size_of_val(&self.skips[..])
             + size_of_val(&self.shapes[..])
             + self.keywords.bytes()
+    }
+}
+
+#[test]
+fn a_sparse_column_finds_values_that_came_in_bursts() {
+    let mut columns = Vec::new();
+    Column::place(&mut columns, ColumnKey::Expiry);
+    let (column, mut pushed) = (&mut columns[0], vec![Vec::new(); 100_000]);
+    for burst in [9000..9010, 20_400..21_000, 21_247..21_249, 99_000..99_003] {
+        for row in burst.flat_map(|row| std::iter::repeat_n(row, row % 3)) {
+            pushed[row].push(column.values.len() as i64);
+            column.push(row as RowId, column.values.len() as i64);
+        }
+        pushed.iter().zip(0..).for_each(|(values, row)| assert_eq!(column.of(row), values));
     }
 }
 
