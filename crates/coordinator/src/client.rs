@@ -418,7 +418,18 @@ impl Client {
 
     /// Has a proposal judged, asking as often as it takes.
     pub async fn propose(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
-        match self.ask_leader(Operation::Proposal(proposal), deadline).await? {
+        self.have_judged(Operation::Proposal(proposal), deadline).await
+    }
+
+    /// The same for a batch of nothing but reissues. Unlike a client's light writes, it does not have a load slowed for its sake.
+    pub async fn propose_reissues(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
+        let can_tell = self.roster().cluster_version >= epochal_compat::ClusterVersion::V8;
+        self.have_judged(if can_tell { Operation::Reissues(proposal) } else { Operation::Proposal(proposal) }, deadline)
+            .await
+    }
+
+    async fn have_judged(&self, proposal: Operation, deadline: Instant) -> Result<Verdict, Unanswered> {
+        match self.ask_leader(proposal, deadline).await? {
             (Answer::Verdict(Verdict::Expired), Unanswered::Unknown) => Err(Unanswered::Unknown),
             (Answer::Verdict(verdict), _) => Ok(verdict),
             _ => Err(Unanswered::Unknown),

@@ -53,6 +53,8 @@ pub(crate) enum Operation {
     Renewal(Pin, Duration),
     Change(Change),
     Proposal(Proposal),
+    /// A batch of nothing but reissues, for which no client waits. Not before cluster version 8.
+    Reissues(Proposal),
 }
 
 #[derive(Serialize, Deserialize)]

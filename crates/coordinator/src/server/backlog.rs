@@ -6,6 +6,7 @@
 //! as many as take [`MAX_TRANSIT_OF_A_LOAD`], up to a bound that grows with the partitions. If an epoch
 //! of them has kept others waiting for long, the next waits about as long again, which lets requests of many steps get on.
 //! After a lesser delay it waits for up to two pauses, or the light writes that have queued up would wait for both.
+//! All that is only for clients. The cluster reissues documents throughout a first load, and nobody waits for those.
 //!
 //! A [second try](crate::Batch::second_try) can be a patch of ten bytes that takes many seconds. That time is owed afterwards, and
 //! no other second try is taken until it has been paid. Only here can that be counted, as they may go to any gateway and partition.
@@ -43,6 +44,7 @@ pub(super) struct Backlog {
     /// The allowances of the heavy batches that the watermark has yet to cover.
     under_way: BTreeMap<ProposalId, u64>,
     last_light: Duration,
+    last_middling: Duration,
     last_finished: Duration,
     light_spell_ends: Duration,
     /// How long an epoch takes to reach the watermark while no heavy batch is under way.
@@ -81,12 +83,13 @@ fn heavy_allowance(proposal: &Proposal) -> Option<u64> {
 }
 
 impl Backlog {
-    pub fn note_arrival(&mut self, proposal: &Proposal, now: Duration) {
-        if heavy_allowance(proposal).is_none_or(|allowance| allowance <= MIDDLING) {
-            self.last_light = now;
-        }
-        if is_other_write(proposal) && heavy_allowance(proposal).is_none() {
-            self.light_spell_ends = now + LIGHT_SPELL;
+    pub fn note_arrival(&mut self, proposal: &Proposal, sender: Sender, now: Duration) {
+        match heavy_allowance(proposal) {
+            _ if sender == Sender::Cluster => {}
+            None if is_other_write(proposal) => (self.last_light, self.light_spell_ends) = (now, now + LIGHT_SPELL),
+            None => self.last_light = now,
+            Some(..=MIDDLING) => self.last_middling = now,
+            Some(_) => {}
         }
         if let Some(under_way) = &mut self.second_try {
             under_way.holds_up_writes |= is_other_write(proposal);
@@ -151,9 +154,11 @@ impl Backlog {
         self.budget = fitting(self.usual_transit + MAX_DELAY);
         self.budget_of_a_load = fitting(MAX_TRANSIT_OF_A_LOAD);
 
+        // Middling batches that wait only for their like are a load, which gains nothing by resting for itself.
+        let had_great = batches.iter().any(|id| self.under_way.get(id) > Some(&MIDDLING));
         self.under_way.retain(|id, _| !batches.contains(id));
         let took = now - sealed_at.max(std::mem::replace(&mut self.last_finished, now));
-        if self.last_light > sealed_at {
+        if self.last_light > sealed_at || had_great && self.last_middling > sealed_at {
             self.rest_ends = self.rest_ends.max(now + took.saturating_sub(MAX_EPOCH_WORK).min(MAX_REST));
         }
         if self.light_spell_ends > sealed_at + LIGHT_SPELL {
@@ -209,7 +214,7 @@ mod tests {
             (0..30).for_each(|_| backlog.finish(&[], Duration::ZERO, Duration::from_millis(usual)));
             let first = backlog.begin(&bulks(0));
             backlog.finish(&first, SECOND, SECOND + Duration::from_millis(with_bulks));
-            backlog.note_arrival(&batch(99, 1), 3 * SECOND);
+            backlog.note_arrival(&batch(99, 1), Sender::AnyClient, 3 * SECOND);
             let let_in = |now| 6 - held(&backlog, &bulks(10), now).len();
             assert_eq!([let_in(3 * SECOND), let_in(3 * SECOND + LIGHT_SPELL)], [expected, 6]);
         }
@@ -221,7 +226,7 @@ mod tests {
         let mut backlog = Backlog::default();
         let cheap = backlog.begin(&bulks(0));
         backlog.finish(&cheap, SECOND, SECOND + Duration::from_millis(1));
-        backlog.note_arrival(&batch(99, 1), 5 * SECOND);
+        backlog.note_arrival(&batch(99, 1), Sender::AnyClient, 5 * SECOND);
         assert_eq!(held(&backlog, &bulks(10), 5 * SECOND), [11, 12]);
     }
 
@@ -258,7 +263,7 @@ mod tests {
     fn light_writes_that_have_queued_behind_one_bulk_are_sealed_before_the_next() {
         let mut backlog = Backlog::default();
         let first = backlog.begin(&[batch(1, MAX_UNDER_WAY)]);
-        backlog.note_arrival(&batch(3, 1), SECOND / 10);
+        backlog.note_arrival(&batch(3, 1), Sender::AnyClient, SECOND / 10);
         backlog.finish(&first, Duration::ZERO, Duration::from_millis(150));
         let is_held = |now| held(&backlog, &[batch(2, MAX_UNDER_WAY)], Duration::from_millis(now)) == [2];
         assert_eq!([250, 300].map(is_held), [true, false]);
@@ -269,10 +274,23 @@ mod tests {
         for has_waited in [false, true] {
             let mut backlog = Backlog::default();
             let first = backlog.begin(&[batch(1, MAX_UNDER_WAY)]);
-            backlog.note_arrival(&batch(3, if has_waited { 1 } else { MAX_UNDER_WAY }), SECOND / 2);
+            backlog.note_arrival(&batch(3, if has_waited { 1 } else { MAX_UNDER_WAY }), Sender::AnyClient, SECOND / 2);
             backlog.finish(&first, Duration::ZERO, SECOND);
             let is_held = |now| held(&backlog, &[batch(2, MAX_UNDER_WAY)], now) == [2];
             assert_eq!([is_held(SECOND * 3 / 2), is_held(2 * SECOND)], [has_waited, false]);
         }
+    }
+
+    #[test]
+    fn a_load_gives_way_to_a_clients_light_write_but_not_to_reissues_or_to_itself() {
+        let held_beside = |allowance, sender, of_bulks| {
+            let mut backlog = Backlog::default();
+            let first = backlog.begin(&[batch(1, of_bulks)]);
+            backlog.note_arrival(&batch(2, allowance), sender, SECOND / 2);
+            backlog.finish(&first, Duration::ZERO, SECOND);
+            held(&backlog, &[3, 4, 5].map(|number| batch(number, of_bulks)), SECOND).len()
+        };
+        assert_eq!([Sender::AnyClient, Sender::Cluster].map(|sender| held_beside(1, sender, MIDDLING)), [2, 0]);
+        assert_eq!([MIDDLING, MIDDLING + 1].map(|of_bulks| held_beside(MIDDLING, Sender::AnyClient, of_bulks)), [0, 3]);
     }
 }

@@ -204,7 +204,8 @@ impl Coordinator {
 
     async fn grant(&self, operation: Operation) -> Answer {
         let command = match operation {
-            Operation::Proposal(proposal) => return self.sealer.submit(proposal).await,
+            Operation::Proposal(proposal) => return self.sealer.submit(proposal, crate::Sender::AnyClient).await,
+            Operation::Reissues(proposal) => return self.sealer.submit(proposal, crate::Sender::Cluster).await,
             Operation::Registration(registration) => match self.running_namesake(&registration).await {
                 Some(address) => {
                     let name = &registration.member.name;

@@ -11,7 +11,7 @@ use super::time_of_day::TimeOfDay;
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::{MAX_TRANSIT, MAX_WAIT_FOR_REGULARS};
-use crate::{Intent, Proposal, ProposalId, Verdict};
+use crate::{Intent, Proposal, ProposalId, Sender, Verdict};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::{Epoch, LogTime, WallTime, cost::MAX_EPOCH_ALLOWANCE};
@@ -84,12 +84,12 @@ impl Sealer {
         sealer
     }
 
-    pub async fn submit(&self, proposal: Proposal) -> Answer {
+    pub async fn submit(&self, proposal: Proposal, sender: Sender) -> Answer {
         if let Some(wait) = self.backlog.lock().debt(&proposal, self.host.now()) {
             return Answer::PutOff(wait);
         }
         let (answer, answered) = oneshot::channel();
-        self.backlog.lock().note_arrival(&proposal, self.host.now());
+        self.backlog.lock().note_arrival(&proposal, sender, self.host.now());
         self.queue.lock().push_back(Waiting { proposal, since: self.host.now(), answer });
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)

@@ -167,7 +167,12 @@ impl BatchTask {
                 self.gateway.queue.timing.observe(departed.elapsed());
             }
             let proposal = self.proposal(&sliced, roster, stagers);
-            match self.gateway.coordinator.propose(proposal, self.deadline).await {
+            let is_reissue = |request: &Request| request.writes.first().is_some_and(|it| it.action == Action::Reissue);
+            let verdict = match self.requests.iter().all(is_reissue) {
+                true => self.gateway.coordinator.propose_reissues(proposal, self.deadline).await,
+                false => self.gateway.coordinator.propose(proposal, self.deadline).await,
+            };
+            match verdict {
                 Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
                     // This may take several more proposals, which other clients' writes must not wait for.
                     drop(turn.take());
