@@ -41,6 +41,14 @@ pub enum Quota {
 }
 
 impl Quota {
+    /// The part of each of so many stores. The cap on memtables is for one, so a large node merges no more than small ones would.
+    pub fn for_each_of(self, stores: usize, budget: usize) -> usize {
+        match self {
+            Quota::Documents | Quota::Postings => self.of((budget - FIXED_BYTES) / stores + FIXED_BYTES),
+            _ => self.of(budget) / stores,
+        }
+    }
+
     /// Its bytes, out of a budget of so many, which is at least 768 MiB.
     pub fn of(self, budget: usize) -> usize {
         let budget = budget - FIXED_BYTES;

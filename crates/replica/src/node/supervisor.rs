@@ -164,7 +164,7 @@ impl Supervisor {
     fn share_of(&self, quota: Quota) -> usize {
         let sets = self.context.coordinator.roster().sets_of(self.joined.incarnation.node);
         let alike = sets.iter().filter(|&set| discriminant(set) == discriminant(&self.set)).count();
-        quota.of(self.context.host.memory()) / alike.max(1)
+        quota.for_each_of(alike.max(1), self.context.host.memory())
     }
 
     fn fail(&self, error: io::Error) {
