@@ -28,6 +28,8 @@ ANALYSIS = {
     "filter": {"prefixes": {"type": "edge_ngram", "min_gram": 1, "max_gram": 3}},
     "analyzer": {"prefixes": {"tokenizer": "standard", "filter": ["lowercase", "prefixes"]}},
 }
+# A second index has only these. It is for the answers that OpenSearch makes depend on its nested objects and its segments.
+TEXTS = {"title": {"type": "text"}, "description": {"type": "text"}}
 ALIASES = {"in-stock": {"filter": {"term": {"in_stock": True}}}}
 
 SMALL_WORDS = "the and a to of with for this is in your it or any you that on an are from home".split()

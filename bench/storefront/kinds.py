@@ -228,6 +228,8 @@ SEARCHES = {
     "nested facets": nested_facets,
     "a whole page": whole_page,
 }
+# OpenSearch counts nested objects as documents where these weigh a word, so they search an index that has none.
+OF_TEXTS = {"phrase suggester", "more_like_this"}
 
 
 def some_ids(s, count):

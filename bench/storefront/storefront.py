@@ -3,6 +3,8 @@
 
 import argparse
 import collections
+import copy
+import functools
 import http.client
 import json
 import multiprocessing
@@ -15,9 +17,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "testing/differential"))
-from catalogue import ALIASES, ANALYSIS, MAPPING, Catalogue, Shopper
-from kinds import OTHER_READS, SEARCHES, WRITES
+from catalogue import ALIASES, ANALYSIS, MAPPING, TEXTS, Catalogue, Shopper
+from kinds import OF_TEXTS, OTHER_READS, SEARCHES, WRITES
 from main import Server, compare_search, difference
+from ties import untied
 
 # A server that takes less than this share of a core has finished what writes left it to do.
 IDLE_CORES = 0.1
@@ -29,6 +32,12 @@ class Timed(Server):
         super().__init__(url)
         # The clock of another process's CPU time, as `clock_getcpuclockid` names it.
         self.clock = ~pid << 3 | 2
+
+    def of_texts(self):
+        """The same server, with the index of texts in place of `listings`."""
+        other = copy.copy(self)
+        other.prefix = "texts-of-"
+        return other
 
     def cpu(self):
         return time.clock_gettime(self.clock)
@@ -44,16 +53,17 @@ class Timed(Server):
         return wasted
 
 
-def bulk_body(first):
+def bulk_body(fields, first):
     """For the processes that `load` forks."""
     numbers = range(first, min(CATALOGUE.size, first + 1000))
-    return "".join(f'{{"index":{{"_id":"{it}"}}}}\n{json.dumps(CATALOGUE.product(it))}\n' for it in numbers).encode()
+    source = lambda number: {field: value for field, value in CATALOGUE.product(number).items() if field in fields}
+    return "".join(f'{{"index":{{"_id":"{it}"}}}}\n{json.dumps(source(it))}\n' for it in numbers).encode()
 
 
 def send_bulk(server, body):
     connection = http.client.HTTPConnection(server.connection.host, server.connection.port)
     while True:
-        connection.request("POST", "/listings/_bulk?timeout=60s", body, {"Content-Type": "application/json"})
+        connection.request("POST", f"/{server.prefix}listings/_bulk?timeout=60s", body, {"Content-Type": "application/json"})
         answer = json.load(connection.getresponse())
         if not any(it.get("status") == 429 for it in [answer, *(item["index"] for item in answer.get("items", []))]):
             assert answer.get("errors") is False, str(answer)[:1000]
@@ -61,26 +71,31 @@ def send_bulk(server, body):
         time.sleep(1)
 
 
-def load(server, catalogue, settings):
+def load(server, catalogue, settings, fields=MAPPING, aliases=ALIASES):
     if server.send("GET", "/listings/_count").get("count") == catalogue.size:
         return
     server.send("DELETE", "/listings")
-    definition = {"settings": {"analysis": ANALYSIS, **settings}, "mappings": {"properties": MAPPING}, "aliases": ALIASES}
+    definition = {"settings": {"analysis": ANALYSIS, **settings}, "mappings": {"properties": fields}, "aliases": aliases}
     answer = server.send("PUT", "/listings", definition)
     assert answer.get("acknowledged"), answer
     global CATALOGUE
     CATALOGUE, before, firsts = catalogue, server.cpu(), range(0, catalogue.size, 1000)
+    body_from = functools.partial(bulk_body, fields)
+    # With only one segment, OpenSearch's phrase suggester would smooth by another formula.
+    firsts, in_a_second_segment = (firsts[:-1], firsts[-1:]) if fields == TEXTS else (firsts, [])
     with multiprocessing.get_context("fork").Pool(4) as makers, ThreadPoolExecutor(3) as senders:
         for some in range(0, len(firsts), 48):
-            list(senders.map(lambda body: send_bulk(server, body), makers.imap(bulk_body, firsts[some : some + 48])))
+            list(senders.map(lambda body: send_bulk(server, body), makers.imap(body_from, firsts[some : some + 48])))
     server.connection.timeout = None
     server.connection.close()
     if settings:
         # OpenSearch completes a phrase's prefix segment by segment. One segment is also its quickest.
         server.send("POST", "/listings/_forcemerge?max_num_segments=1")
+    for first in in_a_second_segment:
+        send_bulk(server, body_from(first))
     server.send("POST", "/listings/_refresh")
     server.wait_until_idle(15)
-    print(f"loaded {catalogue.size} products with {server.cpu() - before:.0f} s of CPU", file=sys.stderr)
+    print(f"loaded {catalogue.size} products into {server.prefix}listings with {server.cpu() - before:.0f} s of CPU", file=sys.stderr)
 
 
 def requests_of(name, catalogue, seed):
@@ -121,7 +136,7 @@ def disagreements(servers, sent, results):
         elif "error" in ours or "error" in theirs:
             unlike = f"refused: {ours.get('error') or theirs.get('error')}"
         else:
-            unlike = compare_search(*servers, search, collections.Counter())
+            unlike = compare_search(*servers, untied(search, servers[1]), collections.Counter())
         if unlike:
             yield f"{unlike[:400]}\n    {json.dumps(search)[:1000]}"
 
@@ -144,21 +159,24 @@ def main():
     servers = [Timed(url, int(pid)) for url, pid in [options.epochal, options.opensearch]]
     catalogue = Catalogue(options.products, options.catalogue)
     names = [name for name in SEARCHES | OTHER_READS | ({} if options.no_writes else WRITES) if re.search(options.kinds, name)]
-    load(servers[0], catalogue, {})
-    load(servers[1], catalogue, {"number_of_shards": 1, "number_of_replicas": 0, "requests.cache.enable": False})
+    servers_of = lambda name: [server.of_texts() if name in OF_TEXTS else server for server in servers]
+    for server, settings in zip(servers, [{}, {"number_of_shards": 1, "number_of_replicas": 0, "requests.cache.enable": False}]):
+        load(server, catalogue, settings)
+        if OF_TEXTS & set(names):
+            load(server.of_texts(), catalogue, settings, TEXTS, {})
     # A connection that has been idle for so long may have been closed.
     servers[0].connection.close()
     for round in range(options.warm_ups):
         for name in filter(lambda name: name not in WRITES, names):
-            measure(servers, requests_of(name, catalogue, f"warm-up {options.seed} {round}"), options, False)
+            measure(servers_of(name), requests_of(name, catalogue, f"warm-up {options.seed} {round}"), options, False)
 
     rows, differences = [], 0
     for name in names:
         if name in WRITES:
             # Not earlier, since writes leave OpenSearch with more segments.
             measure(servers, requests_of(name, catalogue, f"warm-up {options.seed}"), options, True)
-        sent, results = measure(servers, requests_of(name, catalogue, options.seed), options, name in WRITES)
-        unlike = [] if options.no_comparison else list(disagreements(servers, sent, results))
+        sent, results = measure(servers_of(name), requests_of(name, catalogue, options.seed), options, name in WRITES)
+        unlike = [] if options.no_comparison else list(disagreements(servers_of(name), sent, results))
         differences += len(unlike)
         if unlike:
             print(f"{name}: {unlike[0]}", file=sys.stderr)
