@@ -9,6 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// Further words would rule few more candidates out.
+const MAX_FIXED_WORDS: usize = 8;
+
 /// What makes a list that of a phrase. Such a list has no terms and is in no group. A version's frequency in it is that of
 /// the phrase, as the bits of an `f32`, since an occurrence with a slop counts as less than one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,11 +45,16 @@ impl NumberedPhrase {
         }
     }
 
-    /// How far into every occurrence of the phrase a word is, if that is certain.
-    pub fn place_of(&self, word: u32) -> Option<u32> {
+    /// The words that every occurrence of the phrase has in the same place, each after how far into it that is.
+    pub fn fixed_words(&self) -> impl Iterator<Item = (u32, u32)> {
         let is_one_long = |stretch: &&Vec<Vec<_>>| self.slop == 0 && stretch.iter().all(|reading| reading.len() == 1);
-        let mut leading = self.stretches.iter().take(u64::BITS as usize).take_while(is_one_long);
-        leading.position(|stretch| stretch.len() == 1 && stretch[0][0] == Some(word)).map(|place| place as u32)
+        let leading = self.stretches.iter().take(MAX_FIXED_WORDS).take_while(is_one_long);
+        (0..).zip(leading).filter(|(_, stretch)| stretch.len() == 1).filter_map(|(at, it)| Some((at, it[0][0]?)))
+    }
+
+    /// Whether it occurs wherever those are.
+    pub fn is_all_fixed(&self) -> bool {
+        self.fixed_words().count() == self.stretches.len()
     }
 }
 

@@ -3,6 +3,7 @@
 //! Most postings that a list leaves open turn out not to match. To make a candidate of each, with its frequencies, costs
 //! more than its probe. So the window is put aside, with only the masks of what the list tells. The probes' answers
 //! are written into those masks, and it is then counted and ranked as if the list had covered the search.
+//! A phrase that every match must have is decided in the same way, by one more round, for the postings that have its words.
 
 use super::Peers;
 use super::pass::Execution;
@@ -11,7 +12,8 @@ use super::prefilter::Prefiltered;
 use super::scan::Source;
 use super::verify::{Answers, Question};
 use super::window::{DriverList, Presence};
-use epochal_model::Seq;
+use crate::phrase::PhraseList;
+use epochal_model::{Error, Seq};
 use epochal_store::Masks;
 
 /// The open postings of a window, which wait for probes.
@@ -25,6 +27,7 @@ pub struct Deferred<'a> {
 }
 
 /// The postings of a window that one list is probed for.
+#[derive(Default)]
 struct Asked {
     postings: Masks,
     seqs: Vec<Seq>,
@@ -54,6 +57,10 @@ impl Asked {
             },
             _ => Masks::NONE,
         };
+        Asked::about(list, postings)
+    }
+
+    fn about(list: &DriverList, postings: Masks) -> Asked {
         let mut seqs = Vec::new();
         list.sieve.append_seqs(&postings, &mut seqs);
         Asked { postings, seqs }
@@ -76,8 +83,15 @@ impl Routes {
 impl<'a, P: Peers> Execution<'a, P> {
     /// It takes masks for every list but those of phrases, and windows whose seqs do not overlap.
     pub fn can_defer(&self) -> bool {
-        self.presence.tests.len() + 1 + phrases_of(self.pass).count() == self.pass.lists.len()
+        self.presence.tests.len() + 1 + phrases_of(self.pass).count()
+            == self.pass.lists.len() + self.required_phrases().count()
             && self.pass.lists[self.driver].terms.len() == 1
+    }
+
+    /// Each after its place among the tests.
+    fn required_phrases(&self) -> impl Iterator<Item = (usize, &'a PhraseList)> + use<'a, P> {
+        let (lists, tests) = (&self.pass.lists, self.presence.tests.iter().enumerate());
+        tests.filter_map(move |(number, test)| Some((number, lists[test.place].phrase.0.as_deref()?)))
     }
 
     /// Takes the open postings of a window out and puts them aside, if other groups can tell more of them.
@@ -85,9 +99,12 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.probe_here(source, prefiltered);
         let open = &prefiltered.matching.open;
         let tests = if open.is_empty() { 0..0 } else { 0..self.presence.tests.len() };
-        let asked = Vec::from_iter(tests.map(|test| Asked::new(&mut self.presence, test, &source.list, open)));
+        let asked = Vec::from_iter(tests.map(|test| match self.pass.lists[self.presence.tests[test].place].phrase.0 {
+            Some(_) => Asked::default(),
+            None => Asked::new(&mut self.presence, test, &source.list, open),
+        }));
         let probes: usize = asked.iter().map(|asked| asked.seqs.len()).sum();
-        if probes == 0 {
+        if probes == 0 && (open.is_empty() || self.required_phrases().next().is_none()) {
             return;
         }
         self.add_work(self.driver, probes as u64 / 2);
@@ -117,8 +134,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let first = questions.len();
         let tests = self.presence.tests.iter().enumerate().filter(|_| !deferred.is_empty());
         let routes = tests.map(|(number, test)| {
-            let seqs = Vec::from_iter(deferred.iter().rev().map(|window| &window.asked[number].seqs[..]));
-            let (shares, pieces) = self.pass.lists[test.place].place.deal_out(seqs.concat());
+            let (shares, pieces) = self.pass.lists[test.place].place.deal_out(seqs_asked(deferred, number));
             let add = |(group, seqs)| {
                 // The words of a conjunction ask about the same seqs.
                 let is_same = |&at: &usize| questions[at].group == group && questions[at].seqs == seqs;
@@ -135,21 +151,67 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     /// Counts and ranks the matches in those windows, given the answers.
-    pub async fn resume(&mut self, deferred: Vec<Deferred<'a>>, routes: &[Routes], answers: &mut [Answers]) {
-        let mut frequencies: Vec<Vec<u32>> = routes.iter().map(|routes| routes.gather(answers)).collect();
-        let mut opened: Option<Source> = None;
-        for Deferred { source: place, mut prefiltered, presence, asked } in deferred {
-            self.presence = presence;
-            for (test, (asked, frequencies)) in asked.into_iter().zip(&mut frequencies).enumerate() {
-                let older = frequencies.len().saturating_sub(asked.seqs.len());
-                self.presence.learn(test, asked.postings, &frequencies[older..]);
-                frequencies.truncate(older);
+    pub async fn resume(
+        &mut self,
+        mut deferred: Vec<Deferred<'a>>,
+        routes: &[Routes],
+        answers: &mut [Answers],
+    ) -> Result<(), Error> {
+        for (test, routes) in routes.iter().enumerate() {
+            learn(&mut deferred, test, &routes.gather(answers));
+        }
+        let mut opened = None;
+        for (test, phrase) in Vec::from_iter(self.required_phrases()) {
+            for window in &mut deferred {
+                let source = self.test_again(window, &mut opened);
+                // A filter that is still open reads less than the phrase does, so those go on as candidates.
+                let open = window.prefiltered.matching.open.clone() - &window.prefiltered.unfiltered;
+                window.asked[test] = Asked::about(&source.list, open);
             }
-            opened.take_if(|source| source.list.source != place);
-            let source = opened.get_or_insert_with(|| self.open(place));
-            source.prefilter.again(&source.list, &mut self.presence, &mut prefiltered);
-            self.count_and_rank(source, prefiltered).await;
+            // Boxed, lest every pass's future be larger.
+            let frequencies = Box::pin(self.phrase_frequencies(test, phrase, seqs_asked(&deferred, test))).await?;
+            learn(&mut deferred, test, &frequencies);
+        }
+        for mut window in deferred {
+            let source = self.test_again(&mut window, &mut opened);
+            self.presence = window.presence;
+            self.count_and_rank(source, window.prefiltered).await;
             self.pause_if_due().await;
         }
+        Ok(())
+    }
+
+    /// Narrows a window by what it has learnt, and gives its list.
+    fn test_again<'s>(&mut self, window: &mut Deferred<'a>, opened: &'s mut Option<Source<'a>>) -> &'s mut Source<'a> {
+        opened.take_if(|source| source.list.source != window.source);
+        let source = opened.get_or_insert_with(|| self.open(window.source));
+        source.prefilter.again(&source.list, &mut window.presence, &mut window.prefiltered);
+        source
+    }
+
+    async fn phrase_frequencies(&mut self, test: usize, list: &PhraseList, seqs: Vec<Seq>) -> Result<Vec<u32>, Error> {
+        let (frequencies, steps) = self.site().frequencies(&list.phrase, &seqs).await?;
+        self.probed[self.presence.tests[test].place] += seqs.len() as u64;
+        if steps > 0 {
+            self.results.cost.rounds += 1;
+            self.results.cost.steps += steps;
+            self.results.cost.candidates_moved += seqs.len() as u64;
+        }
+        Ok(frequencies.into_iter().map(f32::to_bits).collect())
+    }
+}
+
+/// Those that one list is asked about, ascending. The newest window comes first.
+fn seqs_asked(deferred: &[Deferred], test: usize) -> Vec<Seq> {
+    Vec::from_iter(deferred.iter().rev().map(|window| &window.asked[test].seqs[..])).concat()
+}
+
+/// Deals the frequencies of those seqs out to their windows.
+fn learn(deferred: &mut [Deferred], test: usize, mut frequencies: &[u32]) {
+    for window in deferred {
+        let own;
+        let Asked { postings, seqs } = std::mem::take(&mut window.asked[test]);
+        (frequencies, own) = frequencies.split_at(frequencies.len().saturating_sub(seqs.len()));
+        window.presence.learn(test, postings, own);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! By then the pass knows which candidates have all of a phrase's words. It asks each word's group where in those texts the
 //! word is. Candidates that the count does not need go best first, so that most fall below the threshold before their turn.
+//! A phrase that every match must have is decided for [whole windows](super::deferred) of the counting scan.
 
 use super::Peers;
 use super::candidates::{Candidates, Values, places_where};
@@ -32,7 +33,7 @@ const BYTES_FOR_A_POSITION: usize = 24;
 const SHARE_GROWTH: usize = 8;
 /// A text's positions take as long to fetch as so many postings take to scan.
 const POSTINGS_PER_TEXT: usize = 16;
-/// Further words would rule few more candidates out.
+/// A phrase's two rarest words are looked for among so many of a pass's clauses.
 const MAX_SIFTING_WORDS: usize = 4;
 
 /// Whether some of the group's versions with a text may have positions, and whether some may have none.
@@ -177,7 +178,8 @@ impl<'a, P: Peers> Execution<'a, P> {
 
         wanted.iter_mut().for_each(|addresses| addresses.sort());
         let site = self.site();
-        let each = phrases.iter().zip(&wanted).map(|((_, it), wanted)| site.frequencies(&it.phrase, wanted));
+        let seqs = Vec::from_iter(wanted.iter().map(|addresses| Vec::from_iter(addresses.iter().map(|it| it.0))));
+        let each = phrases.iter().zip(&seqs).map(|((_, it), seqs)| site.frequencies(&it.phrase, seqs));
         let answers = try_join_all(Vec::from_iter(each)).await?;
         self.results.cost.rounds += u32::from(answers.iter().any(|(_, steps)| *steps > 0));
         for ((&(list, _), wanted), (frequencies, steps)) in phrases.iter().zip(&wanted).zip(answers) {
@@ -242,9 +244,49 @@ impl Told {
     }
 }
 
+/// The place of a candidate, and a position at which the phrase may begin in its text.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Start(u64);
+
+impl Start {
+    /// All that a word allows which is so far into the phrase. They ascend.
+    fn allowed_by(word: u32, place: u32, told: &[Told]) -> Vec<Start> {
+        let (mut starts, mut len) = (Vec::new(), 0);
+        for told in told.iter().filter(|told| told.words.contains(&word)) {
+            starts.resize(len + told.found.terms.len(), Start(0));
+            told.each(|at, Position(position), it| {
+                starts[len] = Start((at as u64) << u32::BITS | u64::from(position.wrapping_sub(place)));
+                len += usize::from((it == word) & (position >= place));
+            });
+        }
+        starts.truncate(len);
+        // The stable sort merges the pieces of a split list.
+        starts.sort();
+        starts.dedup();
+        starts
+    }
+
+    fn candidate(self) -> u32 {
+        (self.0 >> u32::BITS) as u32
+    }
+}
+
+/// Those that are in both. Which comes next cannot be predicted, so it has no branch on that.
+fn intersection(ours: &[Start], theirs: &[Start]) -> Vec<Start> {
+    let mut both = vec![Start(0); ours.len().min(theirs.len())];
+    let (mut a, mut b, mut len) = (0, 0, 0);
+    while let (Some(&own), Some(&other)) = (ours.get(a), theirs.get(b)) {
+        both[len] = own;
+        len += usize::from(own == other);
+        (a, b) = (a + usize::from(own <= other), b + usize::from(other <= own));
+    }
+    both.truncate(len);
+    both
+}
+
 impl<P: Peers> Site<'_, P> {
     /// A phrase's frequency in each of some ascending candidates, and the steps to other groups that this took.
-    async fn frequencies(&self, phrase: &NumberedPhrase, wanted: &[Address]) -> Result<(Vec<f32>, u32), Error> {
+    pub async fn frequencies(&self, phrase: &NumberedPhrase, wanted: &[Seq]) -> Result<(Vec<f32>, u32), Error> {
         let mut in_a_step = (self.pass.limits.probe_candidates as usize / PROBES_PER_TEXT).min(wanted.len()).max(1);
         let (mut frequencies, mut steps) = (Vec::with_capacity(wanted.len()), 0);
         while frequencies.len() < wanted.len() {
@@ -266,11 +308,11 @@ impl<P: Peers> Site<'_, P> {
     async fn frequencies_in_one_round(
         &self,
         phrase: &NumberedPhrase,
-        wanted: &[Address],
+        wanted: &[Seq],
     ) -> Result<Option<(Vec<f32>, u32)>, Error> {
         let account = self.peers.account().part();
         let (mut left, mut all_told) = (Vec::from_iter(0..wanted.len() as u32), Vec::new());
-        let mut starts = vec![u64::MAX; wanted.len()];
+        let mut starts: Option<Vec<Start>> = None;
         for words in self.stages(phrase, wanted.len()) {
             let mut by_group = BTreeMap::<GroupId, Vec<u32>>::new();
             for &word in &words {
@@ -284,21 +326,22 @@ impl<P: Peers> Site<'_, P> {
             let Some(told) = Option::<Vec<Told>>::from_iter(try_join_all(Vec::from_iter(steps)).await?) else {
                 return Ok(None);
             };
-            for (word, place) in words.iter().filter_map(|&it| Some((it, phrase.place_of(it)?))).take(MAX_SIFTING_WORDS)
-            {
-                // A bit for each position, modulo 64, at which the phrase could begin for all that this word says.
-                let mut own = vec![0_u64; wanted.len()];
-                for told in told.iter().filter(|told| told.words.contains(&word)) {
-                    told.each(|at, position, it| {
-                        own[at] |= u64::from(it == word) << (position.0.wrapping_sub(place) % 64)
-                    });
-                }
-                starts.iter_mut().zip(own).for_each(|(starts, own)| *starts &= own);
+            for (place, word) in phrase.fixed_words().filter(|(_, word)| words.contains(word)) {
+                let own = Start::allowed_by(word, place, &told);
+                starts = Some(if let Some(so_far) = starts { intersection(&so_far, &own) } else { own });
             }
-            left = places_where(&Vec::from_iter(starts.iter().map(|&starts| starts != 0)), true);
+            if let Some(starts) = &starts {
+                left = starts.iter().map(|start| start.candidate()).collect();
+                left.dedup();
+            }
             all_told.extend(told);
         }
         let steps = all_told.iter().filter(|told| told.group != self.group && !told.asked.is_empty()).count() as u32;
+        let mut frequencies = vec![0.0; wanted.len()];
+        if phrase.is_all_fixed() {
+            starts.into_iter().flatten().for_each(|start| frequencies[start.candidate() as usize] += 1.0);
+            return Ok(Some((frequencies, steps)));
+        }
 
         // The occurrences of each candidate are brought together, as a counting sort does it.
         let mut ends = vec![0; wanted.len() + 1];
@@ -313,7 +356,7 @@ impl<P: Peers> Site<'_, P> {
                 ends[at] += 1;
             });
         }
-        let (mut matcher, mut frequencies) = (Matcher::new(phrase), vec![0.0; wanted.len()]);
+        let mut matcher = Matcher::new(phrase);
         for at in left {
             let at = at as usize;
             let text = &mut texts[at.checked_sub(1).map_or(0, |before| ends[before])..ends[at]];
@@ -335,7 +378,7 @@ impl<P: Peers> Site<'_, P> {
         let required = [pass.driver].into_iter().chain(pass.condition.clauses().iter().filter_map(|it| it.as_list()));
         let words = required.take(MAX_SIFTING_WORDS).filter_map(|id| {
             let [term] = &pass.lists.iter().find(|list| list.id == id)?.terms[..] else { return None };
-            all.clone().find(|&word| phrase.words[word as usize].0 == *term).filter(|&it| phrase.place_of(it).is_some())
+            phrase.fixed_words().map(|(_, word)| word).find(|&word| phrase.words[word as usize].0 == *term)
         });
         let rarest = Vec::from_iter(words.take(2));
         if rarest.len() < 2 || candidates * POSTINGS_PER_TEXT < pass.limits.short_list as usize {
@@ -352,7 +395,7 @@ impl<P: Peers> Site<'_, P> {
         &self,
         phrase: &NumberedPhrase,
         (group, words): (GroupId, Vec<u32>),
-        wanted: &[Address],
+        wanted: &[Seq],
         places: &[u32],
         account: &Account,
     ) -> Result<Option<Told>, Error> {
@@ -360,14 +403,14 @@ impl<P: Peers> Site<'_, P> {
         let mut asked = places.to_vec();
         if own.iter().all(|(_, place)| place.whole().is_none()) {
             let has = |seq: Seq| own.iter().fold(false, |any, (_, place)| any | (place.group_at(seq) == Some(group)));
-            asked = places_where(&Vec::from_iter(places.iter().map(|&at| has(wanted[at as usize].0))), true);
+            asked = places_where(&Vec::from_iter(places.iter().map(|&at| has(wanted[at as usize]))), true);
             asked.iter_mut().for_each(|at| *at = places[*at as usize]);
         }
         let mut found = Found::default();
         if asked.is_empty() {
             return Ok(Some(Told { group, words, asked, found }));
         }
-        let seqs = PackedSeqs::new(&Vec::from_iter(asked.iter().map(|&at| wanted[at as usize].0)));
+        let seqs = PackedSeqs::new(&Vec::from_iter(asked.iter().map(|&at| wanted[at as usize])));
         let (terms, max) = (own.iter().map(|it| it.0.clone()).collect(), self.pass.limits.chunk_postings);
         let request = PositionsWanted { field: phrase.field, terms, seqs, max };
         let reply = match group == self.group {

@@ -55,7 +55,7 @@ impl Addresses {
         self.lists.push(list);
         if self.candidates.is_empty() {
             self.candidates = candidates;
-        } else {
+        } else if self.candidates != candidates {
             self.candidates.extend(candidates);
             // Many lists may well ask about the same candidates.
             self.sort();
@@ -139,8 +139,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             self.collect(batch, purpose);
             self.pause_if_due().await;
         }
-        self.resume(deferred, &routes, &mut answers).await;
-        Ok(())
+        self.resume(deferred, &routes, &mut answers).await
     }
 
     /// Has the questions answered, and the statistics of all scored lists fetched.

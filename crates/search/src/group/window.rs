@@ -27,7 +27,8 @@ pub struct DriverList<'a> {
 
 /// How the driver's postings tell of a pass's other lists.
 pub struct Tests<'a> {
-    /// If the lists are too many, it has only some of those that the postings tell of.
+    /// If the lists are too many, it has only some of those that the postings tell of. Of phrases, it has those that every
+    /// match must have.
     pub lists: Vec<ListTest>,
     /// The terms of those that are in the text which the driver's postings know.
     words: Vec<(&'a Term, WordWeight)>,
@@ -54,7 +55,10 @@ impl<'a> Tests<'a> {
         let are_few = pass.lists.len() <= 1 + MAX_TESTED_LISTS;
         let has_words = |list: &List| list.weights.len() == list.terms.len();
         let is_tested = |list: &List| {
-            list.id != pass.driver && list.phrase.0.is_none() && (are_few || list.mark.is_some() || has_words(list))
+            if list.phrase.0.is_some() {
+                return are_few && pass.condition.clauses().contains(&Condition::In(list.id).negated().negated());
+            }
+            list.id != pass.driver && (are_few || list.mark.is_some() || has_words(list))
         };
         let mut words = Vec::new();
         let test = |(place, list): (usize, &'a List)| {
