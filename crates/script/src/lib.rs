@@ -19,6 +19,7 @@
 
 mod collections;
 mod dates;
+mod formula;
 mod heap;
 mod json;
 mod lexer;

@@ -1,5 +1,6 @@
 //! Scripts that read one document after another, by way of `doc`.
 
+use crate::formula::Formula;
 use crate::heap::{Heap, Outcome, Span, Value};
 use crate::machine::Machine;
 use crate::tree::Method as M;
@@ -23,6 +24,13 @@ const CREDIT_FOR_A_BYTE: u64 = 100;
 pub trait DocValues {
     /// Gives a field's encoded numbers, which ascend.
     fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64));
+
+    /// The first of those.
+    fn first_number(&mut self, field: FieldId) -> Option<i64> {
+        let mut first = None;
+        self.numbers(field, &mut |number| first = first.or(Some(number)));
+        first
+    }
 
     /// Gives a field's distinct keywords, in any order.
     fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8]));
@@ -71,6 +79,7 @@ pub struct Runner {
     script: Arc<SearchScript>,
     heap: Heap,
     params: Value,
+    formula: Option<Formula>,
     credit: u64,
     is_exhausted: bool,
     /// The `_value` of the next run, as a field of this kind has it.
@@ -102,11 +111,14 @@ impl Runner {
         let mut heap = Heap::new(&program.text, script.params.len(), MAX_RUN_COST);
         let params = heap.read_json(script.params.as_bytes()).map_err(|fault| fault.into_error("runtime", ""))?;
         heap.keep();
+        let formula =
+            (!script.reads_source).then(|| Formula::of(&program, &script.fields, &mut heap, params)).flatten();
         Ok(Runner {
             program,
             script,
             heap,
             params,
+            formula,
             credit: MAX_CREDIT,
             is_exhausted: false,
             value: None,
@@ -228,6 +240,15 @@ impl Runner {
         finish: impl FnOnce(&mut Heap, Value) -> Outcome<T>,
     ) -> Result<T, Error> {
         let Runner { program, script, heap, credit, value, metrics, .. } = self;
+        if let Some(formula) = self.formula.as_ref().filter(|_| metrics.is_empty())
+            && let Some(result) = formula.value(values, score)
+            // To print a list of the parameters, say, may cost any amount.
+            && (result.as_double().is_some() || matches!(result, Value::Boolean(_)))
+        {
+            heap.begin(COST_OF_A_DOCUMENT);
+            (heap.spent, self.is_exhausted) = (formula.cost, false);
+            return finish(heap, result).map_err(|fault| fault.into_error("runtime", &program.source));
+        }
         let source = values.stored().map(|(_, source)| source).filter(|_| script.reads_source);
         *credit = MAX_CREDIT.min(*credit + COST_OF_A_DOCUMENT);
         heap.begin(MAX_RUN_COST.min(*credit + CREDIT_FOR_A_BYTE * source.map_or(0, |it| it.len() as u64)));
@@ -365,7 +386,8 @@ fn push_keyword(heap: &mut Heap, keyword: &str) {
     heap.text.push_str(keyword);
 }
 
-fn decode(kind: FieldKind, encoded: i64) -> Value {
+#[inline]
+pub fn decode(kind: FieldKind, encoded: i64) -> Value {
     match kind {
         FieldKind::Float | FieldKind::Double => Value::double(number::to_f64(encoded)),
         FieldKind::UnsignedLong => {
@@ -375,5 +397,73 @@ fn decode(kind: FieldKind, encoded: i64) -> Value {
         FieldKind::Boolean => Value::Boolean(encoded != 0),
         FieldKind::GeoPoint => Value::Point(encoded),
         _ => Value::Long(encoded),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIELDS: [(&str, FieldKind); 4] =
+        [("at", FieldKind::Date), ("on", FieldKind::Boolean), ("p", FieldKind::Integer), ("r", FieldKind::Double)];
+
+    struct Numbers([Vec<i64>; 4]);
+
+    impl DocValues for Numbers {
+        fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
+            self.0[usize::from(field.0)].iter().copied().for_each(each);
+        }
+
+        fn keywords(&mut self, _: FieldId, _: &mut dyn FnMut(&[u8])) {}
+    }
+
+    fn expression(rng: &mut fastrand::Rng, depth: u32) -> String {
+        const LEAVES: &str = "doc['p'].value doc['r'].value doc['on'].value doc['at'].value.millis doc['at'].value \
+            doc[params.f].getValue() doc['p'].size() doc['r'].empty doc['at'].value.toInstant().toEpochMilli() _score \
+            params.n params['x'] params.m.n params.none params.f 0 3 2L 1.5f 0.1 true null";
+        const FORMS: &str = "(#+#) (#-#) (#*#) (#/#) (#%#) (#<#) (#==#) (#!=#) (#&&#) (#||#) (#&#) (#<<#) !(#) -(#) \
+            (#?#:#) (int)(#) (float)(#) Math.log(#) Math.max(#,#) Math.round(#) saturation(#,#)";
+        let forms = Vec::from_iter(if depth == 0 || rng.u8(..4) == 0 { LEAVES } else { FORMS }.split_whitespace());
+        let mut pieces = rng.choice(forms).unwrap().split('#');
+        let first = pieces.next().unwrap().to_owned();
+        pieces.fold(first, |text, piece| text + &expression(rng, depth - 1) + piece)
+    }
+
+    #[test]
+    fn a_formula_gives_what_the_machine_gives() {
+        let (mut rng, mut calculated) = (fastrand::Rng::with_seed(1), 0);
+        let field = |(id, (name, kind)): (u16, (&str, _))| ScriptField {
+            name: name.into(),
+            id: FieldId(id),
+            kind: Some(kind),
+            is_nested: false,
+        };
+        for _ in 0..10_000 {
+            let [a, b, c] = [2, 1, 1].map(|depth| expression(&mut rng, depth));
+            let script = Arc::new(SearchScript {
+                source: match rng.u8(..4) {
+                    0 => format!("def a = {a}; if (doc['on'].value) {{ a = {b} }} return a * {c}"),
+                    1 => format!("double a = {a}; if ({b} > 2) {{ return a }} else if (a < {c}) {{ return 1 }}"),
+                    _ => a,
+                },
+                params: r#"{"f":"p","n":7,"x":2.50,"m":{"n":-4000000000}}"#.into(),
+                now: WallTime(0),
+                fields: (0..).zip(FIELDS).map(field).collect(),
+                reads_score: true,
+                reads_documents: false,
+                reads_source: false,
+            });
+            let Ok(mut runner) = Runner::new(script.clone()) else { continue };
+            let mut machine = Runner { formula: None, ..Runner::new(script.clone()).unwrap() };
+            for len in [0, 1, 1, 2] {
+                let ranges = [0..1 << 41, 0..2, -3..9, number::from_f64(0.5)..number::from_f64(5.0)];
+                let mut document = Numbers(ranges.map(|range| vec![rng.i64(range); len]));
+                assert_eq!(runner.json(&mut document), machine.json(&mut document), "{}", script.source);
+                let [ours, theirs] = [&mut runner, &mut machine].map(|it| it.string(&mut document, 1.25));
+                assert_eq!(ours, theirs, "{}", script.source);
+                calculated += runner.formula.iter().filter_map(|it| it.value(&mut document, 0.0)).count();
+            }
+        }
+        assert!(calculated > 5000, "{calculated}");
     }
 }

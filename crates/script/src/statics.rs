@@ -149,7 +149,7 @@ fn parse(ty: T, text: &str) -> Option<Value> {
 }
 
 /// In Painless these take and give only doubles.
-fn math(method: M, arguments: &[f64]) -> Option<f64> {
+pub fn math(method: M, arguments: &[f64]) -> Option<f64> {
     Some(match (method, arguments) {
         (M::min | M::max, [x, y]) if x.is_nan() || y.is_nan() => f64::NAN,
         (M::min, &[x, y]) => std::cmp::min_by(x, y, f64::total_cmp),
@@ -191,7 +191,7 @@ fn math(method: M, arguments: &[f64]) -> Option<f64> {
     })
 }
 
-fn of_scores(method: M, arguments: &[f64]) -> Option<f64> {
+pub fn of_scores(method: M, arguments: &[f64]) -> Option<f64> {
     Some(match (method, arguments) {
         (M::saturation, &[value, k]) => value / (k + value),
         (M::sigmoid, &[value, k, a]) => libm::pow(value, a) / (libm::pow(k, a) + libm::pow(value, a)),

@@ -123,19 +123,25 @@ impl<'c, 'a> Row<'c, 'a> {
     fn new(of: &'c Candidates<'a>) -> Row<'c, 'a> {
         Row { of, place: 0, columns: Vec::new(), keyword: Vec::new() }
     }
-}
 
-impl DocValues for Row<'_, '_> {
-    fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
-        if let Some((_, values)) = self.columns.iter().find(|(own, _)| *own == field) {
-            return values[self.place].into_iter().for_each(each);
-        }
+    #[cold]
+    fn read_numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
         let Some(numbers) = self.of.part.numbers(field.column()) else { return };
         if numbers.is_multi_valued() || self.columns.len() == MAX_GATHERED_COLUMNS {
             return numbers.each(&[self.of.rows()[self.place]], |_, number| each(number));
         }
         self.columns.push((field, super::columns::pick(numbers, epochal_model::SortMode::Min, self.of)));
         self.numbers(field, each);
+    }
+}
+
+impl DocValues for Row<'_, '_> {
+    #[inline]
+    fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
+        match self.columns.iter().find(|(own, _)| *own == field) {
+            Some((_, values)) => values[self.place].into_iter().for_each(each),
+            None => self.read_numbers(field, each),
+        }
     }
 
     fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8])) {
