@@ -3,25 +3,30 @@
 //! A word's *sketch* has a bit for each of 26 classes of characters, and its length. A typo adds or removes one class at
 //! most, and a pattern's own letters must all be there. Scanning sketches takes the same time however many groups share
 //! the words, whereas each group's walk of its dictionary with an automaton takes nearly as long as one walk of all.
+//! The few words that pass are then tested by their *pairs* of neighbouring characters, of which a typo changes two at most.
 
 use crate::Run;
-use crate::damage::{ensure_intact, evened, is_even};
+use crate::damage::{ensure_intact, evened, is_even, unevened};
+use crate::rank::ones;
 use crate::{Allowance, Grant, Segment};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
+use wide::u8x16;
 
 const CLASSES: u32 = 26;
 const LETTERS: u32 = (1 << CLASSES) - 1;
 /// It stands for any greater length too.
 const MAX_LENGTH: u32 = 31;
 const PARITY_BIT: u32 = 31;
+/// The bit above them is for parity.
+const CLASSES_OF_PAIRS: u32 = 63;
 /// A segment with more words in a field is walked with an automaton, which takes no memory and gains with its size.
 const MAX_WORDS: usize = 256 << 10;
 const MAX_TEXT_BYTES: usize = 4 << 20;
-/// A word's span, its sketch and its parity, in buffers that grew by doubling.
-const BYTES_FOR_A_WORD: usize = 24;
+/// A word's span, its sketch, its pairs and its parity, in buffers that grew by doubling.
+const BYTES_FOR_A_WORD: usize = 32;
 /// So many are tested at once, with no branch.
 const LANES: usize = 16;
 
@@ -34,6 +39,15 @@ pub struct Letters {
     edits: [u32; 2],
     shortest: u32,
     longest: u32,
+    pairs: u64,
+    /// That of the word, if others are to be near it.
+    length: Option<u32>,
+}
+
+/// Those of some words, in order.
+pub struct Sketches {
+    letters: Vec<u32>,
+    pairs: Vec<u64>,
 }
 
 impl Letters {
@@ -42,13 +56,24 @@ impl Letters {
         let (wanted, length) = (classes_of(word.chars()), word.chars().count());
         let lengths = length.saturating_sub(edits.into())..=length + usize::from(edits);
         let edits = Some([1, 2].map(|edit| u32::from(edits >= edit))).filter(|_| edits <= 2)?;
-        Some(Letters { unwanted: LETTERS & !wanted, edits, ..Letters::including(word.chars(), lengths) })
+        Some(Letters {
+            unwanted: LETTERS & !wanted,
+            edits,
+            pairs: pairs_of_word(word),
+            length: Some(length.min(MAX_LENGTH as usize) as u32),
+            ..Letters::including(word.chars().map(Some), lengths)
+        })
     }
 
-    /// Those of the words that have all of some characters, in either case if they are ASCII, and so many in all.
-    pub fn including(characters: impl Iterator<Item = char>, lengths: RangeInclusive<usize>) -> Letters {
+    /// Those of the words that have all of some characters, in either case if they are ASCII, and so many in all. Each
+    /// follows the one before, unless a `None` is between them.
+    pub fn including(
+        characters: impl Iterator<Item = Option<char>> + Clone,
+        lengths: RangeInclusive<usize>,
+    ) -> Letters {
         let [shortest, longest] = [lengths.start(), lengths.end()].map(|&it| it.min(MAX_LENGTH as usize) as u32);
-        Letters { wanted: classes_of(characters), unwanted: 0, edits: [0; 2], shortest, longest }
+        let (wanted, pairs) = (classes_of(characters.clone().flatten()), pairs_of(characters));
+        Letters { wanted, unwanted: 0, edits: [0; 2], shortest, longest, pairs, length: None }
     }
 
     #[inline(always)]
@@ -60,19 +85,35 @@ impl Letters {
             & (length <= self.longest)
     }
 
-    /// The place of the first sketch from one on that passes, or else their number.
-    pub fn first_passing(self, sketches: &[u32], from: usize) -> usize {
-        let mut rest = sketches.get(from..).unwrap_or_default();
-        let mut parity = 0;
-        while let Some((lanes, later)) = rest.split_first_chunk::<LANES>()
-            && !lanes.iter().fold(false, |any, &sketch| any | self.pass(sketch))
-        {
-            parity = lanes.iter().fold(parity, |parity, sketch| parity ^ sketch);
-            rest = later;
-        }
-        let failing = rest.iter().take_while(|&&sketch| !self.pass(sketch)).inspect(|&&it| parity ^= it).count();
+    /// A finer test, for a word that has passed. A longer word has spent edits on insertions, each of which takes no class
+    /// away and only one pair. Likewise a shorter one on deletions.
+    #[inline]
+    fn pass_closely(self, sketch: u32, pairs: u64) -> bool {
+        let Some(own) = self.length else { return self.pairs & !pairs == 0 };
+        let (edits, length) = (self.edits[0] + self.edits[1], sketch >> CLASSES & MAX_LENGTH);
+        let (inserted, deleted) = (length.saturating_sub(own), own.saturating_sub(length));
+        ((self.wanted & !sketch).count_ones() + inserted <= edits)
+            & ((self.unwanted & sketch).count_ones() + deleted <= edits)
+            & ((self.pairs & !pairs).count_ones() + inserted <= 2 * edits)
+            & ((pairs & !self.pairs).count_ones() + deleted <= 2 * edits)
+    }
+
+    /// The place of the first word from one on that passes, or else their number.
+    pub fn first_passing(self, Sketches { letters, pairs }: &Sketches, from: usize) -> usize {
+        let passes_closely = |&place: &usize| {
+            self.pass_closely(letters[place], unevened(pairs[place], CLASSES_OF_PAIRS, "a word's pairs"))
+        };
+        let (runs, rest) = letters.get(from..).unwrap_or_default().as_chunks::<LANES>();
+        let mut parities = [0; LANES];
+        let in_runs = runs.iter().enumerate().find_map(|(run, lanes)| {
+            parities.iter_mut().zip(lanes).for_each(|(parity, sketch)| *parity ^= sketch);
+            let passing = u8x16::from(lanes.map(|sketch| u8::from(self.pass(sketch)).wrapping_neg())).to_bitmask();
+            ones(passing.into()).map(|lane| from + run * LANES + lane as usize).find(passes_closely)
+        });
+        let parity = parities.iter().chain(rest).fold(0, |all, parity| all ^ parity);
         ensure_intact(is_even(parity.into()), "a word's sketch");
-        sketches.len() - rest.len() + failing
+        let mut last = (letters.len() - rest.len()..letters.len()).filter(|&place| self.pass(letters[place]));
+        in_runs.or_else(|| last.find(passes_closely)).unwrap_or(letters.len())
     }
 }
 
@@ -80,10 +121,29 @@ fn classes_of(characters: impl Iterator<Item = char>) -> u32 {
     characters.fold(0, |classes, character| classes | 1 << (u32::from(character.to_ascii_lowercase()) % CLASSES))
 }
 
-pub fn sketch_of(word: &[u8]) -> u32 {
-    let word = String::from_utf8_lossy(word);
-    let length = word.chars().count().min(MAX_LENGTH as usize) as u32;
-    evened((classes_of(word.chars()) | length << CLASSES).into(), PARITY_BIT) as u32
+/// A bit for each two neighbours, in either order, so that to swap two characters keeps their own.
+fn pairs_of(characters: impl Iterator<Item = Option<char>> + Clone) -> u64 {
+    let hash = |character: char| (u32::from(character.to_ascii_lowercase()) + 1).wrapping_mul(0x9e37_79b9);
+    let pairs = characters.clone().zip(characters.skip(1)).filter_map(|(first, second)| first.zip(second));
+    pairs.fold(0, |all, (first, second)| all | 1 << (hash(first).wrapping_mul(hash(second)) % CLASSES_OF_PAIRS))
+}
+
+/// Its ends count as characters too.
+fn pairs_of_word(word: &str) -> u64 {
+    pairs_of([' '].into_iter().chain(word.chars()).chain([' ']).map(Some))
+}
+
+impl Sketches {
+    pub fn of<'w>(words: impl Iterator<Item = &'w [u8]>) -> Sketches {
+        let of_word = |word: &[u8]| {
+            let word = String::from_utf8_lossy(word);
+            let length = word.chars().count().min(MAX_LENGTH as usize) as u32;
+            let sketch = evened((classes_of(word.chars()) | length << CLASSES).into(), PARITY_BIT) as u32;
+            (sketch, evened(pairs_of_word(&word), CLASSES_OF_PAIRS))
+        };
+        let (letters, pairs) = words.map(of_word).unzip();
+        Sketches { letters, pairs }
+    }
 }
 
 /// A segment's terms in the fields that have been searched by their letters, by their prefixes.
@@ -113,7 +173,7 @@ impl Segment {
 #[test]
 fn no_word_within_the_edits_is_ruled_out_and_most_others_are() {
     let words = ["table", "tabel", "tble", "stables", "TABLE", "täble", "chair", "tablecloth", "ab", "lamps"];
-    let sketches = Vec::from_iter(words.iter().cycle().take(50).map(|word| sketch_of(word.as_bytes())));
+    let sketches = Sketches::of(words.iter().cycle().take(50).map(|word| word.as_bytes()));
     let passing = |letters: Letters| {
         let places = std::iter::successors(Some(letters.first_passing(&sketches, 40)), |place| {
             Some(letters.first_passing(&sketches, place + 1))
@@ -121,7 +181,30 @@ fn no_word_within_the_edits_is_ruled_out_and_most_others_are() {
         Vec::from_iter(places.map_while(|place| words.get(place - 40).copied()))
     };
     assert_eq!(passing(Letters::near("table", 2).unwrap()), words[..6]);
-    assert_eq!(passing(Letters::near("table", 0).unwrap()), ["table", "tabel", "TABLE"]);
-    assert_eq!(passing(Letters::including("ch".chars(), 6..=usize::MAX)), ["tablecloth"]);
-    assert_eq!(Letters::including("z".chars(), 0..=9).first_passing(&sketches, 0), 50);
+    assert_eq!(passing(Letters::near("table", 0).unwrap()), ["table", "TABLE"]);
+    assert_eq!(passing(Letters::including([Some('c'), None, Some('h')].into_iter(), 6..=usize::MAX)), ["tablecloth"]);
+    assert_eq!(passing(Letters::including("ch".chars().map(Some), 2..=usize::MAX)), ["chair"]);
+    assert_eq!(Letters::including("z".chars().map(Some), 0..=9).first_passing(&sketches, 0), 50);
+}
+
+#[test]
+fn a_word_passes_after_any_edits_that_are_allowed() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..20_000 {
+        let letter = |rng: &mut fastrand::Rng| rng.choice(['a', 'b', 'c', 'k', 'r', 'B', 'é', ' ']).unwrap();
+        let mut letters = Vec::from_iter((0..rng.usize(3..36)).map(|_| letter(&mut rng)));
+        let (word, edits) = (String::from_iter(&letters), rng.u8(0..=2));
+        for _ in 0..edits {
+            let at = rng.usize(1..letters.len());
+            match rng.u8(0..4) {
+                0 => letters.swap(at - 1, at),
+                1 => letters[at - rng.usize(0..2)] = letter(&mut rng),
+                2 => letters.insert(at + 1 - rng.usize(0..3), letter(&mut rng)),
+                _ => _ = letters.remove(at - rng.usize(0..2)),
+            }
+        }
+        let edited = String::from_iter(letters);
+        let sketches = Sketches::of(std::iter::repeat_n(edited.as_bytes(), rng.usize(1..20)));
+        assert_eq!(Letters::near(&word, edits).unwrap().first_passing(&sketches, 0), 0, "[{word}] and [{edited}]");
+    }
 }

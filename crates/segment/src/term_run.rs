@@ -1,7 +1,7 @@
 //! A copy of some of a part's terms, for the searches that walk a dictionary.
 
 use crate::damage::{ensure_intact, parity_of_text};
-use crate::letters::sketch_of;
+use crate::letters::Sketches;
 use std::{ops::Range, sync::OnceLock};
 
 /// Some terms in order.
@@ -10,7 +10,7 @@ pub struct Run {
     /// Each term is followed by its parity.
     text: Vec<u8>,
     spans: Vec<Range<u32>>,
-    sketches: OnceLock<Vec<u32>>,
+    sketches: OnceLock<Sketches>,
 }
 
 impl Run {
@@ -33,13 +33,16 @@ impl Run {
 
     /// The first place from one on whose term is not below the target.
     pub fn seek(&self, from: usize, target: &[u8]) -> usize {
+        // Most walks begin with the field, and each step of a bisection is two cache misses.
+        if self.get(from).is_none_or(|first| first >= target) {
+            return from;
+        }
         from + self.spans[from..].partition_point(|span| text_at(&self.text, span) < target)
     }
 
     /// Those of its words, for [`Letters`](crate::letters::Letters). They follow a prefix of so many bytes.
-    pub fn sketches(&self, prefix: usize) -> &[u32] {
-        self.sketches
-            .get_or_init(|| self.spans.iter().map(|span| sketch_of(&text_at(&self.text, span)[prefix..])).collect())
+    pub fn sketches(&self, prefix: usize) -> &Sketches {
+        self.sketches.get_or_init(|| Sketches::of(self.spans.iter().map(|span| &text_at(&self.text, span)[prefix..])))
     }
 
     pub fn push(&mut self, term: &[u8]) {

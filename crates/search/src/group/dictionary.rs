@@ -55,7 +55,7 @@ impl Bounds {
                 let symbols = || wildcard.symbols.iter().take(Wildcard::MAX_SYMBOLS);
                 let shortest = symbols().filter(|&&symbol| symbol != Symbol::Any).count();
                 let longest = if shortest < symbols().count() { usize::MAX } else { shortest };
-                let given = symbols().filter_map(|symbol| if let Symbol::Just(it) = *symbol { Some(it) } else { None });
+                let given = symbols().map(|symbol| if let Symbol::Just(it) = *symbol { Some(it) } else { None });
                 Some(Letters::including(given, shortest..=longest))
             }
             _ => None,
