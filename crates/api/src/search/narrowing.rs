@@ -9,7 +9,8 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::sort;
 use epochal_model::{
-    Aggregated, Aggregation, Bool, Found, Index, Nested, NestedId, NestedLevel, Query, Schema, Search, Total,
+    Aggregated, Aggregation, Bool, Found, Index, Nested, NestedId, NestedLevel, Query, Schema, Search, SortBy, SortKey,
+    Total,
 };
 use futures::future::{BoxFuture, FutureExt};
 use std::sync::Arc;
@@ -18,6 +19,12 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 const MAX_SEARCHES: usize = 1024;
 pub const CONCURRENT_SEARCHES: usize = 8;
+/// The top hits of buckets are first looked for among so many *leaders*, the best of all matches in the same order,
+const LEADERS: usize = 256;
+/// if a bucket is expected to have so many of those for each of its top hits,
+const LEADERS_PER_TOP_HIT: f64 = 3.0;
+/// and the matches are so many that to find them again takes longer than to name the leaders.
+const MIN_MATCHES_FOR_LEADERS: f64 = 1024.0;
 
 /// Some of the documents, or some of their nested objects.
 #[derive(Clone, Default)]
@@ -28,6 +35,8 @@ pub struct Scope<'a> {
     pub is_filler: bool,
     /// How many documents it has, if they have been counted.
     pub count: Option<u64>,
+    /// What share of the search's matches those are, or 0 if that is not known.
+    pub share: f64,
     steps: Vec<Step<'a>>,
 }
 
@@ -53,7 +62,12 @@ impl<'a> Scope<'a> {
     }
 
     fn then(&self, step: Step<'a>) -> Scope<'a> {
-        Scope { steps: [&self.steps[..], &[step]].concat(), count: None, ..*self }
+        Scope { steps: [&self.steps[..], &[step]].concat(), count: None, share: 0.0, ..*self }
+    }
+
+    /// Whether it has all of the search's matches.
+    pub fn is_whole(&self) -> bool {
+        self.steps.is_empty() && !self.is_global
     }
 
     fn is_empty(&self) -> bool {
@@ -115,6 +129,8 @@ pub struct Narrower<'a> {
     query: &'a Query,
     /// The query with its phrases found and its fuzzy words looked up, so that this is done once.
     rewritten: OnceCell<Query>,
+    /// For the first order that was asked for.
+    leaders: OnceCell<(Vec<SortKey>, Query)>,
     outer: Outer,
     turns: Semaphore,
     searches: AtomicUsize,
@@ -131,7 +147,16 @@ impl<'a> Narrower<'a> {
         // Each search that is under way has a copy of the query and of some filters.
         searcher.reader.account().charge(CONCURRENT_SEARCHES * body.bytes)?;
         let turns = Semaphore::new(CONCURRENT_SEARCHES);
-        Ok(Narrower { searcher, index, query, rewritten: OnceCell::new(), outer, turns, searches: AtomicUsize::new(0) })
+        Ok(Narrower {
+            searcher,
+            index,
+            query,
+            rewritten: OnceCell::new(),
+            leaders: OnceCell::new(),
+            outer,
+            turns,
+            searches: AtomicUsize::new(0),
+        })
     }
 
     async fn narrow(&self, scope: &Scope<'_>) -> Result<Query> {
@@ -187,14 +212,44 @@ impl<'a> Narrower<'a> {
             if let Some(other) = also_marked {
                 outer.query = Query::Bool(Bool { should: vec![outer.query, other.clone()], ..Bool::default() });
             }
-            let mut narrowed = body.inside(outer, self.narrow(scope).await?);
-            narrowed.total_as_number = self.searcher.total_as_number;
-            narrowed.count_up_to = narrowed.count_up_to.filter(|_| scope.count.is_none());
-            let mut answer = run_on(self.searcher.reader, &narrowed, self.index.clone()).await?;
-            answer.found.total = scope.count.map_or(answer.found.total, Total::Exactly);
-            Ok(answer)
+            let mut leaders = self.leaders_for(scope, body).await?;
+            loop {
+                let among = leaders.map(|(leaders, _)| scope.and(leaders));
+                let mut narrowed = body.inside(outer.clone(), self.narrow(among.as_ref().unwrap_or(scope)).await?);
+                narrowed.total_as_number = self.searcher.total_as_number;
+                narrowed.count_up_to = narrowed.count_up_to.filter(|_| scope.count.is_none());
+                let mut answer = run_on(self.searcher.reader, &narrowed, self.index.clone()).await?;
+                answer.found.total = scope.count.map_or(answer.found.total, Total::Exactly);
+                // Every other match comes after all of the leaders, so a full page of them is the right one.
+                if leaders.take().is_none_or(|(_, size)| answer.found.hits.len() == size) {
+                    return Ok(answer);
+                }
+            }
         };
         answer.boxed()
+    }
+
+    /// A filter for the leaders, if they are likely to fill a scope's page, and the size of that.
+    async fn leaders_for(&self, scope: &Scope<'_>, body: &SearchBody) -> Result<Option<(&Query, usize)>> {
+        let are_many = scope.count.is_some_and(|count| count as f64 >= scope.share * MIN_MATCHES_FOR_LEADERS);
+        if scope.share == 0.0 || !are_many || !self.outer.rescorers.is_empty() || body.track_scores {
+            return Ok(None);
+        }
+        let scratch = self.meter().account.part();
+        let page = body.plan(&self.index.schema, self.meter().on(&scratch))?.search;
+        let is_by_script = page.sort.iter().any(|key| matches!(key.by, SortBy::Script(_)));
+        if is_by_script || LEADERS_PER_TOP_HIT * (page.from + page.size) as f64 > scope.share * LEADERS as f64 {
+            return Ok(None);
+        }
+        let find = async || {
+            let query = self.narrow(&Scope::default()).await?;
+            let all = Search { query, from: 0, size: LEADERS, count_up_to: 0, ..page.clone() };
+            let mut versions = Vec::from_iter(self.searcher.search(&all).await?.hits.iter().map(|hit| (hit.seq, 0.0)));
+            versions.sort_unstable_by_key(|&(seq, _)| seq);
+            Ok::<_, Failure>((all.sort, Query::Versions(versions)))
+        };
+        let (sort, leaders) = self.leaders.get_or_try_init(find).await?;
+        Ok((*sort == page.sort).then_some((leaders, page.size)))
     }
 
     /// Fails if so many more searches would be too many.

@@ -252,6 +252,31 @@ fn further_searches_are_limited_and_a_value_with_many_hits_takes_few() {
 }
 
 #[test]
+fn a_buckets_top_hits_are_right_whether_or_not_they_are_among_the_best_of_all_matches() {
+    let server = Server::start();
+    let client = server.client();
+    // The first hundreds have many of two rooms, and just one of the third.
+    let room = |n: u64| if n == 5 || n >= 1000 { 2 } else { n % 2 };
+    let listing = |n: u64| [json!({"index": {}}), json!({"n": n, "room": room(n)})];
+    assert_eq!(client.post_lines("/shop/_bulk", (0..1500).flat_map(listing)).ok()["errors"], false);
+
+    let top = |order: &str| json!({"top_hits": {"from": 1, "size": 2, "sort": [{"n": order}]}});
+    let rooms = json!({"terms": {"field": "room"}, "aggs": {"first": top("asc"), "last": top("desc")}});
+    let answer = client.post("/shop/_search", json!({"aggs": {"rooms": rooms}})).ok();
+    let buckets = answer["aggregations"]["rooms"]["buckets"].as_array().unwrap();
+    assert_eq!(buckets.len(), 3);
+    for bucket in buckets {
+        let mut all = Vec::from_iter((0..1500).filter(|&n| bucket["key"] == room(n)));
+        for name in ["first", "last"] {
+            let found = bucket[name]["hits"]["hits"].as_array().unwrap().iter().map(|hit| hit["_source"]["n"].clone());
+            assert_eq!(Vec::from_iter(found), all[1..3]);
+            assert_eq!(bucket[name]["hits"]["total"]["value"], all.len());
+            all.reverse();
+        }
+    }
+}
+
+#[test]
 fn paging_with_search_after_visits_every_hit_once() {
     let server = Server::start();
     let client = server.client();

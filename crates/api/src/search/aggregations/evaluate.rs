@@ -40,6 +40,8 @@ struct Selection<'a> {
     known: Option<(u64, Vec<Aggregated>)>,
     /// See [`Scope::count`].
     count: Option<u64>,
+    /// That of all the buckets of its aggregation, shown or not.
+    of_all: u64,
 }
 
 impl<'a> Evaluation<'a> {
@@ -178,10 +180,12 @@ impl<'a> Evaluation<'a> {
             narrower.check_room_for(searched.filter(|(it, _)| !it.buckets.iter().all(has_only_pipelines)).count())?;
         }
         let search = async |selection: &Selection<'_>, known: Option<(u64, Vec<Aggregated>)>| {
+            let share =
+                selection.count.filter(|_| scope.is_whole()).unwrap_or(0) as f64 / selection.of_all.max(1) as f64;
             let mut scope = selection.destination.map_or_else(|| scope.and(&selection.filter), |to| scope.moved_to(to));
             scope.is_global |= selection.is_global;
             scope.is_filler |= selection.is_filler;
-            scope.count = selection.count;
+            (scope.count, scope.share) = (selection.count, share);
             let below: Vec<&Aggregation> = selection.buckets.iter().flat_map(|&(at, _)| &level[at].inner).collect();
             let requests = || below.iter().flat_map(|aggregation| aggregation.requests()).collect();
             let needs_search = selection.buckets.iter().any(|&(at, _)| matches!(level[at].kind, Kind::Filters(_)))
@@ -251,12 +255,17 @@ fn select<'a>(level: &[&'a Aggregation], outcomes: &mut [Outcome]) -> Vec<Select
             }
             shared.push(selections.len());
         }
+        let of_all = match &outcome.result {
+            Some(Aggregated::Terms(result)) => result.buckets.iter().fold(result.others, |sum, it| sum + it.count),
+            _ => 0,
+        };
         let selection = |(bucket, filter): (_, Cow<'a, Query>)| Selection {
             is_filler: is_filler(&filter),
             count: match &outcome.result {
                 Some(Aggregated::Terms(result)) => result.buckets.get::<usize>(bucket).map(|bucket| bucket.count),
                 _ => None,
             },
+            of_all,
             known: aggregation.take_subtree(outcome, bucket, &filter),
             filter,
             is_global,
