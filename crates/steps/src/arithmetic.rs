@@ -75,8 +75,9 @@ impl Summary {
         self.min = self.min.min(value);
         self.max = self.max.max(value);
         let (power, whole) = if matches!(kind, FieldKind::Float | FieldKind::Double) {
+            const SCALE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
             let (fraction, power) = libm::frexp(value);
-            (power - f64::MANTISSA_DIGITS as i32, libm::ldexp(fraction, f64::MANTISSA_DIGITS as i32) as i128)
+            (power - f64::MANTISSA_DIGITS as i32, i128::from((fraction * SCALE) as i64))
         } else if kind == FieldKind::UnsignedLong {
             (0, number::to_u64(encoded).into())
         } else {

@@ -107,6 +107,12 @@ impl Tree {
         })
     }
 
+    /// The place of the root's condition, if it has just one. No other document is then in any cell.
+    pub fn filter(&self) -> Option<usize> {
+        let Rule::Conditions(conditions) = &self.nodes.first()?.rule else { return None };
+        conditions.first().copied().filter(|_| conditions.len() == 1)
+    }
+
     /// Those that its nodes read, unless they are of nested objects.
     pub fn columns(&self) -> impl Iterator<Item = ColumnId> {
         self.nodes.iter().filter_map(|node| match node.rule {

@@ -10,8 +10,9 @@ pub use aggregate::is_foregone;
 pub use meter::Memory;
 pub use top_k::{KthBest, TopK};
 
-use super::candidates::Candidates;
-use super::columns;
+use super::candidates::{Candidates, places_where};
+use super::{columns, evaluate};
+use crate::condition::{Condition, Truth};
 use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
 use epochal_model::ColumnId;
@@ -21,6 +22,8 @@ use tree::TreeCounter;
 
 /// No account is charged for their values.
 const MAX_COLUMNS_READ_AHEAD: usize = 16;
+/// Nor for the matches that have passed a filter.
+const MAX_SHARED_FILTERS: usize = 4;
 
 /// Takes matches a batch at a time, in any order.
 pub trait Collector<'a> {
@@ -47,7 +50,8 @@ impl<'a> Counters<'a> {
         let mut columns = Vec::new();
         if pass.goal.aggregations.len() > 1 || trees.clone().next().is_some() {
             columns.extend(pass.goal.aggregations.iter().map(|counted| counted.column));
-            columns.extend(trees.clone().flat_map(|(_, tree)| tree.columns()));
+            columns
+                .extend(trees.clone().filter(|(_, tree)| tree.filter().is_none()).flat_map(|(_, tree)| tree.columns()));
             columns.sort_unstable();
             columns.dedup();
             columns.truncate(MAX_COLUMNS_READ_AHEAD);
@@ -72,8 +76,26 @@ impl<'a> Counters<'a> {
             self.total.collect(matches);
             columns::read_ahead(matches, &self.columns);
             self.aggregators.iter_mut().for_each(|aggregator| aggregator.collect(matches));
-            self.trees.iter_mut().for_each(|(_, tree)| tree.collect(matches));
+            self.collect_in_trees(matches);
             matches.read_ahead = Vec::new();
+        }
+    }
+
+    /// Facets that are counted under each other's choices have few filters between them, and few matches pass those.
+    fn collect_in_trees(&mut self, matches: &Candidates<'a>) {
+        let mut filtered: Vec<(&Condition, Candidates<'a>)> = Vec::new();
+        for (_, tree) in &mut self.trees {
+            let Some(filter) = tree.filter() else {
+                tree.collect(matches);
+                continue;
+            };
+            let place = filtered.iter().position(|(other, _)| *other == filter).unwrap_or_else(|| {
+                let passes = evaluate::all([filter], matches).map(|it| it == Truth::Yes).into_vec(matches.len());
+                filtered.truncate(MAX_SHARED_FILTERS - 1);
+                filtered.push((filter, matches.pick(&places_where(&passes, true))));
+                filtered.len() - 1
+            });
+            Some(&filtered[place].1).filter(|it| !it.is_empty()).into_iter().for_each(|it| tree.collect(it));
         }
     }
 

@@ -5,7 +5,7 @@
 
 use super::meter::{Memory, Meter};
 use crate::arithmetic::{each_key, key_of};
-use crate::condition::Truth;
+use crate::condition::{Condition, Truth};
 use crate::group::candidates::{Candidates, Values};
 use crate::group::{columns, evaluate};
 use crate::nested::{matches_prepared, values_of};
@@ -13,7 +13,7 @@ use crate::step::Pass;
 use crate::tree::{Rule, Table, Tally, Tree, grown};
 use epochal_model::{Arithmetic, FieldId, NestedId, Seq, SortMode, Value};
 use epochal_source::{NestedObject, Objects};
-use epochal_store::{Keywords, count_values};
+use epochal_store::{Keywords, Numbers, count_values};
 use foldhash::HashMap;
 use std::ops::Range;
 
@@ -89,6 +89,8 @@ struct ValuesOfDocuments {
     values: Vec<i64>,
     /// Where each document's begin, and where the last one's end.
     starts: Vec<u32>,
+    /// Whether each document has just one. There are then no `starts`.
+    are_single: bool,
 }
 
 impl<'a> TreeCounter<'a> {
@@ -120,6 +122,11 @@ impl<'a> TreeCounter<'a> {
         self.meter.set(self.tally.bytes());
     }
 
+    /// The condition that a document must meet to be counted at all. It is to be given no others.
+    pub fn filter(&self) -> Option<&'a Condition> {
+        self.tree.conditions.get(self.tree.filter()?)
+    }
+
     pub fn finish(self) -> Tally {
         self.tally
     }
@@ -142,6 +149,9 @@ impl<'a> TreeCounter<'a> {
             truths: vec![None; self.tree.conditions.len()],
             items: 0,
         };
+        if let Some(truths) = self.tree.filter().and_then(|filter| batch.truths.get_mut(filter)) {
+            *truths = Some(Values::Same(Truth::Yes));
+        }
         for (document, (start, &end)) in (0..).zip([0].into_iter().chain(ends.iter().copied()).zip(&ends)) {
             let first = batch.next_unit();
             batch.add_objects(document, Objects(&records[start..end]));
@@ -160,6 +170,12 @@ impl<'a> TreeCounter<'a> {
             _ => ValuesOfDocuments::default(),
         };
         let has_children = !self.children[node].is_empty();
+        if of_documents.are_single
+            && let Some(mut below) = count_singles(rule, &mut self.tally.tables[node], &of_documents.values, items)
+        {
+            batch.values[node] = Some(of_documents);
+            return self.pass_down(node, batch, &mut below, 2 * items.len());
+        }
         let (mut below, mut of_object) = (Vec::new(), Vec::new());
         let mut work = items.len();
         for &(unit, parent) in items {
@@ -213,7 +229,7 @@ impl<'a> TreeCounter<'a> {
                 self.pass_down(node, batch, &mut below, std::mem::take(&mut work))?;
             }
         }
-        batch.values[node] = Some(of_documents).filter(|values| !values.starts.is_empty());
+        batch.values[node] = Some(of_documents).filter(|values| values.are_single || !values.starts.is_empty());
         self.pass_down(node, batch, &mut below, work)
     }
 
@@ -238,27 +254,9 @@ impl<'a> TreeCounter<'a> {
 
     fn read(&mut self, node: usize, field: FieldId, matches: &Candidates<'a>) -> Result<ValuesOfDocuments, TooMuch> {
         let keywords = matches.part.keywords(field.column());
-        let mut read =
-            ValuesOfDocuments { values: Vec::with_capacity(matches.len()), starts: vec![0; matches.len() + 1] };
+        let numbers = keywords.map(|it| it.ordinals()).or_else(|| matches.part.numbers(field.column()));
+        let mut read = ValuesOfDocuments::read(numbers, matches)?;
         let rule = &self.tree.nodes[node].rule;
-        let add = |place: usize, value: i64| {
-            if read.values.len() <= MAX_VALUES {
-                read.values.push(value);
-                read.starts[place + 1] += 1;
-            }
-        };
-        match keywords.map(|it| it.ordinals()).or_else(|| matches.part.numbers(field.column())) {
-            None => {}
-            Some(numbers) if numbers.is_multi_valued() => numbers.each(matches.rows(), add),
-            Some(numbers) => {
-                let values = columns::pick(numbers, SortMode::Min, matches);
-                read.starts[1..].iter_mut().zip(&values).for_each(|(count, value)| *count = value.is_some().into());
-                read.values.extend(values.into_iter().flatten());
-            }
-        }
-        (read.values.len() <= MAX_VALUES).then_some(()).ok_or(TooMuch)?;
-        (1..read.starts.len()).for_each(|place| read.starts[place] += read.starts[place - 1]);
-
         let Rule::Values(_, chosen) = rule else { return Ok(read) };
         match keywords {
             Some(keywords) => {
@@ -276,6 +274,19 @@ impl<'a> TreeCounter<'a> {
             None => read.retain(|previous, number| previous != Some(number) && is_chosen(chosen, number)),
         }
         Ok(read)
+    }
+}
+
+/// Counts documents that have one value each, and gives the items below them. `None` if the rule takes more than the value.
+fn count_singles(rule: &Rule, table: &mut Table, values: &[i64], items: &[Item]) -> Option<Vec<Item>> {
+    let items = items.iter().map(|&(unit, parent)| (unit, parent, values[unit as usize]));
+    match *rule {
+        Rule::Values(..) => Some(items.map(|(unit, parent, key)| (unit, table.add(parent, key, 1))).collect()),
+        Rule::Numbers(_, kind, Arithmetic::Stats) => {
+            items.for_each(|(_, parent, value)| table.summary(parent).add(kind, value));
+            Some(Vec::new())
+        }
+        _ => None,
     }
 }
 
@@ -321,9 +332,32 @@ impl KeysOfOrdinals {
 }
 
 impl ValuesOfDocuments {
+    fn read<'a>(numbers: Option<Numbers<'a>>, matches: &Candidates<'a>) -> Result<ValuesOfDocuments, TooMuch> {
+        let single = numbers.filter(|it| !it.is_multi_valued()).map(|it| columns::pick(it, SortMode::Min, matches));
+        if let Some(values) = single.as_ref().filter(|values| !values.contains(&None)) {
+            let values = values.iter().map(|value| value.unwrap_or(0)).collect();
+            return Ok(ValuesOfDocuments { values, starts: Vec::new(), are_single: true });
+        }
+        let (mut values, mut starts) = (Vec::with_capacity(matches.len()), vec![0; matches.len() + 1]);
+        let mut add = |place: usize, value: i64| {
+            if values.len() <= MAX_VALUES {
+                values.push(value);
+                starts[place + 1] += 1;
+            }
+        };
+        match (single, numbers) {
+            (Some(single), _) => (0..).zip(single).for_each(|(at, it)| it.into_iter().for_each(|it| add(at, it))),
+            (None, Some(numbers)) => numbers.each(matches.rows(), add),
+            (None, None) => {}
+        }
+        (1..starts.len()).for_each(|place| starts[place] += starts[place - 1]);
+        (values.len() <= MAX_VALUES).then_some(ValuesOfDocuments { values, starts, are_single: false }).ok_or(TooMuch)
+    }
+
     #[inline]
     fn of(&self, unit: Unit) -> &[i64] {
         match self.starts.get(unit as usize..unit as usize + 2) {
+            _ if self.are_single => self.values.get(unit as usize..unit as usize + 1).unwrap_or_default(),
             Some(&[start, end]) => &self.values[start as usize..end as usize],
             _ => &[],
         }
@@ -331,6 +365,11 @@ impl ValuesOfDocuments {
 
     /// `is_kept` is also told the document's previous value.
     fn retain(&mut self, is_kept: impl Fn(Option<i64>, i64) -> bool) {
+        if self.are_single && self.values.iter().all(|&value| is_kept(None, value)) {
+            return;
+        } else if std::mem::take(&mut self.are_single) {
+            self.starts = (0..=self.values.len() as u32).collect();
+        }
         let (mut kept, mut start) = (0, 0);
         for end in self.starts.iter_mut().skip(1) {
             let mut previous = None;
