@@ -19,6 +19,9 @@ pub const SATURATED: u32 = 3;
 const WORD_DENSITY: u64 = 64;
 /// Keywords are dozens to a document, and few of the common ones are ever probed.
 const KEYWORD_DENSITY: u64 = 32;
+/// Seqs that are on average no further apart in a map than this are looked up so many at a time.
+const MAX_BYTES_PER_DENSE_SEQ: usize = 40;
+const DENSE_RUN: usize = 128;
 /// All that there is of a map that was left out.
 pub const LEFT_OUT: u8 = 0;
 
@@ -52,11 +55,23 @@ fn probe_codes<const BITS: usize, T>(
     report: impl Fn(&mut T, u32),
 ) {
     let position = |seq: Seq| (seq - base) as usize * BITS;
+    let code = |codes: u32, seq: Seq| codes >> (position(seq) % 8) & ((1 << BITS) - 1);
+    let byte = |seq: Seq| start + position(seq) / 8;
+    let bytes_of = |seqs: &[Seq]| byte(seqs[0])..byte(seqs[seqs.len() - 1]) + 1;
+    if seqs.len() >= DENSE_RUN && bytes_of(seqs).len() <= MAX_BYTES_PER_DENSE_SEQ * seqs.len() && seqs.is_sorted() {
+        // Nearly every line is wanted, and where the next begins cannot be predicted. So whole stretches are verified at once.
+        let (mut buffer, mut ahead) = (Vec::new(), seqs.chunks(DENSE_RUN).skip(1));
+        for (seqs, out) in seqs.chunks(DENSE_RUN).zip(out.chunks_mut(DENSE_RUN)) {
+            ahead.next().inspect(|next| file.prefetch_range(bytes_of(next)));
+            let (first, codes) = (byte(seqs[0]), file.read_into(bytes_of(seqs), &mut buffer));
+            seqs.iter().zip(out).for_each(|(&seq, out)| report(out, code(codes[byte(seq) - first].into(), seq)));
+        }
+        return;
+    }
     let mut window = file.window();
-    for run in file.read_ahead(seqs, |seq| start + position(seq) / 8) {
+    for run in file.read_ahead(seqs, byte) {
         for (&seq, out) in seqs[run.clone()].iter().zip(&mut out[run]) {
-            let codes = window.number(start + position(seq) / 8, 1) as u32;
-            report(out, codes >> (position(seq) % 8) & ((1 << BITS) - 1));
+            report(out, code(window.number(byte(seq), 1) as u32, seq));
         }
     }
 }

@@ -26,7 +26,7 @@ use super::rows_writer::RECORDS_AT_ONCE;
 use super::stream::Stream;
 use super::{Allowance, SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
-use crate::codec::{bisect, fixed_at, u64_at, width_of};
+use crate::codec::{bisect, fixed_at, gallop, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
 use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
@@ -555,6 +555,17 @@ impl<'a> Cells<'a> {
         let compare = |ordinal: usize| self.file.read(self.keyword_range(ordinal as u32), |own| own.cmp(keyword));
         let place = bisect(0, self.distinct(), |ordinal| compare(ordinal).is_lt());
         (place < self.distinct() && compare(place).is_eq()).then_some(place as u32)
+    }
+
+    /// Those of some ascending keywords, each of which is looked for from the last one on.
+    pub fn ordinals_of_many<'k>(&self, keywords: impl Iterator<Item = &'k [u8]>) -> Vec<u32> {
+        let mut place = 0;
+        let find = |keyword: &[u8]| {
+            let is_before = |ordinal: usize| self.file.read(self.keyword_range(ordinal as u32), |own| own < keyword);
+            place = gallop(place, self.distinct(), is_before);
+            self.has_keyword(place as u32, keyword).then_some(place as u32)
+        };
+        keywords.filter_map(find).collect()
     }
 
     pub fn has_keyword(&self, ordinal: u32, keyword: &[u8]) -> bool {

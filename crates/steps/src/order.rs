@@ -2,7 +2,10 @@
 
 use epochal_model::{Hit, Seq, SortBy, SortKey, Value, number};
 use foldhash::{HashSet, HashSetExt};
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
+
+/// More hits than this are first sorted by their normalized keys.
+const MAX_SORTED_IN_PLACE: usize = 128;
 
 /// A document's first sort value, as a number that is higher for those that come earlier. Equal keys mean equal values,
 /// except for keywords, of which only the first bytes count.
@@ -123,17 +126,20 @@ pub struct TopHits<'a> {
     depth: usize,
     hits: Vec<Hit>,
     bytes: usize,
+    is_settled: bool,
 }
 
 impl<'a> TopHits<'a> {
     /// For the first so many.
     pub fn new(sort: &'a [SortKey], depth: usize) -> TopHits<'a> {
-        TopHits { sort, depth, hits: Vec::new(), bytes: 0 }
+        TopHits { sort, depth, hits: Vec::new(), bytes: 0, is_settled: true }
     }
 
     /// Takes some more.
     pub fn add(&mut self, hits: impl IntoIterator<Item = Hit>) {
+        let before = self.hits.len();
         self.hits.extend(hits.into_iter().inspect(|hit| self.bytes += hit.bytes()));
+        self.is_settled &= self.hits.len() == before;
         if self.hits.len() / 4 > self.depth {
             self.settle();
         }
@@ -157,6 +163,14 @@ impl<'a> TopHits<'a> {
     }
 
     fn settle(&mut self) {
+        if std::mem::replace(&mut self.is_settled, true) {
+            return;
+        } else if self.hits.len() > MAX_SORTED_IN_PLACE {
+            // That leaves few out of order, if any, and moves each hit only once.
+            let key = |hit: &Hit, place: usize| Some(value_key(self.sort.get(place)?, hit.sort.get(place)?));
+            self.hits
+                .sort_by_cached_key(|hit| Reverse((key(hit, 0).unwrap_or(0), key(hit, 1).unwrap_or(hit.seq.into()))));
+        }
         self.hits.sort_by(|a, b| compare_hits(self.sort, a, b));
         let mut seen = HashSet::with_capacity(self.hits.len());
         self.hits.retain(|hit| seen.insert(hit.seq));

@@ -11,6 +11,8 @@ use std::ops::{Bound, Range, RangeBounds};
 
 /// For fewer rows, it is quicker to spell their keywords than to find the ordinals of a range.
 const MIN_ROWS_FOR_BISECTING: usize = 32;
+/// So many flags are cleared in the time that an ordinal is looked for among the wanted ones.
+const MAX_FLAGS_PER_ROW: usize = 16;
 
 /// Whether each candidate has a value that passes.
 pub fn test(of: &Candidates, column: ColumnId, predicate: &Predicate) -> Vec<bool> {
@@ -34,10 +36,14 @@ pub fn test(of: &Candidates, column: ColumnId, predicate: &Predicate) -> Vec<boo
         }
         // Look up the wanted keywords or the rows' own, whichever are fewer.
         (Predicate::Keywords(wanted), _, Some(keywords)) if have_so_many(keywords, of, wanted.len()) => {
-            let ordinals = wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes()));
-            let mut ordinals: Vec<i64> = ordinals.map(i64::from).collect();
+            let mut ordinals = keywords.ordinals_of(wanted.iter().map(String::as_bytes));
+            if keywords.distinct() <= MAX_FLAGS_PER_ROW * of.len() {
+                let mut are_wanted = vec![false; keywords.distinct()];
+                ordinals.into_iter().for_each(|ordinal| are_wanted[ordinal as usize] = true);
+                return any_number(keywords.ordinals(), of, |it| are_wanted.get(it as usize).is_some_and(|&it| it));
+            }
             ordinals.sort_unstable();
-            any_number(keywords.ordinals(), of, |ordinal| ordinals.binary_search(&ordinal).is_ok())
+            any_number(keywords.ordinals(), of, |ordinal| ordinals.binary_search(&(ordinal as u32)).is_ok())
         }
         (Predicate::Keywords(wanted), _, Some(keywords)) => any_keyword(keywords, of, |keyword| {
             wanted.binary_search_by(|wanted| wanted.as_bytes().cmp(keyword)).is_ok()

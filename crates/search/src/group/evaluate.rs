@@ -166,6 +166,12 @@ impl Scorer<'_, '_> {
             Score::Constant(score) => Values::Same(f64::from(*score)),
             Score::Term(term) => {
                 let frequencies = candidates.frequencies_of(term.list);
+                // No length matters to a word that is absent, or that may be there any number of times. Those of a text
+                // that does not drive would be read from the rows.
+                let is_extreme = |place: usize| matches!(frequencies.get(place).max, 0 | u32::MAX);
+                if term.is_text && term.mean_length.is_some() && (0..candidates.len()).all(is_extreme) {
+                    return frequencies.map(|it| if it.max == 0 { 0.0 } else { term.max_score().into() });
+                }
                 frequencies.zip(self.norms(term), |frequency, norm| term.score(highest(term, frequency), norm).into())
             }
             Score::Sum(parts) => {

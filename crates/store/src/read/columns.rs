@@ -299,7 +299,15 @@ impl<'a> Keywords<'a> {
         self.0.either(|cells| cells.ordinal(keyword), in_memtable)
     }
 
-    /// The same, given its ordinal in another part. Large segments mostly have the same keywords of a facet.
+    /// Those of some ascending keywords.
+    pub fn ordinals_of<'k>(&self, keywords: impl ExactSizeIterator<Item = &'k [u8]>) -> Vec<u32> {
+        match self.0.in_segment().filter(|cells| cells.distinct() < keywords.len().saturating_pow(2)) {
+            Some(cells) => cells.ordinals_of_many(keywords),
+            None => keywords.filter_map(|keyword| self.ordinal(keyword)).collect(),
+        }
+    }
+
+    /// That of one, given its ordinal in another part. Large segments mostly have the same keywords of a facet.
     pub fn ordinal_like(&self, keyword: &[u8], likely: Option<u32>) -> Option<u32> {
         let is_it = |&ordinal: &u32| self.0.in_segment().is_some_and(|cells| cells.has_keyword(ordinal, keyword));
         likely.filter(is_it).or_else(|| self.ordinal(keyword))

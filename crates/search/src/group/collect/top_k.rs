@@ -15,6 +15,8 @@ use std::borrow::Cow;
 
 /// Many matches may tie on their keys. Once so many more than k are held, they are told apart as hits.
 const MAX_SPARE_ENTRANTS: usize = 16 << 10;
+/// Of more candidates than this, those whose keys are too low are dropped before anything is read to break their ties.
+const MAX_UNSIFTED: usize = 64;
 
 /// Keeps the candidates that may be among the best k by their keys.
 pub struct KthBest<'a> {
@@ -32,6 +34,8 @@ pub struct KthBest<'a> {
     /// What it takes to be among them. It rises only now and then, and one that lags is merely lenient.
     pub threshold: Threshold,
     leaders: Vec<(NormalizedKey, Seq)>,
+    /// Whether the threshold is that of the leaders.
+    is_exact: bool,
     entrants: Vec<Candidates<'a>>,
     /// How many candidates those are.
     pub held: usize,
@@ -49,6 +53,7 @@ impl<'a> KthBest<'a> {
             has_duplicates: true,
             threshold: Threshold::NONE,
             leaders: Vec::new(),
+            is_exact: false,
             entrants: Vec::new(),
             held: 0,
         }
@@ -73,13 +78,18 @@ impl<'a> KthBest<'a> {
         } else if let SortBy::Objects(sort) = &self.by.by {
             self.ties_go_by_seq &= sort.kind != FieldKind::Keyword;
         }
+        let least = self.threshold.max(floor);
+        if candidates.len() > MAX_UNSIFTED {
+            candidates.retain(&Values::Each(candidates.keys.iter().map(|&key| key >= least.key).collect()));
+        }
         let seqs = self.tie_breakers(&candidates);
         let standings = candidates.keys.iter().copied().zip(seqs.iter().copied());
-        let least = self.threshold.max(floor);
         let ceiling = self.ceiling.map(|key| (key, if self.ties_go_by_seq { self.ceiling_seq } else { 0 }));
         let counts =
             |&(key, seq): &(NormalizedKey, Seq)| least.admits(key, seq) && ceiling.is_none_or(|it| (key, seq) < it);
+        let before = self.leaders.len();
         self.leaders.extend(standings.filter(counts));
+        self.is_exact &= self.leaders.len() == before;
         if self.leaders.len() > self.k.saturating_add(self.k / 4) {
             self.raise_threshold();
         }
@@ -101,7 +111,7 @@ impl<'a> KthBest<'a> {
     }
 
     pub fn raise_threshold(&mut self) {
-        if self.k == 0 || self.leaders.len() < self.k {
+        if self.k == 0 || self.leaders.len() < self.k || std::mem::replace(&mut self.is_exact, true) {
             return;
         }
         // If a version may have come twice, a few more than k are sorted to find k distinct ones.
@@ -111,7 +121,8 @@ impl<'a> KthBest<'a> {
             self.leaders.truncate(kept);
         }
         if self.has_duplicates {
-            self.leaders.sort_unstable_by(|a, b| b.cmp(a));
+            // The stable sort merges the new ones with those that are in order already.
+            self.leaders.sort_by(|a, b| b.cmp(a));
             self.leaders.dedup();
         }
         self.leaders.truncate(self.k);
