@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub suspect_turn: tokio::sync::Mutex<()>,
     pub blame: Arc<Blame>,
     pub large_records: Turns,
+    /// For all of its partitions together.
+    pub write_throttle: Arc<crate::partition::WriteThrottle>,
     pub commons: Arc<Commons>,
     /// This node's share of the room for feeds on the groups' disks.
     pub claims_on_groups: Arc<DiskClaims>,

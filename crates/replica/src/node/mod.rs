@@ -57,6 +57,7 @@ impl Replicas {
             suspect_turn: Default::default(),
             blame: Default::default(),
             large_records: Default::default(),
+            write_throttle: Arc::new(crate::partition::WriteThrottle::new(Quota::Recent.of(host.memory()))),
             commons: Default::default(),
             claims_on_groups: Default::default(),
             groups_lack_a_node: Default::default(),

@@ -187,7 +187,8 @@ impl Supervisor {
         if opened.as_ref().is_err_and(is_damage) {
             self.context.host.count_damage();
         }
-        let (staging, staging_log) = opened?;
+        let (mut staging, staging_log) = opened?;
+        staging.throttle.node = Some(self.context.write_throttle.clone());
         let staging = Arc::new(staging);
         *self.staging.write() = Some(staging.clone());
         let write_staging = async {

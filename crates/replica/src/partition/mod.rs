@@ -40,7 +40,7 @@ pub use edit::{Edited, Editor};
 pub use histories::read_remains;
 pub(crate) use records::{SealedEpochs, cluster_of, fingerprints_of};
 pub use salvage::Survivor;
-pub(crate) use throttle::HURRY;
+pub(crate) use throttle::{HURRY, WriteThrottle};
 pub use uncertain::SetAside;
 pub use witness::Witnesses;
 

@@ -9,14 +9,15 @@
 //! less, where the groups have nodes of their own, since most of that memory is then theirs.
 //!
 //! There are three accounts, so that whoever makes the bytes is the one who waits: for small slices, for large ones, and
-//! for [`costly`](super::costly) ones of any size.
+//! for [`costly`](super::costly) ones of any size. Costly writes are often all to one document, so on a small node their
+//! partition *borrows* some of the rate that the others leave.
 
 use crate::messages::LARGE_SLICE_BYTES;
 use epochal_coordinator::ProposalId;
 use epochal_platform::TokenBucket;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// A little more than the time from a write's arrival until the horizon passes it.
@@ -35,6 +36,8 @@ const MAX_AGAINST_LARGE: Duration = Duration::from_secs(2);
 const COSTLY_SHARE: u32 = 2;
 /// It is to spare while all slices together are no further ahead of it than this, so that none has to wait.
 const LEAD_TO_SPARE: Duration = Duration::from_millis(400);
+/// A partition borrows until it may hold so much. More of such writes would begin to delay others.
+const MAX_BY_BORROWING: usize = 32 << 20;
 /// Beyond this they are *in debt*. For as long again they still come in, but by turns. So those that wait keep the debt
 /// standing, and do not all get in together when it ends.
 const LEAD_OF_COSTLY: Duration = Duration::from_secs(1);
@@ -53,6 +56,8 @@ pub(crate) struct WriteThrottle {
     accounts: Mutex<Accounts>,
     /// The costly slices that have come in together and are not yet applied: what each is expected to owe, and when it came.
     sharing: Mutex<BTreeMap<ProposalId, (Duration, Instant)>>,
+    /// That of the whole node, which holds nothing up but is charged for everything.
+    pub node: Option<Arc<WriteThrottle>>,
 }
 
 /// What counts against each kind of slice.
@@ -73,6 +78,7 @@ impl WriteThrottle {
             haste: AtomicU32::new(1),
             accounts: Mutex::new(Accounts { large, small, costly, turn: Instant::now() }),
             sharing: Mutex::default(),
+            node: None,
         }
     }
 
@@ -108,7 +114,7 @@ impl WriteThrottle {
     /// Lets a costly slice in beside others, if what they are all expected to owe would keep nobody waiting. Without that
     /// foresight, a burst would be in before its first had made a debt, and later ones would wait too long for it.
     pub fn share_turn(&self, batch: ProposalId, excess: u64) -> bool {
-        let time = self.time_for((excess / COST_OF_A_BYTE) as usize).max(Duration::from_nanos(excess));
+        let time = self.time_for_costly((excess / COST_OF_A_BYTE) as usize).max(Duration::from_nanos(excess));
         let (expected, now) = (COSTLY_SHARE * time, Instant::now());
         let owed = self.accounts.lock().costly.wait(Duration::ZERO);
         let mut sharing = self.sharing.lock();
@@ -154,8 +160,9 @@ impl WriteThrottle {
 
     /// Counts the time that an epoch's excess took, and the bytes that came of it.
     pub fn charge_costly(&self, took: Duration, bytes: usize) {
+        let time = self.time_for_costly(bytes);
+        self.node.iter().for_each(|node| node.charge(bytes, bytes));
         let mut accounts = self.accounts.lock();
-        let time = self.time_for(bytes);
         let spare = time.min(LEAD_TO_SPARE.saturating_sub(accounts.large.wait(Duration::ZERO)));
         let of_rate = spare + COSTLY_SHARE * (time - spare);
         accounts.large.charge(time, MAX_AGAINST_LARGE);
@@ -168,9 +175,16 @@ impl WriteThrottle {
         HELD_FOR.mul_f64(bytes as f64 / self.max_bytes as f64)
     }
 
+    fn time_for_costly(&self, bytes: usize) -> Duration {
+        let lender = self.node.as_ref().filter(|node| node.accounts.lock().large.wait(LEAD_TO_SPARE).is_zero());
+        let max_bytes = lender.map_or(0, |node| node.max_bytes.min(MAX_BY_BORROWING)).max(self.max_bytes);
+        HELD_FOR.mul_f64(bytes as f64 / max_bytes as f64)
+    }
+
     /// Counts bytes that will be held. A small patch can make many, so those of applying count as well.
     /// `slice_bytes` is the size of the largest slice that they come from.
     pub fn charge(&self, bytes: usize, slice_bytes: usize) {
+        self.node.iter().for_each(|node| node.charge(bytes, slice_bytes));
         let mut accounts = self.accounts.lock();
         let time = self.time_for(bytes) / self.haste.load(Relaxed);
         accounts.large.charge(time, HELD_FOR);
@@ -287,4 +301,24 @@ fn a_turn_is_shared_by_as_many_as_would_make_no_wait_until_they_are_applied_or_g
         throttle.charge_costly(Duration::from_millis(500), 0);
         assert_eq!(burst(200), 5);
     });
+}
+
+#[test]
+fn costly_slices_borrow_only_what_the_other_partitions_of_a_small_node_leave() {
+    // Each of four partitions has 1 MB a second.
+    for busy in [1, 2, 4] {
+        epochal_platform::sim::World::run(0, |_| async move {
+            let node = Arc::new(WriteThrottle::new(28 << 20));
+            let partition = |_| WriteThrottle { node: Some(node.clone()), ..WriteThrottle::new(7 << 20) };
+            let (partitions, mut bytes) = (Vec::from_iter((0..busy).map(partition)), 0_usize);
+            for _ in 0..10_000 {
+                for throttle in partitions.iter().filter(|it| it.take_turn().is_ok()) {
+                    throttle.charge_costly(Duration::ZERO, 128 << 10);
+                    bytes += 128 << 10;
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+            assert!((380..430).contains(&(bytes >> 20)), "{} MB at {busy}", bytes >> 20);
+        });
+    }
 }
