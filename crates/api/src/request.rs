@@ -16,6 +16,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A write has a second more by default for each so many bytes.
+const BYTES_FOR_A_SECOND: usize = 4 << 20;
 const MAX_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 /// The most of a timeout that is kept back for writing the answer.
 const TIME_TO_REPLY: Duration = Duration::from_millis(10);
@@ -199,6 +201,13 @@ impl Deadline {
     /// The first call wins, so that the URL overrides the body.
     pub fn set(&self, timeout: Duration) {
         self.timeout.get_or_init(|| timeout.min(MAX_TIMEOUT));
+    }
+
+    /// Sets a longer timeout for a large write, unless it has one.
+    pub fn allow_for(&self, bytes: usize) {
+        if bytes >= BYTES_FOR_A_SECOND {
+            self.set(DEFAULT_TIMEOUT + Duration::from_secs((bytes / BYTES_FOR_A_SECOND) as u64));
+        }
     }
 
     /// How much longer the work may take.

@@ -23,7 +23,7 @@ use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
 use epochal_snapshots::{Settings, Snapshots};
 use futures::future::{BoxFuture, FutureExt};
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CONNECTION, CONTENT_ENCODING, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::os::fd::{AsRawFd, RawFd};
@@ -236,6 +236,7 @@ impl Server {
         pretty: &mut bool,
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
+        let declared_bytes = hyper::body::Body::size_hint(&body).lower() as usize;
         let upload = Upload::new(&head.headers, body);
         let (Caller { key, owner, application, .. }, limits) =
             self.let_in(&head, upload.is_empty(), visit, work, deadline).await?;
@@ -247,6 +248,10 @@ impl Server {
         params.ignore(&["human", "error_trace"]);
         if let Some(timeout) = params.duration("timeout")? {
             deadline.set(timeout);
+        }
+        // A compressed bulk's size is known only once it has been inflated.
+        if work == Some(Work::Write) && !head.headers.contains_key(CONTENT_ENCODING) {
+            deadline.allow_for(declared_bytes);
         }
         // To start it now would only add to the load, and might leave its outcome unknown.
         if work == Some(Work::Write) && deadline.left().is_zero() {
