@@ -76,6 +76,10 @@ fn is_other_write(proposal: &Proposal) -> bool {
     matches!(proposal.intent, Intent::Write(_)) && second_try(proposal).is_none()
 }
 
+pub(super) fn allowance(proposal: &Proposal) -> u64 {
+    if let Intent::Write(batch) = &proposal.intent { batch.allowance } else { 0 }
+}
+
 /// The allowance of a batch of heavy requests.
 fn heavy_allowance(proposal: &Proposal) -> Option<u64> {
     let Intent::Write(batch) = &proposal.intent else { return None };
@@ -94,6 +98,13 @@ impl Backlog {
         if let Some(under_way) = &mut self.second_try {
             under_way.holds_up_writes |= is_other_write(proposal);
         }
+    }
+
+    /// What these proposals could put in the next epoch. Beside light writes that leaves out the heavy ones, most of which
+    /// have to wait.
+    pub fn ready<'a>(&self, waiting: impl Iterator<Item = &'a Proposal>, now: Duration) -> u64 {
+        let ready = waiting.filter(|proposal| now >= self.light_spell_ends || heavy_allowance(proposal).is_none());
+        ready.map(allowance).sum()
     }
 
     /// How long a proposal has to wait for what earlier second tries owe, if at all.

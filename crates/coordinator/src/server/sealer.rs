@@ -1,6 +1,6 @@
 //! Runs on the leader: gathers proposals, decides when to seal the next epoch, and how far the horizon may move.
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, allowance};
 use super::burden::Burden;
 use super::holds::Holds;
 use super::ledger::{Applied, Ledger, Reached};
@@ -57,15 +57,6 @@ struct Waiting {
     proposal: Proposal,
     since: Duration,
     answer: oneshot::Sender<Answer>,
-}
-
-impl Waiting {
-    fn allowance(&self) -> u64 {
-        match &self.proposal.intent {
-            Intent::Write(batch) => batch.allowance,
-            _ => 0,
-        }
-    }
 }
 
 impl Sealer {
@@ -258,7 +249,8 @@ impl Sealer {
     async fn until_full_or(&self, is_enough: impl Fn(&VecDeque<Waiting>) -> bool) {
         let is_ready = || {
             let queue = self.queue.lock();
-            queue.iter().map(Waiting::allowance).sum::<u64>() >= MAX_EPOCH_ALLOWANCE || is_enough(&queue)
+            let ready = self.backlog.lock().ready(queue.iter().map(|waiting| &waiting.proposal), self.host.now());
+            ready >= MAX_EPOCH_ALLOWANCE || is_enough(&queue)
         };
         while !is_ready() {
             self.arrived.notified().await;
@@ -285,7 +277,7 @@ fn take_one_epoch(
     let mut ids = BTreeSet::new();
     let mut room = None;
     for waiting in std::mem::take(queue) {
-        let allowance = waiting.allowance();
+        let allowance = allowance(&waiting.proposal);
         if allowance > 0 && ids.contains(&waiting.proposal.id) {
             taken.push(waiting);
         } else if room.is_none_or(|room| allowance <= room) && admits(&waiting.proposal) {
