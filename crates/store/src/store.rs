@@ -101,7 +101,7 @@ pub(crate) struct State {
     applied_over_backlog: usize,
     /// Those of them that flushes have yet to make up for.
     unflushed_over_backlog: usize,
-    /// Those that were applied though there was no room.
+    /// Those that were applied though there was no room. Flushes make up for these first.
     applied_without_room: usize,
     /// The epochs that are pinned.
     pub pins: BTreeSet<Epoch>,
@@ -274,12 +274,21 @@ impl Store {
         }
     }
 
-    /// The same for an epoch that adds little. Those go on until they come to a quarter of a memtable, since one large
-    /// epoch can take all the room, and one flush of hundreds of indexes can take seconds.
+    /// The same for an epoch that adds [little](Self::little_bytes). Those wait only for what others like them have added,
+    /// since one large epoch can take all the room, and one flush of hundreds of indexes can take seconds.
     pub async fn room_for_little(&self) {
-        if self.0.state.read().applied_without_room > self.0.options.memtable_bytes / 4 {
-            self.room().await;
+        let crowded = || {
+            let state = self.0.state.read();
+            state.applied_without_room > self.little_bytes() && self.0.is_crowded(&state)
+        };
+        if crowded() {
+            self.0.until(|| (!crowded()).then_some(())).await;
         }
+    }
+
+    /// How far epochs may get ahead of the flushes, though there is no [room](Self::room).
+    pub fn little_bytes(&self) -> usize {
+        self.0.options.memtable_bytes / 4
     }
 
     /// An index at an epoch from the checkpoint to the last applied, or at a pinned one. An unknown index is empty.
@@ -321,7 +330,9 @@ impl Store {
     }
 
     fn decode<'a>(&self, changes: &'a [(IndexId, Bytes)], threads: Threads) -> io::Result<Vec<(IndexId, Changes<'a>)>> {
-        let usual = threads.map(changes, |(_, bytes)| (!is_wide_row(bytes)).then(|| Changes::decode(bytes)));
+        let decode =
+            |bytes| Changes::decode(bytes).map(|it| if self.0.options.searched { it.with_own_blobs() } else { it });
+        let usual = threads.map(changes, |(_, bytes)| (!is_wide_row(bytes)).then(|| decode(bytes)));
         let mut decoded = Vec::<(IndexId, Changes)>::with_capacity(changes.len());
         for ((index, bytes), usual) in changes.iter().zip(usual) {
             if let Some(changes) = usual {
@@ -372,6 +383,8 @@ impl Store {
             // Nobody searches a partition's ids, and its own writer looks them up many at a time.
             let expected = terms.max(previous.as_ref().map_or(0, |previous| previous.terms.len()));
             let stripes = if self.0.options.searched { expected / self.0.host.limit(MIN_TERMS_PER_STRIPE) } else { 1 };
+            // One that a huge epoch has stretched says nothing of the next, whose first write would wait for as much to be cleared.
+            let previous = previous.filter(|it| it.bytes() / 3 < self.0.options.memtable_bytes / 2);
             let memtable = Arc::new(Memtable::new(first.unwrap_or(next_seq), stripes, previous.as_deref()));
             Arc::make_mut(self.0.state.write().tables.entry(index).or_default()).memtables.push(memtable.clone());
             memtables.push(memtable);
@@ -501,6 +514,7 @@ impl State {
     pub fn pop_flushed(&mut self) -> Option<Generation> {
         let generation = self.frozen.pop_front()?;
         self.unflushed_over_backlog = self.unflushed_over_backlog.saturating_sub(generation.bytes / 2);
+        self.applied_without_room = self.applied_without_room.saturating_sub(generation.bytes / 2);
         Some(generation)
     }
 

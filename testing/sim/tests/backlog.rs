@@ -19,10 +19,8 @@ async fn write_heavy(cluster: &Cluster, bytes: usize) {
     written.unwrap().await.unwrap().unwrap()[0].result.clone().unwrap();
 }
 
-/// Applying waits until flushes have made up for the large one twice over. See
-/// journal/bugs/a-large-epoch-stalls-writes-behind-a-backlog.md.
+/// See journal/bugs/a-large-epoch-stalls-writes-behind-a-backlog.md.
 #[test]
-#[should_panic(expected = "a call was not served, with only nodes {} out of action")]
 fn a_small_write_is_served_after_a_large_one_though_flushes_are_far_behind() {
     Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(1), async |simulation @ Simulation { cluster, .. }| {
         let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };

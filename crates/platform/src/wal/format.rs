@@ -92,10 +92,14 @@ impl Format {
     }
 
     pub fn put_record(self, offset: u64, record: Stored<'_>, out: &mut Vec<u8>) {
+        self.put_prefix(offset, record, out);
+        out.extend(record.bytes);
+    }
+
+    pub fn put_prefix(self, offset: u64, record: Stored<'_>, out: &mut Vec<u8>) {
         let checksum = self.checksum(offset, record.bytes);
         out.extend((record.bytes.len() as u32).to_le_bytes());
         out.extend(if record.unpacked_len.is_some() { checksum.map(|byte| !byte) } else { checksum });
-        out.extend(record.bytes);
     }
 
     pub fn seal(self, offset: u64) -> Vec<u8> {

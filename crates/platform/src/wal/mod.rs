@@ -22,6 +22,9 @@ use crate::Dir;
 use crate::damage::damage;
 use crate::system::File;
 
+/// A larger record is written from where it lies.
+const MAX_COPIED_BYTES: usize = 256 << 10;
+
 /// Consecutively numbered records, in rolling, checksummed files that have a [`Dir`] to themselves.
 ///
 /// Calls other than [`Wal::range`] block on the disk. A crash during an append keeps some prefix of its records.
@@ -115,19 +118,32 @@ impl Wal {
 
     fn write(&self, first: u64, records: &[Bytes]) -> io::Result<()> {
         let (format, file, start) = self.file_for(first)?;
-        let mut bytes = Vec::with_capacity(records.iter().map(|record| PREFIX_BYTES + record.len()).sum());
+        let max_copied = self.0.dir.limit(MAX_COPIED_BYTES);
+        let sizes = records.iter().map(|record| PREFIX_BYTES + record.len().min(max_copied));
+        let (mut bytes, mut written) = (Vec::with_capacity(sizes.sum()), start);
         let mut places = Vec::with_capacity(records.len());
         for record in records {
-            let offset = start + bytes.len() as u64;
+            let offset = written + bytes.len() as u64;
             let frame = self.0.packer.lock().as_mut().and_then(|it| it.pack(record, |usual| self.0.dir.limit(usual)));
             let record = packing::stored(record, frame.as_deref());
-            format.put_record(offset, record, &mut bytes);
             places.push(record.at(offset));
+            if record.bytes.len() <= max_copied {
+                format.put_record(offset, record, &mut bytes);
+                continue;
+            }
+            format.put_prefix(offset, record, &mut bytes);
+            for piece in [&bytes[..], record.bytes] {
+                self.0.dir.at(&format.name(), |_| file.write_at(written, piece))?;
+                written += piece.len() as u64;
+            }
+            bytes.clear();
         }
         let mut allocated = self.0.files.lock().back().map_or(0, |last| last.allocated);
         let len = self.0.dir.at(&format.name(), |_| {
-            let end = start + bytes.len() as u64;
-            file.write_at(start, &bytes)?;
+            let end = written + bytes.len() as u64;
+            if !bytes.is_empty() {
+                file.write_at(written, &bytes)?;
+            }
             allocated = self.preallocate(&*file, start..end + PREFIX_BYTES as u64, allocated)?;
             sync_and_seal(format, &*file, end)
         })?;

@@ -24,14 +24,15 @@ use epochal_events::{Event, emit};
 use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
 use std::io;
 
-pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
-    let GroupRecord::<Bytes> { head, changes, .. } = decode(record)?;
+pub(crate) fn apply(replica: &Replica, record: &Bytes) -> io::Result<()> {
+    let GroupRecord::<&[u8]> { head, changes, .. } = decode(record)?;
     replica.check_version(&head)?;
     if !changes.is_intact() {
         let cause = format!("the changes of epoch {} do not match their checksum", head.epoch);
         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
     }
-    replica.store.apply(&head, &changes.by_index)
+    let shared = changes.by_index.into_iter().map(|(index, changes)| (index, record.slice_ref(changes)));
+    replica.store.apply(&head, &Vec::from_iter(shared))
 }
 
 /// The cluster that a record names, if any.
@@ -88,7 +89,7 @@ impl Upstream for Records<'_> {
     async fn fetch(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
         let records = self.fetch_unchecked(first).await?;
         let is_intact = |record: &Bytes| decode::<GroupRecord<&[u8]>>(record).is_ok_and(|it| it.changes.is_intact());
-        if records.iter().all(is_intact) {
+        if records.iter().all(|record| epochal_platform::copying(record.len(), || is_intact(record))) {
             return Some(records);
         }
         tracing::warn!("{}: a record has been spoilt on its way, and is fetched again", ReplicaSet::Group(self.group));

@@ -53,7 +53,7 @@ pub(crate) trait Upstream: Send {
 
 /// Applies one record to a replica's store. A small record may [cost](epochal_model::cost) much, so this is given a
 /// limit, the caller's *patience*, in units of cost. Beyond that it may give up and return false.
-pub(crate) type Apply = Arc<dyn Fn(&[u8], u64) -> io::Result<bool> + Send + Sync>;
+pub(crate) type Apply = Arc<dyn Fn(&Bytes, u64) -> io::Result<bool> + Send + Sync>;
 
 /// Why a replica cannot be kept up any longer.
 pub(crate) enum Halt {
@@ -243,7 +243,7 @@ impl Keeper<'_> {
         for record in records {
             let store = &self.replica.store;
             let (fetched, bytes) = (host.now(), record.len());
-            if record.len() <= INLINE_BYTES {
+            if record.len() <= INLINE_BYTES.max(store.little_bytes()) {
                 store.room_for_little().await
             } else {
                 store.room().await
@@ -283,7 +283,7 @@ impl Keeper<'_> {
     }
 
     /// Applies the record of this epoch, with an error in place of any panic.
-    fn applier(&self, epoch: Epoch) -> impl Fn(&[u8], u64) -> io::Result<bool> + Send + use<> {
+    fn applier(&self, epoch: Epoch) -> impl Fn(&Bytes, u64) -> io::Result<bool> + Send + use<> {
         let host = self.context.host.clone();
         let set = self.set;
         let apply = self.apply.clone();
@@ -303,9 +303,9 @@ impl Keeper<'_> {
             if apply(&record, INLINE_COST)? {
                 return Ok(());
             }
+            // A small record that is costly may add much.
+            self.replica.store.room().await;
         }
-        // A small record that is costly may add much.
-        self.replica.store.room().await;
         let is_long = record.len() >= LONG_RECORD_BYTES;
         let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "patience was unlimited"));
         let began = self.context.host.now();

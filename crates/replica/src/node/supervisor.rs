@@ -423,7 +423,7 @@ impl Supervisor {
             ReplicaSet::Group(id) => {
                 *self.slot.write() = Slot::Group(replica.clone());
                 let owned = replica.clone();
-                let apply = Arc::new(move |record: &[u8], _| group::apply(&owned, record).map(|()| true));
+                let apply = Arc::new(move |record: &Bytes, _| group::apply(&owned, record).map(|()| true));
                 Keeper { context, incarnation, set, replica, poison, apply }.run(Records::new(context, id)).await
             }
             ReplicaSet::Partition(id) => {
@@ -433,7 +433,7 @@ impl Supervisor {
                 let partition = &Arc::new(Partition::new(id, replica.clone(), digests, staging, incarnation));
                 *self.slot.write() = Slot::Partition(partition.clone());
                 let owned = partition.clone();
-                let apply = Arc::new(move |record: &[u8], patience| owned.apply(record, patience));
+                let apply = Arc::new(move |record: &Bytes, patience| owned.apply(record, patience));
                 let epochs = SealedEpochs { context, partition, in_hand: Vec::new() };
                 let keeper = Keeper { context, incarnation, set, replica, poison, apply };
                 tokio::select! {

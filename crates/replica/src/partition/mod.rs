@@ -110,7 +110,7 @@ pub(crate) struct Partition {
 struct Derived<'a> {
     changes: Vec<(IndexId, Bytes)>,
     feeds: Vec<(IndexId, Vec<(GroupId, Bytes)>)>,
-    results: Vec<(ProposalId, Vec<ItemResult>)>,
+    results: Vec<(ProposalId, Arc<Vec<ItemResult>>)>,
     items: Writes<'a>,
     budget: Budget,
 }
@@ -196,7 +196,7 @@ impl Partition {
             let counted = |(table, rows): &(IndexId, Bytes)| rows.len() / if table.is_volume() { 5 } else { 1 };
             let documents = changes[..own_changes].iter().map(counted);
             let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
-            let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
+            let shown = results.iter().flat_map(|(_, results)| results.iter()).flat_map(|result| &result.shown);
             let made: usize = postings.chain(shown).map(Bytes::len).chain(documents).sum();
             let of_keywords = budget.cost_of_distinct_keywords() / 5;
             let took = self.replica.host.now().saturating_sub(began);
@@ -465,7 +465,9 @@ impl Partition {
         let results = self.recall(epoch, |outputs| {
             outputs.next()?.results.iter().find(|(id, _)| *id == batch).map(|(_, results)| results.clone())
         });
-        results?.ok_or(Refusal::Collected)
+        // To copy a huge bulk's under the lock would hold up its feeds.
+        let results = results?.ok_or(Refusal::Collected)?;
+        Ok(epochal_platform::in_proportion_to(size_of_val(&results[..]), || results.to_vec()))
     }
 
     /// `None` if the request had nothing for this partition.
@@ -566,7 +568,7 @@ fn results_of(
     mut outcomes: BTreeMap<IndexId, impl Iterator<Item = Result<(Written, Option<Bytes>), Error>>>,
     head: &EpochHead,
     kept: &mut KeptResults,
-) -> Vec<(ProposalId, Vec<ItemResult>)> {
+) -> Vec<(ProposalId, Arc<Vec<ItemResult>>)> {
     let mut results = Vec::new();
     for (batch, requests) in batches {
         let mut of_batch = Vec::with_capacity(requests.iter().map(|request| request.items.len()).sum());
@@ -587,7 +589,7 @@ fn results_of(
                 kept.add(keep, head, &of_batch[start..]);
             }
         }
-        results.push((*batch, of_batch));
+        results.push((*batch, Arc::new(of_batch)));
     }
     results
 }

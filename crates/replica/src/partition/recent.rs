@@ -7,7 +7,7 @@ use crate::messages::{GroupChanges, ItemResult, Parcel};
 use epochal_coordinator::{MAX_EPOCHS_UNDER_WAY, ProposalId};
 use epochal_model::{Epoch, EpochHead, GroupId, PartitionId, Partitioning};
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// Nothing is shed before it is so old, and so many epochs back. That is well behind the watermark.
 const MIN_AGE: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ pub(super) struct Output {
     pub feeds: Option<BTreeMap<GroupId, GroupChanges>>,
     /// Of those and of its slices.
     pub bytes: usize,
-    pub results: Vec<(ProposalId, Vec<ItemResult>)>,
+    pub results: Vec<(ProposalId, Arc<Vec<ItemResult>>)>,
     /// One for each new partition, while there are any to fill.
     pub parcels: BTreeMap<PartitionId, Parcel>,
 }
@@ -61,7 +61,7 @@ impl Recent {
                 partitions: old.partitions,
                 feeds: old.feeds.take(),
                 bytes: std::mem::take(&mut old.bytes),
-                results: old.results.iter().map(|&(batch, _)| (batch, Vec::new())).collect(),
+                results: old.results.clone(),
                 parcels: BTreeMap::new(),
             });
         }

@@ -296,6 +296,13 @@ impl<'a> Changes<'a> {
         Changes::decode_as(&[VERSION, WITH_TEXTS, FEED], bytes)
     }
 
+    /// Copies the blobs, so that they do not keep all of the record that they came in.
+    pub fn with_own_blobs(mut self) -> Changes<'a> {
+        let mut copy = Bytes::from(self.blobs.concat());
+        self.blobs.iter_mut().for_each(|blob| *blob = copy.split_to(blob.len()));
+        self
+    }
+
     pub fn decode_wide_row(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
         let changes = Changes::decode_as(&[WIDE_ROW], bytes)?;
         let is_sound = changes.seqs.len() == 1 && changes.kills.is_empty() && changes.terms.len() == 0;

@@ -18,6 +18,8 @@ pub struct WideRow {
 
 impl WideRow {
     pub fn decode(bytes: &Bytes) -> io::Result<WideRow> {
+        // A slice would keep the whole of its record.
+        let bytes = &Bytes::copy_from_slice(bytes);
         let changes = Changes::decode_wide_row(bytes)?;
         let seq = changes.seqs[0];
         let mut contents = Contents::default();
