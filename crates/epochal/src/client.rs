@@ -293,19 +293,18 @@ impl Gateways {
 /// Ever longer pauses between attempts, for some minutes in all.
 pub struct Backoff {
     began: Instant,
-    pause: Duration,
+    pauses: epochal_platform::Backoff,
 }
 
 impl Backoff {
     pub fn new() -> Backoff {
-        Backoff { began: Instant::now(), pause: FIRST_PAUSE }
+        Backoff { began: Instant::now(), pauses: epochal_platform::Backoff(FIRST_PAUSE, MAX_PAUSE) }
     }
 
     /// Gives the error back once the time is up.
     pub fn pause_after(&mut self, error: anyhow::Error) -> Result<()> {
         // The time is looked at last: this process may have been stopped for longer than a key is remembered.
-        std::thread::sleep(self.pause.mul_f64(0.5 + fastrand::f64()));
-        self.pause = (2 * self.pause).min(MAX_PAUSE);
+        std::thread::sleep(self.pauses.pause().mul_f64(0.5 + fastrand::f64()));
         match self.began.elapsed() {
             waited if waited > PATIENCE => Err(error.context(format!("giving up after {} s", waited.as_secs()))),
             _ => Ok(()),

@@ -87,6 +87,12 @@ impl Right {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyId(pub usize);
 
+impl From<KeyId> for Option<usize> {
+    fn from(KeyId(number): KeyId) -> Option<usize> {
+        Some(number)
+    }
+}
+
 impl KeyId {
     /// Stands for all the clients of a gateway that has no keys.
     pub const ANYONE: KeyId = KeyId(0);

@@ -2,12 +2,11 @@
 
 use crate::access::KeyId;
 use crate::aside::Aside;
-use crate::shares::{Share, Shares};
 use bytes::Bytes;
 use epochal_api::request::Deadline;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_model::{ErrorKind, Quota, cost::MAX_SOURCE_BYTES};
-use epochal_platform::copying;
+use epochal_platform::{Share, Shares, copying};
 use flate2::write::MultiGzDecoder;
 use http_body_util::BodyExt;
 use hyper::HeaderMap;

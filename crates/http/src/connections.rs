@@ -5,11 +5,11 @@
 //! yet to show a key, for probes, and for the operator.
 
 use crate::access::{Caller, KeyId, Right};
-use crate::shares::{Share, Shares};
 use epochal_dsl::failure::Result;
 use epochal_gateway::Work;
 use epochal_model::{ErrorKind, Quota};
 use epochal_platform::tls::{Lobby, Ticket};
+use epochal_platform::{Share, Shares};
 use parking_lot::Mutex;
 use std::{net::IpAddr, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};

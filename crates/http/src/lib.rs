@@ -12,7 +12,6 @@ mod browser;
 mod connections;
 mod keys;
 mod server;
-mod shares;
 
 pub use access::{Keys, Right};
 pub use epochal_platform::rpc::cluster_uuid;

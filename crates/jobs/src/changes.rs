@@ -9,6 +9,7 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_gateway::{ChangePage, Read, ReadOptions, Reader, WantedChanges};
 use epochal_model::{Change, ChangePosition, ChangeSlice, DocumentChange, Epoch, ErrorKind, Index, IndexId};
+use epochal_platform::Backoff;
 use epochal_platform::in_proportion_to;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +24,7 @@ const MAX_WAIT: Duration = Duration::from_secs(5 * 60);
 /// What a request that waits has beyond that, unless it gives a `timeout`.
 const TIME_TO_READ: Duration = Duration::from_secs(5);
 /// A request that waits looks again after this long at first, and then ever less often.
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const BACKOFF: Backoff = Backoff(Duration::from_millis(20), Duration::from_millis(200));
 
 /// What `after` says.
 #[derive(Clone, Copy)]
@@ -59,7 +59,7 @@ pub async fn read(mut request: Request<'_>, name: &str) -> Result<Reply> {
 
     let left = request.deadline.left();
     let until = Instant::now() + wait.min(left - TIME_TO_READ.min(left / 2));
-    let mut pause = FIRST_PAUSE;
+    let mut backoff = BACKOFF;
     loop {
         let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
         let next_page = |reader| async move { own_fault(page(&reader, name, cluster, start, slice, size).await) };
@@ -73,8 +73,7 @@ pub async fn read(mut request: Request<'_>, name: &str) -> Result<Reply> {
         match &read.value {
             Ok((index, page)) if page.changes.is_empty() && !page.has_more && Instant::now() < until => {
                 start = Start::Cursor(Cursor { cluster, index: index.id, position: page.next });
-                sleep(pause.min(until - Instant::now())).await;
-                pause = LONGEST_PAUSE.min(2 * pause);
+                sleep(backoff.pause().min(until - Instant::now())).await;
             }
             _ => return render(&request, cluster, read),
         }

@@ -7,6 +7,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
 use epochal_gateway::{Bookmark, Gateway, JobEffect, JobInfo, JobRequest, Pin, Work};
 use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKey};
+use epochal_platform::Backoff;
 use hyper::{HeaderMap, Method, Uri};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
@@ -16,8 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// A job gives up once it has made no progress for so long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10 * 60);
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const BACKOFF: Backoff = Backoff(Duration::from_millis(50), Duration::from_secs(2));
 /// However low its rate, a step waits no longer, as in OpenSearch.
 const LONGEST_WAIT: Duration = Duration::from_secs(60 * 60);
 
@@ -104,7 +104,7 @@ pub struct Step {
     /// When the last step began, and how many documents it handled.
     last: (Instant, u64),
     throttled: Duration,
-    pause: Duration,
+    backoff: Backoff,
     /// When this run began, and for how long others had run the job before.
     began: (Instant, Duration),
 }
@@ -125,7 +125,7 @@ impl Step {
             rate,
             last: (Instant::now(), 0),
             throttled: Duration::ZERO,
-            pause: FIRST_PAUSE,
+            backoff: BACKOFF,
             began: (Instant::now(), age),
         }
     }
@@ -240,12 +240,11 @@ impl Step {
     }
 
     pub(crate) async fn pause_after(&mut self, failure: Failure) -> Result<()> {
-        if !self.is_patient() || self.time_left() <= self.pause {
+        if !self.is_patient() || self.time_left() <= self.backoff.0 {
             return Err(failure);
         }
         tracing::debug!("a job will try again: {}", failure.reason);
-        sleep(self.pause).await;
-        self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        sleep(self.backoff.pause()).await;
         Ok(())
     }
 
@@ -256,7 +255,7 @@ impl Step {
     pub(crate) fn be_patient(&mut self) {
         self.sent.deadline = Deadline::at(self.sent.deadline.now);
         self.sent.deadline.set(PATIENCE);
-        self.pause = FIRST_PAUSE;
+        self.backoff = BACKOFF;
         self.news.send_if_modified(|news| !std::mem::replace(&mut news.is_patient, true));
     }
 

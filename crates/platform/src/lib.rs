@@ -8,6 +8,7 @@
 //! This crate knows nothing about search, epochs or replication.
 
 mod arrival;
+mod backoff;
 mod damage;
 mod deadline;
 mod dir;
@@ -18,6 +19,7 @@ mod long_work;
 pub mod paging;
 mod real;
 pub mod rpc;
+mod shares;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod system;
@@ -27,6 +29,7 @@ mod token_bucket;
 mod wal;
 
 pub use arrival::{has_hung_up, is_backed_up, since_arrival};
+pub use backoff::Backoff;
 pub use damage::is_damage;
 pub use deadline::Deadline;
 pub use dir::{Dir, FileWriter, decode_saved};
@@ -34,6 +37,7 @@ pub use disk_claims::{DiskClaim, DiskClaims, WriteClaim};
 pub use host::{Host, Task};
 pub use long_work::{copying, in_proportion_to, in_turn, off_the_workers};
 pub use real::runtime_within;
+pub use shares::{Share, Shares};
 pub use time_taken::TimeTaken;
 pub use token_bucket::TokenBucket;
 pub use wal::{Stretch, Wal};

@@ -1,27 +1,23 @@
 //! Keeps long work from holding up the workers, which also carry heartbeats and epochs.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
-use crate::real::pool_size;
+use crate::{Share, Shares, real::pool_size};
 
 /// So many bytes are scanned in about a millisecond.
 const LONG_BYTES: usize = 512 << 10;
 /// Copying or hashing is about this many times as fast as scanning.
 const COPYING_SPEEDUP: usize = 8;
 const MAX_TURNS: usize = 16;
-/// One of several clients may have so many times what is still free, of the turns and of the places in their line.
-const MAX_HELD_FOR_EACH_FREE: usize = 3;
-
-/// Any number that tells a client from the others. `None` if clients cannot be told apart.
-type Client = Option<usize>;
 
 /// The threads that have a turn, or wait for one.
-static CONTENDERS: Mutex<Places> = Mutex::new(Places(Vec::new()));
-static TURNS: Mutex<Places> = Mutex::new(Places(Vec::new()));
+static CONTENDERS: LazyLock<Shares> = LazyLock::new(|| Shares::new(pool_size() / 2, usize::MAX));
+static TURNS: Shares = Shares::new(MAX_TURNS, usize::MAX);
+static WAITING: Mutex<()> = Mutex::new(());
 static TURN_ENDED: Condvar = Condvar::new();
 
 thread_local!(static HAS_TURN: Cell<bool> = const { Cell::new(false) });
@@ -44,61 +40,32 @@ pub fn copying<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
 #[inline]
 pub fn in_turn<T>(
     bytes: usize,
-    client: Client,
+    client: Option<usize>,
     patience: impl FnOnce() -> Duration,
     work: impl FnOnce() -> T,
 ) -> Option<T> {
     if bytes <= LONG_BYTES || HAS_TURN.get() {
         return Some(work());
     }
-    let contender = Contender::join(client)?;
-    off_the_workers(|| contender.wait(patience()).then(work))
+    let _place = CONTENDERS.take(client, 1)?;
+    off_the_workers(|| {
+        let (mut turn, patience) = (Turn(None), patience());
+        let has_none = |_: &mut ()| {
+            turn.0 = TURNS.take(client, 1);
+            turn.0.is_none()
+        };
+        TURN_ENDED.wait_while_for(&mut WAITING.lock(), has_none, patience);
+        HAS_TURN.set(turn.0.is_some());
+        HAS_TURN.get().then(work)
+    })
 }
 
-/// Who has each of some places.
-struct Places(Vec<Client>);
+struct Turn(Option<Share<'static>>);
 
-impl Places {
-    fn has_room(&self, client: Client, capacity: usize) -> bool {
-        let free = capacity.saturating_sub(self.0.len());
-        let held = self.0.iter().filter(|&&holder| holder.is_some() && holder == client).count();
-        held < MAX_HELD_FOR_EACH_FREE * free
-    }
-
-    fn take(&mut self, client: Client, capacity: usize) -> bool {
-        let has_room = self.has_room(client, capacity);
-        self.0.extend(has_room.then_some(client));
-        has_room
-    }
-
-    fn leave(&mut self, client: Client) {
-        let place = self.0.iter().position(|&holder| holder == client);
-        self.0.swap_remove(place.expect("it was taken"));
-    }
-}
-
-/// A thread's place in the line for turns, and then its turn.
-struct Contender(Client);
-
-impl Contender {
-    fn join(client: Client) -> Option<Contender> {
-        let has_joined = CONTENDERS.lock().take(client, pool_size() / 2);
-        has_joined.then(|| Contender(client))
-    }
-
-    fn wait(&self, patience: Duration) -> bool {
-        let mut turns = TURNS.lock();
-        TURN_ENDED.wait_while_for(&mut turns, |turns| !turns.has_room(self.0, MAX_TURNS), patience);
-        HAS_TURN.set(turns.take(self.0, MAX_TURNS));
-        HAS_TURN.get()
-    }
-}
-
-impl Drop for Contender {
+impl Drop for Turn {
     fn drop(&mut self) {
-        CONTENDERS.lock().leave(self.0);
         if HAS_TURN.take() {
-            TURNS.lock().leave(self.0);
+            drop((self.0.take(), WAITING.lock()));
             // The first in line may be of a client that has its share.
             TURN_ENDED.notify_all();
         }

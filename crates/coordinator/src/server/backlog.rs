@@ -14,6 +14,7 @@
 use crate::tuning::pace::{MAX_EPOCH_WORK, MAX_PAUSE};
 use crate::{Intent, Proposal, ProposalId, Sender};
 use epochal_model::cost::MAX_LIGHT_ALLOWANCE;
+use epochal_platform::TokenBucket;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -57,7 +58,7 @@ pub(super) struct Backlog {
     rest_ends: Duration,
     /// The one that is under way.
     second_try: Option<SecondTry>,
-    debt_ends: BTreeMap<Sender, Duration>,
+    debts: BTreeMap<Sender, TokenBucket<Duration>>,
 }
 
 struct SecondTry {
@@ -109,7 +110,7 @@ impl Backlog {
 
     /// How long a proposal has to wait for what earlier second tries owe, if at all.
     pub fn debt(&self, proposal: &Proposal, now: Duration) -> Option<Duration> {
-        self.debt_ends.get(&second_try(proposal)?)?.checked_sub(now).filter(|left| !left.is_zero())
+        self.debts.get(&second_try(proposal)?)?.debt_at(now)
     }
 
     /// Those of these proposals that have to wait for a later epoch.
@@ -178,7 +179,7 @@ impl Backlog {
         }
         if let Some(finished) = self.second_try.take_if(|it| batches.contains(&it.id)).filter(|it| it.holds_up_writes) {
             let debt = if took > FREE_TIME { DEBT_FOR_A_SECOND * took } else { Duration::ZERO };
-            self.debt_ends.insert(finished.sender, now + debt.min(MAX_DEBT));
+            self.debts.entry(finished.sender).or_default().charge_at(now, debt, MAX_DEBT);
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::catalog::{Catalog, OWN_WEIGHT};
 use crate::{Intent, Target};
 use epochal_compat::ClusterVersion;
 use epochal_model::{AliasChange, IndexId, IndexTemplate};
+use epochal_platform::TokenBucket;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ const FREE_TARGETS: usize = 16;
 #[derive(Default)]
 pub(super) struct Burden {
     /// For each lane.
-    rest_ends: [Duration; 2],
+    rests: [TokenBucket<Duration>; 2],
     /// Of mappings as epochs carry them, at these versions of the catalog and of the cluster.
     weights: BTreeMap<IndexId, usize>,
     weighed_at: (u64, ClusterVersion),
@@ -53,7 +54,6 @@ pub(super) struct Tally<'a> {
 
 struct Lane {
     is_rested: bool,
-    weight: usize,
     of_changes: usize,
 }
 
@@ -63,13 +63,13 @@ impl Burden {
             self.weighed_at = (catalog.version, version);
             self.weights.clear();
         }
-        let lanes = self.rest_ends.map(|end| Lane { is_rested: now >= end, weight: 0, of_changes: 0 });
+        let lanes = self.rests.map(|rest| Lane { is_rested: rest.debt_at(now).is_none(), of_changes: 0 });
         Tally { burden: self, catalog, now, carried: BTreeSet::new(), light: 0, lanes }
     }
 
     /// Until the next rest ends.
     pub fn rest_left(&self, now: Duration) -> Duration {
-        self.rest_ends.iter().filter(|&&end| end > now).min().map_or(Duration::MAX, |&end| end - now)
+        self.rests.iter().filter_map(|rest| rest.debt_at(now)).min().unwrap_or(Duration::MAX)
     }
 }
 
@@ -87,10 +87,9 @@ impl Tally<'_> {
         if self.light + weight <= LIGHT {
             self.light += weight;
         } else if lane.is_rested && has_room {
-            lane.weight += weight;
             lane.of_changes += of_change;
-            let rest = REST_FOR_A_BYTE.saturating_mul(lane.weight.try_into().unwrap_or(u32::MAX));
-            self.burden.rest_ends[number] = self.now + rest.min(MAX_REST);
+            let rest = REST_FOR_A_BYTE.saturating_mul(weight.try_into().unwrap_or(u32::MAX));
+            self.burden.rests[number].charge_at(self.now, rest, MAX_REST);
         } else {
             return false;
         }

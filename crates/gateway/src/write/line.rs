@@ -1,41 +1,64 @@
-//! Where costly requests wait once a partition has put them off.
-//!
-//! A replica gives its next turn to whoever happens to ask. So only the oldest at a gateway do, and the rest stand in line.
-//! Each API key has lines of its own, so that none waits behind another's flood.
+//! Where requests wait that would hold others up, each behind its own kind.
 
-use epochal_model::{Account, MAX_HELD_FOR_EACH_FREE, PartitionId};
+use epochal_model::{Account, PartitionId};
+use epochal_platform::{Share, Shares};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-/// They are not among the requests in hand, so nothing else bounds their number.
+/// Costly requests are not among those in hand, so nothing else bounds their number.
 const MAX_WAITING: usize = 256;
-/// One may be waiting for another partition too.
-const ASKING_AT_ONCE: usize = 2;
 
-/// Whose requests, and for which partition.
-type Line = (Option<usize>, PartitionId);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Line {
+    /// Every write waits for all that was sealed before it, so only this many bytes of large requests go on at once.
+    Large(usize),
+    /// For a client's write that is [sure to fit](super::Request::must_fit).
+    ToFit,
+    /// The same for a reissue, which clients must not be able to keep out.
+    ToReissue,
+    /// For those that their mapping [amplifies](super::dry_run).
+    Amplified,
+    /// For those of one API key that a partition has put off. A replica gives its next turn to whoever happens to ask, so
+    /// only the oldest do.
+    Costly(Option<usize>, PartitionId),
+}
 
-/// The front of each line. Every request that is in it, or at the front, has one reference to that.
-#[derive(Default)]
-pub(super) struct Lines(Mutex<BTreeMap<Line, Arc<Semaphore>>>);
+pub(super) struct Lines {
+    /// Every request that is in a line, or at its front, has one reference to that.
+    fronts: Mutex<BTreeMap<Line, Arc<Semaphore>>>,
+    places: Shares,
+}
+
+impl Default for Lines {
+    fn default() -> Lines {
+        Lines { fronts: Mutex::default(), places: Shares::new(MAX_WAITING, usize::MAX) }
+    }
+}
 
 impl Lines {
-    /// Waits for a place at the front of a partition's line, unless too many wait or there is none by this time.
-    pub async fn reach_front(&self, of: &Account, partition: PartitionId, by: Instant) -> Option<OwnedSemaphorePermit> {
-        timeout_at(by, self.join(of.holder(), partition)?.acquire_owned()).await.ok()?.ok()
+    /// Waits until a request of so many bytes is at the front, unless it is not by this time.
+    pub async fn enter(&self, line: Line, bytes: usize, by: Instant) -> Option<OwnedSemaphorePermit> {
+        let (taken, width) = match line {
+            Line::Large(window_bytes) => (bytes.min(window_bytes), window_bytes),
+            Line::ToFit | Line::ToReissue => (1, 1),
+            // The coordinator lets no more amplified ones be under way. A costly one may be waiting for another partition too.
+            Line::Amplified | Line::Costly(..) => (1, 2),
+        };
+        self.fronts.lock().retain(|_, front| Arc::strong_count(front) > 1);
+        let front = self.fronts.lock().entry(line).or_insert_with(|| Semaphore::new(width).into()).clone();
+        timeout_at(by, front.acquire_many_owned(taken as u32)).await.ok()?.ok()
     }
 
-    fn join(&self, holder: Option<usize>, partition: PartitionId) -> Option<Arc<Semaphore>> {
-        let length = |front: &Arc<Semaphore>| Arc::strong_count(front) - 1;
-        let mut fronts = self.0.lock();
-        fronts.retain(|_, front| length(front) > 0);
-        let free = MAX_WAITING - fronts.values().map(length).sum::<usize>();
-        let held: usize = fronts.iter().filter(|((whose, _), _)| *whose == holder).map(|(_, it)| length(it)).sum();
-        let has_room = free > 0 && (holder.is_none() || held < MAX_HELD_FOR_EACH_FREE * free);
-        has_room
-            .then(|| fronts.entry((holder, partition)).or_insert_with(|| Semaphore::new(ASKING_AT_ONCE).into()).clone())
+    /// The same for a costly request, unless too many wait.
+    pub async fn reach_front(&self, of: &Account, partition: PartitionId, by: Instant) -> Option<impl Send> {
+        let (line, place) = self.join(of.holder(), partition)?;
+        Some((self.enter(line, 0, by).await?, place))
+    }
+
+    fn join(&self, holder: Option<usize>, partition: PartitionId) -> Option<(Line, Share<'_>)> {
+        Some((Line::Costly(holder, partition), self.places.take(holder, 1)?))
     }
 }
 

@@ -23,7 +23,7 @@ use crate::admission::{Ticket, Work};
 use crate::tuning::batches::{FULL_BATCH_BYTES, SMALL_BATCHES_AT_ONCE};
 use crate::write::batch::BatchTask;
 use crate::write::claim::Claim;
-use crate::write::line::Lines;
+use crate::write::line::{Line, Lines};
 use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
 use crate::write::space::LastRefresh;
@@ -46,15 +46,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{collections::VecDeque, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
 const MEMORY_FOR_EACH_WRITE: usize = 512;
 /// How often a scripted update is tried again, after its document has changed so that it adds another field.
 const TRIES_TO_FORESEE: usize = 3;
-/// The coordinator lets no more be under way.
-const AMPLIFIED_AT_ONCE: usize = 2;
 /// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
 const TIME_AFTER_NO_ROOM: Duration = Duration::from_secs(2);
 
@@ -65,17 +63,7 @@ pub(crate) struct Queue {
     unanswered_bytes: Arc<AtomicUsize>,
     /// Beyond this, more are refused. One request of any size is let in if it is alone.
     max_bytes: usize,
-    /// How much in large requests may wait for a majority of the replicas. Every write waits for all that was sealed
-    /// before it, so the rest is kept back here, where small requests can pass it. A larger request goes alone.
-    window_bytes: usize,
-    window: Arc<Semaphore>,
-    /// Held by the one write of a client that is [sure to fit](Request::must_fit).
-    turn_to_fit: Arc<Semaphore>,
-    /// The same for a reissue, which clients must not be able to keep out.
-    turn_to_reissue: Arc<Semaphore>,
     lines: Lines,
-    /// Held by each request that its mapping [amplifies](dry_run).
-    amplified: Arc<Semaphore>,
     last_refresh: LastRefresh,
 }
 
@@ -238,10 +226,10 @@ impl Gateway {
         let account = account.part();
         let memory = writes.iter().map(|write| memory_to_carry(write, self.copies())).sum();
         let window = if must_fit {
-            let turn = if writes[0].action == Action::Reissue { &queue.turn_to_reissue } else { &queue.turn_to_fit };
-            Some(enter(turn, 1, timeout).await?)
+            let line = if writes[0].action == Action::Reissue { Line::ToReissue } else { Line::ToFit };
+            Some(queue.enter(line, size.bytes, timeout).await?)
         } else if self.0.goes_alone(writes.len(), size.bytes) {
-            Some(enter(&queue.window, size.bytes.min(queue.window_bytes), timeout).await?)
+            Some(queue.enter(Line::Large(Quota::Window.of(self.memory())), size.bytes, timeout).await?)
         } else {
             None
         };
@@ -256,7 +244,9 @@ impl Gateway {
         if targets.estimate.is_amplified() && !must_fit {
             // Those that wait here are no sign of an overload.
             drop(ticket);
-            turn = Some(enter(&queue.amplified, 1, deadline.saturating_duration_since(Instant::now())).await?);
+            turn = Some(
+                queue.enter(Line::Amplified, size.bytes, deadline.saturating_duration_since(Instant::now())).await?,
+            );
             ticket = self.0.admission.enter(Work::Write)?;
         }
         // The leader may be holding back the queue's batches until this one has been applied.
@@ -329,21 +319,13 @@ fn would_hold_up_a_batch(writes: usize, bytes: usize, partitions: usize) -> bool
 
 impl Queue {
     pub fn new(memory: usize) -> Queue {
-        let max_bytes = Quota::Bodies.of(memory);
-        let window_bytes = Quota::Window.of(memory);
-        let window = Arc::new(Semaphore::new(window_bytes));
         Queue {
             requests: Default::default(),
             arrived: Default::default(),
             timing: Timing::default(),
             unanswered_bytes: Default::default(),
-            max_bytes,
-            window_bytes,
-            window,
-            turn_to_fit: Arc::new(Semaphore::new(1)),
-            turn_to_reissue: Arc::new(Semaphore::new(1)),
+            max_bytes: Quota::Bodies.of(memory),
             lines: Lines::default(),
-            amplified: Arc::new(Semaphore::new(AMPLIFIED_AT_ONCE)),
             last_refresh: LastRefresh::default(),
         }
     }
@@ -360,6 +342,12 @@ impl Queue {
             return Err(ErrorKind::Overloaded.because(format!("{before} bytes of writes are waiting at this gateway")));
         }
         Ok(admitted)
+    }
+
+    /// Waits for at most half of the request's time, so that it is refused rather than left with an unknown outcome.
+    async fn enter(&self, line: Line, bytes: usize, time: Duration) -> Result<OwnedSemaphorePermit, Error> {
+        let front = self.lines.enter(line, bytes, deadline(time / 2)).await;
+        front.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
     }
 
     /// The first requests, if there are any, and if `must_be_full` only if they fill a batch.
@@ -404,13 +392,6 @@ async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSema
         sleep_until(departure).await;
     }
     turn
-}
-
-/// Waits for at most half of the request's time, so that it is refused rather than left with an unknown outcome.
-async fn enter(window: &Arc<Semaphore>, permits: usize, time: Duration) -> Result<OwnedSemaphorePermit, Error> {
-    let room = window.clone().acquire_many_owned(permits as u32);
-    let room = timeout_at(deadline(time / 2), room).await.ok().and_then(Result::ok);
-    room.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
 }
 
 fn had_no_room(outcome: &WriteOutcome) -> bool {

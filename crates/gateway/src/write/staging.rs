@@ -2,6 +2,7 @@
 
 use epochal_coordinator::{Client, Incarnation, Roster, majority};
 use epochal_model::{NodeId, PartitionId, ReplicaSet};
+use epochal_platform::Backoff;
 use epochal_platform::rpc::{Call, Peer, Request, Rpc};
 use epochal_replica::messages::{LARGE_SLICE_BYTES, Refusal, Restage, Stage};
 use futures::future::{Shared, join_all};
@@ -106,9 +107,10 @@ async fn stage_slice(
                 return stager;
             }
         }
-        for attempt in 1.. {
+        let mut backoff = Backoff(STAGE_AGAIN, 8 * STAGE_AGAIN);
+        loop {
             let call = uploads.send(rpc, &coordinator.roster(), node, stage);
-            let (asked, mut pause) = (Instant::now(), STAGE_AGAIN * attempt.min(8));
+            let (asked, mut pause) = (Instant::now(), backoff.pause());
             match call.await {
                 Ok(Ok(stager)) => {
                     deferring.lock().remove(&node);
@@ -138,7 +140,6 @@ async fn stage_slice(
             }
             sleep(pause).await;
         }
-        unreachable!("the batch's deadline comes first")
     };
     let attempts: FuturesUnordered<_> = replicas.iter().copied().map(stage_on).collect();
     attempts.take(needed).collect().await

@@ -5,6 +5,7 @@
 //! It rests, rather than work at a low priority, since it then holds no lock while it gives way.
 
 use epochal_model::Epoch;
+use epochal_platform::TokenBucket;
 use parking_lot::Mutex;
 use std::time::Duration;
 
@@ -53,8 +54,7 @@ struct Spell {
     last_seen: Duration,
     sealed: Epoch,
     sealed_since: Duration,
-    /// When the work so far has been made up for.
-    rested_at: Duration,
+    work: TokenBucket<Duration>,
 }
 
 impl CatchUpThrottle {
@@ -63,7 +63,8 @@ impl CatchUpThrottle {
         let began = now.saturating_sub(worked);
         let mut spell = self.0.lock();
         spell.take_if(|spell| began >= spell.last_seen + SPELL_ENDS);
-        let spell = spell.get_or_insert(Spell { began, last_seen: now, sealed, sealed_since: now, rested_at: began });
+        let spell =
+            spell.get_or_insert(Spell { began, last_seen: now, sealed, sealed_since: now, work: TokenBucket(began) });
         spell.last_seen = now;
         if sealed > spell.sealed {
             spell.sealed = sealed;
@@ -72,9 +73,8 @@ impl CatchUpThrottle {
         if now >= spell.sealed_since + STALL || now >= spell.began + MAX_SPELL {
             return Duration::ZERO;
         }
-        spell.rested_at = (spell.rested_at.max(began) + STRETCH * worked).min(now + MAX_REST);
-        let rest = spell.rested_at.saturating_sub(now);
-        if rest < MIN_REST { Duration::ZERO } else { rest }
+        spell.work.charge_at(began, STRETCH * worked, worked + MAX_REST);
+        spell.work.debt_at(now).filter(|&rest| rest >= MIN_REST).unwrap_or_default()
     }
 }
 

@@ -72,7 +72,7 @@ struct Accounts {
 
 impl WriteThrottle {
     pub fn new(max_bytes: usize) -> WriteThrottle {
-        let (large, small, costly) = Default::default();
+        let [large, small, costly] = [TokenBucket(Instant::now()); 3];
         WriteThrottle {
             max_bytes,
             haste: AtomicU32::new(1),

@@ -31,7 +31,7 @@ pub(super) struct TransferPace {
 
 impl TransferPace {
     pub fn new(max_bytes: usize) -> TransferPace {
-        let (counted, sent) = (Instant::now(), TokenBucket::default());
+        let (counted, sent) = (Instant::now(), TokenBucket(Instant::now()));
         TransferPace { max_bytes: max_bytes as f64, held: 0.0, rows: 0.0, counted, copies: 2.0, sent }
     }
 

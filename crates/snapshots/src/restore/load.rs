@@ -127,11 +127,12 @@ pub async fn write_all(step: &Step, writes: Vec<Write>, at_once: usize) -> Resul
 
 async fn write_batch(step: &Step, batch: Vec<Write>) -> Result<()> {
     let (gateway, mut tries) = (step.gateway(), 1);
+    let mut backoff = epochal_platform::Backoff(Duration::from_millis(40), Duration::MAX);
     let outcomes = loop {
         let account = step.request().account.part();
         match gateway.write_for(&account, batch.clone(), step.fresh_key(), step.time_left()).await {
             Err(error) if error.kind == ErrorKind::Overloaded && tries < TRIES => {
-                tokio::time::sleep(Duration::from_millis(20 << tries)).await;
+                tokio::time::sleep(backoff.pause()).await;
                 tries += 1;
             }
             Err(error) if error.kind == ErrorKind::OverBudget => break Vec::new(),

@@ -4,43 +4,39 @@
 //! dynamic thresholds). Nothing is set aside for a key that is idle, and nothing has to be taken back from one that is
 //! greedy, since some is always left.
 
-use crate::access::KeyId;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 
 /// So a key that is alone can have three quarters, and two greedy ones still leave a sixteenth or more.
 const MAX_HELD_FOR_EACH_FREE: usize = 3;
 
-/// So many connections, or bytes, and who holds them.
+/// So many connections, bytes, threads or places in a line, and who holds them.
 pub struct Shares {
-    capacity: usize,
-    held: Mutex<Held>,
-}
-
-struct Held {
-    by_all: usize,
-    by_key: Vec<usize>,
+    has_rivals: bool,
+    /// What is free, and what each key holds.
+    held: Mutex<(usize, BTreeMap<Option<usize>, usize>)>,
 }
 
 /// A part of some [`Shares`], returned when this is dropped.
 pub struct Share<'a> {
     shares: &'a Shares,
-    key: KeyId,
+    key: Option<usize>,
     amount: usize,
 }
 
 impl Shares {
-    /// If there is only one key, it can have everything.
-    pub fn new(capacity: usize, keys: usize) -> Shares {
-        Shares { capacity, held: Mutex::new(Held { by_all: 0, by_key: vec![0; keys] }) }
+    /// If there is only one key, it can have everything. So can a client that has no number.
+    pub const fn new(capacity: usize, keys: usize) -> Shares {
+        Shares { has_rivals: keys > 1, held: Mutex::new((capacity, BTreeMap::new())) }
     }
 
     /// A share of nothing, which can grow.
-    pub fn open(&self, key: KeyId) -> Share<'_> {
-        Share { shares: self, key, amount: 0 }
+    pub fn open(&self, key: impl Into<Option<usize>>) -> Share<'_> {
+        Share { shares: self, key: key.into().filter(|_| self.has_rivals), amount: 0 }
     }
 
     /// A share of so much, if the key may have it.
-    pub fn take(&self, key: KeyId, amount: usize) -> Option<Share<'_>> {
+    pub fn take(&self, key: impl Into<Option<usize>>, amount: usize) -> Option<Share<'_>> {
         let mut share = self.open(key);
         share.grow(amount).then_some(share)
     }
@@ -53,14 +49,13 @@ impl Share<'_> {
         if more == 0 {
             return true;
         }
-        let mut held = self.shares.held.lock();
-        let Some(free) = (self.shares.capacity - held.by_all).checked_sub(more) else { return false };
-        let has_rivals = held.by_key.len() > 1;
-        if has_rivals && held.by_key[self.key.0] + more > MAX_HELD_FOR_EACH_FREE * free {
+        let (free, by_key) = &mut *self.shares.held.lock();
+        let held = by_key.entry(self.key).or_default();
+        // A key that has nothing may take the very last one.
+        if more > *free || self.key.is_some() && *held + more > (MAX_HELD_FOR_EACH_FREE * (*free - more)).max(1) {
             return false;
         }
-        held.by_all += more;
-        held.by_key[self.key.0] += more;
+        (*free, *held) = (*free - more, *held + more);
         self.amount += more;
         true
     }
@@ -69,9 +64,9 @@ impl Share<'_> {
 impl Drop for Share<'_> {
     fn drop(&mut self) {
         if self.amount > 0 {
-            let mut held = self.shares.held.lock();
-            held.by_all -= self.amount;
-            held.by_key[self.key.0] -= self.amount;
+            let (free, by_key) = &mut *self.shares.held.lock();
+            *free += self.amount;
+            by_key.entry(self.key).and_modify(|held| *held -= self.amount);
         }
     }
 }
@@ -81,7 +76,7 @@ mod tests {
     use super::*;
 
     fn take_all(shares: &Shares, key: usize) -> Vec<Share<'_>> {
-        std::iter::from_fn(|| shares.take(KeyId(key), 1)).collect()
+        std::iter::from_fn(|| shares.take(key, 1)).collect()
     }
 
     #[test]
