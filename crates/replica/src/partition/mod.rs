@@ -19,6 +19,7 @@ mod footprint;
 mod histories;
 mod kept;
 mod numbering;
+mod prefault;
 mod prices;
 mod recent;
 mod records;
@@ -360,7 +361,7 @@ impl Partition {
         self.staging.throttle.hurry(context.haste(self.incarnation.node));
         self.staging.packs_slices.store(context.packs_logs(), Relaxed);
         let is_vouched = self.screen(&stage).await?;
-        let batch = stage.batch;
+        let (batch, slice) = (stage.batch, stage.slice.clone());
         let room = match self.staging.slice(batch) {
             None => Some(self.footprints.claim(context, &self.replica, self.incarnation.node, &stage).await?),
             Some(_) => None,
@@ -369,6 +370,9 @@ impl Partition {
         let synced = self.staging.stage(stage, is_vouched).await;
         if let Some(room) = room {
             self.staging.keep_room(batch, room);
+            if synced.is_ok() {
+                prefault::prefault(context, self.incarnation.node, slice).await;
+            }
         }
         self.replica.durable().ok_or(Refusal::Behind)?;
         synced.map(|()| self.incarnation)
