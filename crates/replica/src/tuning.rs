@@ -47,6 +47,8 @@ pub mod scheduler {
     /// Light clients may have one of so many parts of the work, and light shapes another. The rest is left to the line, so
     /// that it moves.
     pub const LIGHT_PARTS: u32 = 3;
+    /// A shape is cheap if so many of its passes take no longer than one of those that make most of the work.
+    pub const CHEAP_PASSES_IN_A_USUAL_ONE: u32 = 4;
     /// To find who is light takes a sort of all their loads.
     pub const BAR_LASTS: Duration = Duration::from_millis(20);
     /// A spared step that has run for so long is not cheap after all, and takes its place in line.

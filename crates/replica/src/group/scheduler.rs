@@ -15,7 +15,7 @@
 //!
 //! That is for those who make the work. A step whose origin is light, by the [`shares`], is *spared* so long a line:
 //! it is taken on, and goes ahead of the others. But a flood can pass for light by ever new shapes. So light clients go
-//! before light shapes, and the spared never have all the turns.
+//! before light shapes, as cheap shapes do, and the spared never have all the turns.
 
 mod shares;
 
@@ -36,17 +36,18 @@ use tokio::time::Instant;
 /// The mean work of a step is over about so many.
 const STEPS_REMEMBERED: u32 = 64;
 
-/// The two kinds of step, and the two lines for those of either kind that are spared.
+/// The two kinds of step, and the three lines for those of either kind that are spared.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Class {
     Brief,
     Pass,
     LightClient,
+    CheapShape,
     LightShape,
 }
 
 /// In the order in which they go.
-const SPARED: [Class; 2] = [Class::LightClient, Class::LightShape];
+const SPARED: [Class; 3] = [Class::LightClient, Class::CheapShape, Class::LightShape];
 
 impl Class {
     pub fn is_spared(self) -> bool {
@@ -60,8 +61,8 @@ struct State {
     workers: usize,
     taken_slots: usize,
     /// By [`Class`].
-    queues: [BTreeMap<Place, oneshot::Sender<()>>; 4],
-    mean_work: [Duration; 4],
+    queues: [BTreeMap<Place, oneshot::Sender<()>>; 5],
+    mean_work: [Duration; 5],
     shares: Shares,
     /// How many spared steps have been called since any other was.
     spared_in_a_row: u32,
@@ -264,7 +265,7 @@ impl State {
         match class {
             Class::Brief => overdue(Class::Brief).max(overdue(Class::Pass).saturating_sub(HEAD_START)),
             Class::Pass => overdue(Class::Brief).max(overdue(Class::Pass)),
-            Class::LightClient | Class::LightShape => overdue(class),
+            Class::LightClient | Class::CheapShape | Class::LightShape => overdue(class),
         }
     }
 
@@ -327,7 +328,7 @@ impl Admitted<'_> {
 
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
-        self.scheduler.0.lock().shares.close(self.origin, self.expected, self.ran);
+        self.scheduler.0.lock().shares.close(self.origin, self.class, self.expected, self.ran);
     }
 }
 

@@ -3,10 +3,13 @@
 //! Work is added up for each client, and for each shape of a client's searches. Going up from those with the least,
 //! all are *light* until they have a part of the whole together. So a flood is never light but for that part, however
 //! it is divided, and whoever asks less than its makers always is.
+//!
+//! A flood of ever new shapes has little work in each, so that a modest shape may have more than any of them. What gives
+//! it away is its passes. A shape is *cheap* if its own have taken a small part of what most of the work's do.
 
 use super::Class;
 use crate::messages::Origin;
-use crate::tuning::scheduler::{BAR_LASTS, HALF_LIFE, LIGHT_PARTS, NEGLIGIBLE_WORK};
+use crate::tuning::scheduler::{BAR_LASTS, CHEAP_PASSES_IN_A_USUAL_ONE, HALF_LIFE, LIGHT_PARTS, NEGLIGIBLE_WORK};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
@@ -16,6 +19,8 @@ pub(super) struct Shares {
     clients: Loads,
     shapes: Loads,
     halved: Option<Instant>,
+    /// The shortest pass that is not cheap, and when that was found.
+    cheap: Option<(Duration, Instant)>,
 }
 
 #[derive(Default)]
@@ -33,6 +38,7 @@ struct Load {
     expected: Duration,
     /// Of the last few steps.
     mean: Option<Duration>,
+    mean_pass: Option<Duration>,
 }
 
 impl Shares {
@@ -47,7 +53,24 @@ impl Shares {
     pub fn light_load(&mut self, origin: Origin, expected: Duration, now: Instant) -> Option<(Class, Duration)> {
         self.fade(now);
         let of_client = self.clients.light_load(origin.client, expected, now).map(|load| (Class::LightClient, load));
-        of_client.or_else(|| Some((Class::LightShape, self.shapes.light_load(origin.shape, expected, now)?)))
+        of_client
+            .or_else(|| self.is_cheap(origin, now).then_some((Class::CheapShape, expected)))
+            .or_else(|| Some((Class::LightShape, self.shapes.light_load(origin.shape, expected, now)?)))
+    }
+
+    fn is_cheap(&mut self, origin: Origin, now: Instant) -> bool {
+        let loads = &self.shapes.by_digest;
+        self.cheap.take_if(|(_, found)| now > *found + BAR_LASTS);
+        let (bar, _) = *self.cheap.get_or_insert_with(|| {
+            let known = || loads.values().filter_map(|load| Some((load.mean_pass?, load.sum())));
+            let all = known().map(|(_, load)| load).sum::<Duration>().max(NEGLIGIBLE_WORK);
+            let usual: Duration = known().map(|(pass, load)| pass.mul_f64(load.div_duration_f64(all))).sum();
+            let bar = usual / CHEAP_PASSES_IN_A_USUAL_ONE;
+            // They too may have only their part, or a flood of them would never be refused.
+            let of_cheap: Duration = known().filter(|&(pass, _)| pass < bar).map(|(_, load)| load).sum();
+            (if of_cheap < all / LIGHT_PARTS { bar } else { Duration::ZERO }, now)
+        });
+        loads.get(&origin.shape).and_then(|load| load.mean_pass).is_some_and(|pass| pass < bar)
     }
 
     pub fn open(&mut self, origin: Origin, expected: Duration, now: Instant) {
@@ -55,13 +78,15 @@ impl Shares {
         self.loads(origin).into_iter().for_each(|load| load.expected += expected);
     }
 
-    pub fn close(&mut self, origin: Origin, expected: Duration, ran: Duration) {
+    pub fn close(&mut self, origin: Origin, class: Class, expected: Duration, ran: Duration) {
         for load in self.loads(origin) {
             load.expected -= expected;
             load.done += ran;
             // One that was given up in line says nothing of the next.
             if !ran.is_zero() {
-                load.mean = Some(load.mean.map_or(ran, |mean| (3 * mean + ran) / 4));
+                let moved = |mean: Option<Duration>| Some(mean.map_or(ran, |mean| (3 * mean + ran) / 4));
+                load.mean = moved(load.mean);
+                load.mean_pass = if class == Class::Pass { moved(load.mean_pass) } else { load.mean_pass };
             }
         }
     }

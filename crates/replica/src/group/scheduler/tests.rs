@@ -183,6 +183,29 @@ fn a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_a_light_client()
 }
 
 #[test]
+fn a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_its_own_clients_cheap_searches() {
+    play(async |scheduler| {
+        let send = |shape, class, millis| {
+            step_from(Origin { client: 0, shape }, &scheduler, class, Insistence::UnlessOverloaded, millis)
+        };
+        // Each search begins with a brief step, which makes its shape look cheap.
+        let flood = join_all((1..600).map(async |shape| {
+            sleep(10 * MILLI * shape).await;
+            send(shape, Class::Brief, 1).await;
+            join_all((0..3).map(|_| send(shape, Class::Pass, 16))).await;
+        }));
+        let look = async {
+            for round in 0..200 {
+                let took = send(0, Class::Pass, 1).await.expect("a cheap search was refused");
+                assert!(took <= 4 * OVERLOADED, "{took:?} in round {round}");
+                sleep(20 * MILLI).await;
+            }
+        };
+        join(flood, look).await;
+    });
+}
+
+#[test]
 fn steps_that_are_spared_leave_turns_to_the_others() {
     play(async |scheduler| {
         let hold = async |line| {
