@@ -1,6 +1,6 @@
 # A large epoch stalls writes behind a backlog of flushes
 
-**This is open.** It costs time, and no write or answer.
+It cost time, and no write or answer.
 
 ## How it showed
 
@@ -38,6 +38,16 @@ Not tried: to flush many waiting memtables as one, with one commit. That would s
 
 ## The test
 
-`a_small_write_is_served_after_a_large_one_though_flushes_are_far_behind`, in `testing/sim/tests/backlog.rs`, is expected to fail. With every node in action and a backlog of some 600 memtables, one write adds nearly 300, and the next epoch waits for 10 s.
+`a_small_write_is_served_after_a_large_one_though_flushes_are_far_behind`, in `testing/sim/tests/backlog.rs`, failed before the fix. With every node in action and a backlog of some 600 memtables, one write adds nearly 300, and the next epoch waited for 10 s.
 
 It has not been shown on real processes. Their memtables are thousands of times as large, so an epoch is far fewer of them. And E4's fix lets small records pass there for a quarter of a memtable, while in these runs hardly any record counts as small.
+
+## The fix
+
+A *little* record no longer waits for what a large one owes. It is one of up to a quarter of a memtable, or 24 KB, and waits only for what has been applied without room, which flushes now make up for first.
+All of it still counts against the next large record, so a backlog shrinks as before.
+
+Three things had kept E4's fix from doing that. It covered only records of 24 KB, which a busy cluster's are not. Any record that was not applied on the worker waited a second time, in full.
+And once the little ones had used their quarter, they waited for the whole debt.
+
+The price is that a little record of over 24 KB may turn out to add much, so a backlog can be one epoch larger than before.

@@ -1,6 +1,6 @@
 # E32: Of 48 writers of one document, many got a 429
 
-[The last section](#closed) has the rest of the fix, and replaces the limits that are given before it.
+[The last two sections](#closed) have the rest of the fix, and replace the limits that are given before them.
 
 ## How it showed
 
@@ -59,3 +59,20 @@ took 3.8 to 4.0 s, and later rounds took 2.7 s. The stories in `fairness.rs` pas
 
 **What it cost.** No format has changed. A costly write takes 25 ms more during a debt. A batch with several is split sooner, and a burst of them is paced from its start.
 At 1G that document takes 17 patches a second, so many more writers than these are still an overload. So are these, if the machine stalls for over half a second in their second round.
+
+## It came back
+
+With cluster version 8, 29 of 236 patches got a 429, where `b2e1ba4` served 319 and refused none. The rule of the throttle had not changed, but it goes by the bytes that a write makes.
+A long text's feeds now have its positions, by reckoning some 30 KB for these 10,400 words on top of 94 KB. That takes the rate from 17 patches a second back to 13, at which a round of 48 is too slow.
+The commit was not found by bisection.
+
+The deeper cause is that a node's share for recent writes was divided evenly among its partitions. All of these patches go to one, so three quarters of that memory lay unused while they were refused.
+
+| Option | Outcome |
+| --- | --- |
+| Count positions for less | Not built. They take more in a memtable than in a feed. |
+| One throttle for the whole node | Not built. A flood at one of sixteen partitions would make sixteen times as many versions, far more than D9's stories allow. |
+| **A partition borrows for its costly writes while the node as a whole is not ahead of its rate, until it may hold 32 MB** | Chosen. It is a hierarchical token bucket with a ceiling. With four partitions, nothing changes from 2G up. |
+
+The reproducer then served 396 patches and refused none, and the slowest took 3.5 s, on four cores of a very busy machine.
+`costly_slices_borrow_only_what_the_other_partitions_of_a_small_node_leave` holds one, two and four busy partitions to the node's rate.

@@ -26,7 +26,7 @@ Light clients now have a line of their own, ahead of light shapes, and after thr
 `steps_that_are_spared_leave_turns_to_the_others` each failed without its part. The story above failed when steps had no origin.
 
 Such a flood is still taken on by the groups, and times out where a plain one is refused. Searches that share its gateway and its key wait with it, 1.5 s at the median, and a few got a 429.
-**That is open,** and `testing/reproducers/new_shapes_hold_up_cheap_searches.py` shows it.
+`testing/reproducers/new_shapes_hold_up_cheap_searches.py` showed that, until [the last change below](#cheap-shapes).
 In five runs of a debug build on four cores, they took 0.7 to 2.1 s at the median, and in one run four were refused.
 
 **A line for shapes that have proved cheap was tried, and not kept.** It spared a shape whose passes took under a third of the mean one, ahead of light shapes. Each of two forms had three runs of a debug build.
@@ -38,3 +38,14 @@ In five runs of a debug build on four cores, they took 0.7 to 2.1 s at the media
 
 So the wait was gone, but there were more 429s than before. The likely cause is that a shape can prove itself only by a pass that is taken on, and until then looks like the flood's. That was not traced.
 A cure would have to judge a new shape before it has run, as by the lengths of its lists.
+
+## Cheap shapes
+
+A test of the scheduler showed another cause for such refusals. Each of the flood's shapes has so little work that a modest shape, once it is served, has more than any of them, and stops being light.
+
+A shape is now *cheap* if its passes take under a quarter of the usual one, and it then goes ahead of light shapes whatever its load. The usual pass is the mean of all shapes' weighted by their work, and brief steps are left out,
+so neither the cheap passes themselves nor a flood's questions about its terms can lower it. Cheap shapes too are spared only while they have under a third of the work together.
+
+The test is `a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_its_own_clients_cheap_searches`. A first form spared cheap shapes only while the line of light ones was long, and had a refusal there.
+
+**What is left.** A replica must have run one pass of a shape within the last few seconds. So the reproducer's first cheap search still waits with the flood, for 2.5 to 3.3 s.
