@@ -100,7 +100,7 @@ impl Dir {
     pub fn create(&self, name: &str) -> io::Result<FileWriter> {
         self.at(name, |path| {
             let file = self.disk.create(path)?;
-            Ok(FileWriter { file, path: path.into(), written: 0, step: Vec::new(), failure: None })
+            Ok(FileWriter { file, path: path.into(), written: 0, step: Vec::new(), failure: None, is_uncached: false })
         })
     }
 
@@ -254,6 +254,8 @@ fn draft_of(name: &str) -> String {
 /// Appends to a new file, and sends it to the disk in steps instead of in one burst at the end. After an error, all
 /// further writing and syncing fails.
 pub struct FileWriter {
+    /// Whether each step leaves the page cache once it is on the disk.
+    pub is_uncached: bool,
     file: Box<dyn File>,
     path: Box<Path>,
     written: u64,
@@ -290,6 +292,9 @@ impl Write for FileWriter {
         if self.step.len() == STEP_BYTES || self.failure.is_some() {
             self.flush()?;
             self.attempt(|this| this.file.sync_step())?;
+            if self.is_uncached {
+                self.file.uncache();
+            }
         }
         let taken = bytes.len().min(STEP_BYTES - self.step.len());
         self.step.extend_from_slice(&bytes[..taken]);

@@ -168,11 +168,27 @@ pub fn bring_back(file: &[u8], room: &mut usize) {
         let missing = if *room > 0 { missing_bytes(step) } else { return };
         if missing > 0 {
             *room = room.saturating_sub(missing);
-            will_need(step);
-            #[cfg(target_os = "linux")]
-            advise(step, libc::MADV_POPULATE_READ);
+            read_back(step, missing >= step.len());
         }
     }
+}
+
+/// What is missing altogether comes back in huge pages, which spare random reads most of their TLB misses.
+#[cfg(target_os = "linux")]
+fn read_back(bytes: &[u8], is_all_missing: bool) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    if is_all_missing {
+        advise(bytes, libc::MADV_HUGEPAGE);
+        bytes.chunks(HUGE_PAGE_BYTES).for_each(|page| advise(&page[..1], libc::MADV_POPULATE_READ));
+    }
+    will_need(bytes);
+    // That leaves it as `Dir::map_resident` had.
+    [libc::MADV_POPULATE_READ, libc::MADV_NOHUGEPAGE, libc::MADV_RANDOM].into_iter().for_each(|it| advise(bytes, it));
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_back(bytes: &[u8], _: bool) {
+    will_need(bytes);
 }
 
 /// Where the first page of some bytes starts, and how far it is from there to their end.

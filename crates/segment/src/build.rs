@@ -102,17 +102,19 @@ impl<S> Input<'_, S> {
 }
 
 /// Writes and syncs a segment's files, but not their directory. There is at least one input. Blobs are likely
-/// to resemble those of the `relative`.
+/// to resemble those of the `relative`. If it `is_cold`, its lists are kept out of memory.
 pub fn build<S: Source>(
     dir: &Dir,
     id: u64,
     inputs: &[Input<'_, S>],
     relative: Option<&Segment>,
     style: Style,
+    is_cold: bool,
     breaks: &Breaks,
 ) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
-    let soundness = || if is_memory_short() { Soundness::WholeOnDisk } else { Soundness::Whole };
+    let soundness =
+        |is_cold: bool| if is_cold || is_memory_short() { Soundness::WholeOnDisk } else { Soundness::Whole };
     let usual_codebook = relative.and_then(|it| it.rows.codebook());
     let format = inputs.iter().map(|input| input.format).max().unwrap_or_default();
     let style = if format >= Format::V4 { style } else { Style::Full };
@@ -125,11 +127,12 @@ pub fn build<S: Source>(
         style,
         &vocabulary_changes,
     )?;
-    let rows = Rows::open(dir, &rows_name, soundness())?;
+    let rows = Rows::open(dir, &rows_name, soundness(false))?;
     rows.will_need_columns();
-    let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
+    let mut dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
+    dictionary.out.file.is_uncached = is_cold;
     write_terms(ListWriter::new(&rows, dictionary, style, dir), inputs)?;
-    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness())?))
+    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness(is_cold))?))
 }
 
 fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> io::Result<()> {

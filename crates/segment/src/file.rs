@@ -183,7 +183,7 @@ pub struct Output<'a> {
     /// Append here, and call `drain` now and then.
     pub buffer: Vec<u8>,
     pub format: Format,
-    file: FileWriter,
+    pub file: FileWriter,
     /// The contents that have left the buffer, which are whole lines.
     drained: usize,
     seed: Seed,

@@ -91,7 +91,7 @@ impl Table {
 }
 
 pub(crate) struct State {
-    applied: (Epoch, LogTime),
+    pub applied: (Epoch, LogTime),
     horizon: Epoch,
     pub checkpoint: Arc<Checkpoint>,
     pub tables: BTreeMap<IndexId, Arc<Table>>,
@@ -504,7 +504,11 @@ impl Shared {
         if self.maintenance.is_by_hand.load(Relaxed) {
             policy.leisure = 0;
         }
-        policy.within(self.maintenance.assumed_memory.get().copied().unwrap_or_else(MemoryUse::now))
+        policy.within(self.memory())
+    }
+
+    pub fn memory(&self) -> MemoryUse {
+        self.maintenance.assumed_memory.get().copied().unwrap_or_else(MemoryUse::now)
     }
 }
 

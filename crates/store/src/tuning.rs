@@ -15,9 +15,13 @@ pub mod merging {
     /// The share of a large table's bytes that may be of dead rows, since memory is what such a table is short of.
     pub const MAX_DEAD_IF_LARGE: f64 = 0.1;
     /// Nor may that share be more than what is free of the machine's memory, less this for merges and the kernel,
-    pub const MEMORY_KEPT_FREE: f64 = 0.07;
+    pub const MEMORY_KEPT_FREE: f64 = 0.12;
     /// down to this, at which some 16 bytes are merged for each that dies.
     pub const MIN_MAX_DEAD: f64 = 0.03;
+    /// The kernel, logs and flushes take about this share. A merge that would leave them less is cold.
+    pub const MEMORY_FOR_THE_KERNEL: f64 = 0.04;
+    /// Each replica in turn has so long to read in what such a merge has written.
+    pub const TURN_TO_WARM: std::time::Duration = std::time::Duration::from_secs(4);
     /// Garbage that takes less than this share of the memory is not what fills it.
     pub const NEGLIGIBLE_MEMORY: f64 = 0.005;
     /// However small the memory, a merge may join this share of its table, or there would be no end of segments.

@@ -143,7 +143,7 @@ fn repeats_are_exact_and_unknown_postings_stay_so_through_flushes_and_merges() {
             for (len, id) in lengths.into_iter().zip(1..) {
                 let source = &Versions(base..base + len);
                 let input = Input { source, format: Format::V4, base, rows: len as u32, dropped: &RowSet::default() };
-                let segment = build(&host.dir(), id, &[input], None, Style::Full, &breaks).unwrap();
+                let segment = build(&host.dir(), id, &[input], None, Style::Full, false, &breaks).unwrap();
                 check(&segment, &Vec::from_iter(source.0.clone()));
                 let mut dead = RowSet::default();
                 for row in 0..len {
@@ -156,7 +156,7 @@ fn repeats_are_exact_and_unknown_postings_stay_so_through_flushes_and_merges() {
                 let rows = &source.rows;
                 Input { source, format: rows.format, base: rows.seqs().start, rows: rows.len(), dropped }
             });
-            check(&build(&host.dir(), 0, &Vec::from_iter(inputs), None, Style::Full, &breaks).unwrap(), &kept);
+            check(&build(&host.dir(), 0, &Vec::from_iter(inputs), None, Style::Full, true, &breaks).unwrap(), &kept);
         });
     }
 }

@@ -71,6 +71,11 @@ impl ByHand {
         claims.into_iter().map(|claim| move || self.run(vec![claim])).collect()
     }
 
+    /// Has it take the machine's memory to be this, unless it has been told before.
+    pub fn assume_memory(&self, memory: MemoryUse) {
+        self.0.0.maintenance.assumed_memory.get_or_init(|| memory);
+    }
+
     /// Has an empty store number its words as another does, so that they can be [joined](Self::join) with that one first.
     /// Neither learns any more words.
     pub fn borrow_vocabularies(&self, ByHand(first): &ByHand) {

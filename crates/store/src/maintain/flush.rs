@@ -49,7 +49,7 @@ impl Shared {
                 }
                 let (source, contents) = (&source, &source.contents);
                 let input = Input { source, format: generation.format, base: memtable.base, rows, dropped: &dropped };
-                let segment = self.build(&[input], newest, Style::Full, &breaks)?;
+                let segment = self.build(&[input], newest, Style::Full, false, &breaks)?;
                 segment.vocabulary.get_or_init(|| vocabulary.clone());
                 if !pins.is_empty() {
                     let rewinds = source.rewinds(&self.dir, segment.id, &pins, &breaks)?;

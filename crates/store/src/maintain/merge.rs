@@ -10,7 +10,7 @@ use crate::tuning::merging::{
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
 use epochal_platform::DiskClaim;
-use epochal_platform::paging::{MemoryUse, bring_back, is_memory_crowded, is_memory_tight, release};
+use epochal_platform::paging::{MemoryUse, is_memory_crowded, is_memory_tight, release};
 use epochal_segment::Breaks;
 use epochal_segment::deletes::{Handover, RowSet};
 use epochal_segment::{self as segment, Input, Segment, Style};
@@ -33,6 +33,8 @@ pub(super) struct Claim {
     max_segments: usize,
     /// Whether another merge of their table is under way.
     is_beside: bool,
+    /// See [`warming`](super::warming). It is decided as the merge begins.
+    pub is_cold: bool,
 }
 
 impl Claim {
@@ -67,6 +69,7 @@ impl Claim {
                 sources,
                 max_segments: policy.max_segments(&table),
                 is_beside: table.iter().any(|candidate| candidate.claimed),
+                is_cold: false,
             });
         }
         (!batch.is_empty()).then_some(batch)
@@ -75,7 +78,7 @@ impl Claim {
     /// A merge that the policy has not chosen.
     pub(super) fn of(store: &Arc<Shared>, index: IndexId, sources: Vec<Settled>) -> Claim {
         store.maintenance.claimed.lock().extend(sources.iter().map(|source| source.segment.id));
-        Claim { store: store.clone(), index, sources, max_segments: 0, is_beside: false }
+        Claim { store: store.clone(), index, sources, max_segments: 0, is_beside: false, is_cold: false }
     }
 
     /// About the most that merging holds at once: one column's keywords, and the values of a run of its rows.
@@ -90,12 +93,16 @@ impl Claim {
         is_memory_crowded() && !self.is_beside && self.store.policy().is_full_sized(most_written(&sources, &[]))
     }
 
+    fn is_large(&self) -> bool {
+        self.sources.iter().map(|it| it.segment.bytes()).sum::<u64>() > self.store.min_lean_bytes()
+    }
+
     /// Segments are full for as long as the machine has room for that. As it fills, merges make them lean.
     fn style(&self) -> io::Result<Style> {
         let store = &self.store;
-        let is_large = self.sources.iter().map(|it| it.segment.bytes()).sum::<u64>() > store.min_lean_bytes();
         let own_bytes = store.state.read().export.space().current_bytes;
-        let is_tight = is_large && (is_memory_tight() || store.dir.free_bytes()? / MIN_FREE_FOR_A_BYTE < own_bytes);
+        let is_tight =
+            self.is_large() && (is_memory_tight() || store.dir.free_bytes()? / MIN_FREE_FOR_A_BYTE < own_bytes);
         Ok(if is_tight || store.maintenance.spares_bytes.load(Relaxed) { Style::Lean } else { Style::Full })
     }
 
@@ -194,7 +201,8 @@ impl Shared {
         Ok(merged)
     }
 
-    fn merge(&self, claim: Claim) -> io::Result<Merged> {
+    fn merge(&self, mut claim: Claim) -> io::Result<Merged> {
+        claim.is_cold = self.options.searched && claim.is_large() && self.lacks_memory_for_merges();
         let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
         // The sooner it ends, the sooner its sources leave memory. At the usual pace, garbage would come faster than it goes.
         let haste = u32::from(claim.crowds_memory() && !MemoryUse::now().is_outgrown());
@@ -209,11 +217,11 @@ impl Shared {
         });
         claim.sources.iter().for_each(|source| source.segment.rows.will_need_columns());
         let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
-        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, claim.style()?, &breaks)?;
+        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, claim.style()?, claim.is_cold, &breaks)?;
         if let Some(vocabulary) = claim.sources.last().and_then(|newest| newest.segment.vocabulary.get()) {
             merged.vocabulary.get_or_init(|| vocabulary.clone());
         }
-        tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
+        tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), claim.is_cold, "merged segments");
         emit(Event::Merge);
         Ok((claim, merged))
     }
@@ -224,17 +232,6 @@ impl Shared {
         let files = Vec::from_iter(sources.flat_map(|source| source.segment.files()));
         self.commit_merges(batch)?;
         Ok(files.iter().map(|(_, bytes)| release(bytes)).sum())
-    }
-
-    /// A merge on a full machine pushes pages out that searches need, and those would come back one at a time. So this brings
-    /// them back in sequence, as far as so many bytes go. Every page of a group's rows is soon wanted, so they are first.
-    pub(super) fn refill(&self, mut room: usize) {
-        let checkpoint = self.state.read().checkpoint.clone();
-        for kind in 0..2 {
-            for settled in checkpoint.tables.values().flatten().rev() {
-                bring_back(&settled.segment.files()[kind].1, &mut room);
-            }
-        }
     }
 
     pub(super) fn commit_merges(&self, batch: Vec<Merged>) -> io::Result<()> {

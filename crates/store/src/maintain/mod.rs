@@ -14,6 +14,7 @@ mod merge;
 mod policy;
 mod scrub;
 mod vocabularies;
+mod warming;
 
 pub use by_hand::ByHand;
 use epochal_segment::Breaks;
@@ -37,7 +38,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 const MAX_USUAL_READ: Duration = Duration::from_millis(200);
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
@@ -70,6 +71,7 @@ pub struct Maintenance {
     spares_bytes: AtomicBool,
     pub assumed_memory: OnceLock<MemoryUse>,
     pub traffic: Traffic,
+    warming: warming::Warming,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
     next_segment: AtomicU64,
     closed: AtomicBool,
@@ -87,6 +89,7 @@ impl Maintenance {
             spares_bytes: Default::default(),
             assumed_memory: Default::default(),
             traffic: Default::default(),
+            warming: Default::default(),
             borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),
             closed: Default::default(),
@@ -135,7 +138,8 @@ impl Store {
             let turns = |store: &Shared, generation: &Option<Generation>| {
                 store.is_large(generation.as_ref()?.bytes).then(|| store.commons.large_flushes.clone())
             };
-            self.run(lane, next, turns, Awaited::Yes, write, |store, flushed| match flushed {
+            let written = self.write(lane, next, turns, Awaited::Yes, write).await?;
+            self.commit(written, |store, flushed| match flushed {
                 Some(flushed) => store.commit_flush(flushed),
                 None => store.commit_pins(),
             })
@@ -145,9 +149,6 @@ impl Store {
 
     async fn merge_in(&self, lane: &Lane) -> io::Result<Infallible> {
         loop {
-            let commit = |store: &Shared, merged: Vec<_>| {
-                (!merged.is_empty()).then(|| store.commit_and_release(merged)).transpose()
-            };
             let turns = |store: &Shared, batch: &Vec<Claim>| {
                 let Commons { large_merges, full_merges, .. } = &*store.commons;
                 if batch.iter().any(Claim::crowds_memory) {
@@ -155,31 +156,43 @@ impl Store {
                 }
                 store.is_large(batch.iter().map(Claim::memory).max()?).then(|| large_merges.clone())
             };
-            match self.run(lane, || Claim::next(&self.0), turns, Awaited::No, Shared::merge_all, commit).await? {
-                Some(0) => {}
-                Some(released) => {
-                    let store = self.0.clone();
-                    self.0.host.background(move || store.refill(released)).await;
-                }
-                None => {
-                    tracing::debug!("a merge is put off for want of room");
-                    emit(Event::MergePutOff);
-                    tokio::time::sleep(WAIT_FOR_ROOM).await;
-                }
+            let (merged, guard) =
+                self.write(lane, || Claim::next(&self.0), turns, Awaited::No, Shared::merge_all).await?;
+            if merged.is_empty() {
+                drop(guard);
+                self.0.changed.send_replace(());
+                tracing::debug!("a merge is put off for want of room");
+                emit(Event::MergePutOff);
+                tokio::time::sleep(WAIT_FOR_ROOM).await;
+                continue;
+            }
+            // Where most of the data is on the disk anyway, its peers are no better off.
+            let warms = merged.iter().any(|(claim, _)| claim.is_cold) && !self.0.memory().is_outgrown();
+            if warms {
+                self.0.begin_warming().await;
+            }
+            let released = self.commit((merged, guard), Shared::commit_and_release).await?;
+            if released > 0 || warms {
+                let store = self.0.clone();
+                let refill = move || store.refill(released);
+                // At a low priority it might well outlast its turn.
+                if warms { self.0.host.steadily(refill).await } else { self.0.host.background(refill).await }
+            }
+            if warms {
+                self.0.end_warming();
             }
         }
     }
 
-    /// Waits for one job, and does both of its steps. It writes only in its turn, if it has to take `turns`.
-    async fn run<Job: Send + 'static, Written: Send + 'static, Done: Send + 'static>(
+    /// Waits for one job, and does the first of its steps, but only in its turn, if it has to take `turns`.
+    async fn write<Job: Send + 'static, Written: Send + 'static>(
         &self,
         lane: &Lane,
         next: impl FnMut() -> Option<Job>,
         turns: fn(&Shared, &Job) -> Option<Arc<Semaphore>>,
         awaited: Awaited,
         write: fn(&Shared, Job) -> io::Result<Written>,
-        commit: fn(&Shared, Written) -> io::Result<Done>,
-    ) -> io::Result<Done> {
+    ) -> io::Result<(Written, OwnedMutexGuard<()>)> {
         let guard = lane.clone().lock_owned().await;
         let job = self.0.until(next).await;
         let turn = match turns(&self.0, &job) {
@@ -190,14 +203,22 @@ impl Store {
         let store = self.0.clone();
         let write = move || {
             let _turn = turn;
-            (store.read(|| write(&store, job)), store, guard)
+            (store.read(|| write(&store, job)), guard)
         };
         let host = &self.0.host;
-        let (written, store, guard) = match awaited {
+        let (written, guard) = match awaited {
             Awaited::Yes => host.steadily(write).await,
             Awaited::No => host.background(write).await,
         };
-        let written = written??;
+        Ok((written??, guard))
+    }
+
+    async fn commit<Written: Send + 'static, Done: Send + 'static>(
+        &self,
+        (written, guard): (Written, OwnedMutexGuard<()>),
+        commit: fn(&Shared, Written) -> io::Result<Done>,
+    ) -> io::Result<Done> {
+        let store = self.0.clone();
         let done = self.0.host.blocking(move || (store.read(|| commit(&store, written)), guard)).await.0??;
         self.0.changed.send_replace(());
         Ok(done)
@@ -216,10 +237,11 @@ impl Shared {
         inputs: &[Input<'_, S>],
         relative: Option<&Segment>,
         style: Style,
+        is_cold: bool,
         breaks: &Breaks,
     ) -> io::Result<Arc<Segment>> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
-        segment::build(&self.dir, id, inputs, relative, style, breaks).map(Arc::new)
+        segment::build(&self.dir, id, inputs, relative, style, is_cold, breaks).map(Arc::new)
     }
 
     /// Lets go of the files of pins that have ended.

@@ -142,13 +142,16 @@ impl Policy {
         self.full_segment_bytes.max(MAX_JOINED_IF_LARGE * live_bytes).min(fitting)
     }
 
-    /// The share of a table that may be dead, given its living bytes.
-    fn max_dead(&self, live_bytes: f64) -> f64 {
+    /// The share of a table that may be dead, given the room on its disk.
+    fn max_dead(&self, table: &[Candidate], room: f64) -> f64 {
+        let live_bytes = sum(table, Candidate::live_bytes);
         // A large table may have as many dead bytes as one that is just short of being large.
         let by_size = (self.max_dead * self.full_segment_bytes / (MAX_JOINED * live_bytes)).max(MAX_DEAD_IF_LARGE);
         let negligible = NEGLIGIBLE_MEMORY * self.memory.total_bytes as f64 / live_bytes;
         let free = if self.memory.is_outgrown() { 1.0 } else { 1.0 - self.memory.share() - MEMORY_KEPT_FREE };
-        self.max_dead.min(by_size).min(free.max(negligible).max(MIN_MAX_DEAD))
+        // Writes are refused once the room for two merges is gone.
+        let by_disk = if by_size < self.max_dead { (room - 2.0 * self.full_bytes(table)) / live_bytes } else { 1.0 };
+        self.max_dead.min(by_size).min(free.max(negligible).min(by_disk).max(MIN_MAX_DEAD))
     }
 
     /// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
@@ -169,7 +172,7 @@ impl Policy {
             }
         }
         let half = MAX_JOINED * sum(table, Candidate::live_bytes);
-        let max_dead = self.max_dead(sum(table, Candidate::live_bytes));
+        let max_dead = self.max_dead(table, room);
         let crowded = free().count() + usize::from(busy) > self.max_segments(table);
         let littered =
             free().filter(|segment| !segment.held).map(Candidate::dead_bytes).sum::<f64>() > max_dead * bytes;
@@ -242,6 +245,13 @@ fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_g
         }
         assert!(written < 22.0 * TABLE_BYTES, "{written} bytes were merged");
     }
+}
+
+#[test]
+fn a_large_table_keeps_less_garbage_as_its_disk_fills() {
+    let segment = Candidate { rows: 1, bytes: 2e9, debt_bytes: 0.0, dead_share: 0.06, claimed: false, held: false };
+    let merges = |room| Policy::SEARCHED.choose(&vec![segment.clone(); 8], room).is_some();
+    assert_eq!([8e9, 4.5e9].map(merges), [false, true]);
 }
 
 /// Half an hour in which a seventh of a table is edited, with a pin from the tenth minute to the fifteenth.

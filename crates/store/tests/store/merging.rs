@@ -3,7 +3,7 @@
 use super::maintain;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq, Term};
-use epochal_platform::sim::World;
+use epochal_platform::{paging::MemoryUse, sim::World};
 use epochal_store::{ByHand, ChangeWriter, Options, Store};
 use std::{ops::Range, time::Duration};
 
@@ -162,4 +162,28 @@ fn on_a_crowded_machine_each_large_segment_is_made_lean_once() {
         assert_eq!([(); 3].map(|()| jobs.merge().unwrap()), [true, true, false]);
         assert!(store.usage().tables[0].bytes < before && segments(&store) == 3);
     });
+}
+
+#[test]
+fn replicas_that_have_no_memory_for_the_same_merge_take_turns_to_commit_it() {
+    let seconds_until_merged = |used_bytes: u64, place: usize| {
+        World::run(1, async move |world| {
+            world.shrink_limits(10_000);
+            let host = world.machine("a").boot();
+            let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+            let jobs = ByHand::new(store.clone(), 0);
+            jobs.assume_memory(MemoryUse { total_bytes: 100 << 20, used_bytes });
+            store.take_turns_as(place, 3);
+            for first in (0..6).map(|number| number * 2000) {
+                apply(&store, 1, false, rows(first..first + 2000, 0));
+                assert!(jobs.flush().unwrap());
+            }
+            let (_task, began) = (maintain(&host, &store), host.now());
+            super::until(|| segments(&store) < 6 && !store.is_warming()).await;
+            (host.now() - began).as_secs()
+        })
+    };
+    // Turns last four seconds, and the log is at its sixth.
+    assert_eq!([0, 1, 2].map(|place| seconds_until_merged(97 << 20, place)), [6, 10, 2]);
+    assert_eq!([0, 1, 2].map(|place| seconds_until_merged(80 << 20, place)), [0; 3]);
 }
