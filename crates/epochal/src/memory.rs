@@ -1,5 +1,6 @@
 //! A memory budget: how an operator writes it, and how the allocator is kept to it.
 
+use epochal_platform::huge_pages;
 use epochal_platform::paging::{self, MemoryUse};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -58,7 +59,7 @@ impl From<Memory> for String {
 /// cores' time, just when requests were waiting.
 pub fn spare_a_small_node_huge_pages(budget: usize) {
     if budget < MIN_BYTES_FOR_HUGE_PAGES {
-        huge_pages::allow(false);
+        huge_pages::forbid();
     }
 }
 
@@ -200,14 +201,12 @@ impl Peaks {
 /// fills the holes in again where parts of one were given back.
 struct PurgePolicy {
     budget: usize,
-    /// Somebody has turned them off for good.
-    never_huge: bool,
     usual_purge_delay: i32,
 }
 
 impl PurgePolicy {
     fn new(budget: usize) -> PurgePolicy {
-        PurgePolicy { budget, never_huge: !huge_pages::are_allowed(), usual_purge_delay: usual_purge_delay() }
+        PurgePolicy { budget, usual_purge_delay: usual_purge_delay() }
     }
 
     /// Past this, threads give up what they keep for themselves. That is as much in a small node as in a large one, and
@@ -235,37 +234,12 @@ impl PurgePolicy {
             epochal_allocator::ask_threads_to_tidy();
         }
         if bytes > self.budget / 2 {
-            huge_pages::allow(false);
+            huge_pages::allow_for_the_heap(false);
             collect();
-        } else if bytes < self.budget / 3 && !self.never_huge {
-            huge_pages::allow(true);
+        } else if bytes < self.budget / 3 {
+            huge_pages::allow_for_the_heap(true);
         }
     }
-}
-
-#[cfg(target_os = "linux")]
-mod huge_pages {
-    use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
-
-    pub fn are_allowed() -> bool {
-        transparent_huge_pages_are_disabled() == Ok(false)
-    }
-
-    /// For the whole process. Those that it has stay.
-    pub fn allow(allowed: bool) {
-        if let Err(error) = disable_transparent_huge_pages(!allowed) {
-            tracing::debug!(%error, "could not turn huge pages on or off");
-        }
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-mod huge_pages {
-    pub fn are_allowed() -> bool {
-        false
-    }
-
-    pub fn allow(_: bool) {}
 }
 
 /// What is resident, other than files. Only Linux says.

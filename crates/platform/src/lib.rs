@@ -15,6 +15,7 @@ mod dir;
 mod disk_claims;
 mod envelope;
 mod host;
+pub mod huge_pages;
 mod long_work;
 pub mod paging;
 mod real;

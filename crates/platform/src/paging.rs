@@ -23,7 +23,7 @@ const MAX_UNCROWDED_SHARE: f64 = 0.8;
 /// Files of more than so many times the memory will not fit, however little garbage they have.
 const MAX_FILES_THAT_MAY_FIT: f64 = 1.25;
 /// A file is looked at so much at a time.
-const STEP_BYTES: usize = 4 << 20;
+const STEP_BYTES: usize = crate::huge_pages::HUGE_PAGE_BYTES;
 /// While memory is short, one read in so many looks whether its pages are there. It is a prime, since reads come in patterns.
 const SAMPLED_ONE_IN: u32 = 61;
 /// A hint takes about a twentieth as long as the wait that it may spare.
@@ -173,13 +173,12 @@ pub fn bring_back(file: &[u8], room: &mut usize) {
     }
 }
 
-/// What is missing altogether comes back in huge pages, which spare random reads most of their TLB misses.
+/// A step that is missing altogether comes back as a huge page, which spares random reads most of their TLB misses.
 #[cfg(target_os = "linux")]
 fn read_back(bytes: &[u8], is_all_missing: bool) {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
     if is_all_missing {
         advise(bytes, libc::MADV_HUGEPAGE);
-        bytes.chunks(HUGE_PAGE_BYTES).for_each(|page| advise(&page[..1], libc::MADV_POPULATE_READ));
+        crate::huge_pages::for_a_file(|| advise(&bytes[..1], libc::MADV_POPULATE_READ));
     }
     will_need(bytes);
     // That leaves it as `Dir::map_resident` had.

@@ -270,10 +270,10 @@ impl File for RealFile {
 
     #[cfg(target_os = "linux")]
     fn map_resident(&self, at_once: bool) -> io::Result<Bytes> {
+        use crate::huge_pages::{HUGE_PAGE_BYTES, for_a_file};
         use memmap2::Advice;
         /// Nothing else can be mapped while one step is read.
         const STEP_BYTES: usize = 16 << 20;
-        const HUGE_PAGE_BYTES: usize = 2 << 20;
 
         let len = self.len()?;
         let Some(permit) = Permit::for_file(len) else { return self.read_at(0, len as usize).map(Bytes::from) };
@@ -284,7 +284,8 @@ impl File for RealFile {
         for (step, start) in map.chunks(step_bytes).zip((0..).step_by(step_bytes)) {
             // Only now can what is in memory be mapped in huge pages.
             if at_once || crate::paging::missing_bytes(step) == 0 {
-                let _ = map.advise_range(Advice::PopulateRead, start, step.len());
+                let populate = || _ = map.advise_range(Advice::PopulateRead, start, step.len());
+                if step.len() < HUGE_PAGE_BYTES { populate() } else { for_a_file(populate) }
             }
         }
         // The huge pages that it has stay. But to read one back for a few bytes would evict another, and so on without
