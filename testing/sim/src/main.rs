@@ -5,6 +5,9 @@ use epochal_sim::{run_seed, sweep};
 use std::num::{NonZeroUsize, ParseIntError};
 use std::{ops::Range, process::ExitCode, time::Instant};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs whole clusters under seeded faults, and checks every answer.
 #[derive(Parser)]
 struct Arguments {

@@ -33,3 +33,6 @@ mod timeouts;
 mod traps;
 mod upgrades;
 mod waves;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
