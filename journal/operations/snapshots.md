@@ -21,8 +21,6 @@ An object is written anew once less than half of it counts, so a snapshot names 
 It compares whole lines, where seqs would do. That costs a download of the parent. In return no answer depends on the parent being of the same index, partitions or history, and a damaged object is found
 and replaced by the next snapshot. Otherwise one bad object would spoil every later snapshot unseen. A snapshot that takes time only for what has changed needs the partitions to say which rows of a range have died. That is not built.
 
-After a repartitioning, no range has a parent, so one snapshot is whole again. Reissued documents are uploaded again too.
-
 ## Deleting without a lock
 
 With names that are only hashes, a gateway that freezes in the middle of a sweep could wake up and delete an object that a later snapshot has just written again. A lease cannot fence a store. So an object lies under its
@@ -74,4 +72,25 @@ against 5.9 s, so the gain is nearer twofold. In the latter, a new cluster got e
 ## Reissued documents
 
 In that run, a snapshot after edits of 0.97% added 9.9%, where 5% is the aim. Hot terms were still being split after the load. With `split_hot_terms` off it added 1.05%, and in another run with it on, 23%.
-A reissued document has the same line in another span, where no comparison looks for it. This is not mended.
+A reissued document has the same line in another span, where no comparison looked for it. After a repartitioning no span had a parent, so that snapshot was whole.
+
+| Option | Why, or why not |
+| --- | --- |
+| Hashes of all of the parent's lines, in memory | That is 3 GB or more at 400 million listings, and a gateway that resumes the job would have to make them again. |
+| Scan in the order of the seqs that the writes gave | A partition has no such order. |
+| Look up every id of the parent, and scan only for newer documents | Every snapshot would pay two random reads for each document. |
+| **Look up only the ids that a span has lost** | Chosen, and the only one built. The files' format stays as it was. |
+
+A reissued document keeps its epoch. So the span where the scan now finds it can tell that the parent has it, and leaves it out, while its old span looks it up and keeps it. That alone would trust the parent: the documents
+of a damaged object would be left out by one span and kept by none. So the hashes of the two sets of ids must add up to the same, or the index is saved again in the former way.
+
+With `NODES=3 RATE=100 bench/scenarios/jobs backup 200000 --edit-rate 2000 --seconds 5`, once each, a snapshot added 7.07% after edits of 0.90% before, and 1.03% after 0.97% with this. In the simulation it adds no document after a
+regrouping or a repartitioning. The price is that a document which has moved is looked up by every snapshot until it is edited. That has not been timed for a whole index that has moved.
+
+The new test first failed, with 452 bytes added to an index that nobody had edited. The guess was that the simulation's other index was being written to. In fact its tiny objects were being joined, and a span of seven
+would have had its smallest written anew by every snapshot. That one is now kept.
+
+## A slow store, and a replay's rate
+
+A snapshot's pin was renewed only once its job had a record, so it expired if the first calls to the store took 90 s. It is now renewed from the start.
+A replay counted no changes against `requests_per_second`. It now does, and with a rate it ends a step after a second's worth, or after one segment if that has more.

@@ -13,6 +13,7 @@ pub struct Bucket {
     files: Arc<InMemory>,
     dice: Arc<Mutex<fastrand::Rng>>,
     failures_in_1000: Arc<AtomicU32>,
+    delay: Arc<Mutex<Duration>>,
 }
 
 impl Bucket {
@@ -20,12 +21,25 @@ impl Bucket {
 
     pub fn new(seed: u64) -> Bucket {
         let dice = Arc::new(fastrand::Rng::with_seed(seed).into());
-        Bucket { files: Arc::default(), dice, failures_in_1000: Arc::default() }
+        Bucket { files: Arc::default(), dice, failures_in_1000: Arc::default(), delay: Arc::default() }
     }
 
     /// Has so many of each thousand requests lost, and as many of the replies.
     pub fn fail(&self, in_1000: u32) {
         self.failures_in_1000.store(in_1000, Relaxed);
+    }
+
+    /// Adds this to the way of each request, and of each reply.
+    pub fn slow_down(&self, delay: Duration) {
+        *self.delay.lock() = delay;
+    }
+
+    /// Loses every other object.
+    pub async fn damage(&self) {
+        let objects: Vec<_> = self.files.list(Some(&"objects".into())).try_collect().await.unwrap();
+        for object in objects.iter().step_by(2) {
+            self.files.delete(&object.location).await.unwrap();
+        }
     }
 
     pub fn is_failing(&self) -> bool {
@@ -34,7 +48,7 @@ impl Bucket {
 
     async fn travel(&self) -> Result<()> {
         let longest = if self.dice.lock().u32(..100) == 0 { 2000 } else { 20 };
-        let time = Duration::from_millis(self.dice.lock().u64(..longest));
+        let time = Duration::from_millis(self.dice.lock().u64(..longest)) + *self.delay.lock();
         tokio::time::sleep(time).await;
         match self.dice.lock().u32(..1000) < self.failures_in_1000.load(Relaxed) {
             true => Err(Error::Generic { store: Bucket::NAME, source: "the connection was lost".into() }),

@@ -7,7 +7,7 @@ use crate::sellers::{Contents, Sellers, reshape};
 use futures::future::{join, join3};
 use serde_json::{Value as Json, json};
 use std::cell::Cell;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const DOCUMENTS: usize = 60;
 
@@ -159,6 +159,80 @@ fn changes_that_are_saved_are_kept_only_for_an_index_that_has_a_feed() {
         };
         let look = async { (join3(is_kept("followed"), is_kept("idle"), is_kept("busy")).await, is_over.set(true)).0 };
         assert_eq!(join(look, join3(edit(0), edit(1), edit(2))).await.0, (true, false, false));
+        remove_vault(rig).await;
+    });
+}
+
+async fn add_plain_vault(rig: &Rig<'_>) {
+    rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": {"bucket": Bucket::NAME}})).await;
+}
+
+/// Gives how many bytes of documents it has added.
+async fn take(rig: &Rig<'_>, name: &str) -> u64 {
+    let taken = run(rig, &format!("PUT /_snapshot/vault/{name}"), json!({"indices": "shop"})).await.unwrap();
+    taken["snapshot"]["added_in_bytes"].as_u64().unwrap()
+}
+
+async fn assert_is_current(rig: &Rig<'_>, name: &str) {
+    assert_eq!(restore(rig, Ok(name)).await.unwrap().1, rig.contents("shop").await.1);
+}
+
+#[test]
+fn documents_that_have_only_moved_are_not_uploaded_again_unless_their_objects_are_lost() {
+    for_seeds(3, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        add_plain_vault(rig).await;
+        assert!(take(rig, "first").await > 0);
+        // The simulation's pages are tiny, and the next snapshot joins their objects.
+        take(rig, "first-joined").await;
+        rig.cluster.regroup(0, 2).await.unwrap().unwrap();
+        rig.cluster.await_regrouped(0).await;
+        assert_eq!(take(rig, "reissued").await, 0);
+        rig.must("PUT /shop/_doc/7", json!({"n": -7})).await;
+        rig.must("DELETE /shop/_doc/8", "").await;
+        assert!(take(rig, "edited").await > 0);
+        assert_is_current(rig, "edited").await;
+        take(rig, "edited-joined").await;
+
+        rig.cluster.repartition(0, 2).await.unwrap().unwrap();
+        rig.cluster.await_repartitioned(0).await;
+        assert_eq!([take(rig, "repartitioned").await, take(rig, "again").await], [0, 0]);
+        rig.must("DELETE /_snapshot/vault/first*,reissued,edited*,repartitioned", "").await;
+        assert_is_current(rig, "again").await;
+
+        rig.bucket.damage().await;
+        take(rig, "mended").await;
+        assert_is_current(rig, "mended").await;
+    });
+}
+
+#[test]
+fn a_snapshot_keeps_its_pin_while_a_slow_store_lets_it_begin() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        add_plain_vault(rig).await;
+        rig.bucket.slow_down(15 * SECOND);
+        let task = rig.must("PUT /_snapshot/vault/slow", "").await;
+        rig.bucket.slow_down(Default::default());
+        rig.wait_for(&task).await;
+        assert_is_current(rig, "slow").await;
+    });
+}
+
+#[test]
+fn a_replay_keeps_to_its_rate() {
+    for_seeds(1, shape, async |rig| {
+        let settings = json!({"bucket": Bucket::NAME, "continuous": true});
+        rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+        await_coverage(rig, 0).await;
+        rig.load("shop", DOCUMENTS).await;
+        let (epoch, contents) = rig.contents("shop").await;
+        await_coverage(rig, epoch).await;
+        let renaming = json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"});
+        let began = Instant::now();
+        run(rig, "POST /_snapshot/vault/_restore?requests_per_second=2", renaming).await.unwrap();
+        assert!(began.elapsed() >= SECOND * DOCUMENTS as u32 / 2, "it took {:?}", began.elapsed());
+        assert_eq!(rig.contents("copy").await.1, contents);
         remove_vault(rig).await;
     });
 }

@@ -3,9 +3,10 @@
 //! An edit gives a document a higher seq, so what a range of seqs holds only ever gets less. Each of the parent's spans is
 //! therefore scanned again, and compared with its objects line by line. An object that still holds enough is named again,
 //! with its gaps. Nothing is taken on trust: a line counts only if the scan has found the very same, and a damaged object is
-//! written anew.
+//! written anew. A document that has left its span without being edited is [looked up](crate::moved).
 
 use crate::format::*;
+use crate::moved::{self, Balance};
 use crate::repository::{Repository, check_name, names_in};
 use crate::store::{Store, fault, is_damage};
 use crate::{Settings, alarm};
@@ -17,12 +18,12 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_gateway::{Pin, PinUse, ReadOptions, Reader};
 use epochal_jobs::{Job, Stage, Step};
-use epochal_model::{Document, Index, IndexId, PartitionId, Seq};
+use epochal_model::{Document, Epoch, Index, IndexId, PartitionId, Seq};
 use epochal_platform::in_proportion_to;
 use futures::stream::{FuturesOrdered, StreamExt};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 /// The job's record keeps its pin open. This is for how long one is left if a gateway dies before there is a record.
@@ -57,15 +58,33 @@ pub struct Progress {
     definitions: Object,
     /// With the number of documents that the groups count, unless the index is hidden.
     indexes: Vec<(IndexId, Option<u64>)>,
+    /// With the former ones of which the parent has spans.
     partitions: Vec<PartitionId>,
     /// How many partitions of indexes are done, and where the next goes on.
     done: usize,
     from: Seq,
+    /// The end of the last of the parent's spans that a page has been compared with. Each is given to only one.
+    #[serde(default)]
+    compared: Seq,
+    /// `None` if the index's documents are saved where the scan finds them.
+    #[serde(default)]
+    moved: Option<Moved>,
+    /// The last index whose balance did not end at zero.
+    #[serde(default)]
+    unbalanced: Option<IndexId>,
     last_list: Option<Object>,
     documents: u64,
     added_bytes: u64,
     /// Why it is ending without a manifest.
     failure: Option<(u16, String)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Moved {
+    parents_epoch: Epoch,
+    balance: Balance,
+    /// The last list and the number of documents when the index was begun.
+    before: (Option<Object>, u64),
 }
 
 impl Job for Create {
@@ -133,20 +152,17 @@ impl Job for Create {
             is_base: self.indexes.is_none(),
             metadata: self.metadata.clone(),
         };
-        // The newest of those that have the most of these indexes.
-        let shared = |it: &Manifest| indexes.iter().filter(|(id, _)| it.indexes.contains_key(id)).count();
-        let manifests = store.roots().await?.manifests.into_iter();
-        let parent = manifests.filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
-        let (mut begun, path) = (Begun { head, parent, failure: None }, begun_path(&self.name, &uuid));
-        store.replace_root(&path, &begun).await?;
-        // Only a parent that is still there now is sure to have been spared by every sweep.
-        if let Some(Manifest { head, .. }) = &begun.parent
-            && store.root::<Manifest>(&manifest_path(&head.name)).await?.is_none_or(|it| it.head.uuid != head.uuid)
-        {
-            begun.parent = None;
-            store.replace_root(&path, &begun).await?;
-        }
-        let definitions = store.put_json(&folder(&uuid), &definitions).await?;
+        let write = async {
+            let begun = announce(&store, head, &indexes).await?;
+            Result::Ok((begun, store.put_json(&folder(&uuid), &definitions).await?))
+        };
+        let (begun, definitions) = tokio::select! {
+            biased;
+            written = write => written?,
+            never = gateway.keep_open(pin, KEEP_ALIVE) => match never {},
+        };
+        let lists = begun.parent.iter().flat_map(|it| it.indexes.values()).flat_map(|it| &it.lists);
+        let partitions = Vec::from_iter(BTreeSet::from_iter(lists.map(|it| it.partition).chain(partitions)));
         self.opened = Some((store, begun));
         Ok(Stage::Running(Progress {
             repository,
@@ -157,6 +173,9 @@ impl Job for Create {
             partitions,
             done: 0,
             from: 0,
+            compared: 0,
+            moved: None,
+            unbalanced: None,
             last_list: None,
             documents: 0,
             added_bytes: 0,
@@ -331,50 +350,95 @@ fn at(pin: Pin, step: &Step) -> ReadOptions {
     ReadOptions { min_epoch: None, pin: Some(PinUse { pin, keep_alive: None }), timeout: step.time_left() }
 }
 
+/// Chooses the parent, and keeps sweeps from its objects.
+async fn announce(store: &Store, head: Head, indexes: &[(IndexId, Option<u64>)]) -> Result<Begun> {
+    // The newest of those that have the most of these indexes.
+    let shared = |it: &Manifest| indexes.iter().filter(|(id, _)| it.indexes.contains_key(id)).count();
+    let manifests = store.roots().await?.manifests.into_iter();
+    let parent = manifests.filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
+    let (path, mut begun) = (begun_path(&head.name, &head.uuid), Begun { head, parent, failure: None });
+    store.replace_root(&path, &begun).await?;
+    // Only a parent that is still there now is sure to have been spared by every sweep.
+    if let Some(Manifest { head, .. }) = &begun.parent
+        && store.root::<Manifest>(&manifest_path(&head.name)).await?.is_none_or(|it| it.head.uuid != head.uuid)
+    {
+        begun.parent = None;
+        store.replace_root(&path, &begun).await?;
+    }
+    Ok(begun)
+}
+
 /// Saves the next spans of one partition of one index.
 async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut Progress) -> Result<()> {
     let width = progress.partitions.len();
-    let (id, partition) = (progress.indexes[progress.done / width].0, progress.partitions[progress.done % width]);
-    let (mut old, has_more) = spans_of_parent(store, begun, id, partition, progress.from).await?;
+    let ((id, count), partition) =
+        (progress.indexes[progress.done / width], progress.partitions[progress.done % width]);
+    // Nothing can be looked up in a hidden index.
+    if (progress.done % width, progress.from) == (0, 0) && progress.unbalanced != Some(id) && count.is_some() {
+        let parent = begun.parent.as_ref().filter(|it| it.indexes.contains_key(&id));
+        let (balance, before) = (Balance::default(), (progress.last_list.clone(), progress.documents));
+        progress.moved = parent.map(|it| Moved { parents_epoch: it.head.epoch, balance, before });
+    }
+    let (mut old, has_more) =
+        spans_of_parent(store, begun, id, partition, progress.from.max(progress.compared)).await?;
     let mut list =
         List { previous: progress.last_list.clone(), index: id, partition, spans: vec![], mappings: Mappings::new() };
     let (folder, pin, shared) = (folder(&progress.uuid), progress.pin, &*step);
 
     let (mut from, mut pages, mut saving) = (progress.from, 0, FuturesOrdered::new());
-    let mut added = 0;
+    let (mut compared, mut added, mut balance) = (progress.compared, 0, Balance::default());
+    let parents_epoch = progress.moved.as_ref().map(|it| it.parents_epoch);
     loop {
-        old.retain(|span| span.below > from);
+        old.retain(|span| span.below > from.max(compared));
         let goes_on = from < Seq::MAX && pages < SPANS_FOR_A_STEP && !(has_more && old.is_empty());
         if goes_on && saving.len() < PAGES_AT_ONCE {
             // Spans that have shrunk are joined.
             let mut bytes = 0;
             let fits = |span: &&Span| (bytes += span.text_bytes, bytes <= PAGE_BYTES / 2).1;
-            let joined = Vec::from_iter(old.iter().take(old.iter().take_while(fits).count().max(1)));
-            let below = joined.last().map_or(Seq::MAX, |span| span.below);
-            let pieces = Vec::from_iter(joined.into_iter().flat_map(|span| span.pieces.clone()));
+            let mut pieces = Vec::new();
+            if from >= compared {
+                let joined = Vec::from_iter(old.iter().take(old.iter().take_while(fits).count().max(1)));
+                compared = joined.last().map_or(Seq::MAX, |span| span.below);
+                pieces.extend(joined.into_iter().flat_map(|span| span.pieces.clone()));
+            }
+            let below = compared;
             let (bound, max_bytes) = if below < Seq::MAX { (Some(below), 2 * PAGE_BYTES) } else { (None, PAGE_BYTES) };
             let scan = |reader: Reader| async move {
                 let index =
                     reader.indexes().into_iter().find(|index| index.id == id).expect("it is at the pinned epoch");
-                Ok((reader.scan_between(&index, partition, (from, bound), Some(max_bytes)).await?, index))
+                if reader.partitions()?.place_of(partition).is_none() {
+                    return Ok((Vec::new(), None, index));
+                }
+                let page = reader.scan_between(&index, partition, (from, bound), Some(max_bytes)).await?;
+                Ok((page.documents, page.next, index))
             };
             let account = shared.request().account.part();
-            let (page, index) = shared.gateway().read_for(&account, at(pin, shared), scan).await?.value;
-            account.overdraw(3 * page.documents.iter().map(Document::bytes).sum::<usize>());
-            from = page.next.unwrap_or(below);
+            let (mut documents, next, index) = shared.gateway().read_for(&account, at(pin, shared), scan).await?.value;
+            account.overdraw(3 * documents.iter().map(Document::bytes).sum::<usize>());
+            from = next.unwrap_or(below);
             pages += 1;
             let (store, folder) = (store.clone(), folder.clone());
+            let (gateway, options) = (shared.gateway().clone(), at(pin, shared));
+            let save = async move {
+                let old = download(&store, pieces).await?;
+                account.overdraw(old.iter().map(|(_, text)| text.len()).sum());
+                let balance = match parents_epoch {
+                    Some(epoch) => {
+                        moved::put_back((&gateway, &account, options), &index, epoch, &old, &mut documents).await?
+                    }
+                    None => Balance::default(),
+                };
+                Result::Ok((save_page(&store, &folder, &index, documents, from, old).await?, balance))
+            };
             let (tell, told) = tokio::sync::oneshot::channel();
-            let task = shared.gateway().host().spawn(async move {
-                drop(tell.send(save_page(&store, &folder, &index, page.documents, from, pieces).await));
-                drop(account);
-            });
+            let task = shared.gateway().host().spawn(async move { drop(tell.send(save.await)) });
             saving.push_back(async move { (told.await, task).0 });
         } else if let Some(saved) = saving.next().await {
-            let (span, mappings, bytes) = saved.map_err(|_| Failure::panic())??;
+            let ((span, mappings, bytes), of_page) = saved.map_err(|_| Failure::panic())??;
             list.spans.extend((!span.pieces.is_empty()).then_some(span));
             list.mappings.extend(mappings);
             added += bytes;
+            balance += of_page;
         } else {
             break;
         }
@@ -387,7 +451,15 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
     step.count(documents as usize);
     progress.documents += documents;
     progress.added_bytes += added;
-    (progress.done, progress.from) = if from < Seq::MAX { (progress.done, from) } else { (progress.done + 1, 0) };
+    progress.moved.iter_mut().for_each(|moved| moved.balance += balance);
+    (progress.done, progress.from, progress.compared) =
+        if from < Seq::MAX { (progress.done, from, compared) } else { (progress.done + 1, 0, 0) };
+    if (progress.done % width, from) == (0, Seq::MAX)
+        && let Some(moved) = progress.moved.take().filter(|moved| moved.balance != Balance::default())
+    {
+        (progress.last_list, progress.documents) = moved.before;
+        (progress.done, progress.unbalanced) = (progress.done - width, Some(id));
+    }
     Ok(())
 }
 
@@ -422,6 +494,14 @@ fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     }
 }
 
+async fn download(store: &Store, pieces: Vec<Piece>) -> Result<Vec<(Piece, Bytes)>> {
+    let mut sound = Vec::new();
+    for piece in pieces {
+        sound.extend(unless_damaged(store.text(&piece.object).await)?.map(|text| (piece, text)));
+    }
+    Ok(sound)
+}
+
 /// Also gives how many bytes it has uploaded.
 async fn save_page(
     store: &Store,
@@ -429,13 +509,9 @@ async fn save_page(
     index: &Index,
     documents: Vec<Document>,
     below: Seq,
-    old: Vec<Piece>,
+    candidates: Vec<(Piece, Bytes)>,
 ) -> Result<(Span, Mappings, u64)> {
     let (text, mappings) = render(index, &documents)?;
-    let mut candidates = Vec::new();
-    for piece in old.into_iter().filter(|_| !documents.is_empty()) {
-        candidates.extend(unless_damaged(store.text(&piece.object).await)?.map(|text| (piece, text)));
-    }
     let (mut pieces, rest) = in_proportion_to(text.len(), || share(&text, candidates));
     let mut added = 0;
     if !rest.is_empty() {
@@ -458,7 +534,12 @@ fn share(text: &[u8], mut old: Vec<(Piece, Bytes)>) -> (Vec<Piece>, Vec<u8>) {
     for (piece, old_text) in &old {
         let counts = Vec::from_iter(lines(old_text).map(|line| (line, is_lacking.get(line) == Some(&true))));
         let live = || counts.iter().filter(|it| it.1).map(|it| it.0);
-        if pieces.len() < MAX_PIECES && 2 * live().map(<[u8]>::len).sum::<usize>() >= old_text.len() {
+        // If it has all the rest, a new object would only take its place.
+        let is_last = live().count() as u64 + pieces.iter().map(|it: &Piece| it.documents).sum::<u64>()
+            == is_lacking.len() as u64;
+        if pieces.len() < MAX_PIECES + usize::from(is_last)
+            && 2 * live().map(<[u8]>::len).sum::<usize>() >= old_text.len()
+        {
             let mut gaps = Vec::from_iter(counts.split(|it| !it.1).map(|run| run.len() as u32));
             gaps.pop();
             pieces.push(Piece { documents: live().count() as u64, gaps, ..piece.clone() });

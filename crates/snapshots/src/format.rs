@@ -101,6 +101,7 @@ pub struct List {
 }
 
 /// The documents of a partition from the span before up to a seq. They only ever get fewer, unless that is [`Seq::MAX`].
+/// One that moves to another seq or partition without being edited stays in its span.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Span {
     pub below: Seq,

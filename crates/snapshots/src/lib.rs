@@ -15,6 +15,7 @@ mod delete;
 mod endpoints;
 mod format;
 mod mappings;
+mod moved;
 mod repository;
 mod restore;
 mod settings;

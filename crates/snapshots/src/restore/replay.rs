@@ -15,6 +15,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -24,7 +25,7 @@ const LANES: usize = 16;
 const PAGES_AT_ONCE: usize = 4;
 /// Of the changes that are in the lanes.
 const MAX_WAITING_BYTES: usize = 64 << 20;
-/// A step begins no further segment after so long.
+/// A step begins no further segment after so long, or once it has read a second's worth of `requests_per_second`.
 const STEP: Duration = Duration::from_secs(4);
 
 /// Changes of one index, in order, that are written under one mapping.
@@ -48,11 +49,12 @@ struct Log<'a> {
     /// The snapshot's epoch, and the one that is restored.
     epochs: (Epoch, Epoch),
     places: BTreeMap<IndexId, (usize, FillToken)>,
+    changes_read: AtomicUsize,
 }
 
 /// Replays the next segments, and counts their changes. Gives the epoch that the next follows, unless all are replayed.
 pub async fn log(
-    step: &Step,
+    step: &mut Step,
     plan: &mut Plan,
     origin: &Origin,
     mut after: Epoch,
@@ -60,13 +62,15 @@ pub async fn log(
 ) -> Result<Option<Epoch>> {
     let (stream, _) = origin.log.as_ref().ok_or_else(Failure::panic)?;
     let places = plan.chosen.iter().enumerate().map(|(place, (_, it))| (it.id, (place, plan.token(place)))).collect();
-    let log = Log { step, store: plan.store.clone(), stream, epochs: (plan.manifest.head.epoch, origin.epoch), places };
+    let epochs = (plan.manifest.head.epoch, origin.epoch);
+    let log = Log { step, store: plan.store.clone(), stream, epochs, places, changes_read: 0.into() };
     let mut stretches = log.stretches(&mut after);
     let mut next = stretches.try_next().await?;
     while next.is_some() {
         next = write_until_remapped(step, plan, next, &mut stretches, count).await?;
     }
     drop(stretches);
+    step.count(log.changes_read.into_inner());
     Ok(Some(after).filter(|&after| after < origin.epoch))
 }
 
@@ -130,7 +134,8 @@ impl Log<'_> {
     fn stretches<'a>(&'a self, after: &'a mut Epoch) -> BoxStream<'a, Result<Stretch>> {
         let began = Instant::now();
         let segments = stream::try_unfold(after, move |after| async move {
-            if *after >= self.epochs.1 || began.elapsed() > STEP {
+            let has_enough = self.step.rate().is_some_and(|rate| self.changes_read.load(Relaxed) as f32 >= rate);
+            if *after >= self.epochs.1 || began.elapsed() > STEP || has_enough {
                 return Ok(None);
             }
             let path = segment_path(self.stream, *after);
@@ -168,6 +173,8 @@ impl Log<'_> {
             serde_json::Result::Ok(by_mapping)
         };
         let by_mapping = self.step.gateway().host().blocking(parse).await;
+        let by_mapping = by_mapping.map_err(|error| self.store.damaged(object, error))?;
+        self.changes_read.fetch_add(by_mapping.values().flatten().map(Vec::len).sum(), Relaxed);
         // No mapping may be given before the changes that need an earlier one.
         let later = segment.changes[number + 1..].iter().filter(|it| it.index == *index);
         let awaited = later.flat_map(|it| it.mappings.values()).next();
@@ -175,6 +182,6 @@ impl Log<'_> {
             let earlier = mappings.get(&number).or(awaited).cloned().map(Mapping::Earlier);
             Stretch { place, mapping: earlier.unwrap_or_else(|| Mapping::AsIn(segment.definitions.clone())), by_lane }
         };
-        Ok(by_mapping.map_err(|error| self.store.damaged(object, error))?.into_iter().map(stretch).collect())
+        Ok(by_mapping.into_iter().map(stretch).collect())
     }
 }
