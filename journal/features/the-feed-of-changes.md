@@ -19,10 +19,13 @@ and was 41 and 109 ms behind at the end. The nodes took 3.82 cores without it an
 
 Loading 300,000 listings into 3 nodes on that machine, by turns without and with `index.changes: after`, took 47.2, 50.7, 38.3 and 46.4 s of the nodes' CPU, at 17,169, 13,951, 17,471 and 14,007 listings a second.
 So recording slowed a load by a fifth, [until the cause was found](#why-recording-slowed-a-load). One reader then took the 300,000 changes at
-603,000 and 306,000 a second, for 5 to 8 µs of the nodes' CPU each. Nothing was run at 60,000 edits a second.
+603,000 and 306,000 a second, for 5 to 8 µs of the nodes' CPU each. [Later runs](../../results/jobs.md#the-feed-of-changes) had 60,000 edits a second.
 
 With `--rate 200 --edit-rate 2000 --pairs 0 --add-nodes 9` and 100,000 listings, a node was killed, another was frozen, and 4 partitions became 5. The consumer's copy equalled all four points in time. Two earlier runs gave no verdict.
 One, of a million listings, timed out while the cluster grew. In the other, the scenario's own client was allowed 300 s at the frozen gateway, and now has 15.
+
+**Real cuts.** The fault table cuts by proxies, which would have to carry all of the main job, and which a cluster from `epochal cluster up` does not have. `--cut` instead restarts a node in a group of its own,
+and has `nft` drop that group's packets, but for those to clients. It takes root, so it is off unless given.
 
 ## Why recording slowed a load
 

@@ -1,7 +1,7 @@
 //! Snapshots and a continuous backup under load: what the next snapshot adds, a restore to an earlier epoch, and a restore
 //! into a new cluster after this one has been destroyed.
 
-use crate::changes::{open_sample, scan};
+use crate::changes::{open_sample, scan_all};
 use crate::stage::{Recording, Stage, WARMUP};
 use anyhow::{Context, Result, ensure};
 use harness::launched::Cluster;
@@ -102,14 +102,15 @@ fn undo_edits(stage: &mut Stage, client: &Target, traffic: &run::Options, second
     let epoch = sample["epoch"].as_u64();
     poll(client, "/_snapshot/bench/_continuous", |it| it["covered"][0]["to_epoch"].as_u64() >= epoch)?;
 
-    let Restored { epoch, replaying } =
-        restore(client, json!({"epoch": epoch, "rename_pattern": ".+", "rename_replacement": "undone"}))?;
+    let body =
+        json!({"epoch": epoch, "rename_pattern": ".+", "rename_replacement": "undone", "include_aliases": false});
+    let Restored { epoch, replaying } = restore(client, body)?;
     let what = format!("{:.0} s of edits were replayed in {replaying:.1?}", WARMUP + seconds);
     stage.verdicts.expect(replaying.as_secs_f64() < WARMUP + seconds, what);
     let undone = Target::new(target::Options { index: "undone".into(), ..client.options.clone() })?;
-    let listings = scan(&undone, &open_sample(&undone)?)?;
-    let what = format!("the {} listings that were restored equal a point in time of epoch {epoch}", listings.len());
-    stage.verdicts.expect(listings == scan(client, &sample)?, what);
+    let scans = scan_all([(&undone, &open_sample(&undone)?), (client, &sample)])?;
+    let what = format!("the {} listings that were restored equal a point in time of epoch {epoch}", scans[0].len());
+    stage.verdicts.expect(scans[0] == scans[1], what);
     client.insist::<Value>(&undone.request("DELETE", "", "")).map(drop)
 }
 

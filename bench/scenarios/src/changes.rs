@@ -1,8 +1,8 @@
 //! Consumers follow the index's changes: what that costs the nodes, and whether they stay exact under faults.
 
-use crate::fault::wait_until_serving;
-use crate::shares;
+use crate::fault::{all_serve, wait_until_serving};
 use crate::stage::{Recording, Stage, WARMUP};
+use crate::{cut, shares};
 use anyhow::{Context, Result, ensure};
 use harness::launched::Cluster;
 use referee::http::{Node, Request};
@@ -45,6 +45,13 @@ pub struct Options {
     /// How many nodes to add during the faults, which repartitions if they are enough. With 0 there are no faults
     #[arg(long, default_value_t = 6)]
     add_nodes: usize,
+    /// Of the nodes that are added. With `terms` among them, the cluster regroups too
+    #[arg(long, default_value = "gateway,documents,terms")]
+    roles: String,
+    // Off, since it takes privileges. There is no gain to measure. See journal/features/the-feed-of-changes.md.
+    /// Also cut a node off. It takes root and `nft`, and `bench/scenarios/jobs` gives it a network of its own
+    #[arg(long)]
+    cut: bool,
 }
 
 /// A change, or a hit.
@@ -107,25 +114,26 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     }
     if options.add_nodes > 0 {
         traffic.seconds = PATIENCE.as_secs_f64();
-        under_faults(stage, &client, &traffic, options.add_nodes)?;
+        under_faults(stage, &client, &traffic, options)?;
     }
     record_changes(&client, false)
 }
 
-fn under_faults(stage: &mut Stage, client: &Target, traffic: &referee::run::Options, nodes: usize) -> Result<()> {
+fn under_faults(stage: &mut Stage, client: &Target, traffic: &referee::run::Options, options: &Options) -> Result<()> {
     record_changes(client, true)?;
     let cluster = stage.cluster()?;
     let first = open_sample(client)?;
     let mut samples = Vec::new();
     let mut consumed = None;
     let mut script = |_| {
-        let faults = || inflict(&cluster, nodes, || open_sample(client).map(|sample| samples.push(sample)));
+        let faults = || inflict(&cluster, options, || open_sample(client).map(|sample| samples.push(sample)));
         consumed = Some(consume(client, &first["epoch"].to_string(), faults));
     };
     stage.record(traffic, Some(&mut script))?;
     let mut changes = consumed.context("the traffic never began")??.changes.into_iter().peekable();
-    let mut copy = scan(client, &first)?;
-    for sample in samples {
+    let mut scans = scan_all([&first].into_iter().chain(&samples).map(|sample| (client, sample)))?;
+    let mut copy = scans.remove(0);
+    for (sample, scanned) in samples.iter().zip(scans) {
         let epoch = sample["epoch"].as_u64().context("a point in time has an epoch")?;
         let mut applied = 0;
         while let Some((_, (id, rest))) = changes.next_if(|&(written, _)| written <= epoch) {
@@ -133,16 +141,19 @@ fn under_faults(stage: &mut Stage, client: &Target, traffic: &referee::run::Opti
             applied += 1;
         }
         let what = format!("after {applied} more changes, the consumer's {} listings are epoch {epoch}'s", copy.len());
-        stage.verdicts.expect(applied > 0 && copy == scan(client, &sample)?, what);
+        stage.verdicts.expect(applied > 0 && copy == scanned, what);
     }
     Ok(())
 }
 
-/// Kills one node, freezes another, and grows the cluster. It takes a sample during each, and one at the end.
-fn inflict(cluster: &Cluster, nodes: usize, mut sample: impl FnMut() -> Result<()>) -> Result<()> {
+/// Kills one node, freezes another, may cut the first off, and grows the cluster. It takes a sample during each, and one at the end.
+fn inflict(cluster: &Cluster, options: &Options, mut sample: impl FnMut() -> Result<()>) -> Result<()> {
     let gateway = Node::new(cluster.nodes[0].url.as_ref().context("the first node is no gateway")?)?;
     let (killed, frozen) = (&cluster.nodes[1], &cluster.nodes[2]);
     let mut restart = cluster.restart_command(killed)?;
+    if options.cut {
+        cut::single_out(&mut restart);
+    }
     for (node, signal) in [(killed, Signal::KILL), (frozen, Signal::STOP)] {
         sleep(FAULT);
         node.signal(signal)?;
@@ -155,9 +166,18 @@ fn inflict(cluster: &Cluster, nodes: usize, mut sample: impl FnMut() -> Result<(
         }
         sampled.and_then(|()| wait_until_serving(&gateway))?;
     }
+    if options.cut {
+        cut::begin(killed)?;
+        sleep(FAULT);
+        let (sampled, is_unharmed) = (sample(), all_serve(&gateway));
+        cut::heal()?;
+        ensure!(!is_unharmed, "the cut has had no effect");
+        sampled.and_then(|()| wait_until_serving(&gateway))?;
+    }
     let [before, _] = shares::await_sets(&gateway, Instant::now() + PATIENCE)?;
     let mut add = cluster.command()?;
-    add.args(["add", "--nodes", &nodes.to_string(), "--dir"]).arg(&cluster.dir).stdout(Stdio::null());
+    add.args(["add", "--nodes", &options.add_nodes.to_string(), "--roles", &options.roles, "--dir"]);
+    add.arg(&cluster.dir).stdout(Stdio::null());
     ensure!(add.status()?.success(), "`epochal cluster add` failed");
     sample()?;
     let [after, _] = shares::await_sets(&gateway, Instant::now() + PATIENCE)?;
@@ -197,8 +217,15 @@ fn consume(client: &Target, after: &str, meanwhile: impl FnOnce() -> Result<()>)
     })
 }
 
-/// The hashes of all listings at a point in time, which is then closed.
-pub fn scan(client: &Target, sample: &Value) -> Result<HashMap<u64, u64>> {
+/// The hashes of all listings at each of some points in time, which are then closed.
+pub fn scan_all<'a>(samples: impl IntoIterator<Item = (&'a Target, &'a Value)>) -> Result<Vec<HashMap<u64, u64>>> {
+    std::thread::scope(|scope| {
+        let scans = Vec::from_iter(samples.into_iter().map(|(client, sample)| scope.spawn(|| scan(client, sample))));
+        scans.into_iter().map(|scan| scan.join().expect("a scan does not panic")).collect()
+    })
+}
+
+fn scan(client: &Target, sample: &Value) -> Result<HashMap<u64, u64>> {
     #[derive(Deserialize)]
     struct Hits<T> {
         hits: T,

@@ -96,13 +96,17 @@ fn status_request() -> Request {
     Request::new("GET", "/_epochal/status", "")
 }
 
-pub fn wait_until_serving(gateway: &Node) -> Result<()> {
-    let all_serve = || {
+pub fn all_serve(gateway: &Node) -> bool {
+    let ask = || {
         let status: Value = serde_json::from_slice(&gateway.call(&status_request(), CALM).ok()?.body).ok()?;
         Some(status["leader"].is_string() && status["nodes"].as_array()?.iter().all(|node| node["state"] == "serving"))
     };
+    ask() == Some(true)
+}
+
+pub fn wait_until_serving(gateway: &Node) -> Result<()> {
     let began = Instant::now();
-    while all_serve() != Some(true) {
+    while !all_serve(gateway) {
         ensure!(began.elapsed() < RECOVERY_TIMEOUT, "not recovered after {RECOVERY_TIMEOUT:?}");
         sleep(Duration::from_millis(100));
     }

@@ -7,6 +7,7 @@ mod backup;
 mod balance;
 mod changes;
 mod curve;
+mod cut;
 mod fault;
 mod flash_sale;
 mod hot_group;

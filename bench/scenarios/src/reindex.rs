@@ -8,6 +8,7 @@ use harness::launched::Cluster;
 use referee::history::SECOND;
 use referee::http::{Node, Request};
 use referee::run::micros;
+use referee::stats::Stats;
 use referee::target::positive;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -59,6 +60,9 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
         println!("{name}:");
         stage.verdicts.limits(&history, span, history.end);
     }
+    let spans = Stats::of(&history, 0..history.end, 10 * SECOND);
+    let p99s = spans.iter().map(|both| format!(" {:.0}/{:.0}", both[0].latency_ms(0.99), both[1].latency_ms(0.99)));
+    println!("p99 of searches/edits in each 10 s:{}", String::from_iter(p99s));
     stage.save("reindex.svg", timeline::plot(stage.title("Reindex", options.rate), &history, "reindexing", reindexing))
 }
 
