@@ -4,10 +4,10 @@ use crate::codec::fixed_at;
 use wide::u8x16;
 
 /// A search of packed numbers takes so many bytes at a time, and so loads up to as many beyond them.
-pub const OVERREAD: usize = 64;
+pub const OVERREAD: usize = 128;
 
 /// By width, the bytes of such a stretch at which a whole number begins, and how many bytes those numbers have.
-const STRETCHES: [(u64, usize); 9] = {
+const STRETCHES: [(u128, usize); 9] = {
     let (mut stretches, mut width) = ([(0, 0); 9], 1);
     while width < stretches.len() {
         while stretches[width].1 + width <= OVERREAD {
@@ -61,8 +61,8 @@ impl<'a> RowArray<'a> {
         let (mut rest, (beginnings, stride)) = (bytes, STRETCHES[width]);
         while rest.len() > OVERREAD {
             let fitting = |&sixteen: &[u8; 16]| (u8x16::from(sixteen) & tested).simd_eq(wanted).to_bitmask() as u16;
-            let all = rest[..OVERREAD].as_chunks().0.iter().rfold(0, |all, it| all << 16 | u64::from(fitting(it)));
-            let mut likely = all & beginnings & u64::MAX >> (2 * OVERREAD).saturating_sub(rest.len());
+            let all = rest[..OVERREAD].as_chunks().0.iter().rfold(0, |all, it| all << 16 | u128::from(fitting(it)));
+            let mut likely = all & beginnings & u128::MAX >> (2 * OVERREAD).saturating_sub(rest.len());
             while likely != 0 {
                 offer(min.wrapping_add_unsigned(fixed_at(rest, likely.trailing_zeros() as usize, width)));
                 likely &= likely - 1;

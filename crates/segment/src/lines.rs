@@ -79,16 +79,10 @@ impl Lines {
     /// The same for a longer range, by way of a buffer that the caller keeps.
     #[inline]
     pub fn read_into<'b>(&self, range: Range<usize>, buffer: &'b mut Vec<u8>) -> &'b [u8] {
-        self.read_padded(range, 0, buffer)
-    }
-
-    /// The same, followed by so many bytes that mean nothing.
-    #[inline]
-    pub fn read_padded<'b>(&self, range: Range<usize>, padding: usize, buffer: &'b mut Vec<u8>) -> &'b [u8] {
         let lines = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
-        buffer.resize(buffer.len().max(lines.len() * LINE_BYTES + padding), 0);
+        buffer.resize(buffer.len().max(lines.len() * LINE_BYTES), 0);
         self.copy(lines, buffer);
-        &buffer[range.start % CONTENT_BYTES..][..range.len() + padding]
+        &buffer[range.start % CONTENT_BYTES..][..range.len()]
     }
 
     /// The same for a short range. Bytes that mean nothing follow it, so that its last number can be loaded as a whole word.
@@ -108,6 +102,40 @@ impl Lines {
         for (place, &number) in numbers.iter().enumerate() {
             ahead.next().map(load);
             self.copy_line(number, self.line(number), &mut out[place * CONTENT_BYTES..]);
+        }
+    }
+
+    /// Shows each of many ranges with its place among them, followed by so many bytes that mean nothing. How many lines one
+    /// has cannot be predicted, so those of many are [gathered](Self::gather) together.
+    #[inline]
+    pub fn read_each(
+        &self,
+        ranges: impl Iterator<Item = Range<usize>>,
+        padding: usize,
+        mut each: impl FnMut(usize, &[u8]),
+    ) {
+        const LINES_AT_ONCE: usize = 256;
+        const USUAL_LINES: usize = 4;
+        let (mut ranges, mut place) = (ranges.peekable(), 0);
+        let (mut lines, mut copied, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        while ranges.peek().is_some() {
+            while let Some(range) = ranges.next_if(|_| lines.len() < LINES_AT_ONCE) {
+                let (first, end) = (range.start / CONTENT_BYTES, range.end.div_ceil(CONTENT_BYTES));
+                let before = lines.len() - usize::from((lines.last() == Some(&first)) & (first < end));
+                lines.truncate(before);
+                lines.extend(std::array::from_fn::<_, USUAL_LINES, _>(|line| first + line));
+                lines.extend(first + USUAL_LINES..end);
+                lines.truncate(before + end - first);
+                let start = before * CONTENT_BYTES + range.start % CONTENT_BYTES;
+                copied.push(start..start + range.len() + padding);
+            }
+            buffer.resize(buffer.len().max(lines.len() * LINE_BYTES + padding), 0);
+            self.gather(&lines, &mut buffer);
+            lines.clear();
+            for range in copied.drain(..) {
+                each(place, &buffer[range]);
+                place += 1;
+            }
         }
     }
 

@@ -528,16 +528,11 @@ impl<'a> Cells<'a> {
     /// Shows each row's values at once, with its place.
     #[inline]
     pub fn each_array(&self, list: &Array, rows: &[RowId], mut each: impl FnMut(usize, RowArray)) {
-        let in_file = |places: &Range<usize>| list.position(places.start)..list.position(places.end);
-        let load = |Range { start, end }| self.file.prefetch_range(start..usize::min(end, start + 4 * CONTENT_BYTES));
-        let (ranges, mut buffer) = (self.places_in_list(rows), Vec::new());
-        ranges.iter().take(ARRAYS_AHEAD).map(in_file).for_each(load);
-        for (place, range) in ranges.iter().enumerate() {
-            ranges.get(place + ARRAYS_AHEAD).map(in_file).map(load);
-            crate::time_limit::count_values(range.len());
-            let bytes = self.file.read_padded(in_file(range), arrays::OVERREAD, &mut buffer);
-            each(place, RowArray::Packed { bytes, width: list.width, min: self.layout.bounds.min });
-        }
+        let ranges = self.places_in_list(rows).into_iter().inspect(|it| crate::time_limit::count_values(it.len()));
+        let in_file = ranges.map(|places| list.position(places.start)..list.position(places.end));
+        self.file.read_each(in_file, arrays::OVERREAD, |place, bytes| {
+            each(place, RowArray::Packed { bytes, width: list.width, min: self.layout.bounds.min })
+        });
     }
 
     #[inline]

@@ -4,8 +4,8 @@ use epochal_model::{Hit, Seq, SortBy, SortKey, Value, number};
 use foldhash::{HashSet, HashSetExt};
 use std::cmp::{Ordering, Reverse};
 
-/// More hits than this are first sorted by their normalized keys.
-const MAX_SORTED_IN_PLACE: usize = 128;
+/// Hits that are in more sorted runs than this are first sorted by their normalized keys.
+const MAX_RUNS_MERGED: usize = 64;
 
 /// A document's first sort value, as a number that is higher for those that come earlier. Equal keys mean equal values,
 /// except for keywords, of which only the first bytes count.
@@ -165,7 +165,9 @@ impl<'a> TopHits<'a> {
     fn settle(&mut self) {
         if std::mem::replace(&mut self.is_settled, true) {
             return;
-        } else if self.hits.len() > MAX_SORTED_IN_PLACE {
+        }
+        let mut ends_of_runs = self.hits.windows(2).filter(|pair| compare_hits(self.sort, &pair[0], &pair[1]).is_gt());
+        if ends_of_runs.nth(MAX_RUNS_MERGED).is_some() {
             // That leaves few out of order, if any, and moves each hit only once.
             let key = |hit: &Hit, place: usize| Some(value_key(self.sort.get(place)?, hit.sort.get(place)?));
             self.hits

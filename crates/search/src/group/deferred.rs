@@ -45,7 +45,7 @@ impl Asked {
     fn new(presence: &mut Presence, test: usize, list: &DriverList, open: &Masks) -> Asked {
         let own = &presence.tests[test];
         let is_told = || own.is_word() && list.word(own).is_none_or(|word| list.sieve.untold(word, open).is_empty());
-        let postings = match own.is_scored {
+        let postings = match own.is_scored && !own.is_in_phrase {
             false if !presence.is_known_present(test) => presence.of(test, list, open.clone()).open,
             true if !presence.is_probed(test) && !is_told() => match presence.of(test, list, open.clone()) {
                 verdict if own.is_word() && verdict.has_certain() => {
@@ -89,7 +89,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     /// Each after its place among the tests.
-    fn required_phrases(&self) -> impl Iterator<Item = (usize, &'a PhraseList)> + use<'a, P> {
+    pub fn required_phrases(&self) -> impl Iterator<Item = (usize, &'a PhraseList)> + use<'a, P> {
         let (lists, tests) = (&self.pass.lists, self.presence.tests.iter().enumerate());
         tests.filter_map(move |(number, test)| Some((number, lists[test.place].phrase.0.as_deref()?)))
     }

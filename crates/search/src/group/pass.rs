@@ -281,6 +281,8 @@ impl<'a, P: Peers> Execution<'a, P> {
         };
         let first = first.saturating_add(self.pass.limits.spare_nominees as usize);
         match earlier_scans {
+            // Few texts have a phrase as often as they have its words, so the best bounds would settle nothing.
+            _ if self.required_phrases().next().is_some() && self.top_k.threshold() > Threshold::NONE => usize::MAX,
             0 => first,
             1 => first.saturating_mul(NOMINEE_GROWTH),
             _ => usize::MAX,

@@ -51,7 +51,8 @@ pub fn answer(snapshot: &Snapshot, wanted: &PositionsWanted) -> Result<Reply, Er
     let seqs = seqs.unpack()?;
     let max = if seqs.len() > 1 { *max as usize } else { usize::MAX };
     let tagged = Vec::from_iter(terms.iter().map(|term| TaggedWord::new(term.as_bytes())));
-    let mut found = Found { counts: vec![0; seqs.len()], terms: Vec::new(), positions: Vec::new() };
+    let room = || Vec::with_capacity(2 * seqs.len());
+    let mut found = Found { counts: vec![0; seqs.len()], terms: room(), positions: room() };
     for part in snapshot.parts() {
         let [first, end] = [part.seqs().start, part.seqs().end].map(|end| seqs.partition_point(|&seq| seq < end));
         let Some(numbers) = part.numbers(field.positions()).filter(|_| first < end) else { continue };
@@ -96,10 +97,10 @@ fn held_terms<'t>(part: Part, terms: impl Iterator<Item = &'t [u8]>, seqs: &[Seq
     for (term, postings) in (0..).zip(terms).filter_map(|(place, it)| Some((place, part.postings(Key::new(it))?))) {
         are_present.fill(false);
         postings.contains(seqs, &mut are_present);
-        held.extend((0..).zip(&are_present).filter(|(_, is_present)| **is_present).map(|(seq, _)| (seq, term)));
+        held.extend(places_where(&are_present, true).into_iter().map(|seq| (seq, term)));
     }
     // The stable sort merges runs that are in order already.
-    held.sort();
+    held.sort_by_key(|&(seq, _)| seq);
     held
 }
 
@@ -244,6 +245,29 @@ impl Told {
     }
 }
 
+/// What each group is to be asked of some words, in those of the candidates at some places that it could have.
+fn deal_out(phrase: &NumberedPhrase, words: &[u32], wanted: &[Seq], places: &[u32]) -> Vec<Told> {
+    let mut by_group = BTreeMap::<GroupId, (Vec<u32>, Values<bool>)>::new();
+    for &word in words {
+        let (_, place) = &phrase.words[word as usize];
+        let homes = match place.whole() {
+            None => Values::Each(places.iter().map(|&at| place.group_at(wanted[at as usize])).collect()),
+            whole => Values::Same(whole),
+        };
+        for group in place.groups() {
+            let (words, are_asked) = by_group.entry(group).or_insert((Vec::new(), Values::Same(false)));
+            words.push(word);
+            *are_asked = are_asked.zip(&homes, |is_asked, home| is_asked | (home == Some(group)));
+        }
+    }
+    let share = |(group, (words, are_asked)): (GroupId, (Vec<u32>, Values<bool>))| {
+        let mut asked = places_where(&are_asked.into_vec(places.len()), true);
+        asked.iter_mut().for_each(|at| *at = places[*at as usize]);
+        Told { group, words, asked, found: Found::default() }
+    };
+    by_group.into_iter().map(share).filter(|told| !told.asked.is_empty()).collect()
+}
+
 /// The place of a candidate, and a position at which the phrase may begin in its text.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Start(u64);
@@ -314,15 +338,8 @@ impl<P: Peers> Site<'_, P> {
         let (mut left, mut all_told) = (Vec::from_iter(0..wanted.len() as u32), Vec::new());
         let mut starts: Option<Vec<Start>> = None;
         for words in self.stages(phrase, wanted.len()) {
-            let mut by_group = BTreeMap::<GroupId, Vec<u32>>::new();
-            for &word in &words {
-                phrase.words[word as usize]
-                    .1
-                    .groups()
-                    .iter()
-                    .for_each(|&it| by_group.entry(it).or_default().push(word));
-            }
-            let steps = by_group.into_iter().map(|share| self.ask_where(phrase, share, wanted, &left, &account));
+            let shares = deal_out(phrase, &words, wanted, &left).into_iter();
+            let steps = shares.map(|told| self.ask_where(phrase, told, wanted, &account));
             let Some(told) = Option::<Vec<Told>>::from_iter(try_join_all(Vec::from_iter(steps)).await?) else {
                 return Ok(None);
             };
@@ -336,7 +353,7 @@ impl<P: Peers> Site<'_, P> {
             }
             all_told.extend(told);
         }
-        let steps = all_told.iter().filter(|told| told.group != self.group && !told.asked.is_empty()).count() as u32;
+        let steps = all_told.iter().filter(|told| told.group != self.group).count() as u32;
         let mut frequencies = vec![0.0; wanted.len()];
         if phrase.is_all_fixed() {
             starts.into_iter().flatten().for_each(|start| frequencies[start.candidate() as usize] += 1.0);
@@ -390,26 +407,15 @@ impl<P: Peers> Site<'_, P> {
         [first, later]
     }
 
-    /// Asks a group about its words, in those of the candidates at some places that it could have.
+    /// Asks a group for what it is to tell. `None` if that is too much for one step.
     async fn ask_where(
         &self,
         phrase: &NumberedPhrase,
-        (group, words): (GroupId, Vec<u32>),
+        Told { group, words, asked, mut found }: Told,
         wanted: &[Seq],
-        places: &[u32],
         account: &Account,
     ) -> Result<Option<Told>, Error> {
         let own = Vec::from_iter(words.iter().map(|&word| &phrase.words[word as usize]));
-        let mut asked = places.to_vec();
-        if own.iter().all(|(_, place)| place.whole().is_none()) {
-            let has = |seq: Seq| own.iter().fold(false, |any, (_, place)| any | (place.group_at(seq) == Some(group)));
-            asked = places_where(&Vec::from_iter(places.iter().map(|&at| has(wanted[at as usize]))), true);
-            asked.iter_mut().for_each(|at| *at = places[*at as usize]);
-        }
-        let mut found = Found::default();
-        if asked.is_empty() {
-            return Ok(Some(Told { group, words, asked, found }));
-        }
         let seqs = PackedSeqs::new(&Vec::from_iter(asked.iter().map(|&at| wanted[at as usize])));
         let (terms, max) = (own.iter().map(|it| it.0.clone()).collect(), self.pass.limits.chunk_postings);
         let request = PositionsWanted { field: phrase.field, terms, seqs, max };

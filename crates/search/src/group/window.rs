@@ -41,6 +41,8 @@ pub struct ListTest {
     pub is_scored: bool,
     /// Whether to be in the list is a clause of the condition.
     is_required: bool,
+    /// Whether it is of a word of a phrase that is tested too. Its frequencies then only bound that of the phrase.
+    pub is_in_phrase: bool,
     pub mark: Option<Mark>,
     cached: Option<CachedList>,
     /// Its terms among the words of all tests: every one, or none.
@@ -60,6 +62,7 @@ impl<'a> Tests<'a> {
             }
             list.id != pass.driver && (are_few || list.mark.is_some() || has_words(list))
         };
+        let phrases = || pass.lists.iter().filter_map(|list| list.phrase.0.as_ref().filter(|_| is_tested(list)));
         let mut words = Vec::new();
         let test = |(place, list): (usize, &'a List)| {
             let first = words.len();
@@ -70,6 +73,7 @@ impl<'a> Tests<'a> {
                 id: list.id,
                 is_scored: list.is_scored,
                 is_required: pass.condition.clauses().contains(&Condition::In(list.id)),
+                is_in_phrase: phrases().any(|it| it.has_words.clauses().contains(&Condition::In(list.id))),
                 mark: list.mark,
                 cached,
                 words: first..words.len(),
@@ -247,6 +251,10 @@ impl<'t> Presence<'t> {
         are_matches: bool,
     ) -> Values<Frequency> {
         let own = &self.tests[test];
+        if own.is_in_phrase && are_matches {
+            // Nothing will ask for more, and so it must not be probed for.
+            return Values::Same(Frequency::exactly(1));
+        }
         let is_present = own.is_required && are_matches || self.is_known_present(test);
         let knows_no_more =
             own.mark.is_none() && self.fetched(test).is_none() && self.learnt.iter().all(|it| it.test != test);
