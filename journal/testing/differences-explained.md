@@ -55,7 +55,7 @@ Reordering ties only when all the matches fit on one page would have passed them
 ## A shop's requests
 
 **The problem.** [The benchmark of a shop](../../bench/storefront/README.md) failed with `--seed 2`, because three kinds of answer differed, and their causes were only guessed.
-We loaded just the fields that those requests read, and changed one thing at a time. None is a wrong answer, so no code changed, and the benchmark still fails.
+We loaded just the fields that those requests read, and changed one thing at a time. None is a wrong answer, so the server did not change. [The benchmark did](#what-the-benchmark-asks-instead).
 
 ### One `rescore` in 120
 
@@ -97,3 +97,12 @@ A word's chance is `(1 + its occurrences) / (all occurrences + T)`. For us, `T` 
 | With an empty document in place of each variant | Two segments, with variants | 0 |
 
 The corrections and their order were the same in every row. We had blamed nested objects as well as segments, but the benchmark merges to one segment, where they play no part.
+
+### What the benchmark asks instead
+
+| Option | Outcome |
+| --- | --- |
+| Allow these three kinds to differ | No. A real fault in them would then pass. |
+| Count nested objects, and smooth as one segment does | No. OpenSearch itself gives either answer, by how far it has merged. |
+| **An index of the texts alone, with two segments in OpenSearch** | Kept for the suggester and `more_like_this`. The comparison is as strict as before. Their CPU is now of the same work on both sides: OpenSearch used to match a thousand times as many, which flattered us. |
+| **Move the cut past the tie** | Kept for the `rescore` window and for `max_query_terms`, in the comparison only. The place comes from OpenSearch's scores, so a fault of ours cannot move it. |
