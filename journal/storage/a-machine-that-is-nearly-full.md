@@ -2,6 +2,8 @@
 
 > **In short.** Garbage, merges, pins and logs now give way to the memory and disk that a machine has. By a model, that takes the peak of a term machine from 20.5 GB to 18.5,
 > and of a document machine from 18.2 to 15.2, for two and a half times the merging and more segments.
+>
+> **Since then.** Garbage gives way sooner, and a merge that still does not fit [is kept out of memory](cold-merges.md).
 
 **The problem.** [At 400 million listings](../scale/covering-lists-at-400-million.md#what-limits-it), a term machine has 21 GB of memory, 25.5 of disk, a group of 16.3 and a heap of 1.9.
 A document machine has 16.8 GB, three partitions of 13.8 and a heap of 2.3. Both fit only until garbage reaches its limit of a tenth, which takes some twenty minutes of the peak.

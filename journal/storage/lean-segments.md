@@ -1,6 +1,8 @@
 # Lean segments, for a machine that is filling
 
 > **In short.** A fifth of a group's bytes repeat its rows, which have to be in memory anyway. Merges now leave those and some others out when memory or disk is running out, and put them back when it is not.
+>
+> **Since then.** They are also [packed by the bit](packing-lean-segments.md), and words take no marks.
 
 **The problem.** At 400 million listings, 13 groups took 770 bytes for a listing, and 256 cores have room for 600. The plan had been that rows would go cold. On a real cluster 99% of their pages were
 hot, since searches that a tag drives read them at random. With too little memory the build was slower than the last release.

@@ -169,7 +169,8 @@ fn replicas_that_have_no_memory_for_the_same_merge_take_turns_to_commit_it() {
     let seconds_until_merged = |used_bytes: u64, place: usize| {
         World::run(1, async move |world| {
             world.shrink_limits(10_000);
-            let host = world.machine("a").boot();
+            let machine = world.machine("a");
+            let host = machine.boot();
             let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
             let jobs = ByHand::new(store.clone(), 0);
             jobs.assume_memory(MemoryUse { total_bytes: 100 << 20, used_bytes });
@@ -178,8 +179,15 @@ fn replicas_that_have_no_memory_for_the_same_merge_take_turns_to_commit_it() {
                 apply(&store, 1, false, rows(first..first + 2000, 0));
                 assert!(jobs.flush().unwrap());
             }
+            machine.set_disk_delay(Duration::from_millis(20));
+            let mut has_warmed = false;
             let (_task, began) = (maintain(&host, &store), host.now());
-            super::until(|| segments(&store) < 6 && !store.is_warming()).await;
+            super::until(|| {
+                has_warmed |= store.is_warming();
+                segments(&store) < 6 && !store.is_warming()
+            })
+            .await;
+            assert_eq!(has_warmed, used_bytes > 96 << 20);
             (host.now() - began).as_secs()
         })
     };
