@@ -1,24 +1,26 @@
 //! How many chunks of a [`copy`](super::copy) are asked for at a time.
 //!
 //! Too few leave the link idle. Too many queue in it, and the lender's searches wait behind them. So, as in TCP Vegas, the window
-//! grows until a chunk takes longer than the quickest did, and then keeps about one chunk's worth queued.
+//! grows until chunks take longer than they did at best, and then keeps about one chunk's worth queued.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const MAX_CHUNKS: usize = 16;
-const CHUNKS_QUEUED: RangeInclusive<f64> = 0.5..=1.25;
+const CHUNKS_QUEUED: RangeInclusive<f64> = 0.75..=1.75;
+/// Times are means of so many chunks. By the one quickest chunk, an erratic link would always seem to have a queue.
+const CHUNKS_TIMED: u32 = 16;
 
 pub(super) struct Window {
     chunks: usize,
     quickest: Duration,
-    /// How many chunks are still under way that were asked for before it last changed.
-    outdated: usize,
+    /// The chunks that have come since it was last revised, and the sum of their times.
+    timed: (u32, Duration),
 }
 
 impl Default for Window {
     fn default() -> Window {
-        Window { chunks: 1, quickest: Duration::MAX, outdated: 0 }
+        Window { chunks: 1, quickest: Duration::MAX, timed: Default::default() }
     }
 }
 
@@ -29,15 +31,14 @@ impl Window {
 
     /// Is told how long a full chunk took to come.
     pub fn observe(&mut self, took: Duration) {
-        let took = took.max(Duration::from_micros(1));
-        self.quickest = self.quickest.min(took);
-        if self.outdated > 0 {
-            self.outdated -= 1;
+        self.timed = (self.timed.0 + 1, self.timed.1 + took.max(Duration::from_micros(1)));
+        if self.timed.0 < CHUNKS_TIMED {
             return;
         }
-        let queued = self.chunks as f64 * (1.0 - self.quickest.div_duration_f64(took));
+        let mean = std::mem::take(&mut self.timed).1 / CHUNKS_TIMED;
+        self.quickest = self.quickest.min(mean);
+        let queued = self.chunks as f64 * (1.0 - self.quickest.div_duration_f64(mean));
         if !CHUNKS_QUEUED.contains(&queued) {
-            self.outdated = self.chunks - 1;
             let chunks = if queued < *CHUNKS_QUEUED.start() { self.chunks + 1 } else { self.chunks - 1 };
             self.chunks = chunks.clamp(1, MAX_CHUNKS);
         }
@@ -60,6 +61,6 @@ fn a_link_is_kept_busy_with_a_short_queue_whatever_its_latency() {
             (asked, now) = under_way.pop_front().unwrap();
             window.observe(Duration::from_millis(now - asked));
         }
-        assert!(now < 26_000 && longest_wait <= 10, "with {latency} ms: {now} ms, and a wait of {longest_wait}");
+        assert!(now < 28_000 && longest_wait <= 15, "with {latency} ms: {now} ms, and a wait of {longest_wait}");
     }
 }
