@@ -192,7 +192,7 @@ impl Link {
                             lanes.for_each(|lane| lane.doubt(failed_at, started.elapsed()));
                         }
                         *link.connected_at.lock() = Some(Instant::now());
-                        let Err(error) = link.exchange(Connection::new(stream)).await;
+                        let Err(error) = link.exchange(Connection::new(stream), !rpc.0.host.has_own_cores()).await;
                         *link.connected_at.lock() = None;
                         // On a congested link, two lanes could otherwise end each other for ever.
                         failed_at = (error.kind() != OUTLIVED).then(Instant::now);
@@ -242,7 +242,7 @@ impl Link {
         Ok((stream, met))
     }
 
-    async fn exchange(&self, mut connection: Connection) -> io::Result<Infallible> {
+    async fn exchange(&self, mut connection: Connection, shares_cores: bool) -> io::Result<Infallible> {
         let mut watchdog =
             Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0, is_doubted: false };
         let mut is_yielding = false;
@@ -255,8 +255,8 @@ impl Link {
                     self.deliver(header, body)?;
                 }
             }
-            // The tasks that are ready to run go first, once, so that their calls share the write.
-            is_yielding = !is_yielding && !self.outbox.is_empty();
+            // Where nodes share cores, the tasks that are ready to run go first, once, so that their calls share the write.
+            is_yielding = shares_cores && !is_yielding && !self.outbox.is_empty();
             if is_yielding {
                 cx.waker().wake_by_ref();
                 return Poll::Pending;

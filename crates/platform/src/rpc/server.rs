@@ -145,7 +145,8 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
     let mut is_yielding = false;
     poll_fn(|cx| {
         // A reply has woken this task. The handlers that are ready to run go first, once, so that theirs share the write.
-        is_yielding = !is_yielding && !outbox.is_empty();
+        // Between machines few do, and one may be a long step.
+        is_yielding = !host.has_own_cores() && !is_yielding && !outbox.is_empty();
         if is_yielding {
             ready!(pin!(tokio::task::yield_now()).poll(cx));
         }
