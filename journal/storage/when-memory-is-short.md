@@ -1,6 +1,8 @@
 # When the data outgrows memory
 
 > **In short.** A node now notices that it is reading evicted pages back, says so, and changes how it reads. **It was tried only with pages pushed out by hand, and not under a limit on memory.**
+>
+> **Since then.** The hints, and fetches off the workers, [wait until many reads miss](a-shortage-that-fed-itself.md).
 
 **The problem.** Segments are mapped, and an evicted page comes back alone, 4 KB at a time, while its thread waits. With twice as much data as memory, 60% of 250 searches a second were refused.
 At 400 million, with a little too much, the cluster took over 200,000 such faults a second. Three quarters were for rows.
