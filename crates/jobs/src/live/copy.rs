@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// A batch is light, so that the coordinator has it wait behind no large bulk, and no edit waits long behind it.
 const BATCH_WRITES: usize = 250;
@@ -25,6 +27,8 @@ const MAX_BATCHES_AT_ONCE: usize = 64;
 /// Of each partition in a step: some four batches, which are written one after another.
 const SCAN_BYTES: usize = 384 << 10;
 const MAX_SCAN_BYTES: usize = 16 << 20;
+/// After so long, a step asks for no further pages.
+const SCAN_TIME: Duration = Duration::from_millis(100);
 /// Roughly, so that a low rate is kept in small steps.
 const BYTES_FOR_A_DOCUMENT: f32 = 400.0;
 const MAX_CHANGE_BYTES: usize = 8 << 20;
@@ -67,7 +71,25 @@ impl Scan {
         }
     }
 
+    /// Under steady edits, many pages have little to copy. At one a step, the scan could fall behind the partitions' ends.
     async fn next(&self, reader: &Reader, index: &Index, max_bytes: usize) -> std::result::Result<Scanned, Error> {
+        let began = Instant::now();
+        let (mut scanned, read) = self.next_pages(reader, index, max_bytes).await?;
+        while scanned.documents.len() <= read / 2 && !scanned.rest.is_finished() && began.elapsed() < SCAN_TIME {
+            let (more, _) = scanned.rest.next_pages(reader, index, max_bytes).await?;
+            scanned.documents.extend(more.documents);
+            scanned.rest = more.rest;
+        }
+        Ok(scanned)
+    }
+
+    /// One of each partition. Also gives how many documents those had, with the ones that need no copying.
+    async fn next_pages(
+        &self,
+        reader: &Reader,
+        index: &Index,
+        max_bytes: usize,
+    ) -> std::result::Result<(Scanned, usize), Error> {
         let cursors = self.cursors_in(reader.partitions()?);
         let max_bytes = SCAN_BYTES.min(max_bytes / cursors.len().max(1));
         let pages =
@@ -75,16 +97,14 @@ impl Scan {
         let pages = try_join_all(Vec::from_iter(pages)).await?;
         let unfinished = cursors.keys().zip(&pages).filter_map(|(&partition, page)| Some((partition, page.next?)));
         let rest = Scan { written_by: self.written_by, cursors: Some(unfinished.collect()) };
+        let read = pages.iter().map(|page| page.documents.len()).sum();
         // A document has the same partition in both indexes, so each batch takes from all of the pages.
         let numbered = pages.into_iter().flat_map(|page| page.documents.into_iter().enumerate());
         let mut documents = Vec::from_iter(numbered.filter(|(_, document)| document.epoch <= self.written_by));
         documents.sort_by_key(|&(place, _)| place);
         reader.account().charge(documents.iter().map(|(_, document)| document.bytes()).sum())?;
-        Ok(Scanned {
-            documents: documents.into_iter().map(|(_, document)| document).collect(),
-            rest,
-            width: cursors.len(),
-        })
+        let documents = documents.into_iter().map(|(_, document)| document).collect();
+        Ok((Scanned { documents, rest, width: cursors.len() }, read))
     }
 }
 
