@@ -105,7 +105,8 @@ impl<'a> Matcher<'a> {
         }
         let values = words.chunk_by(|a, b| a.0.value() == b.0.value());
         match self.phrase.slop {
-            slop @ 1.. if self.places.len() > 1 => values.map(|words| self.with_slop(words, slop as usize)).sum(),
+            // An empty `sum` is -0.0, whose bits would pass for a frequency.
+            slop @ 1.. if self.places.len() > 1 => values.fold(0.0, |sum, it| sum + self.with_slop(it, slop as usize)),
             _ => values.map(|words| self.in_a_row(words)).sum::<usize>() as f32,
         }
     }

@@ -277,6 +277,20 @@ fn a_buckets_top_hits_are_right_whether_or_not_they_are_among_the_best_of_all_ma
 }
 
 #[test]
+fn a_phrase_with_a_slop_matches_no_short_text_whose_words_are_too_far_apart() {
+    let server = Server::start();
+    let client = server.client();
+    // Only the long one has positions.
+    let titles = ["table of oak".to_owned(), format!("oak dining table {}", "and more ".repeat(40))];
+    let lines = titles.into_iter().flat_map(|title| [json!({"index": {}}), json!({"title": title})]);
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+    for (slop, matches) in [(0, 0), (1, 1), (3, 2)] {
+        let search = json!({"query": {"match_phrase": {"title": {"query": "oak table", "slop": slop}}}});
+        assert_eq!(client.post("/shop/_search", search).ok()["hits"]["total"]["value"], matches);
+    }
+}
+
+#[test]
 fn paging_with_search_after_visits_every_hit_once() {
     let server = Server::start();
     let client = server.client();
