@@ -8,7 +8,8 @@ use super::{Allowance, Grant};
 use crate::RowId;
 use crate::codec::{fixed_at, put_fixed};
 use crate::damage::{evened, unevened};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, OnceLock};
 
 /// Narrower records share their lines.
@@ -34,6 +35,7 @@ struct CopiedField {
     chunks: OnceLock<Box<[OnceLock<Chunk>]>>,
     /// The reads of records that have not bought a chunk yet.
     reads: AtomicUsize,
+    chunks_made: AtomicUsize,
 }
 
 /// The field of some rows and of the next, each with a bit of parity above it.
@@ -63,9 +65,12 @@ impl FieldCopies {
     ) -> Option<FieldCopy<'_>> {
         let allowance =
             self.allowance.get().filter(|_| rows.len() >= MIN_GATHERED && (1..u64::BITS).contains(&bits))?;
-        let CopiedField { chunks, reads } = &self.fields[place];
+        let CopiedField { chunks, reads, chunks_made } = &self.fields[place];
         let chunks = chunks.get_or_init(|| (0..self.rows.div_ceil(CHUNK_ROWS)).map(|_| OnceLock::new()).collect());
         let copy = FieldCopy { chunks, bits };
+        if chunks_made.load(Acquire) == chunks.len() {
+            return Some(copy);
+        }
         let numbers = rows.iter().map(|row| row / CHUNK_ROWS);
         for (made, number) in numbers.filter(|&number| chunks[number as usize].get().is_none()).enumerate() {
             reads.fetch_add(if made == 0 { rows.len() } else { 0 }, Relaxed);
@@ -78,7 +83,8 @@ impl FieldCopies {
             let mut fields = Vec::with_capacity(bytes);
             records.for_each(|row| put_fixed(&mut fields, evened(read(row), bits), copy.width()));
             fields.resize(bytes, 0);
-            chunks[number as usize].get_or_init(|| Chunk { fields: fields.into(), _grant: grant });
+            let is_first = chunks[number as usize].set(Chunk { fields: fields.into(), _grant: grant }).is_ok();
+            chunks_made.fetch_add(is_first.into(), Release);
         }
         Some(copy)
     }

@@ -167,6 +167,24 @@ impl Masks {
         }
     }
 
+    /// Some of its postings, by their places among its own. Those ascend.
+    pub fn pick(&self, places: impl Iterator<Item = u32>) -> Masks {
+        let (mut picked, mut places, mut first) = (Masks::NONE, places.peekable(), 0);
+        for (block, mask) in self.blocks() {
+            let (mut kept, mut left, end) = (0, mask, first + mask.count_ones());
+            while let Some(place) = places.next_if(|&place| place < end) {
+                left = match mask {
+                    Mask::MAX => left << (place - first),
+                    _ => (first..place).fold(left, |left, _| left & (left - 1)),
+                };
+                (kept, first) = (kept | left & left.wrapping_neg(), place);
+            }
+            picked.push(block, kept);
+            first = end;
+        }
+        picked
+    }
+
     /// Those of its postings that pass, given whether each does, in order.
     pub fn filter(&self, mut passes: impl Iterator<Item = bool>) -> Masks {
         let mut passing = Masks::like(self);
@@ -311,5 +329,18 @@ proptest::proptest! {
         let mut places = Vec::new();
         kept.append_places(&mut places);
         assert!(places.iter().eq(a.iter().filter(|&&place| (start..end).contains(&(place as usize)))));
+    }
+}
+
+#[test]
+fn picking_by_places_is_filtering() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..200 {
+        let mut masks = Masks::NONE;
+        (0..6).for_each(|block| masks.push(block, [0, Mask::MAX, rng.u128(..)][rng.usize(..3)]));
+        let share = rng.f64().powi(3);
+        let passes = Vec::from_iter((0..masks.len()).map(|_| rng.f64() < share));
+        let places = (0..).zip(&passes).filter(|(_, passes)| **passes).map(|(place, _)| place);
+        assert_eq!(masks.pick(places).entries(), masks.filter(passes.iter().copied()).entries());
     }
 }

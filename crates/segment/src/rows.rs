@@ -31,7 +31,8 @@ use crate::column::{Bounds, ColumnKey};
 use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
-use std::{io, ops::Range, sync::Arc};
+use std::ops::{Range, RangeInclusive};
+use std::{io, sync::Arc};
 
 /// Among so many, a column is found sooner by looking at each than by bisecting.
 const FEW_COLUMNS: usize = 16;
@@ -182,6 +183,7 @@ pub struct Rows {
     /// How many of the lowest bits hold all of its rows' marks.
     pub mark_bits: usize,
     /// Of the columns, in their order, if the records are wide.
+    /// Of each column's field, and then of each one's highest bits.
     copies: Option<FieldCopies>,
 }
 
@@ -203,7 +205,7 @@ impl Rows {
         let keys = footer.columns.iter().map(|layout| layout.key).collect();
         let are_wide = footer.record_bytes >= MIN_RECORD_BYTES;
         Ok(Rows {
-            copies: are_wide.then(|| FieldCopies::new(footer.columns.len(), footer.rows)),
+            copies: are_wide.then(|| FieldCopies::new(2 * footer.columns.len(), footer.rows)),
             record_bits: packing.map_or(8 * footer.record_bytes, |packing| packing.record_bits),
             packing,
             file,
@@ -438,6 +440,11 @@ impl<'a> Cells<'a> {
         self.layout.value(self.whole_field(row, self.field(window, row)))
     }
 
+    /// Whether its records are wide enough for [copies](super::field_copies).
+    pub fn may_be_copied(&self) -> bool {
+        self.rows.copies.is_some()
+    }
+
     /// Its copy in memory, if that has all of some rows.
     #[inline]
     fn copy_of(&self, rows: &[RowId]) -> Option<FieldCopy<'a>> {
@@ -461,6 +468,24 @@ impl<'a> Cells<'a> {
             out.extend(fields[..rows.len()].iter().map(|&field| self.layout.value(field)));
         }
         Some(())
+    }
+
+    /// The places of those rows whose values may be in a range, going by a copy of just their fields' highest bits. `None`
+    /// unless the field is wide, the range narrow, and that copy has them all.
+    pub fn places_near(&self, rows: &[RowId], values: &RangeInclusive<i64>) -> Option<Vec<u32>> {
+        const BITS: u32 = 7;
+        const MAX_SPREAD: u64 = 1 << (BITS - 3);
+        let Layout { key, bounds, field, overflow: Overflow::Nothing, .. } = self.layout else { return None };
+        let (copies, mut window) = (self.rows.copies.as_ref()?, self.window());
+        let shift = field.mask.count_ones().checked_sub(BITS).filter(|&shift| shift > u8::BITS)?;
+        let ends =
+            Some([bounds.min.max(*values.start()), bounds.max.min(*values.end())]).filter(|[low, high]| low <= high)?;
+        let [low, high] = ends.map(|value| self.layout.field_from(value) >> shift);
+        let place =
+            self.rows.keys.len() + self.rows.keys.binary_search(key).ok().filter(|_| high - low < MAX_SPREAD)?;
+        let copy = copies.covering((place, BITS), rows, &mut |row| self.field(&mut window, row) >> shift)?;
+        let near = (0..).zip(rows).filter(|&(_, &row)| copy.get(row, 0).wrapping_sub(low) <= high - low);
+        Some(near.map(|(place, _)| place).collect())
     }
 
     /// Each of some rows, once the cache misses of its record and the next few have been started.
