@@ -7,7 +7,7 @@
 use super::{Allowance, Grant};
 use crate::RowId;
 use crate::codec::{fixed_at, put_fixed};
-use crate::damage::{evened, unevened};
+use crate::damage::{ensure_intact, evened, is_even, unevened};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, OnceLock};
@@ -97,6 +97,25 @@ impl FieldCopy<'_> {
         let chunk = self.chunks[(row / CHUNK_ROWS) as usize].get().expect("the copy covers the row");
         let field = fixed_at(&chunk.fields, (row % CHUNK_ROWS + ahead) as usize * self.width(), self.width());
         unevened(field, self.bits, "the copy of a column")
+    }
+
+    /// The places of those of some different rows whose field is from `low` to `high`, in a copy of seven bits.
+    pub fn places_between(self, rows: &[RowId], low: u8, high: u8) -> Vec<u32> {
+        let (mut places, mut parity) = (Vec::new(), 0);
+        let (mut first, mut fields) = (0, &[][..]);
+        for (place, &row) in (0..).zip(rows) {
+            if row.wrapping_sub(first) as usize >= fields.len() {
+                let chunk = self.chunks[(row / CHUNK_ROWS) as usize].get().expect("the copy covers the row");
+                (first, fields) = (row - row % CHUNK_ROWS, &chunk.fields[..chunk.fields.len() - size_of::<u64>()]);
+            }
+            let field = fields[(row - first) as usize];
+            parity ^= field;
+            if (field & u8::MAX >> 1).wrapping_sub(low) <= high - low {
+                places.push(place);
+            }
+        }
+        ensure_intact(is_even(parity.into()), "the copy of a column");
+        places
     }
 
     #[inline(always)]

@@ -484,8 +484,7 @@ impl<'a> Cells<'a> {
         let place =
             self.rows.keys.len() + self.rows.keys.binary_search(key).ok().filter(|_| high - low < MAX_SPREAD)?;
         let copy = copies.covering((place, BITS), rows, &mut |row| self.field(&mut window, row) >> shift)?;
-        let near = (0..).zip(rows).filter(|&(_, &row)| copy.get(row, 0).wrapping_sub(low) <= high - low);
-        Some(near.map(|(place, _)| place).collect())
+        Some(copy.places_between(rows, low as u8, high as u8))
     }
 
     /// Each of some rows, once the cache misses of its record and the next few have been started.

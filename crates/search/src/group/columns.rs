@@ -144,8 +144,11 @@ pub fn numbers(of: &Candidates, column: ColumnId, mode: SortMode) -> Vec<Option<
 
 /// A function of all of each candidate's numbers, which ascend.
 pub fn map_numbers<T: Clone>(of: &Candidates, column: ColumnId, f: impl Fn(&[i64]) -> T) -> Vec<T> {
+    let Some(numbers) = of.part.numbers(column) else { return vec![f(&[]); of.len()] };
+    if !numbers.is_multi_valued() {
+        return pick(numbers, SortMode::Min, of).iter().map(|number| f(number.as_slice())).collect();
+    }
     let mut results = vec![f(&[]); of.len()];
-    let Some(numbers) = of.part.numbers(column) else { return results };
     let mut row = Vec::new();
     let mut current = 0;
     numbers.each(of.rows(), |place, number| {
