@@ -29,6 +29,7 @@ fn a_narrow_range_gives_the_same_postings_before_and_after_its_column_is_copied(
             (0..COLUMNS).for_each(|at| value(seq, at).into_iter().for_each(|it| changes.number(id(at), it)));
         }
         apply(&store, 1, false, changes);
+        (0..2).for_each(|_| apply(&store, 100, false, ChangeWriter::default()));
         assert!(ByHand::new(store.clone(), 0).flush().unwrap());
 
         let snapshot = store.snapshot(INDEX, store.checkpoint()).unwrap();
