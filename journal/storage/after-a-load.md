@@ -1,7 +1,7 @@
 # The merges after a load
 
-> **In short.** [A patch](one-lane-after-a-load.patch) has a group merge the backlog of a load in one lane, with its usual rests. By a model that writes up to three tenths less, at a quarter of the rate.
-> **It was never timed, and so is not applied:** searches would meet many segments for longer, which might cost more than edits gain.
+> **In short.** For a minute after a load, a group merges its backlog in one lane, with its usual rests. By a model that writes up to three tenths less, at a quarter of the rate.
+> We feared that searches would lose more by meeting many segments for longer than edits gain. But [at 8,000 a second both gained](../writes/taking-turns-at-the-disk.md), with other changes.
 
 **The problem.** At 10 million listings on one machine, [edits missed their limit](../../results/against-b2e1ba4.md) for a minute after a load. A group may have twenty segments while it is loaded, and five after.
 So all twelve replicas found themselves far behind at the same moment, and each ran two merges without rests, on one disk.

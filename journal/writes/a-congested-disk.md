@@ -3,6 +3,8 @@
 > **In short.** At 10 million listings the disk, and not the CPU, limits loading, and it is why the edits' p99 is far over its limit just after a load. While the logs' syncs queue,
 > merges now give way and logs are compressed, which takes the logs from 5,600 to 3,200 bytes a listing. **Neither has been timed at 10 million.** Memory limits a load less than it did.
 > The aim of 380,000 listings a second is out of this disk's reach.
+>
+> **Since then.** Both have been timed, and [the nodes of a disk take turns at it](taking-turns-at-the-disk.md).
 
 **The problem.** Twelve nodes loaded 96,000 listings a second, and for half a minute afterwards the edits' p99 was 300 to 850 ms.
 

@@ -25,6 +25,8 @@ use tracing_subscriber::EnvFilter;
 /// When a gateway fails, all of its clients connect to the others at once.
 const HTTP_BACKLOG: u32 = 4096;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The variable that names a folder, by which the nodes of one disk take turns at it.
+pub const SHARED_DISK: &str = "EPOCHAL_SHARED_DISK";
 
 pub fn run(settled: Settled) -> Result<()> {
     let budget = settled.memory.map_or(Host::USUAL_MEMORY, Memory::bytes);
@@ -33,6 +35,9 @@ pub fn run(settled: Settled) -> Result<()> {
     crate::cluster::ensure_none_in(&settled.dir)?;
     log_to_stderr(settled.log_format);
     raise_open_file_limit();
+    if let Some(folder) = std::env::var_os(SHARED_DISK) {
+        epochal_platform::share_disk_through(folder.into());
+    }
     #[cfg(target_os = "linux")]
     wake_without_preempting();
     #[cfg(target_os = "linux")]

@@ -290,8 +290,9 @@ impl Write for FileWriter {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.step.len() == STEP_BYTES || self.failure.is_some() {
+            let start = self.written;
             self.flush()?;
-            self.attempt(|this| this.file.sync_step())?;
+            self.attempt(|this| this.file.send_step(start..this.written))?;
             if self.is_uncached {
                 self.file.uncache();
             }

@@ -5,6 +5,7 @@
 use std::any::Any;
 use std::fmt::Display;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -121,8 +122,8 @@ pub(crate) trait File: Send + Sync {
     fn sync_log(&self) -> io::Result<()> {
         self.sync()
     }
-    /// The same for a step of a large file. A job of low priority may then be made to rest, if logs are waiting for the disk.
-    fn sync_step(&self) -> io::Result<()> {
+    /// Has a step of a large file go to the disk soon, so that its sync is no burst. It waits if earlier ones are still queuing.
+    fn send_step(&self, _bytes: Range<u64>) -> io::Result<()> {
         self.sync()
     }
 }

@@ -498,6 +498,7 @@ impl Shared {
     pub fn policy(&self) -> Policy {
         let mut policy = match self.options.searched {
             true if self.maintenance.traffic.is_loading() => Policy::LOADING,
+            true if self.maintenance.traffic.is_catching_up(self.host.now()) => Policy::CATCHING_UP,
             true => Policy::SEARCHED,
             false => Policy::LOOKED_UP,
         };

@@ -128,6 +128,9 @@ impl Cluster {
 
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(config).args(flags);
+        if dir.is_none() {
+            command.envs(self.dir.data(&node.name).parent().map(|common| (crate::node::SHARED_DISK, common)));
+        }
         command.arg("--dir").arg(dir.unwrap_or_else(|| self.dir.data(&node.name)));
         // Huge pages make a node faster, and 10 to 15 MB larger however little it holds. With them it also keeps the pages
         // that it has freed, from its neighbours too.

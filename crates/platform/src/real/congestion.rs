@@ -19,9 +19,9 @@ const IDLE: Duration = Duration::from_millis(900);
 const PERIOD: Duration = Duration::from_secs(300);
 /// What relieves the disk goes on for so long, or it would only make the congestion come and go.
 const AFTERMATH: Duration = Duration::from_secs(10);
-/// A merge rests for so many times as long as its own sync took. The more merges there are, the longer each thus rests.
+/// A node's merges rest for so many times as long as their last step took. The more nodes merge, the longer each thus rests.
 const RESTS_FOR_A_SYNC: u32 = 10;
-/// So it always gets on, at some 8 MB a second.
+/// So each always gets on, at some 8 MB a second.
 const MAX_REST: Duration = Duration::from_millis(250);
 
 pub(super) static DISK: Mutex<Congestion> = Mutex::new(Congestion::new());
@@ -72,7 +72,7 @@ impl Congestion {
         self.found.is_some_and(|(at, _)| now < at + AFTERMATH)
     }
 
-    /// For a merge, whose last step took so long to sync.
+    /// For merges, whose last step took so long to be sent.
     pub fn rest_after(&self, took: Duration, now: Instant) -> Duration {
         match self.found {
             Some((at, true)) if now < at + IDLE => (took * RESTS_FOR_A_SYNC).min(MAX_REST),

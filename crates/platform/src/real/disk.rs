@@ -1,10 +1,11 @@
 //! Real files, in a data directory that is locked against other processes.
 
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use bytes::Bytes;
 
@@ -12,6 +13,7 @@ use super::bus_errors::Cover;
 use super::congestion;
 use super::maps::Permit;
 use super::reaper::{self, Use};
+use super::writeback::{self, Writeback};
 use crate::system::{Disk, File};
 
 pub(crate) struct RealDisk {
@@ -26,6 +28,7 @@ impl RealDisk {
         for parent in path.ancestors().skip(1).take(missing) {
             fs::File::open(parent)?.sync_all()?;
         }
+        writeback::start();
         RealDisk::lock_existing(&path)
     }
 
@@ -79,14 +82,14 @@ impl Disk for RealDisk {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => {
                 let file = fs::File::create_new(path)?;
-                Ok(Box::new(RealFile { in_use: Use::of(&file)?, file }))
+                Ok(Box::new(RealFile::new(Use::of(&file)?, file)))
             }
         }
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
         let (file, in_use) = reaper::open(path)?;
-        Ok(Box::new(RealFile { file, in_use }))
+        Ok(Box::new(RealFile::new(in_use, file)))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -140,7 +143,7 @@ impl Disk for ReadOnlyDisk {
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
         let file = fs::File::open(path)?;
-        Ok(Box::new(RealFile { in_use: Use::of(&file)?, file }))
+        Ok(Box::new(RealFile::new(Use::of(&file)?, file)))
     }
 
     fn create(&self, _: &Path) -> io::Result<Box<dyn File>> {
@@ -177,6 +180,7 @@ pub(super) fn uncache(_file: &fs::File) {
 struct RealFile {
     file: fs::File,
     in_use: Arc<Use>,
+    writeback: OnceLock<Writeback>,
 }
 
 struct Map {
@@ -195,6 +199,10 @@ impl AsRef<[u8]> for Map {
 }
 
 impl RealFile {
+    fn new(in_use: Arc<Use>, file: fs::File) -> RealFile {
+        RealFile { file, in_use, writeback: OnceLock::new() }
+    }
+
     /// Reads whole blocks into aligned memory, as direct I/O demands.
     #[cfg(target_os = "linux")]
     fn read_blocks(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
@@ -301,6 +309,8 @@ impl File for RealFile {
     }
 
     fn uncache(&self) {
+        // Only what has been sent can leave. The next step or sync tells of a failure.
+        let _ = self.writeback.get().map(Writeback::finish);
         uncache(&self.file);
     }
 
@@ -309,6 +319,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.writeback.get().map_or(Ok(()), Writeback::finish)?;
         self.file.sync_data()
     }
 
@@ -318,13 +329,11 @@ impl File for RealFile {
         Ok(())
     }
 
-    fn sync_step(&self) -> io::Result<()> {
-        let began = Instant::now();
-        self.sync()?;
-        if super::process::IS_LOWERED.get() {
-            let rest = congestion::DISK.lock().rest_after(began.elapsed(), Instant::now());
-            thread::sleep(rest);
-        }
-        Ok(())
+    fn send_step(&self, bytes: Range<u64>) -> io::Result<()> {
+        let writeback = match self.writeback.get() {
+            Some(writeback) => writeback,
+            None => Writeback::of(&self.file).map(|new| self.writeback.get_or_init(|| new))?,
+        };
+        writeback.add(bytes)
     }
 }

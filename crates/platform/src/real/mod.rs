@@ -11,9 +11,12 @@ mod parallel;
 mod process;
 mod reaper;
 mod threads;
+mod turns;
+mod writeback;
 
 pub(crate) use disk::{ReadOnlyDisk, RealDisk};
 pub(crate) use maps::mapped_bytes;
 pub(crate) use process::{RealProcess, tune};
 pub(crate) use threads::pool_size;
 pub use threads::runtime_within;
+pub use turns::share_disk_through;

@@ -15,6 +15,7 @@ use std::{fs, io, path::Path, thread, time::Duration};
 use parking_lot::Mutex;
 
 use super::disk::uncache;
+use super::turns::Turns;
 use crate::paging::is_memory_tight;
 
 /// One huge page.
@@ -109,6 +110,7 @@ fn reap(files: &Receiver<fs::File>) {
         }
         (file.metadata().map_or(0, |it| it.len()), file)
     };
+    let mut turns = Turns::new();
     while let Ok(first) = files.recv() {
         WRITTEN.store(0, Relaxed);
         let mut waiting = VecDeque::from([with_length(first)]);
@@ -119,7 +121,7 @@ fn reap(files: &Receiver<fs::File>) {
             while let Some((length, file)) = waiting.front_mut().filter(|_| allowed >= STEP_BYTES) {
                 let kept = length.saturating_sub(allowed).next_multiple_of(STEP_BYTES);
                 allowed -= std::mem::replace(length, kept) - kept;
-                if kept == 0 || file.set_len(kept).is_err() {
+                if turns.take(|| file.set_len(kept)).is_err() || kept == 0 {
                     waiting.pop_front();
                 }
             }

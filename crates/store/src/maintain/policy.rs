@@ -21,6 +21,8 @@ const MAX_ROWS: u64 = 1 << 31;
 /// How eagerly a store merges.
 pub struct Policy {
     max_segments: usize,
+    /// Up to so many, there is no hurry: one merge runs at a time, and takes its rests.
+    tolerated_segments: usize,
     /// It may always have so many more than merges could bring it down to, or each flush would be merged at once.
     young_segments: usize,
     /// The share of a table's bytes that may be of dead rows. Few segments are merged so often that they stay well below it.
@@ -76,6 +78,7 @@ impl Policy {
     /// Every step of a search pays a few cache misses for each segment, and for each memtable that is yet to be flushed.
     pub const SEARCHED: Policy = Policy {
         max_segments: FEW_SEGMENTS,
+        tolerated_segments: 0,
         young_segments: YOUNG_SEGMENTS,
         max_dead: 0.27,
         full_segment_bytes: 2e9,
@@ -85,9 +88,12 @@ impl Policy {
     };
     /// For such a store while it is [loaded](super::loading).
     pub const LOADING: Policy = Policy { max_segments: 20, young_segments: 16, ..Policy::SEARCHED };
+    /// For the minute after that. Every replica has the same backlog then, and edits wait for the disk that they all write to.
+    pub const CATCHING_UP: Policy = Policy { tolerated_segments: 24, ..Policy::SEARCHED };
     /// A seq leads straight to its segment, and a term that is absent costs one cache miss, which overlaps with others.
     pub const LOOKED_UP: Policy = Policy {
         max_segments: 16,
+        tolerated_segments: 0,
         young_segments: YOUNG_SEGMENTS,
         max_dead: 0.24,
         full_segment_bytes: 1e9,
@@ -108,8 +114,10 @@ impl Policy {
 
     /// The leisure of a merge in a table of so many segments, given its [`max_segments`](Self::max_segments).
     pub fn leisure_with(&self, segments: usize, max_segments: usize) -> u32 {
-        self.leisure
-            .saturating_sub(segments.saturating_sub(max_segments.max(self.max_segments) + SPARE_SEGMENTS) as u32)
+        self.leisure.saturating_sub(
+            segments.saturating_sub(max_segments.max(self.max_segments).max(self.tolerated_segments) + SPARE_SEGMENTS)
+                as u32,
+        )
     }
 
     /// How many segments a table may have before some are merged.
@@ -161,6 +169,9 @@ impl Policy {
     pub fn choose(&self, table: &[Candidate], room: f64) -> Option<Range<usize>> {
         let free = || table.iter().filter(|segment| !segment.claimed);
         let busy = free().count() < table.len();
+        if busy && table.len() <= self.tolerated_segments {
+            return None;
+        }
         let bytes = sum(table, |segment| segment.bytes);
         // The oldest segment's debts have nothing left to cancel.
         let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
@@ -286,4 +297,18 @@ fn on_a_machine_that_is_nearly_full_garbage_merges_and_a_pin_fit_in_what_is_free
         println!("{most_segments} segments, a peak of {peak:.3e}, {pinned:.1e} pinned and {written:.2e} merged");
         assert!(most_segments <= 32 && peak < 1.14 * table_bytes && pinned < 1e9 && written < 3.5 * table_bytes);
     }
+}
+
+#[test]
+fn the_backlog_of_a_load_is_merged_in_one_lane_and_with_rests() {
+    let segment = |claimed| Candidate { rows: 1, bytes: 1e8, debt_bytes: 0.0, dead_share: 0.0, claimed, held: false };
+    let hurries = |policy: Policy, segments: usize| {
+        let table = Vec::from_iter((0..segments).map(|place| segment(place < 9)));
+        (
+            policy.choose(&table, f64::INFINITY).is_some(),
+            policy.leisure_with(segments, policy.max_segments(&table)) == 0,
+        )
+    };
+    assert_eq!(hurries(Policy::CATCHING_UP, 18), (false, false));
+    assert_eq!([hurries(Policy::SEARCHED, 18), hurries(Policy::CATCHING_UP, 30)], [(true, true); 2]);
 }
