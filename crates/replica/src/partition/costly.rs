@@ -6,14 +6,14 @@
 //! Nothing here affects what an epoch comes to, and replicas need not agree on it.
 
 use super::budget::Budget;
-use super::documents;
-use super::edit::Editor;
+use super::dry_run::dry_run;
+use super::{documents, sort_by_index};
 use crate::decode;
 use crate::messages::{ItemRef, LARGE_SLICE_BYTES, Slice, SliceRequest};
 use crate::replica::Replica;
 use epochal_coordinator::Sealed;
 use epochal_model::cost::{Grant, Portion};
-use epochal_model::{Action, Epoch, EpochHead, ErrorKind, Index, IndexId, Seq};
+use epochal_model::{Action, Epoch, EpochHead, Index, IndexId};
 use epochal_store::Snapshot;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -23,12 +23,10 @@ use std::{io, sync::Arc};
 const ORDINARY_FOR_A_REQUEST: u64 = 1_000_000;
 /// A small slice is not paced, and so must not earn much by its number of items.
 const MAX_ITEMS_OF_SMALL: usize = 200;
-/// A request that takes longer than this to rehearse is taken for costly.
-const MAX_REHEARSAL: u64 = 32_000_000;
+/// A request whose dry run takes longer than this is taken for costly.
+const MAX_DRY_RUN: u64 = 32_000_000;
 /// Slices with more than this share no turn.
 pub(super) const GREAT_EXCESS: u64 = 64_000_000;
-/// Above that of any version.
-pub(super) const REHEARSAL_SEQ: Seq = 1 << 48;
 
 /// The indexes that costly requests have lately written to, as of the last epoch that wrote to each.
 #[derive(Clone, Default)]
@@ -140,29 +138,19 @@ impl Suspects {
     }
 
     fn excess_of(&self, replica: &Replica, request: &SliceRequest<ItemRef>, slice_bytes: usize) -> io::Result<u64> {
-        let mut budget = Budget::new(0, MAX_REHEARSAL);
+        let mut budget = Budget::new(0, MAX_DRY_RUN);
         let ordinary = ordinary_cost(request, slice_bytes);
         let payer = budget.admit(Grant { allowance: ordinary, ..Grant::default() });
-        let mut by_index = BTreeMap::<IndexId, Vec<_>>::new();
-        request.items.iter().for_each(|item| by_index.entry(item.index).or_default().push((item, payer)));
+        let mut writes = sort_by_index([request], |_| payer);
+        // Without the mapping, only the old versions can tell. A reissue costs what its old version did.
+        let untried =
+            writes.extract_if(.., |id, it| !self.indexes.contains_key(id) || it[0].0.action == Action::Reissue);
         let mut of_old_versions = 0;
-        for (index, items) in by_index {
-            // A reissue costs what its old version did.
-            if let Some(suspect) = self.indexes.get(&index).filter(|_| items[0].0.action != Action::Reissue) {
-                let rehearse = |before: &Snapshot| {
-                    Editor::default()
-                        .edit(&replica.host, (suspect, &self.head), before, REHEARSAL_SEQ, &items, &mut budget)
-                        .outcomes
-                };
-                let outcomes = replica.read_latest(index, rehearse)?;
-                let no_room = ErrorKind::NoRoom.at(self.head.cluster_version.0);
-                if outcomes.iter().any(|it| it.as_ref().is_err_and(|error| error.kind == no_room)) {
-                    return Ok(GREAT_EXCESS + 1);
-                }
-            } else if slice_bytes < LARGE_SLICE_BYTES {
-                // Without the mapping, only the old versions can tell.
-                of_old_versions += cost_of_old_versions(replica, index, items.iter().map(|&(item, _)| item))?;
-            }
+        for (index, items) in untried.filter(|_| slice_bytes < LARGE_SLICE_BYTES) {
+            of_old_versions += cost_of_old_versions(replica, index, items.iter().map(|&(item, _)| item))?;
+        }
+        if dry_run(replica, (self.indexes.values(), &self.head), &writes, &mut budget)?.is_over_budget {
+            return Ok(GREAT_EXCESS + 1);
         }
         Ok((budget.spent(payer) + of_old_versions).saturating_sub(ordinary))
     }

@@ -6,9 +6,9 @@
 
 use super::budget::{Bill, Budget, Payer};
 use super::change_log::{LoggedChange, Recorder};
-use super::costly::REHEARSAL_SEQ;
 use super::decision::{Effect, check_size, decide, mirrors, next_number, routing};
 use super::documents::{Stamp, Stored, Version, store};
+use super::dry_run::DRY_RUN_SEQ;
 use super::prices::{self, GroupRows, Quote};
 use super::uncertain::Uncertainty;
 use crate::messages::ItemRef;
@@ -319,7 +319,7 @@ impl<'a> Edit<'a> {
                 let quote = self.group_rows.quote(&buffers.new);
                 meter.charge(quote.places)?;
                 self.group_rows.add(&buffers.new, &quote);
-                if seq < REHEARSAL_SEQ {
+                if seq < DRY_RUN_SEQ {
                     emit(Event::Reissued { index: &self.index.name, epoch: self.head.epoch.0, seq, id });
                 }
                 (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), (old.cost, quote.values))

@@ -2,23 +2,19 @@
 //! refused.
 //!
 //! While there is plenty of room, a slice's size is guide enough. But a mapping with many fields, or a patch of a large
-//! document, makes many times that. So on a tight disk each slice is first rehearsed, and its *footprint* measured.
+//! document, makes many times that. So on a tight disk a dry run first measures each slice's *footprint*.
 
-use super::budget::Budget;
-use super::costly::REHEARSAL_SEQ;
-use super::edit::Editor;
+use super::dry_run::{Estimate, Remembered, dry_run};
+use super::{Budget, sort_by_index};
 use crate::context::Context;
 use crate::decode;
 use crate::messages::{ItemRef, Refusal, Slice, Stage};
 use crate::replica::Replica;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::ProposalId;
 use epochal_model::cost::{self, ALLOWANCE_PER_BYTE};
 use epochal_model::{EpochHead, Index, IndexId, NodeId};
 use epochal_platform::WriteClaim;
-use epochal_store::Snapshot;
-use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -32,27 +28,17 @@ const COPIES_IN_GROUPS: u64 = 3;
 const COPIES_OF_FEEDS: u64 = 4;
 /// Enough for what a dozen of the costliest requests make, beyond what their size allows them. Those take turns.
 const PLENTY: u64 = 1 << 30;
-/// A rehearsal that costs no more than this does not wait for its turn.
+/// A dry run that costs no more than this does not wait for its turn.
 const BRIEF: u64 = 8_000_000;
 const PATIENCE: Duration = Duration::from_secs(1);
-/// More than wait at some dozens of gateways.
-const MAX_REMEMBERED: usize = 1024;
 
 /// The room that is kept for a slice: on this node's disk, and on those of the groups.
 pub(super) type Room = [WriteClaim; 2];
 
-/// What the changes that a slice makes take, in bytes.
-#[derive(Clone, Copy, Default)]
-struct Footprint {
-    documents: u64,
-    feeds: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Footprints {
-    /// The latest ones. A slice that is turned away comes again and again, and is not rehearsed each time.
-    known: Mutex<VecDeque<(ProposalId, Footprint)>>,
-    /// A long rehearsal takes as much memory as an epoch.
+    known: Remembered<Estimate>,
+    /// A long dry run takes as much memory as an epoch.
     turn: tokio::sync::Mutex<()>,
 }
 
@@ -70,7 +56,7 @@ impl Footprints {
         let roster = context.coordinator.roster();
         let is_tight = own.left_for_writes().min(groups.left_for_writes()) < PLENTY + ALLOWANCE_PER_BYTE * bytes;
         if is_tight && replica.ready().is_ok() && on_own <= own.left_for_writes() {
-            let Footprint { documents, feeds } = self.find(context, replica, stage).await?;
+            let Estimate { documents, feeds, .. } = self.find(context, replica, stage).await?;
             // Any two replicas can have a slice sealed, so each gets up to half as much again as it has let in.
             let with_others = |bytes: u64| bytes * 3 / 2;
             on_groups = with_others(COPIES_OF_FEEDS * feeds);
@@ -84,27 +70,25 @@ impl Footprints {
         fits_groups.then(claim).flatten().ok_or(if lacks_a_node { Refusal::DISK_NEEDED } else { Refusal::DISK_FULL })
     }
 
-    async fn find(&self, context: &Context, replica: &Arc<Replica>, stage: &Stage) -> Result<Footprint, Refusal> {
-        if let Some(&(_, footprint)) = self.known.lock().iter().find(|(batch, _)| *batch == stage.batch) {
+    async fn find(&self, context: &Context, replica: &Arc<Replica>, stage: &Stage) -> Result<Estimate, Refusal> {
+        if let Some(footprint) = self.known.get(stage.batch) {
             return Ok(footprint);
         }
         let slice = stage.slice.clone();
         let ids = replica.jobs.run(move || indexes_of(&slice)).await.map_err(|_| Refusal::Behind)?;
         let indexes = context.coordinator.indexes(ids, PATIENCE).await.ok_or(Refusal::Behind)?;
-        let rehearse_for = async |patience| {
+        let measure_for = async |patience| {
             let (owned, indexes, stage) = (replica.clone(), indexes.clone(), stage.clone());
-            let job = move || owned.host.catch_panic(|| rehearse(&owned, &indexes, &stage, patience));
+            let job = move || owned.host.catch_panic(|| measure(&owned, &indexes, &stage, patience));
             replica.jobs.run(job).await.map_err(|_| Refusal::Behind)
         };
-        let mut footprint = rehearse_for(BRIEF).await?;
+        let mut footprint = measure_for(BRIEF).await?;
         if footprint.is_none() {
             let _turn = timeout(PATIENCE, self.turn.lock()).await.map_err(|_| Refusal::NO_ROOM)?;
-            footprint = rehearse_for(u64::MAX).await?;
+            footprint = measure_for(u64::MAX).await?;
         }
         let footprint = footprint.ok_or(Refusal::Behind)?;
-        let mut known = self.known.lock();
-        known.push_front((stage.batch, footprint));
-        known.truncate(MAX_REMEMBERED);
+        self.known.insert(stage.batch, footprint);
         Ok(footprint)
     }
 }
@@ -115,14 +99,10 @@ fn indexes_of(slice: &[u8]) -> io::Result<BTreeSet<IndexId>> {
 }
 
 /// As if the slice had an epoch to itself, just now. `None` if that costs more than `patience`. Blocks.
-fn rehearse(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: u64) -> io::Result<Option<Footprint>> {
+fn measure(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: u64) -> io::Result<Option<Estimate>> {
     let Slice::<ItemRef> { requests } = decode(&stage.slice)?;
     let mut budget = Budget::new(cost::reserve(1), patience);
-    let mut items = BTreeMap::<IndexId, Vec<_>>::new();
-    for request in &requests {
-        let payer = budget.admit(request.grant);
-        request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
-    }
+    let writes = sort_by_index(&requests, |grant| budget.admit(grant));
     let epoch = replica.progress.borrow().applied.next();
     // The newest rules take the most documents, and may hold by the time that the slice is sealed.
     let head = EpochHead {
@@ -131,14 +111,6 @@ fn rehearse(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: 
         cluster_version: Since(ClusterVersion::NEWEST),
         ..EpochHead::default()
     };
-    let mut footprint = Footprint::default();
-    for (index, items) in indexes.iter().filter_map(|index| Some((index, items.get(&index.id)?))) {
-        let edit = |before: &Snapshot| {
-            Editor::default().edit(&replica.host, (index, &head), before, REHEARSAL_SEQ, items, &mut budget)
-        };
-        let edited = replica.read_latest(index.id, edit)?;
-        footprint.documents += edited.documents.iter().map(|changes| changes.len() as u64).sum::<u64>();
-        footprint.feeds += edited.feeds.iter().map(|(_, changes)| changes.len() as u64).sum::<u64>();
-    }
+    let footprint = dry_run(replica, (indexes.iter(), &head), &writes, &mut budget)?;
     Ok((!budget.has_given_up()).then_some(footprint))
 }

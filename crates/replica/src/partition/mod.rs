@@ -14,6 +14,7 @@ mod costly;
 mod decision;
 pub mod digests;
 mod documents;
+mod dry_run;
 mod edit;
 mod footprint;
 mod histories;
@@ -66,7 +67,7 @@ use recent::{Output, Recent};
 use records::Record;
 use second_look::SecondLook;
 use staging::Staging;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -74,8 +75,6 @@ use transfer::Packer;
 use transfer_pace::TransferPace;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// More than wait at some dozens of gateways.
-const MAX_FOUND_COSTLY: usize = 1024;
 /// When a relay's slice is put off, its gateway sends it again at once, before it has stood in line. From the line it asks later.
 const NEWCOMER_FOR: Duration = Duration::from_millis(20);
 /// Feeds and slices that only a lagging replica would ask for may take one part in so many of the share for recent writes.
@@ -99,8 +98,8 @@ pub(crate) struct Partition {
     recent: Mutex<Recent>,
     editor: Mutex<Editor>,
     suspects: Mutex<Suspects>,
-    /// The latest batches that were found costly, and their excess. They ask often for their turn, and are not examined each time.
-    found_costly: Mutex<VecDeque<(ProposalId, u64, Instant)>>,
+    /// The latest batches that were found costly, with their excess and when.
+    found_costly: dry_run::Remembered<(u64, Instant)>,
     ceilings: Ceilings,
     footprints: Footprints,
     transfer_pace: Mutex<TransferPace>,
@@ -394,8 +393,7 @@ impl Partition {
             true => Ok(false),
             false => throttle.take_turn().map(|()| false).map_err(Refusal::Busy),
         };
-        if is_in_debt && let Some(&(_, excess, found)) = self.found_costly.lock().iter().find(|it| it.0 == stage.batch)
-        {
+        if is_in_debt && let Some((excess, found)) = self.found_costly.get(stage.batch) {
             return if found.elapsed() < NEWCOMER_FOR { Err(Refusal::Busy(Duration::ZERO)) } else { take_turn(excess) };
         }
         let finding = if is_in_debt {
@@ -409,9 +407,7 @@ impl Partition {
         match finding.map_err(|_| Refusal::Behind)? {
             Finding::Ordinary => Ok(is_in_debt),
             Finding::Costly(excess) => {
-                let mut found = self.found_costly.lock();
-                found.push_front((stage.batch, excess, Instant::now()));
-                found.truncate(MAX_FOUND_COSTLY);
+                self.found_costly.insert(stage.batch, (excess, Instant::now()));
                 // During a debt a newcomer is to join its gateway's line, and not to pass those who stand in it.
                 if is_in_debt { Err(Refusal::Busy(Duration::ZERO)) } else { take_turn(excess) }
             }
@@ -558,12 +554,22 @@ impl Partition {
 fn admit<'a>(sealed: &Sealed, batches: &'a [BatchRequests<'a>], patience: u64) -> (Budget, Writes<'a>) {
     let written_to = BTreeSet::from_iter(sealed.allotments.iter().map(|allotment| allotment.partition));
     let mut budget = Budget::new(cost::reserve(written_to.len()), patience);
-    let mut items = Writes::new();
-    for request in batches.iter().flat_map(|(_, requests)| requests) {
-        let payer = budget.admit(request.grant);
-        request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
-    }
+    let items = sort_by_index(batches.iter().flat_map(|(_, requests)| requests), |grant| budget.admit(grant));
     (budget, items)
+}
+
+fn sort_by_index<'a>(
+    requests: impl IntoIterator<Item = &'a SliceRequest<ItemRef<'a>>>,
+    mut admit: impl FnMut(cost::Grant) -> Payer,
+) -> Writes<'a> {
+    let mut items = Writes::new();
+    for request in requests {
+        let payer = admit(request.grant);
+        for run in request.items.chunk_by(|a, b| a.index == b.index) {
+            items.entry(run[0].index).or_default().extend(run.iter().map(|item| (item, payer)));
+        }
+    }
+    items
 }
 
 /// Puts each index's outcomes back in the order of the requests, and adds to `kept` what a retry may ask for.

@@ -154,7 +154,8 @@ fn what_its_peers_have_forgotten_a_replica_serves_and_flushes_only_if_it_derives
     for (source, answer) in [(RIGHT, Ok(RIGHT.into())), (WRONG, Err(Refusal::Behind))] {
         World::run(0, async |world| {
             let [read, unread] = [replica(&world, "a", source).await, replica(&world, "b", source).await];
-            let restarted = DigestReport { lineage: Lineage::default(), first: Epoch(1000), digests: VecDeque::new() };
+            let restarted =
+                DigestReport { lineage: Lineage::default(), first: Epoch(1000), digests: Default::default() };
             [&read, &unread].iter().for_each(|partition| partition.digests.hear(0, restarted.clone()));
             assert_eq!(get(&read).await, answer);
 
