@@ -82,11 +82,6 @@ impl Pool {
         self.resident_bytes.load(Relaxed) < crate::memory::mark_of_plenty(self.budget)
     }
 
-    /// By how much the process may grow, and still keep the pages that it frees. It does so up to half of its budget.
-    pub fn room_for_freed_pages(&self) -> usize {
-        (self.budget / 16 * 7).saturating_sub(self.resident_bytes.load(Relaxed))
-    }
-
     fn max_for_one(&self) -> usize {
         self.capacity / 8 * 7
     }

@@ -35,8 +35,6 @@ pub(crate) struct Context {
     pub catch_up_throttle: CatchUpThrottle,
     /// Held by a replica that would be blamed if the process died now.
     pub suspect_turn: tokio::sync::Mutex<()>,
-    /// Held by the partition that is touching the pages for a huge slice.
-    pub prefaulting: tokio::sync::Mutex<()>,
     pub blame: Arc<Blame>,
     pub large_records: Turns,
     /// For all of its partitions together.

@@ -55,7 +55,6 @@ impl Replicas {
             progressed: Default::default(),
             catch_up_throttle: Default::default(),
             suspect_turn: Default::default(),
-            prefaulting: Default::default(),
             blame: Default::default(),
             large_records: Default::default(),
             write_throttle: Arc::new(crate::partition::WriteThrottle::new(Quota::Recent.of(host.memory()))),

@@ -20,7 +20,6 @@ mod footprint;
 mod histories;
 mod kept;
 mod numbering;
-mod prefault;
 mod prices;
 mod recent;
 mod records;
@@ -360,7 +359,7 @@ impl Partition {
         self.staging.throttle.hurry(context.haste(self.incarnation.node));
         self.staging.packs_slices.store(context.packs_logs(), Relaxed);
         let is_vouched = self.screen(&stage).await?;
-        let (batch, slice) = (stage.batch, stage.slice.clone());
+        let batch = stage.batch;
         let room = match self.staging.slice(batch) {
             None => Some(self.footprints.claim(context, &self.replica, self.incarnation.node, &stage).await?),
             Some(_) => None,
@@ -369,9 +368,6 @@ impl Partition {
         let synced = self.staging.stage(stage, is_vouched).await;
         if let Some(room) = room {
             self.staging.keep_room(batch, room);
-            if synced.is_ok() {
-                prefault::prefault(context, self.incarnation.node, slice).await;
-            }
         }
         self.replica.durable().ok_or(Refusal::Behind)?;
         synced.map(|()| self.incarnation)
