@@ -44,6 +44,7 @@ pub mod pace {
     pub const MAX_EPOCH_WORK: Duration = Duration::from_millis(200);
     /// An epoch that takes longer than this to reach the watermark calls for no longer a pause.
     pub const MAX_TRANSIT: Duration = Duration::from_millis(50);
+    pub const MAX_TRANSIT_BESIDE_BULKS: Duration = Duration::from_millis(30);
 }
 
 /// How soon a node asks another member.

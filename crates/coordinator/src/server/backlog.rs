@@ -5,13 +5,13 @@
 //! writes are arriving, only as many are let in as delay an epoch by [`MAX_DELAY`], which their latest epochs tell. Otherwise
 //! as many as take [`MAX_TRANSIT_OF_A_LOAD`], up to a bound that grows with the partitions. If an epoch
 //! of them has kept others waiting for long, the next waits about as long again, which lets requests of many steps get on.
-//! After a lesser delay it waits for up to two pauses, or the light writes that have queued up would wait for both.
+//! After a lesser delay it waits too, and likewise while light epochs are slow, since the cores or the disks are then short.
 //! All that is only for clients. The cluster reissues documents throughout a first load, and nobody waits for those.
 //!
 //! A [second try](crate::Batch::second_try) can be a patch of ten bytes that takes many seconds. That time is owed afterwards, and
 //! no other second try is taken until it has been paid. Only here can that be counted, as they may go to any gateway and partition.
 
-use crate::tuning::pace::{MAX_EPOCH_WORK, MAX_PAUSE};
+use crate::tuning::pace::{MAX_EPOCH_WORK, MAX_TRANSIT_BESIDE_BULKS};
 use crate::{Intent, Proposal, ProposalId, Sender};
 use epochal_model::cost::MAX_LIGHT_ALLOWANCE;
 use epochal_platform::TokenBucket;
@@ -34,6 +34,10 @@ const LIGHT_SPELL: Duration = Duration::from_secs(1);
 const BUDGET_LASTS: Duration = Duration::from_secs(2);
 /// A stall is not always the fault of its epoch.
 const MAX_REST: Duration = Duration::from_secs(2);
+/// Slow light epochs keep heavy batches out for only so long after the last, or several streams of those would time out.
+const MAX_GIVING_WAY: Duration = Duration::from_millis(300);
+/// The quickest transit rises to the usual one over about so many epochs.
+const EPOCHS_REMEMBERED: u32 = 1024;
 /// A second try that takes no more owes nothing. It does for any document that is not outgrown.
 const FREE_TIME: Duration = Duration::from_secs(1);
 /// So other writes have three quarters of the time.
@@ -50,6 +54,8 @@ pub(super) struct Backlog {
     light_spell_ends: Duration,
     /// How long an epoch takes to reach the watermark while no heavy batch is under way.
     usual_transit: Duration,
+    /// How long the quickest of those have lately taken. Unlike the usual time, it does not grow with the flushes that bulks cause.
+    quickest_transit: Option<Duration>,
     /// The allowance that may be under way during a spell of light writes, as it was last measured.
     budget: u64,
     /// The same at other times, if that is more than [`MAX_UNDER_WAY`].
@@ -108,6 +114,13 @@ impl Backlog {
         ready.map(allowance).sum()
     }
 
+    /// The time that the pause between epochs is to go by. Light writes that wait for a bulk must not wait out a long pause too.
+    pub fn transit_for_pause(&self, measured: Duration, now: Duration) -> Duration {
+        let has_bulks = !self.under_way.is_empty() || now < self.last_finished + MAX_GIVING_WAY;
+        let most = MAX_TRANSIT_BESIDE_BULKS.max(self.quickest_transit.unwrap_or_default());
+        if has_bulks && now < self.light_spell_ends { measured.min(most) } else { measured }
+    }
+
     /// How long a proposal has to wait for what earlier second tries owe, if at all.
     pub fn debt(&self, proposal: &Proposal, now: Duration) -> Option<Duration> {
         self.debts.get(&second_try(proposal)?)?.debt_at(now)
@@ -153,9 +166,18 @@ impl Backlog {
     /// Takes note that the watermark has reached an epoch, or that it was not sealed after all.
     pub fn finish(&mut self, batches: &[ProposalId], sealed_at: Duration, now: Duration) {
         let transit = now - sealed_at;
+        let allowed = self.quickest_transit.unwrap_or_default() + MAX_DELAY;
+        let rest_after = |took: Duration| (2 * took.saturating_sub(allowed)).min(took * 3 / 4).min(MAX_REST);
+        let has_delayed_writes = self.light_spell_ends > sealed_at + LIGHT_SPELL;
         if batches.is_empty() {
             if self.under_way.is_empty() && self.last_finished <= sealed_at {
                 self.usual_transit = (3 * self.usual_transit + transit.min(MAX_REST)) / 4;
+                let quickest = self.quickest_transit.map_or(transit, |it| it.min(transit));
+                self.quickest_transit = Some(quickest + (transit - quickest).min(MAX_DELAY) / EPOCHS_REMEMBERED);
+                if has_delayed_writes && !self.last_finished.is_zero() {
+                    let rest_ends = (now + rest_after(transit)).min(self.last_finished + MAX_GIVING_WAY);
+                    self.rest_ends = self.rest_ends.max(rest_ends);
+                }
             }
             return;
         }
@@ -173,9 +195,8 @@ impl Backlog {
         if self.last_light > sealed_at || had_great && self.last_middling > sealed_at {
             self.rest_ends = self.rest_ends.max(now + took.saturating_sub(MAX_EPOCH_WORK).min(MAX_REST));
         }
-        if self.light_spell_ends > sealed_at + LIGHT_SPELL {
-            let overrun = took.saturating_sub(self.usual_transit + MAX_DELAY);
-            self.rest_ends = self.rest_ends.max(now + 2 * overrun.min(MAX_PAUSE));
+        if has_delayed_writes {
+            self.rest_ends = self.rest_ends.max(now + rest_after(took));
         }
         if let Some(finished) = self.second_try.take_if(|it| batches.contains(&it.id)).filter(|it| it.holds_up_writes) {
             let debt = if took > FREE_TIME { DEBT_FOR_A_SECOND * took } else { Duration::ZERO };
@@ -279,6 +300,26 @@ mod tests {
         backlog.finish(&first, Duration::ZERO, Duration::from_millis(150));
         let is_held = |now| held(&backlog, &[batch(2, MAX_UNDER_WAY)], Duration::from_millis(now)) == [2];
         assert_eq!([250, 300].map(is_held), [true, false]);
+    }
+
+    #[test]
+    fn bulks_give_way_for_a_while_to_light_epochs_that_they_have_made_slow() {
+        let millis = Duration::from_millis;
+        let mut backlog = Backlog::default();
+        backlog.finish(&[], Duration::ZERO, millis(10));
+        (0..30).for_each(|_| backlog.finish(&[], Duration::ZERO, millis(80)));
+        let mut rest_after = |proposals: &[Proposal], sealed_at, now| {
+            let heavy = backlog.begin(proposals);
+            backlog.note_arrival(&batch(9, 1), Sender::AnyClient, millis(now));
+            backlog.finish(&heavy, millis(sealed_at), millis(now));
+            let waits = |wait: &u64| !held(&backlog, &[batch(2, MAX_UNDER_WAY)], millis(now + wait)).is_empty();
+            10 * (0..).step_by(10).take_while(waits).count()
+        };
+        assert_eq!(rest_after(&[batch(1, MAX_UNDER_WAY)], 900, 1000), 60);
+        assert_eq!(
+            [rest_after(&[], 1000, 1120), rest_after(&[], 1080, 1280), rest_after(&[], 1200, 1400)],
+            [90, 20, 0]
+        );
     }
 
     #[test]

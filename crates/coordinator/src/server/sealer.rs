@@ -175,8 +175,9 @@ impl Sealer {
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
             self.backlog.lock().partitions = cluster_size.partitions;
             let heavy = self.backlog.lock().begin(&proposals);
+            let transit = self.backlog.lock().transit_for_pause(*self.transit.lock(), now);
             let pause = if self.host.has_own_cores() { Load::pause_between_machines } else { Load::pause };
-            let pause = pause(&load, *self.transit.lock(), cluster_size);
+            let pause = pause(&load, transit, cluster_size);
             *self.next_seal.lock() = now + pause;
 
             let batches = proposals.len();
