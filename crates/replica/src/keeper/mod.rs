@@ -149,6 +149,10 @@ impl Keeper<'_> {
             };
             self.stop_at_fork(&records).await;
             *self.replica.gap.lock() = None;
+            // Applying waits for these syncs, so they must not queue behind the log's.
+            if let Some(record) = records.first() {
+                self.prepare_for(first, record).await?;
+            }
             // Records are derived from sealed epochs alone, so they are as true before their sync as after it.
             let _ = to_log.send((first, records.clone())).await;
             tokio::task::yield_now().await; // Lets the sync start, and run beside the work below.

@@ -146,9 +146,7 @@ impl Keeper<'_> {
         if deaths >= MAX_DEATHS {
             self.pause_before(epoch, deaths).await?;
         }
-        if matches!(self.set, ReplicaSet::Group(_)) && record.len() >= self.context.host.limit(LARGE_RECORD_BYTES) {
-            self.note_unapplied(epoch).await?;
-        }
+        self.prepare_for(epoch, &record).await?;
         // Sealing stops soon after the watermark does, so an epoch that ended the last incarnation is among the last.
         let is_suspect = self.incarnation.number > 1 && (epoch.0..epoch.0 + FAR).contains(&self.replica.joined_at.0);
         let outcome = if is_suspect || deaths > 0 {
@@ -160,6 +158,13 @@ impl Keeper<'_> {
             Ok(()) => Ok(self.clear_suspicion(epoch).await?),
             Err(error) => Err(self.fail_at(epoch, error).await),
         }
+    }
+
+    pub(super) async fn prepare_for(&self, epoch: Epoch, record: &[u8]) -> io::Result<()> {
+        if matches!(self.set, ReplicaSet::Group(_)) && record.len() >= self.context.host.limit(LARGE_RECORD_BYTES) {
+            self.note_unapplied(epoch).await?;
+        }
+        Ok(())
     }
 
     async fn apply_counting_deaths(&self, record: Bytes, epoch: Epoch, deaths: usize) -> io::Result<()> {
