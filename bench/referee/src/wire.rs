@@ -40,11 +40,15 @@ pub fn document(market: &Market, id: u64, rev: u32) -> Option<String> {
 
 /// The fields that an edit of this kind changes.
 fn fields(market: &Market, id: u64, rev: u32, kind: EditKind) -> Option<String> {
-    let listing = market.listing_for(id, rev, kind)?;
+    Some(fields_of(market, market.listing_for(id, rev, kind)?, rev, kind))
+}
+
+/// The same, of a listing that is at hand.
+pub fn fields_of(market: &Market, listing: Listing, rev: u32, kind: EditKind) -> String {
     let title = || format!(r#""title":"{}""#, text(market, &listing.title));
     let tags = || format!(r#""tags":[{}]"#, tags(market, &listing.tags));
     let Listing { category, seller, price, rank, listed_at, .. } = listing;
-    Some(match kind {
+    match kind {
         EditKind::Price => format!(r#"{{"price":{price},"rev":{rev}}}"#),
         EditKind::Rank => format!(r#"{{"rank":{rank},"rev":{rev}}}"#),
         EditKind::Title => format!(r#"{{{},"rev":{rev}}}"#, title()),
@@ -55,7 +59,7 @@ fn fields(market: &Market, id: u64, rev: u32, kind: EditKind) -> Option<String> 
             title(),
             tags()
         ),
-    })
+    }
 }
 
 /// The fields that a write sends, and whether they are a partial update. `None` if it deletes.

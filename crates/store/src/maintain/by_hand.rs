@@ -47,8 +47,9 @@ impl ByHand {
     }
 
     /// Merges that can run side by side, and that lead straight to the segments which the policy would have made of
-    /// these, had they come one by one. Where that takes very many sources, it takes several rounds.
-    pub fn shortcuts(&self) -> Vec<impl FnOnce() -> io::Result<()> + Send> {
+    /// these, had they come one by one. Where that takes very many sources, it takes several rounds. Or else they lead
+    /// `to_one` segment.
+    pub fn shortcuts(&self, to_one: bool) -> Vec<impl FnOnce() -> io::Result<()> + Send> {
         let store = &self.0.0;
         let checkpoint = store.state.read().checkpoint.clone();
         let mut claims = Vec::new();
@@ -65,6 +66,7 @@ impl ByHand {
                     sources.splice(run.clone(), [sources[run].concat()]);
                 }
             }
+            let sources = if to_one { vec![sources.concat()] } else { sources };
             let runs = sources.iter().flat_map(|sources| sources.chunks(MAX_SOURCES)).filter(|run| run.len() > 1);
             claims.extend(runs.map(|run| Claim::of(store, index, run.to_vec())));
         }

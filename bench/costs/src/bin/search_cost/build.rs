@@ -10,8 +10,9 @@ use epochal_model::{Quota, Seq};
 use epochal_platform::Host;
 use epochal_store::ByHand;
 use rayon::prelude::*;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fs, io::ErrorKind, ops::Range, path::Path};
+use std::{collections::VecDeque, fs, io::ErrorKind, ops::Range, thread};
 use tokio::runtime::Handle;
 
 const WRITES_AN_EPOCH: usize = 8192;
@@ -19,7 +20,10 @@ const WRITES_AN_EPOCH: usize = 8192;
 const MEMTABLE_BYTES: usize = 512 << 20;
 const VERSIONS_A_RANGE: u64 = 500_000;
 const MAX_LEARNT_FROM: u64 = 10_000_000;
-const MAX_RANGES: u64 = 128;
+const MAX_RANGES: u64 = 512;
+/// About so many versions make a segment of the largest size, in a group of 13. A larger load is merged by such stretches as it
+/// goes, so that it takes little more room than its result.
+const VERSIONS_A_STRETCH: u64 = 27_000_000;
 /// What is being merged is on the disk twice.
 const MAX_BYTES_MERGED_AT_ONCE: u64 = 25 << 30;
 const PATIENCE_FOR_ROOM: Duration = Duration::from_secs(60);
@@ -56,30 +60,31 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
             stores.iter_mut().try_for_each(|store| store.apply(&feeds, Pace::LOADING))?;
         }
         stores.iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
-        Ok(stores)
+        Ok((path_of(range), stores))
     };
-    let ranges = (1..count as u32).into_par_iter().with_max_len(1).map(|range| fill(range.into()));
-    let mut ranges = ranges.collect::<Result<Vec<_>>>()?;
-    ranges.insert(0, first);
+    let fill_all =
+        |ranges: &[u64]| ranges.par_iter().with_max_len(1).map(|&range| fill(range)).collect::<Result<Vec<_>>>();
+    let numbers = Vec::from_iter(1..count);
+    let mut stretches = numbers.chunks((VERSIONS_A_STRETCH * count / (load.versions() - learnt_from)).max(1) as usize);
+    let last = stretches.next_back().expect("there are ranges");
+    let mut ranges = thread::scope(|scope| {
+        let (mut done, mut merging) = (Vec::new(), VecDeque::new());
+        for stretch in stretches {
+            let (ranges, path) = (fill_all(stretch)?, path.join(format!("stretch-{}", stretch[0])));
+            merging.push_back(scope.spawn(move || join(path, runtime, feeder, ranges, true)));
+            let oldest = merging.drain(..merging.len().saturating_sub(2));
+            done.extend(oldest.map(|it| it.join().expect("no merge panics")));
+            progress("flushed a stretch");
+        }
+        let rest = merging.into_iter().map(|it| it.join().expect("no merge panics"));
+        done.into_iter().chain(rest).collect::<Result<Vec<_>>>()
+    })?;
+    ranges.extend(fill_all(last)?);
+    ranges.insert(0, (path_of(0), first));
     progress("flushed the load");
 
-    let host = Host::real(path)?;
-    let mut upkeep = Upkeep::default();
-    ranges.iter().flat_map(|stores| &stores[..feeder.held.len()]).for_each(|store| upkeep += store.upkeep);
-    for range in 0..count {
-        link_stores(&path_of(range), path, feeder.stores())?;
-        fs::remove_dir_all(path_of(range))?;
-    }
-    for place in 0..feeder.stores() {
-        let parts = Vec::from_iter(ranges.iter().map(|stores| stores[place].jobs.clone()));
-        ByHand::join(&host.dir().subdir(&place.to_string())?, &parts)?;
-    }
-    ranges.into_par_iter().for_each(drop);
-
-    let open = |place| Kept::open(&host, runtime, place, MEMTABLE_BYTES, 0);
-    let mut stores = (0..feeder.stores()).into_par_iter().map(open).collect::<Result<Vec<_>>>()?;
-    progress("joined it");
-    upkeep.merging += merge(&stores, feeder.held.len())?;
+    let (_, mut stores) = join(path.into(), runtime, feeder, ranges, false)?;
+    let upkeep = stores[0].upkeep;
     progress("merged it");
 
     let deaths = Vec::from_iter(load.deaths());
@@ -90,12 +95,40 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
     Ok(upkeep)
 }
 
+/// A directory, and the stores in it.
+type Stores = (PathBuf, Vec<Kept>);
+
+/// Moves the segments of some consecutive ranges to one directory, and merges them. Its first store gets all of their upkeep.
+fn join(path: PathBuf, runtime: &Handle, feeder: &Feeder, ranges: Vec<Stores>, to_one: bool) -> Result<Stores> {
+    let host = Host::real(&path)?;
+    let mut upkeep = Upkeep::default();
+    for (from, stores) in &ranges {
+        stores[..feeder.held.len()].iter().for_each(|store| upkeep += store.upkeep);
+        link_stores(from, &path, feeder.stores())?;
+        fs::remove_dir_all(from)?;
+    }
+    for place in 0..feeder.stores() {
+        let parts = Vec::from_iter(ranges.iter().map(|(_, stores)| stores[place].jobs.clone()));
+        ByHand::join(&host.dir().subdir(&place.to_string())?, &parts)?;
+    }
+    drop(ranges);
+
+    let open = |place| Kept::open(&host, runtime, place, MEMTABLE_BYTES, 0);
+    // Threads of its own, since the others may be busy with the next stretch.
+    rayon::ThreadPoolBuilder::new().build()?.install(|| {
+        let mut stores = (0..feeder.stores()).into_par_iter().map(open).collect::<Result<Vec<_>>>()?;
+        upkeep.merging += merge(&stores, feeder.held.len(), to_one)?;
+        stores[0].upkeep = upkeep;
+        Ok((path, stores))
+    })
+}
+
 /// Gives the CPU that it took the first so many stores.
-fn merge(stores: &[Kept], timed: usize) -> Result<Duration> {
+fn merge(stores: &[Kept], timed: usize, to_one: bool) -> Result<Duration> {
     let of_store = |store: &Kept| {
         let (mut time, mut last_merge) = (Duration::ZERO, Instant::now());
         loop {
-            let merges = store.jobs.shortcuts();
+            let merges = store.jobs.shortcuts(to_one);
             if merges.is_empty() {
                 return Ok(time);
             }

@@ -5,6 +5,7 @@
 
 use crate::corpus::{Version, Write};
 use crate::meter::cpu_time;
+use crate::searches;
 use anyhow::Result;
 use bytes::Bytes;
 use epochal_indexer::Indexer;
@@ -12,15 +13,20 @@ use epochal_model::{ColumnId, GroupId, Index, Mark, Placement, Seq, Slot, Term};
 use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
 use foldhash::HashMap;
-use referee::{market::Market, wire};
+use rayon::prelude::*;
+use referee::market::{EditKind, Market};
+use referee::wire;
 use std::{sync::Arc, time::Duration};
 
+#[derive(Clone)]
 pub struct Feeder<'a> {
     pub market: &'a Market,
     pub index: &'a Index,
     pub held: &'a [GroupId],
     /// The terms that the stand-in must know of: whether it has their lists, and their places among the splits.
     known: HashMap<Box<[u8]>, (bool, Option<usize>)>,
+    /// By their numbers, the tags that no store has a use for. The load leaves them out, which halves its time.
+    idle_tags: Vec<bool>,
 }
 
 /// What one partition makes of one epoch.
@@ -37,7 +43,23 @@ impl<'a> Feeder<'a> {
         for (place, split) in index.splits.iter().enumerate() {
             known.entry(split.term.as_bytes().into()).or_default().1 = Some(place);
         }
-        Feeder { market, index, held, known }
+        Feeder { market, index, held, known, idle_tags: Vec::new() }
+    }
+
+    /// One that gives the stores the same postings sooner. Its indexer's time means nothing.
+    pub fn for_loading(&self) -> Self {
+        const TAGS: u32 = 1 << 21;
+        let is_idle = |tag| {
+            let term = searches::tag_term(self.market, self.index, tag);
+            !self.known.contains_key(term.as_bytes()) && !self.held.contains(&self.index.group_of(&term))
+        };
+        Feeder { idle_tags: (0..TAGS).into_par_iter().map(is_idle).collect(), ..self.clone() }
+    }
+
+    fn document(&self, Version { id, revision, .. }: Version) -> Option<String> {
+        let mut listing = self.market.listing(id, revision)?;
+        listing.tags.retain(|&tag| self.idle_tags.get(tag as usize) != Some(&true));
+        Some(wire::fields_of(self.market, listing, revision, EditKind::Relist))
     }
 
     pub fn stores(&self) -> usize {
@@ -69,7 +91,7 @@ impl<'a> Feeder<'a> {
         for writes in writes.chunks(BATCH) {
             for (write, (id, old, new)) in writes.iter().zip(&mut buffers) {
                 *id = write.new.or(write.old).expect("a write does something").id.to_string();
-                let source = |it: Version| Some((it.seq, wire::document(self.market, it.id, it.revision)?));
+                let source = |it: Version| Some((it.seq, self.document(it)?));
                 let next = write.new.and_then(source);
                 if let Some((seq, source)) = &next {
                     new.read(schema, source.as_bytes())?;

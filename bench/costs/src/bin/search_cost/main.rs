@@ -79,6 +79,9 @@ struct Options {
     /// Print so many of the dearest searches, with their plans.
     #[arg(long, default_value_t = 0)]
     slowest: usize,
+    /// Write a line for each search to this file: its number, a hash of its answer, its costs and its plans.
+    #[arg(long)]
+    each: Option<PathBuf>,
     /// Name threads for the kind of search while they run the passes that count, so that a profile can tell those.
     #[arg(long)]
     profile: bool,
@@ -105,7 +108,16 @@ fn measure(options: &Options) -> Result<()> {
     let groups = Vec::from_iter(groups.map(GroupId));
 
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_time().build()?;
-    let index = &placement::index(market, options.groups)?;
+    // Kept stores have their terms where the build that made them put those.
+    let path = options.directory.join(format!("index-{seed}-{}-{}", options.listings, options.groups));
+    let index = &match std::fs::read(&path).ok().filter(|_| options.keep) {
+        Some(kept) => epochal_compat::decode(&kept)?,
+        None => placement::index(market, options.groups)?,
+    };
+    if options.keep {
+        std::fs::create_dir_all(&options.directory)?;
+        std::fs::write(path, epochal_compat::encode(index))?;
+    }
     let load = Load { listings: options.listings, dead_one_in: options.dead_one_in };
     let schedule = Schedule::new(options, market, options.searches * u64::from(options.groups) / groups.len() as u64);
     let edits = &Edits::new(market, load, schedule.epochs(), schedule.edits_an_epoch);
@@ -116,6 +128,7 @@ fn measure(options: &Options) -> Result<()> {
     let check = results.check(&run);
     progress("checked");
     results.print(&run, &check);
+    options.each.iter().try_for_each(|path| std::fs::write(path, results.lines(market)))?;
     ensure!(check.violations == 0, "{} of {} answers were wrong", check.violations, check.examined);
     ensure!(check.examined > 0 || options.check == 0, "no search was run");
     Ok(())

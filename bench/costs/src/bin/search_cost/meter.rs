@@ -6,12 +6,14 @@ use epochal_store::{Snapshot, rows_read};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// This thread's CPU time, which other work on the machine disturbs less than it does the clock.
 pub fn cpu_time() -> Duration {
@@ -49,6 +51,9 @@ pub struct Tally {
     pub plans: String,
 }
 
+/// The stand-in's answers to passes, by a hash of the pass and its epoch. To find them takes most of a run.
+pub type Recalled = Mutex<BTreeMap<u64, Answer>>;
+
 pub struct Meter<'a> {
     held: &'a [GroupId],
     /// These two are for each held group, and then for the stand-in.
@@ -61,12 +66,23 @@ pub struct Meter<'a> {
     /// What the thread is named during the held groups' passes.
     pub thread_name: Option<&'static CStr>,
     pub tally: Mutex<Tally>,
+    pub recalled: Option<&'a Recalled>,
 }
 
 impl<'a> Meter<'a> {
     pub fn new(held: &'a [GroupId], snapshots: &'a [Snapshot], filters: &'a [FilterCache]) -> Meter<'a> {
         let (account, tally) = (Account::unlimited(), Mutex::default());
-        Meter { held, snapshots, filters, account, only_plans: false, notes_plans: false, thread_name: None, tally }
+        Meter {
+            held,
+            snapshots,
+            filters,
+            account,
+            only_plans: false,
+            notes_plans: false,
+            thread_name: None,
+            tally,
+            recalled: None,
+        }
     }
 
     fn place_of(&self, group: GroupId) -> usize {
@@ -161,7 +177,16 @@ impl Groups for Meter<'_> {
             travel().await;
             return Err(ErrorKind::Unavailable.because("the search is only being planned"));
         }
-        let mut pass = call.send(group, step);
+        let mut pass = pin!(async {
+            let Some(recalled) = self.recalled.filter(|_| !self.held.contains(&group)) else {
+                return call.send(group, step).await;
+            };
+            let key = xxh3_64(&epochal_compat::encode(&(self.snapshots[0].epoch(), group, &step)));
+            let known = recalled.lock().get(&key).cloned();
+            let answer = if let Some(known) = known { known } else { call.send(group, step).await? };
+            recalled.lock().insert(key, answer.clone());
+            Ok(answer)
+        });
         let name = self.thread_name.filter(|_| self.held.contains(&group));
         let timed = poll_fn(|context| {
             name.map(rustix::thread::set_name);

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use epochal_model::Found;
 use epochal_store::Footprint;
 use referee::check::{Check, exact, oracle::Collection};
-use referee::{history::Sample, wire};
+use referee::{history::Sample, market::Market, wire};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -119,6 +119,19 @@ impl Results {
             println!("The answers' checksum is {:x}", checksums.fold(0, u64::wrapping_add));
         }
         println!("{check}");
+    }
+
+    /// Their fields are parted by tabs.
+    pub fn lines(&self, market: &Market) -> String {
+        let line = |(&number, cost): (&u64, &Cost)| {
+            let (search, hash) = (market.search(number), xxh3_64(format!("{:?}", cost.found).as_bytes()));
+            let Cost { share, plans, work: Work { postings_scanned, candidates_moved, rows_read, bytes, .. }, .. } =
+                cost;
+            let (class, kind) = (searches::class(&search), searches::kind(market, &search).to_string_lossy());
+            let costs = format!("{:.0}\t{postings_scanned}\t{candidates_moved}\t{rows_read}\t{bytes}", cost.micros());
+            format!("{number}\t{hash:x}\t{class}\t{kind}\t{share}\t{costs}\t{plans}\t{search:?}\n")
+        };
+        self.searches.iter().map(line).collect()
     }
 
     fn print_classes(&self, run: &Run, all: &Class) {

@@ -5,6 +5,8 @@ use epochal_model::{
     Aggregated, Aggregation, Bool, BucketOrder, Found, Hit, Index, Query, Search, Seq, SortBy, SortKey, SortMode, Term,
     TermsAggregation, Total, Value, number,
 };
+use foldhash::HashMap;
+use rayon::prelude::*;
 use referee::market::{self, Market, Sort, Word};
 use referee::wire;
 use serde_json::json;
@@ -27,6 +29,10 @@ pub fn class(search: &market::Search) -> &'static str {
 
 pub fn has_topic_tag(market: &Market, search: &market::Search) -> bool {
     search.tags.iter().any(|&tag| tag as usize >= market.workload.corpus.hot_tags.len())
+}
+
+pub fn has_only_hot_tags(market: &Market, search: &market::Search) -> bool {
+    (search.without_tag.is_some() || !search.tags.is_empty()) && !has_topic_tag(market, search)
 }
 
 /// What most of a search's work depends on.
@@ -83,6 +89,54 @@ pub fn terms(search: &Search) -> impl Iterator<Item = (Term, &Query)> {
         Query::Term(field, value) => Some((Term::new(*field, value.as_bytes()), query)),
         _ => None,
     })
+}
+
+pub fn tag_term(market: &Market, index: &Index, tag: Word) -> Term {
+    let mut spelling = String::new();
+    market.spell_tag(tag, &mut spelling);
+    term_of(index, "tags", &spelling)
+}
+
+fn term_of(index: &Index, field: &str, value: &str) -> Term {
+    Term::new(index.schema.find(field).expect("the benchmark's mapping has it").0, value.as_bytes())
+}
+
+/// How many of the first listings have each term.
+pub struct Census {
+    counts: HashMap<Term, u32>,
+    tags: Term,
+}
+
+impl Census {
+    pub fn new(market: &Market, index: &Index) -> Census {
+        const LISTINGS: u64 = 200_000;
+        let terms = (0..LISTINGS.min(market.workload.listings)).into_par_iter().flat_map_iter(|id| {
+            let mut listing = market.listing(id, 0).expect("no listing begins deleted");
+            listing.title.sort_unstable();
+            listing.title.dedup();
+            let words = listing.title.into_iter().map(|word| term_of(index, "title", &wire::text(market, &[word])));
+            let category = term_of(index, "category", &format!("c{}", listing.category));
+            words.chain(listing.tags.into_iter().map(|tag| tag_term(market, index, tag))).chain([category])
+        });
+        let count = |mut counts: HashMap<Term, u32>, (term, count)| {
+            *counts.entry(term).or_default() += count;
+            counts
+        };
+        let shares = terms.map(|term| (term, 1)).fold(HashMap::default, count);
+        let counts = shares.reduce(HashMap::default, |all, share| share.into_iter().fold(all, count));
+        Census { counts, tags: term_of(index, "tags", "") }
+    }
+
+    /// The terms of a search, but for those that are far commoner than a word or a category which every match has.
+    pub fn possible_drivers(&self, search: &Search) -> impl Iterator<Item = Term> {
+        let Query::Bool(Bool { should, .. }) = &search.query else { unreachable!("it is a bool") };
+        let count = |term: &Term| self.counts.get(term).copied().unwrap_or(0);
+        let required = terms(search).skip(should.len()).map(|(term, _)| term);
+        let rarest =
+            required.filter(|term| !term.as_bytes().starts_with(self.tags.as_bytes())).map(|it| count(&it)).min();
+        let most = rarest.filter(|_| should.is_empty()).map_or(u32::MAX, |rarest| rarest * 3 / 2 + 16);
+        terms(search).map(|(term, _)| term).filter(move |term| count(term) <= most)
+    }
 }
 
 /// The JSON that a cluster would answer with.

@@ -2,7 +2,7 @@
 
 use crate::corpus::{Edits, Load};
 use crate::feeds::Feeder;
-use crate::meter::{Meter, Tally, cpu_time, finish};
+use crate::meter::{Meter, Recalled, Tally, cpu_time, finish};
 use crate::report::{Cost, Results};
 use crate::stores::{self, Kept, NODE_MEMORY, Pace};
 use crate::{Options, build, progress, searches};
@@ -75,7 +75,8 @@ impl Run<'_> {
         };
         let all = (0..self.schedule.searches).into_par_iter();
         let all = all.map(|number| (number, searches::translate(market, index, &market.search(number))));
-        let mut nearby: Vec<_> = all.filter(|(_, it)| searches::terms(it).any(|(term, _)| is_held(term))).collect();
+        let census = searches::Census::new(market, index);
+        let mut nearby: Vec<_> = all.filter(|(_, it)| census.possible_drivers(it).any(is_held)).collect();
         let named = nearby.iter().flat_map(|(_, search)| searches::terms(search)).map(|(term, _)| term);
         let feeder = Feeder::new(market, index, held, named);
         nearby.retain(|&(number, _)| searches::class(&market.search(number)).contains(&options.class));
@@ -102,16 +103,17 @@ impl Run<'_> {
 
     /// Puts stores that have just been loaded in a directory.
     fn prepare(&self, path: &Path, feeder: &Feeder, results: &mut Results) -> Result<()> {
-        let names = Vec::from_iter(feeder.held.iter().map(|group| group.0.to_string()));
-        let loaded = self.options.directory.join(format!("groups-{}-of-{}", names.join("-"), self.options.groups));
+        let loaded = self.options.directory.join(self.name(feeder));
         let label = loaded.join("contents");
-        let contents = format!("{:?} {} {}\n", self.market.workload, self.load.dead_one_in, self.schedule.searches);
+        let (corpus, searches) =
+            (format!("{:?} {}\n", self.market.workload, self.load.dead_one_in), self.schedule.searches);
+        let serves = |found: &str| found.strip_prefix(&corpus).and_then(|most| most.parse().ok()) >= Some(searches);
         match fs::read_to_string(&label).ok().filter(|_| self.options.keep) {
-            Some(found) => ensure!(found == contents, "{} was built for other options", loaded.display()),
+            Some(found) => ensure!(serves(&found), "{} was built for other options", loaded.display()),
             None => {
                 remove(&loaded)?;
-                results.loading += build::build(&loaded, self.runtime, feeder, self.load)?;
-                fs::write(label, contents)?;
+                results.loading += build::build(&loaded, self.runtime, &feeder.for_loading(), self.load)?;
+                fs::write(label, format!("{corpus}{searches}"))?;
             }
         }
         remove(path)?;
@@ -145,10 +147,28 @@ impl Run<'_> {
         let mut driven = driven.collect::<Result<Vec<_>>>()?.into_iter().flatten().peekable();
         progress("chose the searches");
 
+        let answers = options.directory.join(format!("{}/answers-{}", self.name(feeder), options.edit_rate));
+        let recalled = (options.keep && options.check == 0).then(|| {
+            let kept = fs::read(&answers).ok().and_then(|bytes| epochal_compat::decode(&bytes).ok());
+            Recalled::new(kept.unwrap_or_default())
+        });
         let caches = CacheFlusher::new(options.flush_mb << 20);
         let time = |(number, request, snapshots): (u64, Search, Vec<Snapshot>)| {
-            let mut meter = Meter::new(feeder.held, &snapshots, &filters);
-            meter.notes_plans = options.slowest > 0;
+            let new_meter = || {
+                let mut meter = Meter::new(feeder.held, &snapshots, &filters);
+                (meter.notes_plans, meter.recalled) = (options.slowest > 0, recalled.as_ref());
+                meter
+            };
+            // A node has long since copied the lists of the tags that are always in use, at a chunk for each search.
+            let only_warms =
+                number < schedule.first_timed && searches::has_only_hot_tags(market, &market.search(number));
+            for meter in std::iter::repeat_with(new_meter).take(if only_warms { 4 } else { 0 }) {
+                finish(search(&meter, &estimates, index, &request)).0?;
+                if meter.tally.lock().held.candidates_moved == 0 {
+                    break;
+                }
+            }
+            let mut meter = new_meter();
             if number >= schedule.first_timed {
                 meter.thread_name = options.profile.then(|| searches::kind(market, &market.search(number)));
                 caches.flush();
@@ -187,8 +207,14 @@ impl Run<'_> {
                     results.add_search(number, cost)?;
                 }
             }
-            Ok(())
+            Ok(recalled.iter().try_for_each(|it| fs::write(&answers, epochal_compat::encode(&*it.lock())))?)
         })
+    }
+
+    /// That of the directory with the stores as they were loaded.
+    fn name(&self, feeder: &Feeder) -> String {
+        let names = Vec::from_iter(feeder.held.iter().map(|group| group.0.to_string()));
+        format!("groups-{}-of-{}", names.join("-"), self.options.groups)
     }
 }
 
