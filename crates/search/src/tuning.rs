@@ -18,6 +18,12 @@ pub mod plan {
     pub const HANDICAP_PER_CLAUSE: u64 = 3;
     /// A covering list is ranked so many times as fast as one with signatures.
     pub const COVERED_PER_SIGNATURE: usize = 4;
+    /// A list that has a tally is only ranked, which is at least so many times as fast as to count it.
+    pub const TALLIED_PER_COUNTED: usize = 16;
+    /// A search that a tag drives reads a row or probes for each posting, in which time a word's list has so many tested.
+    pub const COVERED_PER_ROW: u64 = 64;
+    /// Unless it is scored or counts all, it needs no more of those than the postings of so many ranges are worth.
+    pub const RANGES_FOR_A_SORTED_TAG: u64 = 6;
     /// In the time that it takes to count a match, so many signatures are tested, or postings skipped by their blocks'
     /// scores.
     pub const SIGNATURES_PER_MATCH: u32 = 3;
@@ -74,6 +80,15 @@ pub mod rounds {
     pub const FETCHED_PER_CANDIDATE: f64 = 2.0;
     /// A nominee takes as long as so many candidates that are only counted.
     pub const CANDIDATES_PER_NOMINEE: f64 = 8.0;
+}
+
+/// How boldly a pass guesses its final threshold.
+pub mod guesses {
+    /// It allows for so many standard deviations more of the best among what it has seen, and for so many hits more.
+    pub const STANDARD_DEVIATIONS: f64 = 2.0;
+    pub const SPARE_HITS: f64 = 1.5;
+    /// A wrong guess among nominees costs a round, so it is made from at least so many.
+    pub const MIN_NOMINEES: usize = 32;
 }
 
 /// What a scan takes its work to cost, and so how often it pauses.

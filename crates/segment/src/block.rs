@@ -14,8 +14,6 @@ use bitpacking::{BitPacker, BitPacker4x};
 const HAS_FREQUENCIES: u8 = 1 << 7;
 /// Decoding loads whole words, and so up to this much beyond a block.
 pub const OVERREAD: usize = size_of::<u64>();
-/// See [`Finder`].
-const GROUP: usize = 16;
 
 /// Room for a block's offsets.
 pub type Decoded = [u32; BLOCK];
@@ -157,28 +155,27 @@ impl<'a> Block<'a> {
     }
 }
 
-/// Finds offsets in a decoded block: first the group that could have one, and then its place in that.
-pub struct Finder<'a> {
-    decoded: &'a Decoded,
-    lasts: [u32; BLOCK / GROUP],
-}
+/// Finds offsets in a decoded block.
+pub struct Finder<'a>(&'a Decoded);
 
 impl Finder<'_> {
     /// For a block of so many postings.
     #[inline]
     pub fn new(decoded: &mut Decoded, len: usize) -> Finder<'_> {
         decoded[len..].fill(u32::MAX);
-        Finder { lasts: std::array::from_fn(|group| decoded[(group + 1) * GROUP - 1]), decoded }
+        Finder(decoded)
     }
 
-    /// Some place, and whether the offset is there. If not, it is nowhere.
+    /// Some place, and whether the offset is there. If not, it is nowhere. It does not branch, so several searches overlap.
     #[inline]
     pub fn find(&self, offset: u32) -> (usize, bool) {
-        // It is written so that the compiler uses SIMD.
-        let below = |offsets: &[u32]| offsets.iter().map(|&it| u32::from(it < offset)).sum::<u32>() as usize;
-        let start = below(&self.lasts) * GROUP % BLOCK;
-        let place = start + below(&self.decoded[start..start + GROUP]) % GROUP;
-        (place, self.decoded[place] == offset)
+        let quarter = |place: usize, step: usize| {
+            let is_below = |quarters: usize| usize::from(self.0[(place + quarters * step - 1) % BLOCK] < offset);
+            place + step * (is_below(1) + is_below(2) + is_below(3))
+        };
+        let half = BLOCK / 2 * usize::from(self.0[BLOCK / 2 - 1] < offset);
+        let place = [16, 4, 1].into_iter().fold(half, quarter) % BLOCK;
+        (place, self.0[place] == offset)
     }
 }
 

@@ -232,6 +232,12 @@ pub fn prefetch_within<T>(item: &T, byte: usize) {
     hint::<true>(std::ptr::from_ref(item).cast::<u8>().wrapping_add(byte));
 }
 
+/// The same for all of a few items.
+#[inline]
+pub fn prefetch_all<T>(items: &[T]) {
+    (0..size_of_val(items)).step_by(64).for_each(|byte| hint::<false>(items.as_ptr().cast::<u8>().wrapping_add(byte)));
+}
+
 /// The same for one of many. It stops at the second level of cache, which can await three times as many lines.
 #[inline]
 pub fn prefetch_among_many<T>(items: &[T], index: usize) {

@@ -64,6 +64,7 @@ mod rows;
 mod rows_writer;
 mod stream;
 mod style;
+mod tallies;
 mod term_run;
 
 pub use arrays::RowArray;
@@ -90,6 +91,7 @@ pub use payload::{Payload, Stride};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
 pub use style::Style;
+pub use tallies::{Recalled, Tally};
 pub use term_run::Run;
 
 use crate::column::ColumnKey;
@@ -204,11 +206,10 @@ impl Segment {
     /// Kills those of these rows that are here.
     pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
         let rows = match &self.live_docs {
-            Some(live_docs) => live_docs.kill(seqs, epoch),
+            Some(live_docs) => live_docs.kill(seqs, epoch, |died| self.live_postings.kill(died, epoch, &self.rows)),
             None => seqs.iter().filter_map(|&seq| self.rows.find(seq)).collect(),
         };
         self.deletes.kill_all(&rows, epoch);
-        self.live_postings.kill(seqs, epoch, &self.rows);
     }
 
     /// Takes over a delete from a part that this segment replaces.

@@ -155,8 +155,8 @@ impl LiveDocs {
         read_ahead(seqs, &self.words, move |seq| (seq.wrapping_sub(base) / u64::from(WORD_SPAN)) as usize)
     }
 
-    /// Takes note of an epoch's kills, and returns their rows.
-    pub fn kill(&self, seqs: &[Seq], epoch: Epoch) -> Vec<RowId> {
+    /// Takes note of an epoch's kills, and returns their rows. It shows the offsets of those that had been alive.
+    pub fn kill(&self, seqs: &[Seq], epoch: Epoch, died: impl FnOnce(&[u32])) -> Vec<RowId> {
         let doubts = &mut *self.doubts.lock();
         while doubts.recent.front().is_some_and(|oldest| oldest.unchecked().0.0 + DOUBTFUL_EPOCHS <= epoch.0) {
             let oldest = doubts.recent.pop_front().expect("it has a front");
@@ -169,6 +169,7 @@ impl LiveDocs {
         }
         let mut offsets = std::mem::take(&mut doubts.inherited);
         let mut rows = Vec::with_capacity(seqs.len());
+        let inherited = offsets.len();
         offsets.reserve(seqs.len());
         for seqs in seqs.chunks(AHEAD) {
             for &seq in seqs {
@@ -184,6 +185,7 @@ impl LiveDocs {
                 }
             }
         }
+        died(&offsets[inherited..]);
         doubts.recent.push_back(Checked::new((epoch, offsets)));
         rows
     }
@@ -248,15 +250,15 @@ fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
         doubtful.iter().filter(|(_, row)| exactly_dead.contains(row)).for_each(|&(place, _)| rows[place] = None);
         Some(rows.into_iter().flatten().collect::<Vec<_>>())
     };
-    assert_eq!(live_docs.kill(&[1001, 1005], Epoch(10)), [1]);
+    assert_eq!(live_docs.kill(&[1001, 1005], Epoch(10), |died| assert_eq!(died, [5])), [1]);
     live_docs.doubt(2);
     assert_eq!(living(9, &[]), Some(vec![0, 1, 2]));
     assert_eq!(living(10, &[0, 1, 2]), Some(vec![0]), "only the doubtful are asked about");
 
-    live_docs.kill(&[], Epoch(10 + DOUBTFUL_EPOCHS));
+    live_docs.kill(&[1005], Epoch(10 + DOUBTFUL_EPOCHS), |died| assert!(died.is_empty()));
     assert_eq!((living(9, &[]), living(10, &[])), (None, Some(vec![0, 2])));
 
-    live_docs.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS));
+    live_docs.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS), |_| ());
     assert_eq!((living(10, &[]), living(10 + DOUBTFUL_EPOCHS, &[])), (None, Some(vec![0])));
 }
 
@@ -270,7 +272,7 @@ fn a_flipped_bit_neither_kills_a_row_nor_gives_it_anothers_number() {
         let read = || {
             live_docs.look_up(&[0], Epoch(1), |row, _| row, &mut Vec::new());
             live_docs.with_live_bitmap(Epoch(1), |bitmap| bitmap.look_up(&[0; super::RUN], 1).alive);
-            live_docs.kill(&[0], Epoch(2))
+            live_docs.kill(&[0], Epoch(2), |_| ())
         };
         assert!(crate::Damage::catch(read).is_err());
     }

@@ -7,13 +7,14 @@
 //!
 //! It is only a cache. A list that nobody has counted for as long as the log reaches back is forgotten.
 
+use super::tallies::{Recalled, Tallies, Tally};
 use super::{List, LiveBitmap, rows::Rows};
 use crate::checked::Checked;
 use crate::damage::ensure_intact;
 use crate::tuning::counting::{LINES_PER_DELETE, MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
 use crate::{BLOCK, Mask, SUPERBLOCK};
-use epochal_model::{Epoch, Seq};
-use parking_lot::Mutex;
+use epochal_model::Epoch;
+use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -84,6 +85,7 @@ struct State {
     epoch: Epoch,
     /// By superblock, those that were alive at the epoch, once some search has found them.
     superblocks: Vec<Option<Alive>>,
+    tallies: Tallies,
 }
 
 /// A list's live postings as one search sees them. Others may bring them up to later epochs meanwhile.
@@ -91,6 +93,7 @@ pub struct LiveView<'a> {
     postings: &'a LivePostings,
     list: List<'a>,
     live: Arc<LiveList>,
+    epoch: Epoch,
     /// The places of those that were killed after the search's epoch and up to `followed_to`, ascending.
     killed_later: Vec<usize>,
     followed_to: Epoch,
@@ -106,17 +109,16 @@ type Masks = [Mask; SUPERBLOCK];
 type Alive = Checked<Masks>;
 
 impl LivePostings {
-    /// Takes note of an epoch's kills among a segment's rows, before any snapshot can show them.
-    pub fn kill(&self, seqs: &[Seq], epoch: Epoch, rows: &Rows) {
+    /// Takes note of the offsets that an epoch has killed, before any snapshot can show them.
+    pub fn kill(&self, offsets: &[u32], epoch: Epoch, rows: &Rows) {
         let contents = &mut *self.0.lock();
         if contents.lists.is_empty() {
             *contents = Contents { logged_after: contents.logged_after.max(epoch), ..Contents::default() };
             return;
         }
-        let own = rows.seqs();
         let mut end = contents.position(contents.ends.len());
         let logged = end.deletes;
-        for offset in seqs.iter().filter(|seq| own.contains(seq)).map(|seq| (seq - own.start) as u32) {
+        for &offset in offsets {
             contents.log.push_back(offset);
             end = LogPosition { deletes: end.deletes + 1, checksum: end.checksum ^ offset };
         }
@@ -157,20 +159,24 @@ impl LivePostings {
             if is_in_demand && behind > Some(max_followed(&list, 2.0 * share)) {
                 return None;
             }
-            match state
-                .superblocks
-                .iter()
-                .any(Option::is_some)
-                .then(|| self.killed(&list, state.epoch, epoch))
-                .flatten()
-            {
-                Some(places) => state.remove(&places),
-                None => state.superblocks.fill(None),
+            let knows_any = !state.tallies.is_empty() || state.superblocks.iter().any(Option::is_some);
+            if let Some(places) = knows_any.then(|| self.killed(&list, state.epoch, epoch)).flatten() {
+                state.remove(&places);
+                state.tallies.follow(&places, list.len);
+            } else {
+                state.superblocks.fill(None);
+                state.tallies = Tallies::default();
             }
             state.epoch = epoch;
         }
         drop(state);
-        Some(LiveView { postings: self, list, live, killed_later: Vec::new(), followed_to: epoch, is_in_demand })
+        Some(LiveView { postings: self, list, live, epoch, killed_later: Vec::new(), followed_to: epoch, is_in_demand })
+    }
+
+    /// How many matches a list's tally has, if it has one that is likely to serve an epoch.
+    pub fn tallied(&self, list: &List, key: &[u8], epoch: Epoch) -> Option<u32> {
+        let live = self.0.lock().lists.get(&list.position())?.1.clone();
+        live.state.lock().tallies.matches(key, epoch)
     }
 
     /// The places of a list's postings that were killed after one epoch and up to another, if they are quickly found.
@@ -195,7 +201,7 @@ impl Contents {
         if self.log_grant.is_none() {
             self.log_grant = Some(allowance.grant(2 * max_logged_deletes(list.rows) * size_of::<u32>())?);
         }
-        let state = Mutex::new(State { epoch, superblocks: vec![None; superblocks] });
+        let state = Mutex::new(State { epoch, superblocks: vec![None; superblocks], tallies: Tallies::default() });
         let live = Arc::new(LiveList { state, _grant });
         self.lists.insert(list.position(), (epoch, live.clone()));
         Some((live, false))
@@ -240,19 +246,40 @@ impl LiveView<'_> {
 
     #[inline]
     fn with_state<T>(&mut self, superblock: usize, work: impl FnOnce(&mut State, Masks) -> T) -> Result<T, LeftBehind> {
-        let mut state = self.live.state.lock();
+        let (mut state, places) = self.lock()?;
+        let first = places.partition_point(|place| place / (SUPERBLOCK * BLOCK) < superblock);
+        let mut killed_later = [0; SUPERBLOCK];
+        for place in places[first..].iter().take_while(|&place| place / (SUPERBLOCK * BLOCK) == superblock) {
+            killed_later[place / BLOCK % SUPERBLOCK] |= 1 << (place % BLOCK);
+        }
+        Ok(work(&mut state, killed_later))
+    }
+
+    /// What an earlier search has counted.
+    pub fn tally(&mut self, key: &[u8]) -> Option<Recalled> {
+        let epoch = self.epoch;
+        self.lock().ok().and_then(|(mut state, killed_later)| state.tallies.recall(key, epoch, killed_later))
+    }
+
+    /// Offers what this one has.
+    pub fn offer(&mut self, key: Arc<[u8]>, matches: u32, counts: Vec<u32>, allowance: &Arc<Allowance>) {
+        let (tally, postings) = (Tally { key, epoch: self.epoch, matches, counts }, self.list.len);
+        if let Ok((mut state, killed_later)) = self.lock() {
+            state.tallies.offer(tally, killed_later, postings, allowance);
+        }
+    }
+
+    /// Also gives the places of those that were killed after the search's epoch, and up to the state's.
+    #[inline]
+    fn lock(&mut self) -> Result<(MutexGuard<'_, State>, &[usize]), LeftBehind> {
+        let state = self.live.state.lock();
         if self.followed_to < state.epoch {
             self.killed_later
                 .extend(self.postings.killed(&self.list, self.followed_to, state.epoch).ok_or(LeftBehind)?);
             self.killed_later.sort();
             self.followed_to = state.epoch;
         }
-        let first = self.killed_later.partition_point(|place| place / (SUPERBLOCK * BLOCK) < superblock);
-        let mut killed_later = [0; SUPERBLOCK];
-        for place in self.killed_later[first..].iter().take_while(|&place| place / (SUPERBLOCK * BLOCK) == superblock) {
-            killed_later[place / BLOCK % SUPERBLOCK] |= 1 << (place % BLOCK);
-        }
-        Ok(work(&mut state, killed_later))
+        Ok((state, &self.killed_later))
     }
 }
 
@@ -285,7 +312,8 @@ fn max_logged_deletes(rows: &Rows) -> usize {
 
 #[test]
 fn a_flipped_mark_of_a_live_posting_is_not_served() {
-    let mut state = State { epoch: Epoch(1), superblocks: vec![Some(Checked::new([0; SUPERBLOCK]))] };
+    let mut state =
+        State { epoch: Epoch(1), superblocks: vec![Some(Checked::new([0; SUPERBLOCK]))], tallies: Tallies::default() };
     state.superblocks[0].as_mut().unwrap().tamper()[3] ^= 2;
     assert!(crate::Damage::catch(|| state.get(0)).is_err());
 }

@@ -47,6 +47,13 @@ impl Masks {
         masks
     }
 
+    /// The postings at some ascending places.
+    pub fn of_places(places: &[u32]) -> Masks {
+        let entry =
+            |run: &[u32]| (run[0] / BLOCK as u32, run.iter().fold(0, |mask, at| mask | 1 << (at % BLOCK as u32)));
+        Masks(places.chunk_by(|a, b| a / BLOCK as u32 == b / BLOCK as u32).map(entry).collect())
+    }
+
     /// Adds the postings at some places, which must be in later blocks than its own.
     pub fn add_places(&mut self, places: Range<usize>) {
         if places.is_empty() {

@@ -308,6 +308,14 @@ impl Rows {
         self.file.will_need(self.record(row).start..self.record(row + 1).end);
     }
 
+    /// Starts loading what tells where its columns are.
+    pub fn prefetch_layouts(&self) {
+        let few = self.keys.len().min(FEW_COLUMNS);
+        crate::codec::prefetch_all(&self.footer.columns[..few]);
+        crate::codec::prefetch_all(&self.keys[..few]);
+        [&self.bounded, &self.coded].into_iter().for_each(|places| crate::codec::prefetch(places, 0));
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = Cells<'_>> {
         self.footer.columns.iter().map(|layout| self.cells(layout))
     }

@@ -66,17 +66,20 @@ mod usage;
 pub use changes::{ChangeWriter, trace_terms};
 pub use checkpoint::{Export, Flaws, Space, lacks_manifest};
 pub use commons::Commons;
+pub use epochal_segment::codec::prefetch_among_many;
 pub use epochal_segment::column::Bounds;
 pub use epochal_segment::companions::{Companions, Text};
 pub use epochal_segment::damage::Damage;
 pub use epochal_segment::interner::Key;
 pub use epochal_segment::mask::{Mask, Masks, Verdict};
 pub use epochal_segment::time_limit::{OutOfTime, count_values, read_within};
-pub use epochal_segment::{BLOCK, Footprint, RowArray, RowId, SUPERBLOCK, Soundness, check_file, letters::Letters};
+pub use epochal_segment::{
+    BLOCK, Footprint, Recalled, RowArray, RowId, SUPERBLOCK, Soundness, Tally, check_file, letters::Letters,
+};
 pub use maintain::ByHand;
 pub use read::rows_read;
 pub use read::{
     Companion, Frequency, GlobalOrdinals, Interval, Keywords, Liveness, MAX_MERGED_POSTINGS, Numbers, OrdinalMap, Part,
-    Postings, Row, Sieve, Snapshot, TermCursor, TermSet,
+    Postings, Row, Sieve, Snapshot, TermCursor, TermSet, Wanted,
 };
 pub use store::{Options, Store, Unreadable};

@@ -9,8 +9,8 @@ use crate::phrase::PhraseList;
 use crate::score::{Bm25, Score};
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
 use crate::tuning::plan::{
-    HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, SCORED_UNSIGNED_HANDICAP,
-    SHORT_LISTS_PER_ROUND, SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
+    COVERED_PER_ROW, HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, RANGES_FOR_A_SORTED_TAG,
+    SCORED_UNSIGNED_HANDICAP, SHORT_LISTS_PER_ROUND, SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
 };
 use epochal_compat::Since;
 use epochal_model::{Hit, Index, Search, Seq, SignedWord, Term};
@@ -441,9 +441,15 @@ impl Compiled {
             });
             let handicap = handicap * options.filter(|_| self.is_scored || self.is_exhaustive).unwrap_or(1) as u64;
             let commonness = (postings / u64::from(limits.range_postings).max(1)).saturating_add(1);
-            return postings.saturating_add(
-                postings.saturating_sub(short / 2).saturating_mul(commonness.saturating_mul(handicap)),
-            );
+            let beyond_short = postings.saturating_sub(short / 2);
+            let most_for_rows = match self.has_covering_lists {
+                true if self.is_scored || self.is_exhaustive => u64::MAX,
+                true => RANGES_FOR_A_SORTED_TAG * u64::from(limits.range_postings),
+                false => 0,
+            };
+            let for_rows = beyond_short.saturating_mul(COVERED_PER_ROW).min(most_for_rows);
+            let for_probes = beyond_short.saturating_mul(commonness.saturating_mul(handicap));
+            return postings.saturating_add(for_rows).saturating_add(for_probes);
         } else if list.keywords.is_none() && list.mark.is_none() {
             return postings;
         }

@@ -9,6 +9,7 @@ mod evaluate;
 mod factors;
 mod fetched;
 mod filter_cache;
+mod guesses;
 mod occurrences;
 mod pass;
 mod patterns;
@@ -21,7 +22,9 @@ mod rare;
 mod scan;
 mod score_bounds;
 mod scripts;
+mod tallies;
 mod verify;
+mod warming;
 mod window;
 
 pub use filter_cache::FilterCache;

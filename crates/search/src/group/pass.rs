@@ -19,11 +19,12 @@ use super::collect::{Counters, KthBest, Memory, TopK, is_foregone};
 use super::deferred::Deferred;
 use super::evaluate;
 use super::fetched::Stretches;
+use super::guesses::Guesses;
 use super::probe::ListReader;
 use super::pruning::Pruner;
 use super::scan::{Cursor, Scans};
 use super::window::{Presence, Tests};
-use super::{Peers, dictionary, ranges};
+use super::{Peers, dictionary, ranges, tallies};
 use crate::condition::{Condition, Truth};
 use crate::order::Threshold;
 use crate::score::Score;
@@ -35,6 +36,7 @@ use crate::tuning::rounds::{
 use crate::tuning::scan::GROWTH;
 use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
 use epochal_store::{Frequency, Snapshot};
+use std::sync::Arc;
 
 pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &impl Peers) -> Result<Reply, Error> {
     let malformed = || ErrorKind::IllegalArgument.because("a pass lacks its driver or its sort key");
@@ -51,15 +53,16 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 
     let reader = ListReader::new(snapshot, &pass.lists[driver]);
     let known_count = count_from_statistics(pass, &pass.lists[driver], &reader, own);
+    let tally_key = tallies::key(pass, reader.len()).filter(|_| known_count.is_none());
     if known_count.is_none()
-        && let Some(results) = ranges::run_side_by_side(group, pass, &reader, peers).await?
+        && let Some(results) = ranges::run_side_by_side(group, pass, &reader, tally_key.as_deref(), peers).await?
     {
         return Ok(Reply::Passed(Box::new(results)));
     }
     let tests = Tests::new(pass, |list| peers.filters().look_up(peers.index(), list, snapshot.epoch()));
     let memory = Memory::new(peers.account());
     let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers, &memory);
-    execution.results.statistics = statistics;
+    (execution.results.statistics, execution.tally_key) = (statistics, tally_key);
     known_count.into_iter().for_each(|count| execution.counters.set(count));
     memory.watch(execution.run()).await?;
     let results = execution.finish();
@@ -121,7 +124,10 @@ pub struct Execution<'a, P> {
     pub presence: Presence<'a>,
     pub pruner: Pruner<'a>,
     pub counters: Counters<'a>,
+    /// Set if its counts may be kept as [`tallies`].
+    pub tally_key: Option<Arc<[u8]>>,
     pub top_k: TopK<'a>,
+    pub guesses: Guesses,
     /// From the counting scan, and waiting for probes.
     pub sample: Vec<(Purpose, Candidates<'a>)>,
     /// Likewise, the windows that it has put aside.
@@ -173,7 +179,9 @@ impl<'a, P: Peers> Execution<'a, P> {
             presence: Presence::new(&tests.lists),
             pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), pass),
             counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint && reader.shares_parts(), memory),
+            tally_key: None,
             top_k,
+            guesses: Guesses::new(reader.len()),
             sample: Vec::new(),
             deferred: Vec::new(),
             sample_len: 0,
@@ -190,6 +198,7 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     async fn run(&mut self) -> Result<(), Error> {
         self.weigh();
+        self.count_by_tallies().await;
         let depth = self.pass.goal.depth;
         let mut ranking_scans = 0;
         let mut cursor = Cursor::new(self.reader);
@@ -207,7 +216,7 @@ impl<'a, P: Peers> Execution<'a, P> {
                 false => FIRST_MATCHES,
             };
             let is_sample_full = self.scan_to_count(&mut cursor, wanted, match_rate).await;
-            is_ranked |= cursor.is_at_end();
+            is_ranked |= cursor.is_at_end() && self.scans.set_aside.is_empty();
             if let Some(Stretches { open_share, .. }) = self.stretches {
                 // What was fetched tells how many would have matched.
                 let done = self.postings_left(Cursor::new(self.reader)) - self.postings_left(cursor);
@@ -220,6 +229,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             if ranks {
                 let matching = (sampled > 0).then(|| (counted + 1) as f64 / (sampled + 1) as f64);
                 self.nominees = self.new_nominees(self.nominees_wanted(ranking_scans, matching));
+                self.guesses.are_for_nominees = matching.is_some();
                 ranking_scans += 1;
                 self.scan_to_rank(cursor).await?;
             }
@@ -236,7 +246,11 @@ impl<'a, P: Peers> Execution<'a, P> {
 
             let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end();
             if is_counted && is_ranked {
-                break;
+                self.scans.set_aside = self.guesses.take_wrong(self.top_k.exact_threshold());
+                if self.scans.set_aside.is_empty() {
+                    break;
+                }
+                (cursor, is_ranked) = (Cursor::END, false);
             } else if !self.is_weighed() && !cursor.is_at_end() {
                 return Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its score names"));
             }
@@ -332,7 +346,11 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     /// What a candidate needs to be of any interest for the page.
     pub fn threshold(&self, purpose: Purpose) -> Threshold {
-        self.top_k.threshold().max(if purpose == Purpose::Nominate { self.nominees.threshold } else { Threshold::NONE })
+        self.top_k.threshold().max(self.guesses.current).max(if purpose == Purpose::Nominate {
+            self.nominees.threshold
+        } else {
+            Threshold::NONE
+        })
     }
 
     /// Decides all that can be decided in this group, and collects the candidates that need nothing more.
@@ -422,9 +440,9 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.score(&mut matches);
         matches.frequencies.clear();
         matches.keys = evaluate::keys(self.by, &matches);
-        let mut share = self.first_share() / 2;
+        let mut share = self.least_share();
         loop {
-            let least = self.top_k.threshold().least_key(matches.part.seqs().end);
+            let least = self.threshold(Purpose::Rank).least_key(matches.part.seqs().end);
             matches.retain(&Values::Each(matches.keys.iter().map(|&key| key >= least).collect()));
             if matches.len() <= share.saturating_mul(3) / 2 {
                 return self.collect_ranked(matches);

@@ -5,13 +5,15 @@
 use super::window::{DriverList, ListTest, Presence, any_of};
 use crate::condition::{Condition, Predicate};
 use epochal_model::ColumnId;
-use epochal_store::{Interval, Masks, Numbers, Part, Verdict};
+use epochal_store::{Interval, Masks, Numbers, Part, Sieve, Verdict};
 use smallvec::SmallVec;
 use std::mem::take;
 use std::ops::RangeInclusive;
 
 /// A filter on more values than this is cheaper by the candidates' own.
 const MAX_TESTED_VALUES: usize = 8;
+/// The filter of an aggregation is left to the candidates if it has more.
+const MAX_TESTS_OF_COLUMNS: usize = 16;
 /// Of the table that counts how many clauses hold.
 const MAX_COUNTING_CELLS: usize = 256;
 
@@ -64,6 +66,43 @@ impl<'a> Prefilter<'a> {
             }
         };
         Prefilter { clauses: condition.clauses().iter().map(staged).collect() }
+    }
+
+    /// For a condition that names no list, if a list has codes for all that it tests.
+    pub fn of_columns(condition: &Condition, sieve: &Sieve<'a>) -> Option<Prefilter<'a>> {
+        let prefilter = Prefilter::new(condition, &Presence::new(&[]), sieve.part, &mut None);
+        let tests = std::cell::Cell::new(0);
+        let is_dear = |test: &Test<'a>| {
+            tests.replace(tests.get() + 1) >= MAX_TESTS_OF_COLUMNS
+                || !matches!(test, &Test::Within(numbers, _) if sieve.has_codes_of(numbers) && !numbers.is_multi_valued())
+        };
+        let is_exact =
+            |(stage, test): &(Stage, Test<'a>)| *stage == Stage::Filters && !test.any(&is_dear) && test.is_narrow();
+        prefilter.clauses.iter().all(is_exact).then_some(prefilter)
+    }
+
+    /// The postings that meet such a condition.
+    pub fn passing(&self, list: &DriverList<'a>, wanted: Masks) -> Masks {
+        let Verdict { possible, open } = self.filter_by_values(list, wanted).matching;
+        assert!(open.is_empty(), "values decide every test of a column");
+        possible
+    }
+
+    /// Reads the values of the postings that only their codes have left open, so that those need not become candidates.
+    pub fn settle(&self, list: &DriverList<'a>, all: &mut Prefiltered) {
+        if all.undecided.is_empty() && !all.matching.open.is_empty() && !list.is_covering {
+            let certain = all.matching.certain();
+            *all = self.filter_by_values(list, take(&mut all.matching.open));
+            all.matching.possible = take(&mut all.matching.possible) | certain;
+        }
+    }
+
+    fn filter_by_values(&self, list: &DriverList<'a>, wanted: Masks) -> Prefiltered {
+        let mut all = Prefiltered { matching: Verdict::exactly(wanted), ..Prefiltered::default() };
+        // The rows have whatever values the list lacks.
+        let list = DriverList { is_covering: true, words: list.words.clone(), ..*list };
+        self.narrow(self.places_in(Stage::Filters), &list, &mut Presence::new(&[]), &mut all);
+        all
     }
 
     /// How many tests it has, unless some read a row for each posting of a list.
@@ -182,6 +221,17 @@ impl<'a> Test<'a> {
                 any(&mut wanted.iter().filter_map(ordinal).map(i64::from))
             }
             _ => Test::Unknown,
+        }
+    }
+
+    /// Whether none of its parts has too many clauses to count.
+    fn is_narrow(&self) -> bool {
+        match self {
+            Test::Unknown | Test::Within(..) | Test::In(_) => true,
+            Test::Not(inner) => inner.is_narrow(),
+            Test::AtLeast(needed, tests) => {
+                needed.saturating_mul(tests.len().max(1)) <= MAX_COUNTING_CELLS && tests.iter().all(Test::is_narrow)
+            }
         }
     }
 

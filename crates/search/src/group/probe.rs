@@ -35,6 +35,11 @@ impl<'a> ListReader<'a> {
         ListReader { is_scored: list.is_scored, postings }
     }
 
+    /// How many postings it has, dead or alive.
+    pub fn len(&self) -> usize {
+        self.postings.iter().map(|(_, postings, _)| postings.len()).sum()
+    }
+
     /// Whether any part has several of its lists. Otherwise no version is in two.
     pub fn shares_parts(&self) -> bool {
         self.postings.windows(2).any(|pair| pair[0].0.seqs() == pair[1].0.seqs())

@@ -3,6 +3,7 @@
 //! Each superblock has a bound on its keys, and the best are visited first. For a sort by a field, the bounds of its blocks
 //! come next, and then each posting's code. Those of scores are in [`score_bounds`](super::score_bounds).
 
+use super::probe::ListReader;
 use super::score_bounds::ScoreBounds;
 use super::window::{DriverList, ListTest, Presence};
 use crate::condition::{Condition, Predicate};
@@ -10,7 +11,7 @@ use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::Score;
 use crate::step::Pass;
 use crate::tuning::scan::{GROWTH, MAX_CANDIDATES};
-use epochal_model::{Seq, SortBy, SortKey, number};
+use epochal_model::{ColumnId, Seq, SortBy, SortKey, number};
 use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK};
 use std::ops::{Range, RangeInclusive};
 
@@ -74,6 +75,25 @@ impl<'a> Pruner<'a> {
         } else {
             superblocks.for_each(|number| add(number, self.best_by_seq(part, postings, blocks_of(number))));
         }
+    }
+
+    /// A key that parts with half of the driver's postings may reach. Where newer parts have higher values, as with dates, the
+    /// first matches tell nothing of the rest. It is the lowest key for any order but that of a number or of the best scores.
+    pub fn typical_best(&self, driver: &ListReader<'a>) -> NormalizedKey {
+        if self.scores.is_some() {
+            return NormalizedKey::MAX;
+        }
+        let best = |part| self.sorted_numbers(part).map_or(NormalizedKey::MIN, |it| self.best_within(it.bounds()));
+        let mut parts = Vec::from_iter(driver.postings.iter().map(|(part, postings, _)| (best(*part), postings.len())));
+        parts.sort_unstable();
+        let mut left = parts.iter().map(|(_, postings)| postings).sum::<usize>() / 2;
+        let is_past_half = |(_, postings): &(_, usize)| left.checked_sub(*postings).map(|less| left = less).is_none();
+        parts.into_iter().find(is_past_half).map_or(NormalizedKey::MIN, |(key, _)| key)
+    }
+
+    /// The column that its bounds go by.
+    pub fn column(&self) -> Option<ColumnId> {
+        if let SortBy::Field(field, _) = self.by.by { Some(field.column()) } else { None }
     }
 
     /// Starts loading what ranking a list begins with.

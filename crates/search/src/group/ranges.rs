@@ -1,11 +1,11 @@
 //! Cuts a pass that can skip little of a long list into ranges, which other cores run side by side.
 
-use super::Peers;
 use super::probe::ListReader;
+use super::{Peers, tallies};
 use crate::limits::{HIGH_COUNT_LIMIT, share_of_limit};
 use crate::packing::PackedSeqs;
 use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
-use crate::tuning::plan::COVERED_PER_SIGNATURE;
+use crate::tuning::plan::{COVERED_PER_SIGNATURE, TALLIED_PER_COUNTED};
 use epochal_model::{Error, GroupId, Seq};
 use epochal_store::BLOCK;
 use futures::future::try_join_all;
@@ -19,20 +19,24 @@ pub async fn run_side_by_side(
     group: GroupId,
     pass: &Pass,
     driver: &ListReader<'_>,
+    tally_key: Option<&[u8]>,
     peers: &impl Peers,
 ) -> Result<Option<PassResults>, Error> {
     let postings: usize = driver.postings.iter().map(|(_, postings, _)| postings.len()).sum();
     let Some(range_postings) = pass.range_postings else { return Ok(None) };
     // Each range has to find a threshold of its own, which is most of the work of ranking a covering list.
     let is_quick = pass.count_limit < HIGH_COUNT_LIMIT
-        && driver.postings.last().is_some_and(|(_, postings, _)| postings.is_covering());
+        && driver.postings.last().is_some_and(|(_, postings, _)| postings.is_covering() || postings.has_features());
     let range_postings = range_postings.max(1) as usize * if is_quick { COVERED_PER_SIGNATURE } else { 1 };
-    let ranges = postings.div_ceil(range_postings).min(MAX_RANGES);
+    let tallied =
+        driver.postings.iter().filter(|it| tally_key.is_some_and(|key| tallies::is_expected(pass, key, it.0, &it.1)));
+    let tallied: usize = tallied.map(|(_, postings, _)| postings.len()).sum();
+    let ranges = (postings - tallied + tallied / TALLIED_PER_COUNTED).div_ceil(range_postings).min(MAX_RANGES);
     if ranges < 2 {
         return Ok(None);
     }
     // Replicas cut a list into different parts and blocks, so the ranges go by seq.
-    let cuts = (1..ranges).filter_map(|range| seq_at(driver, postings * range / ranges));
+    let cuts = (1..ranges).filter_map(|range| seq_at(driver, postings * range / ranges, postings / ranges));
     let mut bounds: Vec<Seq> = cuts.filter(|cut| pass.seqs.contains(cut)).collect();
     bounds.extend([pass.seqs.start, pass.seqs.end]);
     bounds.sort_unstable();
@@ -74,12 +78,15 @@ pub async fn run_side_by_side(
     Ok(Some(all))
 }
 
-/// About the seq of the posting that so many come before.
-fn seq_at(list: &ListReader<'_>, mut before: usize) -> Option<Seq> {
-    list.postings.iter().rev().find_map(|(_, postings, _)| match before.checked_sub(postings.len()) {
+/// About the seq of the posting that so many come before. A list that fits in a range is not cut, so that it can have a tally.
+fn seq_at(list: &ListReader<'_>, mut before: usize, range_postings: usize) -> Option<Seq> {
+    list.postings.iter().rev().find_map(|(part, postings, _)| match before.checked_sub(postings.len()) {
         Some(left) => {
             before = left;
             None
+        }
+        None if postings.len() <= range_postings => {
+            Some(if before < postings.len() / 2 { part.seqs().start } else { part.seqs().end })
         }
         None => Some(postings.last(before / BLOCK)),
     })

@@ -41,6 +41,8 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    pub const END: Cursor = Cursor { postings: 0, left: 0, block: None };
+
     pub fn new(reader: &ListReader) -> Cursor {
         let postings = reader.postings.iter().position(|(part, ..)| !part.is_memtable()).unwrap_or(0);
         Cursor { postings, left: reader.postings.len(), block: None }
@@ -64,9 +66,11 @@ impl Cursor {
 pub struct Source<'a> {
     pub list: DriverList<'a>,
     pub prefilter: Prefilter<'a>,
-    liveness: Liveness<'a>,
+    pub liveness: Liveness<'a>,
     /// Those of its postings that are within the pass's seqs.
     places: Range<usize>,
+    /// Whether the counting scan has left any of them open.
+    has_open: bool,
 }
 
 /// What the scans keep from one list to the next.
@@ -82,11 +86,25 @@ pub struct Scans<'a> {
     open: f64,
     /// How many more blocks it may take, if lists have been fetched for only so many.
     fetched_blocks: Option<usize>,
+    /// The lists that have been counted, and are still to be ranked, by their places, which ascend.
+    pub set_aside: Vec<usize>,
+    /// The counting scan has [warmed](super::warming) its lists up to the one that leaves so many.
+    cold: usize,
 }
 
 impl<'a> Scans<'a> {
     pub fn new(tests: &'a Tests<'a>) -> Scans<'a> {
-        Scans { tests, companions: None, ordinal: None, tested: 0.0, certain: 0.0, open: 0.0, fetched_blocks: None }
+        Scans {
+            tests,
+            companions: None,
+            ordinal: None,
+            tested: 0.0,
+            certain: 0.0,
+            open: 0.0,
+            fetched_blocks: None,
+            set_aside: Vec::new(),
+            cold: usize::MAX,
+        }
     }
 
     /// Is told that lists have been fetched, for so many blocks from the cursor on, or else for all.
@@ -127,6 +145,11 @@ impl<'a, P: Peers> Execution<'a, P> {
         let goes_on = |this: &Self| missing(this) > 0.0 && this.room_in_round() > 0;
         while !cursor.is_at_end() && goes_on(self) {
             let mut blocks = self.blocks_left(*cursor);
+            if cursor.left <= self.scans.cold && !blocks.is_empty() {
+                let blocks = self.scans.blocks_for(missing(self), match_rate, self.room_in_round());
+                self.scans.cold = cursor.left - self.warm_to_count(*cursor, blocks);
+            }
+            let counted_before = cursor.block.is_none().then(|| self.counters.total.count());
             let mut source = (!blocks.is_empty()).then(|| self.open(cursor.postings));
             while let Some(source) = source.as_mut().filter(|_| !blocks.is_empty() && goes_on(self)) {
                 let wanted = if self.waits_only_for_weights() { self.first_share() as f64 } else { missing(self) };
@@ -136,6 +159,8 @@ impl<'a, P: Peers> Execution<'a, P> {
                 self.pause_if_due().await;
             }
             if blocks.is_empty() {
+                let whole = source.as_mut().filter(|source| !source.has_open).zip(counted_before);
+                whole.into_iter().for_each(|(source, before)| self.keep_tally(source, before));
                 *cursor = cursor.next(self.reader);
             }
         }
@@ -199,6 +224,9 @@ impl<'a, P: Peers> Execution<'a, P> {
             drop(opens);
             [possible, open].into_iter().for_each(|postings| postings.keep_places(taken * BLOCK..usize::MAX));
         }
+        self.guesses.passed += source.list.sieve.postings.len().min(blocks.end * BLOCK) - taken * BLOCK;
+        source.prefilter.settle(&source.list, &mut prefiltered);
+        source.has_open |= !prefiltered.matching.open.is_empty();
         if !prefiltered.matching.open.is_empty() && self.can_defer() {
             self.defer(source, &mut prefiltered);
         }
@@ -216,6 +244,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         let list = &source.list;
         if self.pass.goal.depth > 0 && !matches.is_empty() {
+            self.guess(list.source, Purpose::Rank);
             let least = self.least_key(list.source, matches.span().end, Purpose::Rank);
             matches = self.pruner.skim(list, least, matches);
             matches = self.pruner.competitive(list, &mut self.presence, least, matches);
@@ -238,9 +267,8 @@ impl<'a, P: Peers> Execution<'a, P> {
             true => liveness.alive(sieve, postings),
             false => sieve.alive(postings),
         };
-        if self.counters.can_count_in_place(sieve) {
-            self.add_work(self.driver, postings.len() as u64 / COUNTED_PER_ROW);
-            self.counters.count_in_place(sieve, &alive);
+        if let Some(facets) = self.counters.count_in_place(list, &alive) {
+            self.add_work(self.driver, (postings.len() * facets.max(1)) as u64 / COUNTED_PER_ROW);
             return alive;
         }
         let mut rest = alive.clone();
@@ -257,8 +285,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// threshold for the rest.
     async fn rank(&mut self, list: &DriverList<'a>, mut postings: Masks, mut least: NormalizedKey, chosen: Chosen<'_>) {
         let purpose = chosen.purpose;
-        let mut share =
-            (self.first_share() / 2).max(if purpose == Purpose::Nominate { self.nominees.wanted() } else { 0 });
+        let mut share = self.least_share().max(if purpose == Purpose::Nominate { self.nominees_missing() } else { 0 });
         while !postings.is_empty() {
             share = share.min(MAX_CANDIDATES);
             let some = self.pruner.take_first(list, &mut postings, share);
@@ -268,6 +295,7 @@ impl<'a, P: Peers> Execution<'a, P> {
                 break;
             }
             self.top_k.exact_threshold();
+            self.guess(list.source, purpose);
             let before = std::mem::replace(&mut least, self.least_key(list.source, postings.span().end, purpose));
             if least > before {
                 postings = self.pruner.competitive(list, &mut self.presence, least, postings);
@@ -281,25 +309,36 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// best first, and the superblocks of each likewise, in ever greater shares.
     pub async fn scan_to_rank(&mut self, cursor: Cursor) -> Result<(), Error> {
         let reader = self.reader;
-        for cursor in cursor.onwards(reader).take(SUPERBLOCK) {
-            self.pruner.prefetch(reader.postings[cursor.postings].0, reader.postings[cursor.postings].1);
+        let set_aside = self.scans.set_aside.iter().map(|&place| (place, self.blocks_before(place, None)));
+        let mut unranked = Vec::with_capacity(cursor.left + set_aside.len());
+        unranked.extend(cursor.onwards(reader).map(|it| (it.postings, self.blocks_left(it))).chain(set_aside));
+        for &(place, _) in unranked.iter().filter(|(_, blocks)| !blocks.is_empty()).take(SUPERBLOCK) {
+            self.pruner.prefetch(reader.postings[place].0, reader.postings[place].1);
         }
         let (mut runs, mut lists) = (Vec::new(), Vec::with_capacity(cursor.left));
-        for cursor in cursor.onwards(reader) {
-            let ((part, postings, _), blocks, first) =
-                (reader.postings[cursor.postings], self.blocks_left(cursor), runs.len());
+        for (place, blocks) in unranked {
+            let ((part, postings, _), first) = (reader.postings[place], runs.len());
             self.add_work(self.driver, 1 + blocks.len() as u64 / 8);
             if !blocks.is_empty() {
                 self.pruner.append_runs((part, postings), blocks, &mut runs);
             }
             let best_key = runs[first..].iter().map(|run| run.best_key).max();
-            lists.extend(best_key.map(|key| (Reverse(key), cursor.postings, first..runs.len())));
+            lists.extend(best_key.map(|key| (Reverse(key), place, first..runs.len())));
             self.pause_if_due().await;
         }
         lists.sort_unstable_by_key(|&(key, place, _)| (key, place));
         // The counting scan has mostly left a threshold to begin with.
         let mut share = if self.threshold(Purpose::Nominate).key > NormalizedKey::MIN { GROWTH * GROWTH } else { 1 };
-        for (_, place, own) in lists {
+        for (number, (_, place, own)) in lists.iter().cloned().enumerate() {
+            // The first may well leave the others nothing.
+            if number % SUPERBLOCK == 1 {
+                let least = self.threshold(Purpose::Nominate);
+                let is_competitive =
+                    |it: &&(Reverse<_>, usize, _)| it.0.0 >= least.least_key(reader.postings[it.1].0.seqs().end);
+                self.warm(lists[number..].iter().take(SUPERBLOCK).filter(is_competitive).map(|it| it.1));
+            }
+            let blocks: u32 = runs[own.clone()].iter().map(|run| run.end - run.start).sum();
+            self.guesses.passed += reader.postings[place].1.len().min(blocks as usize * BLOCK);
             self.rank_list(place, &mut runs[own], &mut share).await?;
         }
         Ok(())
@@ -308,6 +347,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     async fn rank_list(&mut self, place: usize, mut runs: &mut [Run], share: &mut usize) -> Result<(), Error> {
         let mut opened = None;
         loop {
+            self.guess(place, Purpose::Nominate);
             let least = self.threshold(Purpose::Nominate).least_key(self.reader.postings[place].0.seqs().end - 1);
             let mut len = 0;
             for at in 0..runs.len() {
@@ -372,11 +412,17 @@ impl<'a, P: Peers> Execution<'a, P> {
         threshold.least_key(if is_here { postings.last(end - 1) } else { part.seqs().start })
     }
 
-    /// Those of the cursor's list that are within the pass's seqs.
+    /// Those of the cursor's list that are still to be counted.
     pub fn blocks_left(&self, cursor: Cursor) -> Range<usize> {
-        let (part, postings, _) = &self.reader.postings[cursor.postings];
+        let is_counted = self.scans.set_aside.binary_search(&cursor.postings).is_ok();
+        if is_counted { 0..0 } else { self.blocks_before(cursor.postings, cursor.block) }
+    }
+
+    /// Those of a list that are within the pass's seqs, and before a block, if one is given.
+    fn blocks_before(&self, place: usize, block: Option<usize>) -> Range<usize> {
+        let (part, postings, _) = &self.reader.postings[place];
         let seqs = &self.pass.seqs;
-        let end = match cursor.block {
+        let end = match block {
             _ if seqs.end <= part.seqs().start => 0,
             Some(block) => block,
             None => postings.blocks().min(postings.seek(seqs.end) + 1),
@@ -392,17 +438,23 @@ impl<'a, P: Peers> Execution<'a, P> {
         cursor.onwards(self.reader).map(len).sum()
     }
 
-    pub fn open(&mut self, place: usize) -> Source<'a> {
-        let Scans { tests, companions, ordinal, .. } = &mut self.scans;
-        let (part, postings, term) = self.reader.postings[place];
+    /// The other words, as one of the driver's terms knows them.
+    pub fn companions(&mut self, term: &'a Term) -> Companions {
+        let Scans { tests, companions, .. } = &mut self.scans;
         companions.take_if(|(of, _)| !std::ptr::eq(*of, term));
-        let (_, words) = companions.get_or_insert_with(|| (term, tests.companions(self.snapshot, term)));
+        companions.get_or_insert_with(|| (term, tests.companions(self.snapshot, term))).1.clone()
+    }
+
+    pub fn open(&mut self, place: usize) -> Source<'a> {
+        let (part, postings, term) = self.reader.postings[place];
+        let (words, ordinal) = (self.companions(term), &mut self.scans.ordinal);
         let sieve = Sieve::new(part, postings, Term::field_of(term.as_bytes()));
         Source {
-            list: DriverList { source: place, sieve, is_covering: postings.is_covering(), words: words.clone() },
+            list: DriverList { source: place, sieve, is_covering: postings.is_covering(), words },
             prefilter: Prefilter::new(&self.pass.condition, &self.presence, part, ordinal),
             liveness: Liveness::new(self.snapshot),
             places: postings.places_in(&self.pass.seqs),
+            has_open: false,
         }
     }
 

@@ -5,6 +5,7 @@ use super::pass::{Execution, Purpose};
 use super::positions::phrases_of;
 use super::{Peers, probe};
 use crate::condition::Truth;
+use crate::order::Threshold;
 use crate::packing::PackedSeqs;
 use crate::step::{List, Pass, Probe, ProbedList, Reply, Request, Step, unexpected};
 use epochal_model::{Error, ErrorKind, GroupId, Seq};
@@ -96,6 +97,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     async fn probe_and_collect(&mut self) -> Result<(), Error> {
+        self.guesses.current = Threshold::NONE;
         // The nominees go first, since they raise the threshold most.
         let nominees = self.nominees.take(self.top_k.threshold()).into_iter().map(|batch| (Purpose::Nominate, batch));
         let (purposes, mut batches): (Vec<_>, Vec<_>) = nominees.chain(std::mem::take(&mut self.sample)).unzip();

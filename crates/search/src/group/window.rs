@@ -7,7 +7,7 @@ use super::candidates::Values;
 use super::filter_cache::CachedList;
 use crate::condition::{Condition, ListId};
 use crate::step::{List, Pass};
-use epochal_model::{Mark, Seq, Term, WordWeight};
+use epochal_model::{Epoch, Mark, Seq, Term, WordWeight};
 use epochal_store::{Companion, Frequency, Masks, Part, Sieve, Snapshot, Verdict};
 use std::ops::Range;
 use std::sync::Arc;
@@ -40,7 +40,7 @@ pub struct ListTest {
     pub id: ListId,
     pub is_scored: bool,
     /// Whether to be in the list is a clause of the condition.
-    is_required: bool,
+    pub is_required: bool,
     /// Whether it is of a word of a phrase that is tested too. Its frequencies then only bound that of the phrase.
     pub is_in_phrase: bool,
     pub mark: Option<Mark>,
@@ -96,6 +96,11 @@ impl ListTest {
     /// Whether it is of one word, whose frequencies the driver's postings tell or bound.
     pub fn is_word(&self) -> bool {
         self.words.len() == 1
+    }
+
+    /// Its word, if it is of just one.
+    pub fn word_among<'c>(&self, words: &'c Companions) -> Option<&'c Companion> {
+        words.get(self.words.start).filter(|_| self.is_word())?.as_ref()
     }
 
     fn presence(&self, list: &DriverList, wanted: Masks) -> Verdict {
@@ -182,6 +187,12 @@ impl<'t> Presence<'t> {
     pub fn set_fetched(&mut self, test: usize, fetched: Option<Fetched>) {
         self.fetched.retain(|(of, _)| *of != test);
         self.fetched.extend(fetched.map(|fetched| (test, Arc::new(fetched))));
+    }
+
+    /// Whether it can be asked about all of a part's postings that were alive at an earlier epoch.
+    pub fn knows_the_living_of(&self, epoch: Epoch, part: Part) -> bool {
+        let mut copies = self.tests.iter().filter_map(|test| test.cached.as_ref());
+        self.fetched.is_empty() && copies.all(|copy| copy.is_as_old_as(epoch, &part.seqs()))
     }
 
     /// Whether a test takes the seq or the row of each posting.

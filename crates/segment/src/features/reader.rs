@@ -56,6 +56,37 @@ impl<'a> Features<'a> {
 }
 
 impl Chunk<'_> {
+    /// Starts loading what tells where any feature is.
+    pub fn prefetch_directory(&self) {
+        if self.skips() * SKIP_BYTES <= 4 * LINES_AT_ONCE * CONTENT_BYTES {
+            return self.file.prefetch_range(self.directory..self.runs_start() + 1);
+        }
+        self.file.prefetch_range(self.directory..self.skip_position(0));
+        let step = self.skips().div_ceil(LINES_AT_ONCE);
+        (step - 1..self.skips()).step_by(step).for_each(|skip| self.file.prefetch_among_many(self.skip_position(skip)));
+    }
+
+    /// And then the beginning of one feature. Nothing is verified on the way, since nothing but time depends on it.
+    pub fn prefetch_feature(&self, feature: Feature) {
+        let of_plane = |number: usize| Feature(self.file.guess(self.directory + 4 * number, 4) as u32);
+        let number = bisect(0, self.planes, |number| of_plane(number) < feature);
+        if number < self.planes && of_plane(number) == feature {
+            return self.file.prefetch(self.plane_start(number), 2);
+        }
+        if self.skips() * SKIP_BYTES > 4 * LINES_AT_ONCE * CONTENT_BYTES {
+            return;
+        }
+        let key = u64::from(feature.0) << place_bits(self.postings);
+        let run = bisect(0, self.skips(), |skip| self.file.guess(self.skip_position(skip), KEY_BYTES) <= key);
+        let start = run.checked_sub(1).map_or(0, |skip| self.file.guess(self.skip_position(skip) + KEY_BYTES, 4));
+        self.file.prefetch(self.runs_start().wrapping_add(start as usize), 5);
+    }
+
+    /// Likewise for its last keys, which are those of repeated words.
+    pub fn prefetch_repeats(&self) {
+        self.file.prefetch_range(self.plane_start(0).saturating_sub(4 * CONTENT_BYTES)..self.plane_start(0));
+    }
+
     fn add_having(&self, feature: Feature, wanted: &[Entry], out: &mut Masks) {
         let Some(start) = self.plane(feature) else { return self.add_by_keys(feature, wanted, out) };
         out.reserve(wanted.len());

@@ -1,12 +1,13 @@
 //! Counts a list's postings by their places, without making a seq or finding a row for each.
 
 use super::part::Kind;
-use super::{Numbers, Sieve, Snapshot};
+use super::{Numbers, Part, Postings, Sieve, Snapshot};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_segment::mask::{Entry, Masks, Verdict};
 use epochal_segment::rank::ones;
 use epochal_segment::tuning::counting::MAX_TAKEN_BACK;
-use epochal_segment::{Decoded, LeftBehind, LiveView, RUN};
+use epochal_segment::{Decoded, LeftBehind, LiveView, RUN, Recalled};
+use std::sync::Arc;
 
 /// With fewer than one in so many of a superblock's postings wanted, it is not worth finding out about the others for later searches.
 const MAX_POSTINGS_TO_REMEMBER: f32 = 8.0;
@@ -14,6 +15,8 @@ const MAX_POSTINGS_TO_REMEMBER: f32 = 8.0;
 const MAX_POSTINGS_TO_REMEMBER_AT_FIRST: f32 = 1.25;
 /// With fewer than one in so many, it is not even worth bringing up to date what earlier searches have found.
 const MAX_POSTINGS_TO_RECALL: f32 = 64.0;
+/// To find the matches takes about as long as to count this share of the postings.
+const SHARE_FOR_TESTS: f32 = 0.1;
 /// So many blocks have been decoded, and their words of the live bitmap are on their way, while one is looked up.
 const BLOCKS_AHEAD: usize = 4;
 
@@ -42,6 +45,29 @@ impl<'a> Liveness<'a> {
             self.known = Some(None);
             sieve.alive(wanted)
         })
+    }
+
+    /// Whether a list is likely to have a [`tally`](Self::tally).
+    pub fn is_tallied(part: Part<'a>, postings: &Postings<'a>, key: &[u8]) -> bool {
+        Liveness::tallied(part, postings, key).is_some()
+    }
+
+    fn tallied(part: Part<'a>, postings: &Postings<'a>, key: &[u8]) -> Option<u32> {
+        let Kind::Segment(segment, _) = part.kind else { return None };
+        segment.live_postings.tallied(&postings.whole_list()?, key, part.epoch)
+    }
+
+    /// What an earlier search has [kept](Self::keep_tally) under a key, and who has died since.
+    pub fn tally(&mut self, sieve: &Sieve<'a>, key: &[u8]) -> Option<Recalled> {
+        let share = Liveness::tallied(sieve.part, &sieve.postings, key)? as f32 / sieve.postings.len() as f32;
+        self.known.insert(Some(Box::new(self.recall(sieve, share + SHARE_FOR_TESTS)?))).as_mut()?.tally(key)
+    }
+
+    /// Offers the counts of all of the list's live postings that meet some condition. The key must tell what they mean.
+    pub fn keep_tally(&mut self, key: &Arc<[u8]>, matches: u32, counts: &[u32]) {
+        if let Some(Some(known)) = &mut self.known {
+            known.offer(key.clone(), matches, counts.to_vec(), &self.snapshot.allowance);
+        }
     }
 
     fn ask(known: &mut LiveView, sieve: &Sieve<'a>, wanted: &Masks) -> Result<Masks, LeftBehind> {

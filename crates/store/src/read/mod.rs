@@ -18,6 +18,7 @@ mod term_cursor;
 mod tests;
 mod union;
 mod values;
+mod warming;
 mod words;
 
 pub use columns::{Keywords, Numbers, rows_read};
@@ -30,6 +31,7 @@ pub use term_cache::TermCache;
 pub use term_cursor::TermCursor;
 pub use union::{MAX_MERGED_POSTINGS, TermSet};
 pub use values::Interval;
+pub use warming::Wanted;
 pub use words::{Companion, Frequency};
 
 use crate::memtable::Extent;

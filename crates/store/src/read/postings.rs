@@ -79,6 +79,11 @@ impl<'a> Postings<'a> {
         list.features()
     }
 
+    /// Whether it tells of its postings' other words.
+    pub fn has_features(&self) -> bool {
+        self.features().is_some()
+    }
+
     /// Whether values lie beside its postings, so that a search of it seldom reads a row.
     #[inline]
     pub fn is_covering(&self) -> bool {

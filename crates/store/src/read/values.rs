@@ -100,6 +100,43 @@ impl<'a> Sieve<'a> {
         possible - &(open - &passing)
     }
 
+    /// Adds to the count of each of some ranges the postings whose values are in it. The list must have the column's codes.
+    pub fn count_within(
+        &self,
+        numbers: Numbers<'a>,
+        ranges: &[RangeInclusive<i64>],
+        wanted: &Masks,
+        counts: &mut [u32],
+    ) {
+        let (codes, encoding) = self.codes(numbers).zip(numbers.encoding()).expect("the list has these codes");
+        let coded = Vec::from_iter(ranges.iter().map(|range| encoding.codes(numbers.bounds(), &numbers.snap(range))));
+        let mut open = Masks::like(wanted);
+        if codes.are_sparse(wanted) {
+            let is_open = |code: &u32| coded.iter().any(|it| it.possible.contains(code) & !it.certain.contains(code));
+            let mut few = Vec::new();
+            codes.append(wanted, &mut few);
+            open = wanted.filter(few.iter().map(is_open));
+            for code in few.iter().filter(|code| !is_open(code)) {
+                counts.iter_mut().zip(&coded).for_each(|(count, it)| *count += u32::from(it.certain.contains(code)));
+            }
+        } else {
+            let ends =
+                coded.iter().flat_map(|it| [it.possible.start..it.certain.start, it.certain.end..it.possible.end]);
+            let mut edges = Vec::from_iter(ends.filter(|codes| !codes.is_empty()));
+            edges.dedup();
+            codes.each_block(wanted, |block, mask, codes| {
+                let on_edges = edges.iter().fold(0, |all, edge| all | codes_within(codes, edge));
+                open.push(block, mask & on_edges);
+                for (count, CodeRanges { certain, .. }) in counts.iter_mut().zip(&coded) {
+                    *count += (mask & !on_edges & codes_within(codes, certain)).count_ones();
+                }
+            });
+        }
+        for value in self.read_rows(numbers, &open).into_iter().flatten() {
+            counts.iter_mut().zip(ranges).for_each(|(count, range)| *count += u32::from(range.contains(&value)));
+        }
+    }
+
     /// The postings with the highest codes in a column, or the lowest: as few as are at least so many. `None` unless the list has
     /// codes of one byte.
     pub fn leading(&self, numbers: Numbers<'a>, highest: bool, wanted: &Masks, at_least: usize) -> Option<Masks> {

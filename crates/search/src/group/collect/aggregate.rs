@@ -1,6 +1,7 @@
 //! Counting the values of a column over matches.
 
 use super::Collector;
+use super::in_place::Facet;
 use super::meter::{Memory, Meter};
 use crate::arithmetic::{Summary, each_key, has_value_in, key_of};
 use crate::buckets::Buckets;
@@ -9,11 +10,10 @@ use crate::group::columns::{self, rows_at_once};
 use crate::group::scripts;
 use crate::nested::{each_selected, map_records, values_of};
 use crate::step::{Counted, CountedObjects, PassResults};
-use epochal_model::{Arithmetic, Error, FieldKind, ScriptedValues, SortMode, Value, number};
+use epochal_model::{Arithmetic, Error, FieldKind, ScriptedValues, SortMode, Value};
 use epochal_script::Runner;
-use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Sieve, Snapshot};
+use epochal_store::{GlobalOrdinals, Keywords, Numbers, Part, RowId, Sieve, Snapshot};
 use foldhash::HashMap;
-use std::ops::RangeInclusive;
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
 const PLACES_PER_MATCH: usize = 16;
@@ -21,11 +21,6 @@ const PLACES_PER_MATCH: usize = 16;
 const MAX_UNCOUNTED_NUMBERS: usize = 32 << 10;
 /// Keywords are charged for as they are spelled, so many bytes at a time.
 const MAX_UNCHARGED_BYTES: usize = 64 << 10;
-/// More ranges than this are cheaper to count by the rows.
-const MAX_RANGES_BY_CODES: usize = 16;
-
-/// From one value up to another, which is not included.
-type ValueRange = (f64, f64);
 
 /// One aggregation's counts in one pass.
 pub struct Aggregator<'a> {
@@ -79,36 +74,29 @@ impl<'a> Aggregator<'a> {
         }
     }
 
-    pub fn can_count_in_place(&self, sieve: &Sieve<'a>) -> bool {
-        let part = sieve.part;
-        let has_ordinals = |keywords: Keywords<'a>| sieve.has_codes_of(keywords.ordinals());
-        is_foregone(self.counted, part)
-            || part.keywords(self.counted.column).is_some_and(has_ordinals)
-            || self.few_ranges(part).is_some_and(|(numbers, ..)| sieve.has_codes_of(numbers))
+    /// What it would count in a list, if that can be done in place.
+    pub fn facet(&self, sieve: &Sieve<'a>) -> Option<Facet<'a>> {
+        let Counted { column, arithmetic, .. } = self.counted;
+        match is_foregone(self.counted, sieve.part) {
+            true => Some(Facet::Matches),
+            false => Facet::of(sieve, *column, arithmetic.as_ref().map(|(kind, it)| (*kind, it))),
+        }
     }
 
-    /// Its column and its ranges, if each of those can be counted by a test of the column.
-    fn few_ranges(&self, part: Part<'a>) -> Option<(Numbers<'a>, FieldKind, &'a [ValueRange])> {
-        let Some((kind, Arithmetic::Ranges(ranges))) = &self.counted.arithmetic else { return None };
-        let numbers = part.numbers(self.counted.column)?;
-        (ranges.len() <= MAX_RANGES_BY_CODES && !numbers.is_multi_valued()).then_some((numbers, *kind, &ranges[..]))
-    }
-
-    pub fn count_in_place(&mut self, sieve: &Sieve<'a>, matches: &Masks) {
-        let part = sieve.part;
-        if is_foregone(self.counted, part) {
-            self.add_foregone(matches.len() as u64);
-        } else if let Some(keywords) = part.keywords(self.counted.column).filter(|_| !self.meter.is_refused()) {
-            self.ordinals(part, keywords).add_postings(sieve, matches);
-            self.charge();
-        } else if let Some((numbers, kind, ranges)) = self.few_ranges(part) {
-            self.in_ranges.resize(ranges.len(), 0);
-            for (count, &range) in self.in_ranges.iter_mut().zip(ranges) {
-                let Some(values) = encoded_range(kind, numbers.bounds(), range) else { continue };
-                let interval = Interval { values, or_missing: false };
-                *count += sieve.exactly_within(numbers, &interval, matches.clone()).len() as u64;
+    /// Takes the counts of that.
+    pub fn add_counts(&mut self, part: Part<'a>, facet: &Facet<'a>, counts: &[u32]) {
+        match *facet {
+            _ if self.meter.is_refused() => {}
+            Facet::Matches => self.add_foregone(counts[0].into()),
+            Facet::Keywords(keywords) => {
+                self.add_by_code(part, keywords, (0..).zip(counts.iter().map(|&it| it.into())))
+            }
+            Facet::Ranges(..) => {
+                self.in_ranges.resize(counts.len(), 0);
+                self.in_ranges.iter_mut().zip(counts).for_each(|(sum, &count)| *sum += u64::from(count));
             }
         }
+        self.charge();
     }
 
     /// Counts matches that have just the required keyword.
@@ -250,9 +238,12 @@ impl<'a> Aggregator<'a> {
 
     fn leave_part(&mut self) {
         let Some(Ordinals { part, keywords, counts, mut codes }) = self.current.take() else { return };
+        self.add_by_code(part, keywords, (0..).zip(counts.into_iter().map(u64::from)).chain(run_lengths(&mut codes)));
+    }
+
+    fn add_by_code(&mut self, part: Part<'a>, keywords: Keywords<'a>, counts: impl Iterator<Item = (u32, u64)>) {
         let ordinal_map = self.global_ordinals.and_then(|global_ordinals| global_ordinals.map_from(part));
         self.numbered.resize(self.global_ordinals.map_or(0, |global_ordinals| global_ordinals.keywords.distinct()), 0);
-        let counts = (0..).zip(counts.into_iter().map(u64::from)).chain(run_lengths(&mut codes));
         let mut unnumbered = Vec::new();
         counts.filter(|&(code, count)| code > 0 && count > 0).for_each(|(code, count)| {
             match ordinal_map.as_ref().and_then(|ordinal_map| ordinal_map.get(code - 1)) {
@@ -315,21 +306,6 @@ impl<'a> Collector<'a> for Aggregator<'a> {
     }
 }
 
-/// The encoded numbers within some bounds whose values are from one up to another, if there are any.
-fn encoded_range(kind: FieldKind, bounds: Bounds, (from, to): ValueRange) -> Option<RangeInclusive<i64>> {
-    let first_not_below = |value: f64| {
-        let mut numbers = i128::from(bounds.min)..i128::from(bounds.max) + 1;
-        while !numbers.is_empty() {
-            let middle = numbers.start + (numbers.end - numbers.start) / 2;
-            if number::decode(kind, middle as i64) < value { numbers.start = middle + 1 } else { numbers.end = middle }
-        }
-        numbers.start
-    };
-    let first = first_not_below(from);
-    let end = first_not_below(to);
-    (first < end).then(|| first as i64..=(end - 1) as i64)
-}
-
 /// The buckets of some counts by ordinal, as far as there is memory for them.
 fn spelled(counts: impl IntoIterator<Item = (u32, u64)>, keywords: Keywords, meter: &Meter) -> Buckets {
     let mut charged = 0;
@@ -354,16 +330,6 @@ fn run_lengths<T: Copy + Ord>(values: &mut [T]) -> impl Iterator<Item = (T, u64)
 }
 
 impl<'a> Ordinals<'a> {
-    /// The list must have their codes.
-    fn add_postings(&mut self, sieve: &Sieve<'a>, postings: &Masks) {
-        let ordinals = self.keywords.ordinals();
-        if self.has_array_for(postings.len()) {
-            sieve.count_codes(ordinals, postings, &mut self.counts);
-        } else {
-            assert!(sieve.append_codes(ordinals, postings, &mut self.codes), "the list has codes");
-        }
-    }
-
     fn add(&mut self, codes: &[u32]) {
         if self.has_array_for(codes.len()) {
             let counts = &mut self.counts[..];

@@ -1,6 +1,7 @@
 //! Collectors turn a pass's matches into its results.
 
 mod aggregate;
+mod in_place;
 mod meter;
 mod top_k;
 mod total;
@@ -11,12 +12,15 @@ pub use meter::Memory;
 pub use top_k::{KthBest, TopK};
 
 use super::candidates::{Candidates, places_where};
+use super::window::DriverList;
 use super::{columns, evaluate};
 use crate::condition::{Condition, Truth};
 use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
 use epochal_model::ColumnId;
-use epochal_store::{Masks, Sieve, Snapshot};
+use epochal_store::{Masks, Snapshot, Tally};
+use in_place::{Branch, ListCounts};
+use meter::Meter;
 use total::TotalCount;
 use tree::TreeCounter;
 
@@ -24,6 +28,12 @@ use tree::TreeCounter;
 const MAX_COLUMNS_READ_AHEAD: usize = 16;
 /// Nor for the matches that have passed a filter.
 const MAX_SHARED_FILTERS: usize = 4;
+
+/// A list is counted in place once there is a match for so many of the counts that this takes.
+const COUNTS_PER_MATCH: usize = 64;
+/// And only with so many counts, and so many walks through each window.
+const MAX_COUNTS: usize = 512 << 10;
+const MAX_BRANCHES: usize = 64;
 
 /// Takes matches a batch at a time, in any order.
 pub trait Collector<'a> {
@@ -41,6 +51,10 @@ pub struct Counters<'a> {
     trees: Vec<(usize, TreeCounter<'a>)>,
     /// The first that they all read, if they are several.
     columns: Vec<ColumnId>,
+    /// What those have yet to be told of the list that was last counted in place.
+    in_place: Option<ListCounts<'a>>,
+    snapshot: &'a Snapshot,
+    meter: Meter<'a>,
 }
 
 impl<'a> Counters<'a> {
@@ -58,6 +72,9 @@ impl<'a> Counters<'a> {
         }
         Counters {
             columns,
+            in_place: None,
+            snapshot,
+            meter: memory.meter(),
             trees: trees.map(|(place, tree)| (place, TreeCounter::new(tree, pass, memory))).collect(),
             total: TotalCount::new(pass, has_duplicates, memory),
             aggregators: pass
@@ -99,14 +116,70 @@ impl<'a> Counters<'a> {
         }
     }
 
-    /// Whether the matches in a list can be counted without being made candidates.
-    pub fn can_count_in_place(&self, sieve: &Sieve<'a>) -> bool {
-        !self.total.needs_seqs() && self.aggregators.iter().all(|it| it.can_count_in_place(sieve))
+    /// Counts a list's matches without making candidates of them, and tells how many facets that took. `None` if it cannot.
+    pub fn count_in_place(&mut self, list: &DriverList<'a>, matches: &Masks) -> Option<usize> {
+        let len = matches.len();
+        if self.counts_of(list.source).is_none() {
+            self.enter(list, COUNTS_PER_MATCH.saturating_mul(len))?;
+        }
+        self.total.add(len as u64);
+        let counts = self.in_place.as_mut()?;
+        counts.add(list, matches);
+        Some(counts.branches.iter().map(|branch| branch.facets.len()).sum())
     }
 
-    pub fn count_in_place(&mut self, sieve: &Sieve<'a>, matches: &Masks) {
-        self.total.add(matches.len() as u64);
-        self.aggregators.iter_mut().for_each(|aggregator| aggregator.count_in_place(sieve, matches));
+    /// The matches and the counts of a list, as far as it has been counted in place since any other was.
+    pub fn counts_of(&self, source: usize) -> Option<(u32, &[u32])> {
+        self.in_place.as_ref().filter(|it| it.source == source).map(|it| (it.matches, &it.counts[..]))
+    }
+
+    /// Counts a whole list by its tally, less the matches that have died since.
+    pub fn count_by_tally(&mut self, list: &DriverList<'a>, tally: &Tally, died: &Masks) -> Option<()> {
+        let own = self.enter(list, tally.counts.len()).filter(|own| own.counts.len() == tally.counts.len())?;
+        own.add(list, died);
+        let less = |then: u32, died: u32| then.checked_sub(died).expect("those who have died were counted");
+        own.counts.iter_mut().zip(&tally.counts).for_each(|(count, &then)| *count = less(then, *count));
+        own.matches = less(tally.matches, own.matches);
+        let matches = own.matches.into();
+        self.total.add(matches);
+        Some(())
+    }
+
+    /// Begins to count a list in place, if that takes no more than so many counts.
+    fn enter(&mut self, DriverList { source, sieve, .. }: &DriverList<'a>, most: usize) -> Option<&mut ListCounts<'a>> {
+        (!self.total.needs_seqs()).then_some(())?;
+        let (mut branches, mut trees) = (Vec::new(), self.trees.iter().peekable());
+        for (aggregation, aggregator) in self.aggregators.iter().enumerate() {
+            match trees.next_if(|(place, _)| *place == aggregation) {
+                Some((_, tree)) => branches.extend(tree.branches(aggregation, sieve)?),
+                None => branches.push(Branch { aggregation, filter: None, facets: vec![aggregator.facet(sieve)?] }),
+            }
+            (branches.len() <= MAX_BRANCHES).then_some(())?;
+        }
+        let len = Some(branches.iter().map(Branch::width).sum()).filter(|&len| len <= most.min(MAX_COUNTS))?;
+        self.leave();
+        if len > 0 {
+            self.meter.set(len * size_of::<u32>());
+        }
+        Some(self.in_place.insert(ListCounts {
+            source: *source,
+            part: sieve.part,
+            branches,
+            matches: 0,
+            counts: vec![0; len],
+        }))
+    }
+
+    fn leave(&mut self) {
+        let Some(ListCounts { part, branches, counts, .. }) = self.in_place.take() else { return };
+        let mut rest = &counts[..];
+        for branch in &branches {
+            let counts = rest.split_off(..branch.width()).expect("each branch has its counts");
+            match self.trees.iter_mut().find(|(place, _)| *place == branch.aggregation) {
+                Some((_, tree)) => tree.add_counts(self.snapshot, part, branch, counts),
+                None => self.aggregators[branch.aggregation].add_counts(part, &branch.facets[0], counts),
+            }
+        }
     }
 
     /// Ends the counting before it has begun. Any aggregation must be [foregone](is_foregone) in every part.
@@ -115,7 +188,8 @@ impl<'a> Counters<'a> {
         self.aggregators.iter_mut().for_each(|aggregator| aggregator.add_foregone(count));
     }
 
-    pub fn finish(self, results: &mut PassResults) {
+    pub fn finish(mut self, results: &mut PassResults) {
+        self.leave();
         self.total.finish(results);
         self.aggregators.into_iter().for_each(|aggregator| aggregator.finish(results));
         self.trees.into_iter().for_each(|(place, tree)| results.buckets[place].tally.0 = Some(tree.finish().into()));

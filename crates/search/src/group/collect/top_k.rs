@@ -20,7 +20,7 @@ const MAX_UNSIFTED: usize = 64;
 
 /// Keeps the candidates that may be among the best k by their keys.
 pub struct KthBest<'a> {
-    k: usize,
+    pub k: usize,
     by: &'a SortKey,
     /// The key of `search_after`. A candidate that has it may come before that, and so does not count towards the k.
     ceiling: Option<NormalizedKey>,
@@ -36,6 +36,10 @@ pub struct KthBest<'a> {
     leaders: Vec<(NormalizedKey, Seq)>,
     /// Whether the threshold is that of the leaders.
     is_exact: bool,
+    /// How many have ever been among the leaders.
+    entered: usize,
+    /// The place that was last asked about, how many had entered by then, and its key.
+    last_asked: Option<(usize, usize, NormalizedKey)>,
     entrants: Vec<Candidates<'a>>,
     /// How many candidates those are.
     pub held: usize,
@@ -54,6 +58,8 @@ impl<'a> KthBest<'a> {
             threshold: Threshold::NONE,
             leaders: Vec::new(),
             is_exact: false,
+            entered: 0,
+            last_asked: None,
             entrants: Vec::new(),
             held: 0,
         }
@@ -64,9 +70,21 @@ impl<'a> KthBest<'a> {
         KthBest { has_duplicates: false, ..self }
     }
 
-    /// How many more candidates it takes to have a threshold.
-    pub fn wanted(&self) -> usize {
-        if self.held == 0 { 0 } else { self.k.saturating_sub(self.leaders.len()) }
+    /// How many more candidates it takes to have a threshold, or else to fill so many places.
+    pub fn wanted(&self, places: usize) -> usize {
+        if self.held == 0 { 0 } else { self.k.min(places).saturating_sub(self.leaders.len()) }
+    }
+
+    /// About the key of the candidate in a place, counting from 1. It is worked out again only after a sizeable change.
+    pub fn key_at(&mut self, place: usize) -> Option<NormalizedKey> {
+        let is_stale =
+            |&(known, entered, _): &(usize, usize, _)| known.abs_diff(place) + self.entered - entered > place / 16;
+        if self.last_asked.as_ref().is_none_or(is_stale) {
+            (place <= self.leaders.len()).then_some(())?;
+            let (_, &mut (key, _), _) = self.leaders.select_nth_unstable_by(place - 1, |a, b| b.0.cmp(&a.0));
+            self.last_asked = Some((place, self.entered, key));
+        }
+        self.last_asked.map(|(.., key)| key)
     }
 
     /// Takes candidates with their keys. Those below `floor` are of no interest, whatever their place here.
@@ -89,6 +107,7 @@ impl<'a> KthBest<'a> {
             |&(key, seq): &(NormalizedKey, Seq)| least.admits(key, seq) && ceiling.is_none_or(|it| (key, seq) < it);
         let before = self.leaders.len();
         self.leaders.extend(standings.filter(counts));
+        self.entered += self.leaders.len() - before;
         self.is_exact &= self.leaders.len() == before;
         if self.leaders.len() > self.k.saturating_add(self.k / 4) {
             self.raise_threshold();
@@ -183,6 +202,11 @@ impl<'a> TopK<'a> {
     pub fn exact_threshold(&mut self) -> Threshold {
         self.best.raise_threshold();
         self.threshold()
+    }
+
+    /// See [`KthBest::key_at`].
+    pub fn key_at(&mut self, place: usize) -> Option<NormalizedKey> {
+        self.best.key_at(place)
     }
 
     /// A match with a higher key than this comes before `search_after`.

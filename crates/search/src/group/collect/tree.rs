@@ -3,17 +3,19 @@
 //! A batch goes down the tree as *items*: each a document or a nested object, with the cell of the parent that it is in. A
 //! node reads its column once for the whole batch, and makes an item for its children of each key of each item.
 
+use super::in_place::{Branch, Facet};
 use super::meter::{Memory, Meter};
 use crate::arithmetic::{each_key, key_of};
 use crate::condition::{Condition, Truth};
 use crate::group::candidates::{Candidates, Values};
+use crate::group::prefilter::Prefilter;
 use crate::group::{columns, evaluate};
 use crate::nested::{matches_prepared, values_of};
 use crate::step::Pass;
-use crate::tree::{Rule, Table, Tally, Tree, grown};
+use crate::tree::{Node, Rule, Table, Tally, Tree, grown};
 use epochal_model::{Arithmetic, FieldId, NestedId, Seq, SortMode, Value};
 use epochal_source::{NestedObject, Objects};
-use epochal_store::{Keywords, Numbers, count_values};
+use epochal_store::{Keywords, Numbers, Part, Sieve, Snapshot, count_values};
 use foldhash::HashMap;
 use std::ops::Range;
 
@@ -30,6 +32,8 @@ const MAX_RECORD_BYTES: usize = 4 << 20;
 const MAX_ITEMS: usize = 8 << 20;
 /// A part's keys are kept in an array for its first so many ordinals.
 const FEW_ORDINALS: usize = 4096;
+/// Each takes a walk through a window, without a pause.
+const MAX_FACETS_IN_PLACE: usize = 32;
 /// The key of a keyword that has not been chosen.
 const UNWANTED: i64 = -1;
 
@@ -125,6 +129,60 @@ impl<'a> TreeCounter<'a> {
     /// The condition that a document must meet to be counted at all. It is to be given no others.
     pub fn filter(&self) -> Option<&'a Condition> {
         self.tree.conditions.get(self.tree.filter()?)
+    }
+
+    /// What it would count in a list, if that can be done in place: a few filters, each with some facets below it.
+    pub fn branches(&self, aggregation: usize, sieve: &Sieve<'a>) -> Option<Vec<Branch<'a>>> {
+        let (Node { rule: Rule::Conditions(conditions), .. }, leaves) = self.tree.nodes.split_first()? else {
+            return None;
+        };
+        let facet = |Node { parent, rule }: &Node| match rule {
+            _ if *parent != 0 => None,
+            Rule::Values(field, None) => Facet::of(sieve, field.column(), None),
+            Rule::Numbers(field, kind, arithmetic) => {
+                Facet::of(sieve, field.column(), Some((*kind, arithmetic))).filter(|it| matches!(it, Facet::Ranges(..)))
+            }
+            _ => None,
+        };
+        let branch = |(place, &condition): (u32, &usize)| {
+            let filter = Prefilter::of_columns(self.tree.conditions.get(condition)?, sieve)?;
+            let facets = [Some(Facet::Matches)].into_iter().chain(leaves.iter().map(facet)).collect::<Option<_>>()?;
+            Some(Branch { aggregation, filter: Some((place, filter)), facets })
+        };
+        (conditions.len() * self.tree.nodes.len() <= MAX_FACETS_IN_PLACE).then_some(())?;
+        (0..).zip(conditions).map(branch).collect()
+    }
+
+    /// Takes the counts of one of those.
+    pub fn add_counts(&mut self, snapshot: &'a Snapshot, part: Part<'a>, branch: &Branch<'a>, counts: &[u32]) {
+        let (Some((place, _)), Some((&matches @ 1.., mut rest))) = (&branch.filter, counts.split_first()) else {
+            return;
+        };
+        let Some(root) = self.tally.tables.first_mut() else { return };
+        let cell = root.add(0, key_of((*place).into()), matches.into());
+        for (node, facet) in branch.facets.iter().enumerate().skip(1) {
+            let counts = rest.split_off(..facet.width()).expect("each facet has its counts");
+            let (table, counts) = (&mut self.tally.tables[node], (0u32..).zip(counts).filter(|it| *it.1 > 0));
+            let (&Facet::Keywords(keywords), Rule::Values(field, _)) = (facet, &self.tree.nodes[node].rule) else {
+                counts.for_each(|(place, &count)| _ = table.add(cell, key_of(place.into()), count.into()));
+                continue;
+            };
+            // A keyword that has a global ordinal is spelled once for all parts.
+            let global =
+                snapshot.global_ordinals(field.column()).and_then(|it| Some((it.keywords, it.map_from(part)?)));
+            let (shared, mut own) = (self.keys.entry((node, Seq::MAX)).or_default(), KeysOfOrdinals::default());
+            for (ordinal, count) in counts.filter_map(|(code, &count)| Some((code.checked_sub(1)?, count))) {
+                let key = match global.as_ref().and_then(|(all, map)| Some((*all, map.get(ordinal)?))) {
+                    Some((all, number)) => shared.get(all, number.into(), |it| table.key_of(it).into()),
+                    None => own.get(keywords, ordinal.into(), |it| table.key_of(it).into()),
+                };
+                table.add(cell, key, count.into());
+            }
+        }
+        if self.tally.tables.iter().map(Table::len).sum::<usize>() > self.max_cells {
+            (self.tally, self.keys, self.last_reached) = Default::default();
+        }
+        self.meter.set(self.tally.bytes());
     }
 
     pub fn finish(self) -> Tally {

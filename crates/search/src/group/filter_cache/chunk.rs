@@ -3,7 +3,7 @@
 use crate::packing::PackedSeqs;
 use crate::step::Reply;
 use epochal_model::{Epoch, Seq, Term};
-use epochal_store::{BLOCK, Snapshot};
+use epochal_store::{BLOCK, Snapshot, prefetch_among_many};
 use std::{cell::Cell, ops::Range};
 
 /// Which versions in a range of seqs have a term.
@@ -19,6 +19,8 @@ pub struct Chunk {
 
 /// A word has so many bits, under one of parity.
 const BITS: u64 = 63;
+/// How many seqs ahead a test starts its cache misses.
+pub const AHEAD: usize = 32;
 
 /// Whichever is smaller.
 enum Set {
@@ -54,6 +56,12 @@ impl Chunk {
         size_of::<Chunk>() + size_of_val(&items[..])
     }
 
+    pub fn prefetch(&self, seq: Seq) {
+        if let Set::Bitmap { first, words } = &self.set {
+            prefetch_among_many(words, (seq.wrapping_sub(*first) / BITS) as usize);
+        }
+    }
+
     /// Appends whether it has each of some ascending seqs of its range. False, with nothing appended, if a bit has flipped.
     pub fn test(&self, seqs: &[Seq], out: &mut Vec<bool>) -> bool {
         let start = out.len();
@@ -63,7 +71,9 @@ impl Chunk {
             word & !(1 << BITS)
         };
         match &self.set {
-            Set::Bitmap { first, words } => out.extend(seqs.iter().map(|seq| {
+            Set::Bitmap { first, words } => out.extend(seqs.iter().enumerate().map(|(place, seq)| {
+                seqs.get(place + AHEAD)
+                    .inspect(|seq| prefetch_among_many(words, (seq.wrapping_sub(*first) / BITS) as usize));
                 let bit = seq.wrapping_sub(*first);
                 words.get((bit / BITS) as usize).is_some_and(|word| read(word) >> (bit % BITS) & 1 == 1)
             })),

@@ -154,10 +154,30 @@ fn key(index: IndexId, list: &List) -> Option<Key> {
 }
 
 impl CachedList {
+    /// Whether what it has of some seqs was fetched by an epoch.
+    pub fn is_as_old_as(&self, epoch: Epoch, seqs: &std::ops::Range<Seq>) -> bool {
+        self.from(seqs.start).iter().take_while(|chunk| chunk.seqs.start < seqs.end).all(|chunk| chunk.epoch <= epoch)
+    }
+
+    fn from(&self, seq: Seq) -> &[Arc<Chunk>] {
+        let chunks = &self.chunks[..self.usable];
+        &chunks[chunks.partition_point(|chunk| chunk.seqs.end <= seq)..]
+    }
+
+    /// Starts loading what some ascending seqs will need.
+    fn prefetch(&self, seqs: &[Seq]) {
+        let mut chunks = self.from(seqs.first().copied().unwrap_or(Seq::MAX)).iter().peekable();
+        for &seq in seqs {
+            while chunks.next_if(|chunk| chunk.seqs.end <= seq).is_some() {}
+            chunks.peek().inspect(|chunk| chunk.prefetch(seq));
+        }
+    }
+
     /// Which of some postings of another list are in this one.
     pub fn test(&self, sieve: &Sieve, wanted: Masks) -> Verdict {
         let mut seqs = Vec::new();
         sieve.append_seqs(&wanted, &mut seqs);
+        self.prefetch(&seqs[..seqs.len().min(4 * chunk::AHEAD)]);
         let mut are_present = Vec::with_capacity(seqs.len());
         let mut chunks = &self.chunks[..self.usable];
         while let Some(&next) = seqs.get(are_present.len()) {
