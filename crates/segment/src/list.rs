@@ -234,22 +234,27 @@ impl<'a> List<'a> {
         saturated.into_iter().zip(frequencies).for_each(|(place, frequency)| out[place] = frequency.max(out[place]));
     }
 
-    /// The places of those of some seqs that are in the list. They may come in any order.
-    pub fn places_of(&self, mut seqs: Vec<Seq>) -> Vec<usize> {
+    /// The places of those of some offsets that are in the list. They may come in any order.
+    pub fn places_of(&self, mut offsets: Vec<u32>) -> Vec<usize> {
+        const MIN_SORTED_BY_RADIX: usize = 512;
         assert!(!self.rows.is_vast(), "its postings are offsets");
-        let range = self.rows.seqs();
-        seqs.retain(|seq| range.contains(seq));
         if let Some(map) = self.map() {
             // That needs no order, and leaves few to be sorted.
-            let mut are_present = vec![false; seqs.len()];
-            map::probe(self.file, map, range.start, &seqs, &mut are_present, |out, code| *out = code > 0);
-            seqs =
-                seqs.into_iter().zip(are_present).filter_map(|(seq, is_present)| is_present.then_some(seq)).collect();
+            let seqs = Vec::from_iter(offsets.iter().copied().map(Seq::from));
+            map::probe(self.file, map, 0, &seqs, &mut offsets, |offset, code| {
+                *offset |= u32::from(code == 0).wrapping_neg()
+            });
+            offsets.retain(|&offset| offset != u32::MAX);
         }
-        seqs.sort_unstable();
-        let mut places = vec![None; seqs.len()];
-        self.search(&seqs, &mut places, |out, is_present, _, place| *out = is_present.then_some(place));
-        places.into_iter().flatten().collect()
+        if offsets.len() < MIN_SORTED_BY_RADIX {
+            offsets.sort_unstable()
+        } else {
+            radsort::sort(&mut offsets)
+        }
+        let mut places = vec![0; offsets.len()];
+        let report = |out: &mut u32, is_present, _: &Block, place| *out = u32::from(is_present) * (place as u32 + 1);
+        self.search_offsets(|place| offsets[place], &mut places, report);
+        places.into_iter().filter_map(|place| (place as usize).checked_sub(1)).collect()
     }
 
     /// Where it is in the file, which tells it from the segment's other lists of more than one posting.

@@ -79,6 +79,12 @@ impl LiveBitmap {
         let Some(last) = wanted.checked_ilog2() else { return };
         let word_at = |place: u32| (offsets[place as usize % RUN] / LIVE_SPAN) as usize;
         let words = word_at(wanted.trailing_zeros())..word_at(last) + WORDS_PER_LINE;
+        let doubt_at = |word: usize| word * LIVE_SPAN as usize / DOUBT_SPAN as usize;
+        let doubts = (doubt_at(words.start)..doubt_at(words.end) + WORDS_PER_LINE).step_by(WORDS_PER_LINE);
+        // Only the dead need those.
+        if doubts.len() <= wanted.count_ones() as usize / 2 {
+            doubts.for_each(|word| prefetch_among_many(&self.doubts, word));
+        }
         if words.len() / WORDS_PER_LINE < wanted.count_ones() as usize {
             words.step_by(WORDS_PER_LINE).for_each(|word| prefetch_among_many(&self.words, word));
         } else {

@@ -181,11 +181,8 @@ impl LivePostings {
 
     /// The places of a list's postings that were killed after one epoch and up to another, if they are quickly found.
     fn killed(&self, list: &List, after: Epoch, through: Epoch) -> Option<Vec<usize>> {
-        let mut offsets = self.0.lock().deletes(after, through, max_followed(list, 1.0))?;
-        if offsets.len() > FEW_DELETES {
-            radsort::sort(&mut offsets);
-        }
-        Some(list.places_of(offsets.into_iter().map(|offset| list.rows.seq_of_posting(offset)).collect()))
+        let offsets = self.0.lock().deletes(after, through, max_followed(list, 1.0))?;
+        Some(list.places_of(offsets))
     }
 }
 

@@ -17,7 +17,7 @@ pub mod counting {
     /// map.
     pub const POSTINGS_PER_DELETE: usize = 8;
     /// Or as to wait for so many lines of the bitmap, which is most of what a sparse list takes.
-    pub const LINES_PER_DELETE: usize = 2;
+    pub const LINES_PER_DELETE: usize = 5;
 }
 
 /// What lists have beside their postings.

@@ -439,7 +439,7 @@ impl Compiled {
                 }
                 _ => None,
             });
-            let handicap = handicap * options.filter(|_| self.is_scored || self.is_exhaustive).unwrap_or(1) as u64;
+            let options = options.filter(|_| self.is_scored || self.is_exhaustive).unwrap_or(1) as u64;
             let commonness = (postings / u64::from(limits.range_postings).max(1)).saturating_add(1);
             let beyond_short = postings.saturating_sub(short / 2);
             let most_for_rows = match self.has_covering_lists {
@@ -447,8 +447,8 @@ impl Compiled {
                 true => RANGES_FOR_A_SORTED_TAG * u64::from(limits.range_postings),
                 false => 0,
             };
-            let for_rows = beyond_short.saturating_mul(COVERED_PER_ROW).min(most_for_rows);
-            let for_probes = beyond_short.saturating_mul(commonness.saturating_mul(handicap));
+            let for_rows = beyond_short.saturating_mul(COVERED_PER_ROW * options).min(most_for_rows);
+            let for_probes = beyond_short.saturating_mul(commonness.saturating_mul(handicap * options));
             return postings.saturating_add(for_rows).saturating_add(for_probes);
         } else if list.keywords.is_none() && list.mark.is_none() {
             return postings;

@@ -10,8 +10,8 @@ use crate::order::{NormalizedKey, Threshold};
 use crate::tuning::guesses::{MIN_NOMINEES, SPARE_HITS, STANDARD_DEVIATIONS};
 
 pub struct Guesses {
-    /// The driver's postings, and those that the scans have come to.
-    postings: usize,
+    /// The driver's postings within the pass's seqs, and those that the scans have come to.
+    pub postings: usize,
     pub passed: usize,
     /// What the list at hand is held against.
     pub current: Threshold,

@@ -8,7 +8,7 @@
 //! 3. Both kinds of candidates are probed for together. Most of the first kind stay in [their windows](super::deferred).
 //!
 //! The top k are final once their threshold is at least the bound of every candidate that was not nominated. Otherwise the
-//! next round nominates more, and the one after it all that are competitive. Candidates that need no probe go straight to
+//! next round or two nominate more, and the one after that all that are competitive. Candidates that need no probe go straight to
 //! the collectors, so a search that the list covers takes no round at all, unless it lacks the weights of other words.
 //!
 //! The candidates of the counting scan are the *sample*. A score is *weighed* once the document frequencies of all its terms
@@ -198,6 +198,9 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     async fn run(&mut self) -> Result<(), Error> {
         self.weigh();
+        if self.pass.seqs != (0..Seq::MAX) {
+            self.guesses.postings = self.postings_left(Cursor::new(self.reader));
+        }
         self.count_by_tallies().await;
         let depth = self.pass.goal.depth;
         let mut ranking_scans = 0;
@@ -298,7 +301,8 @@ impl<'a, P: Peers> Execution<'a, P> {
             // Few texts have a phrase as often as they have its words, so the best bounds would settle nothing.
             _ if self.required_phrases().next().is_some() && self.top_k.threshold() > Threshold::NONE => usize::MAX,
             0 => first,
-            1 => first.saturating_mul(NOMINEE_GROWTH),
+            1 if matching.is_some() => first.saturating_mul(GROWTH),
+            scans if scans <= 1 + usize::from(matching.is_some()) => first.saturating_mul(NOMINEE_GROWTH),
             _ => usize::MAX,
         }
     }

@@ -9,8 +9,8 @@ use super::random::{Random, field};
 use crate::{Frequency, Limits, frequencies};
 use epochal_compat::ClusterVersion;
 use epochal_model::{
-    Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term,
-    TermsAggregation, Value,
+    Aggregation, Arithmetic, Bool, Branch, BucketOrder, Epoch, FieldId, FieldKind, Fork, Found, Query, Schema, Search,
+    SortBy, SortKey, SortMode, Term, TermsAggregation, Value,
 };
 use epochal_platform::sim::World;
 use std::collections::BTreeMap;
@@ -128,6 +128,85 @@ fn check_history(seed: u64) {
 #[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn counts_of_long_lists_stay_exact_while_listings_die() {
     std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || check_history(seed))));
+}
+
+/// Searches that come again and again: with no filter, with one by codes, by a copy and by a word, and with filtered facets.
+fn usual_searches() -> Vec<Search> {
+    let word = |word: &str| Query::Term(TITLE, word.into());
+    let oak = |filter, must_not| Query::Bool(Bool { must: vec![word("oak")], filter, must_not, ..Bool::default() });
+    let (sale, cheap) = (Query::Term(TAG, "sale".into()), Query::NumberRange(PRICE, 130, 2777));
+    let either =
+        Query::Bool(Bool { should: vec![word("elm"), word("ash")], minimum_should_match: 1, ..Bool::default() });
+    let bands = Aggregation::Numbers(
+        PRICE,
+        Arithmetic::Ranges(vec![(-5.0, 1001.0), (1001.0, 1003.0), (70.0, 4e3), (6e3, 7e3)]),
+    );
+    let fork = Fork::Filters(vec![cheap.clone(), Query::Terms(CATEGORY, vec!["c0".into(), "c7".into()])]);
+    let chosen = Aggregation::Tree(Branch { fork, inner: vec![facet(CATEGORY), bands.clone()] }.into());
+    let searches = [
+        (word("oak"), vec![facet(CATEGORY)]),
+        (oak(vec![cheap], vec![]), vec![facet(CATEGORY)]),
+        (oak(vec![sale.clone()], vec![]), vec![facet(COLOUR)]),
+        (oak(vec![], vec![sale]), vec![facet(COLOUR)]),
+        (Query::Bool(Bool { must: vec![word("elm"), word("oak")], ..Bool::default() }), vec![]),
+        (either, vec![facet(COLOUR), bands.clone()]),
+        (word("oak"), vec![bands, chosen]),
+    ];
+    let sort = vec![SortKey::new(SortBy::Field(PRICE, SortMode::Max), true)];
+    let search = |(query, aggregations)| Search {
+        query,
+        sort: sort.clone(),
+        after: None,
+        from: 0,
+        size: 12,
+        count_up_to: u64::MAX,
+        aggregations,
+    };
+    searches.map(search).into()
+}
+
+fn check_tallies(seed: u64, search: &Search) {
+    World::run(seed, async |world| {
+        let mut random = Random::new(seed, LISTINGS);
+        let mut cluster = Cluster::start(&world, schema(), 5, 240, 100_000).await;
+        cluster.set_version(ClusterVersion::NEWEST);
+        let stock = Vec::from_iter((0..LISTINGS).map(|id| (id.to_string(), Some(listing(&mut random, false)))));
+        cluster.write(stock, false).await;
+        let limits = Limits { short_list: 300, filter_uses: 1, chunk_postings: 3000, ..Limits::NORMAL };
+        let mut scanned = Vec::new();
+        for round in 0..30 {
+            let edits = if round == 20 { 900 } else { random.pick(&[0, 3, 30]) };
+            let edit = |_| (random.id(), (random.rng.u8(..4) == 0).then(|| listing(&mut random, false)));
+            cluster.write(Vec::from_iter((0..edits).map(edit)), round % 7 == 3).await;
+            let (any, before) = (random.pick(&cluster.readable_epochs()), Epoch(cluster.latest().0 - 1));
+            let before = Some(before).filter(|it| cluster.readable_epochs().contains(it)).unwrap_or(any);
+            if round % 3 == 0 {
+                // This takes the live postings past the tally's epoch.
+                let other = Search { aggregations: vec![facet(COLOUR), facet(COLOUR)], size: 0, ..search.clone() };
+                cluster.check(Limits { short_list: u32::MAX, ..limits }, cluster.latest(), &other).await;
+            }
+            for (epoch, size) in [(random.pick(&[any, before]), search.size), (cluster.latest(), 0)] {
+                let search = &Search { size, ..search.clone() };
+                let expected = |it| super::trees::expected((&cluster, epoch), search, &search.query, it);
+                let page = cluster.expected(epoch, &Search { aggregations: Vec::new(), ..search.clone() });
+                let expected = Found { aggregations: search.aggregations.iter().map(expected).collect(), ..page };
+                let (found, traffic) = cluster.search(limits, epoch, search).await;
+                assert_eq!(found, Ok(expected), "in round {round}, at epoch {epoch}, {search:?}");
+                scanned.extend((size == 0).then_some(traffic.scanned));
+            }
+        }
+        let spared = scanned.iter().filter(|&&postings| postings < scanned[0] / 4).count();
+        assert!(spared >= 10, "tallies served only {spared} of {scanned:?}, of {search:?}");
+    });
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
+fn a_count_that_comes_again_reads_only_those_who_have_died_since() {
+    let searches = usual_searches();
+    std::thread::scope(|scope| {
+        (0..).zip(&searches).for_each(|(seed, it)| _ = scope.spawn(move || check_tallies(seed, it)))
+    });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::random::Random;
 use crate::{Limits, is_decided_by_rows};
 use epochal_compat::ClusterVersion;
 use epochal_model::{
-    Aggregated, Aggregation, Arithmetic, Bool, Branch, BucketOrder, FieldKind, Fork, Query, Search, Subtree,
+    Aggregated, Aggregation, Arithmetic, Bool, Branch, BucketOrder, Epoch, FieldKind, Fork, Query, Search, Subtree,
     TermsAggregation, Total, Value, number,
 };
 use epochal_platform::sim::World;
@@ -35,19 +35,19 @@ fn branch(random: &mut Random, depth: usize) -> Branch {
 }
 
 fn count(
-    cluster: &Cluster,
+    (cluster, epoch): (&Cluster, Epoch),
     search: &Search,
     query: &Query,
     aggregation: Option<Aggregation>,
 ) -> (u64, Option<Aggregated>) {
     let aggregations = Vec::from_iter(aggregation);
     let search = Search { query: query.clone(), size: 0, count_up_to: u64::MAX, aggregations, ..search.clone() };
-    let mut found = cluster.expected(cluster.latest(), &search);
+    let mut found = cluster.expected(epoch, &search);
     let (Total::Exactly(count) | Total::MoreThan(count)) = found.total;
     (count, found.aggregations.pop())
 }
 
-fn expected(cluster: &Cluster, search: &Search, query: &Query, aggregation: &Aggregation) -> Aggregated {
+pub fn expected(cluster: (&Cluster, Epoch), search: &Search, query: &Query, aggregation: &Aggregation) -> Aggregated {
     let Aggregation::Tree(branch) = aggregation else {
         return count(cluster, search, query, Some(aggregation.clone())).1.unwrap();
     };
@@ -95,7 +95,7 @@ proptest! {
                 cluster.set_version(ClusterVersion::NEWEST);
                 let tree = Aggregation::Tree(branch(&mut random, 1).into());
                 let search = Search { aggregations: vec![tree.clone()], ..random.search_for_any_word() };
-                let expected = expected(&cluster, &search, &search.query, &tree);
+                let expected = expected((&cluster, cluster.latest()), &search, &search.query, &tree);
                 for limits in [Limits::NORMAL, random.limits()] {
                     let found = cluster.search(limits, cluster.latest(), &search).await.0.unwrap().aggregations.remove(0);
                     let may_be_abandoned = limits.round_candidates < Limits::NORMAL.round_candidates;

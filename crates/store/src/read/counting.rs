@@ -3,7 +3,8 @@
 use super::part::Kind;
 use super::{Numbers, Part, Postings, Sieve, Snapshot};
 use crate::{BLOCK, Mask, SUPERBLOCK};
-use epochal_segment::mask::{Entry, Masks, Verdict};
+use epochal_model::Seq;
+use epochal_segment::mask::{self, Entry, Masks, Verdict};
 use epochal_segment::rank::ones;
 use epochal_segment::tuning::counting::MAX_TAKEN_BACK;
 use epochal_segment::{Decoded, LeftBehind, LiveView, RUN, Recalled};
@@ -152,8 +153,8 @@ impl<'a> Sieve<'a> {
     fn look_up_in_bitmap(&self, wanted: &Masks) -> Option<Verdict> {
         self.postings.base()?;
         self.part.with_live_bitmap(|bitmap| {
-            let (entries, mut verdict) = (wanted.entries(), Verdict::exactly(Masks::like(wanted)));
-            let mut look_up = |(block, mask): Entry, offsets: &Decoded| {
+            let mut verdict = Verdict::exactly(Masks::like(wanted));
+            let look_up = |(block, mask): Entry, offsets: &Decoded| {
                 let (mut alive, mut doubtful) = (0, 0);
                 for (offsets, wanted, start) in runs(offsets, mask) {
                     let fates = bitmap.look_up(offsets, wanted);
@@ -165,18 +166,61 @@ impl<'a> Sieve<'a> {
                     verdict.open.push(block as usize, doubtful);
                 }
             };
-            let (mut waiting, mut decoded) = ([[0; BLOCK]; BLOCKS_AHEAD], 0usize);
-            self.postings.decode_each(wanted.blocks().map(|(block, _)| block), |offsets, _| {
-                runs(offsets, entries[decoded].1).for_each(|(offsets, wanted, _)| bitmap.prefetch_run(offsets, wanted));
-                let slot = &mut waiting[decoded % BLOCKS_AHEAD];
-                decoded.checked_sub(BLOCKS_AHEAD).inspect(|&oldest| look_up(entries[oldest], slot));
-                (*slot, decoded) = (*offsets, decoded + 1);
-            });
-            for left in decoded.saturating_sub(BLOCKS_AHEAD)..decoded {
-                look_up(entries[left], &waiting[left % BLOCKS_AHEAD]);
-            }
+            let load = |mask, offsets: &Decoded| {
+                runs(offsets, mask).for_each(|(offsets, wanted, _)| bitmap.prefetch_run(offsets, wanted))
+            };
+            self.decode_ahead(wanted, load, look_up);
             verdict
         })
+    }
+
+    /// The postings whose seqs pass a test, which is asked in their order. Some time before, `load` is shown each of them,
+    /// or where they are close together, one in every so many seqs.
+    #[inline]
+    pub fn test_seqs(
+        &self,
+        wanted: &Masks,
+        (span, mut load): (usize, impl FnMut(Seq)),
+        mut passes: impl FnMut(Seq) -> bool,
+    ) -> Masks {
+        let (base, mut passing) = (self.postings.base(), Masks::like(wanted));
+        let seq = |offset: u32| base.map_or_else(|| self.postings.seq(offset), |base| base + Seq::from(offset));
+        let load = |mask: Mask, offsets: &Decoded| {
+            let [first, last] = [mask.trailing_zeros(), mask.ilog2()].map(|place| seq(offsets[place as usize]));
+            match (last - first) as usize / span < mask.count_ones() as usize {
+                true => (first..last).step_by(span).chain([last]).for_each(&mut load),
+                false => mask::places(mask).for_each(|place| load(seq(offsets[place]))),
+            }
+        };
+        self.decode_ahead(wanted, load, |(block, mask), offsets| {
+            let mut kept = 0;
+            for (offsets, wanted, start) in runs(offsets, mask) {
+                let add = |bits: u64, place: u32| bits | u64::from(passes(seq(offsets[place as usize % RUN]))) << place;
+                kept |= Mask::from(ones(wanted).fold(0, add)) << start;
+            }
+            passing.push(block as usize, kept);
+        });
+        passing
+    }
+
+    /// Shows each block's offsets twice: to start its cache misses, and a few blocks later.
+    #[inline]
+    fn decode_ahead(
+        &self,
+        wanted: &Masks,
+        mut load: impl FnMut(Mask, &Decoded),
+        mut each: impl FnMut(Entry, &Decoded),
+    ) {
+        let (entries, mut waiting, mut decoded) = (wanted.entries(), [[0; BLOCK]; BLOCKS_AHEAD], 0usize);
+        self.postings.decode_each(wanted.blocks().map(|(block, _)| block), |offsets, _| {
+            load(entries[decoded].1, offsets);
+            let slot = &mut waiting[decoded % BLOCKS_AHEAD];
+            decoded.checked_sub(BLOCKS_AHEAD).inspect(|&oldest| each(entries[oldest], slot));
+            (*slot, decoded) = (*offsets, decoded + 1);
+        });
+        for left in decoded.saturating_sub(BLOCKS_AHEAD)..decoded {
+            each(entries[left], &waiting[left % BLOCKS_AHEAD]);
+        }
     }
 }
 

@@ -81,7 +81,7 @@ impl Run<'_> {
         let feeder = Feeder::new(market, index, held, named);
         nearby.retain(|&(number, _)| searches::class(&market.search(number)).contains(&options.class));
 
-        let path = options.directory.join("edited");
+        let path = options.directory.join(format!("edited-{}", std::process::id()));
         self.prepare(&path, &feeder, results)?;
         let host = Host::real(&path)?;
         let open = |place| Kept::open(&host, self.runtime, place, Quota::Postings.of(NODE_MEMORY), 0);
@@ -162,7 +162,7 @@ impl Run<'_> {
             // A node has long since copied the lists of the tags that are always in use, at a chunk for each search.
             let only_warms =
                 number < schedule.first_timed && searches::has_only_hot_tags(market, &market.search(number));
-            for meter in std::iter::repeat_with(new_meter).take(if only_warms { 4 } else { 0 }) {
+            for meter in std::iter::repeat_with(new_meter).take(if only_warms { 12 } else { 0 }) {
                 finish(search(&meter, &estimates, index, &request)).0?;
                 if meter.tally.lock().held.candidates_moved == 0 {
                     break;

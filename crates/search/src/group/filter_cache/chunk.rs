@@ -4,7 +4,7 @@ use crate::packing::PackedSeqs;
 use crate::step::Reply;
 use epochal_model::{Epoch, Seq, Term};
 use epochal_store::{BLOCK, Snapshot, prefetch_among_many};
-use std::{cell::Cell, ops::Range};
+use std::ops::Range;
 
 /// Which versions in a range of seqs have a term.
 pub struct Chunk {
@@ -19,8 +19,8 @@ pub struct Chunk {
 
 /// A word has so many bits, under one of parity.
 const BITS: u64 = 63;
-/// How many seqs ahead a test starts its cache misses.
-pub const AHEAD: usize = 32;
+/// The seqs in one line of the cache.
+pub const LINE_SPAN: usize = 8 * BITS as usize;
 
 /// Whichever is smaller.
 enum Set {
@@ -56,44 +56,44 @@ impl Chunk {
         size_of::<Chunk>() + size_of_val(&items[..])
     }
 
+    #[inline]
     pub fn prefetch(&self, seq: Seq) {
         if let Set::Bitmap { first, words } = &self.set {
             prefetch_among_many(words, (seq.wrapping_sub(*first) / BITS) as usize);
         }
     }
 
-    /// Appends whether it has each of some ascending seqs of its range. False, with nothing appended, if a bit has flipped.
-    pub fn test(&self, seqs: &[Seq], out: &mut Vec<bool>) -> bool {
-        let start = out.len();
-        let is_intact = Cell::new(true);
-        let read = |&word: &u64| {
-            is_intact.set(is_intact.get() & word.count_ones().is_multiple_of(2));
+    /// Whether it has a seq of its range. Those that one `reading` is used for must ascend.
+    #[inline]
+    pub fn contains(&self, seq: Seq, reading: &mut Reading) -> bool {
+        let mut read = |&word: &u64| {
+            reading.is_damaged |= word.count_ones() % 2 == 1;
             word & !(1 << BITS)
         };
         match &self.set {
-            Set::Bitmap { first, words } => out.extend(seqs.iter().enumerate().map(|(place, seq)| {
-                seqs.get(place + AHEAD)
-                    .inspect(|seq| prefetch_among_many(words, (seq.wrapping_sub(*first) / BITS) as usize));
+            Set::Bitmap { first, words } => {
                 let bit = seq.wrapping_sub(*first);
                 words.get((bit / BITS) as usize).is_some_and(|word| read(word) >> (bit % BITS) & 1 == 1)
-            })),
+            }
             Set::Sorted(sorted) => {
-                let mut rest = &sorted[..];
-                out.extend(seqs.iter().map(|&seq| {
-                    let mut reach = 1;
-                    while rest.get(reach).is_some_and(|posting| read(posting) < seq) {
-                        reach *= 2;
-                    }
-                    rest = &rest[rest[..rest.len().min(reach)].partition_point(|posting| read(posting) < seq)..];
-                    rest.first().map(read) == Some(seq)
-                }));
+                let (rest, mut reach) = (&sorted[reading.passed..], 1);
+                while rest.get(reach).is_some_and(|posting| read(posting) < seq) {
+                    reach *= 2;
+                }
+                reading.passed += rest[..rest.len().min(reach)].partition_point(|posting| read(posting) < seq);
+                sorted.get(reading.passed).map(read) == Some(seq)
             }
         }
-        if !is_intact.get() {
-            out.truncate(start);
-        }
-        is_intact.get()
     }
+}
+
+/// What is kept from one look at a chunk to the next.
+#[derive(Default)]
+pub struct Reading {
+    /// Of its postings.
+    pub passed: usize,
+    /// Whether a bit has flipped, so that nothing that was read can be trusted.
+    pub is_damaged: bool,
 }
 
 fn with_parity(word: u64) -> u64 {
@@ -130,11 +130,11 @@ fn within<'a>(ascending: &'a [Seq], seqs: &Range<Seq>) -> &'a [Seq] {
 fn a_chunk_with_a_flipped_bit_tells_nothing() {
     for postings in [vec![1, 2, 3], vec![1, 5000]] {
         let mut chunk = Chunk::new(0..9000, Epoch(1), &[(postings, 9000)]);
-        let mut are_present = Vec::new();
-        assert!(chunk.test(&[0, 1], &mut are_present));
+        let mut reading = Reading::default();
+        assert_eq!(([0, 1].map(|seq| chunk.contains(seq, &mut reading)), reading.is_damaged), ([false, true], false));
         let (Set::Bitmap { words, .. } | Set::Sorted(words)) = &mut chunk.set;
         words[0] ^= 1;
-        assert!(!chunk.test(&[1], &mut are_present));
-        assert_eq!(are_present, [false, true]);
+        chunk.contains(1, &mut reading);
+        assert!(reading.is_damaged);
     }
 }

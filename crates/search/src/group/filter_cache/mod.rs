@@ -14,6 +14,7 @@ pub use chunk::{Chunk, postings_in};
 
 use crate::Limits;
 use crate::step::List;
+use chunk::{LINE_SPAN, Reading};
 use epochal_model::{Epoch, IndexId, Seq, Term};
 use epochal_store::{Masks, Sieve, Verdict};
 use parking_lot::Mutex;
@@ -164,35 +165,30 @@ impl CachedList {
         &chunks[chunks.partition_point(|chunk| chunk.seqs.end <= seq)..]
     }
 
-    /// Starts loading what some ascending seqs will need.
-    fn prefetch(&self, seqs: &[Seq]) {
-        let mut chunks = self.from(seqs.first().copied().unwrap_or(Seq::MAX)).iter().peekable();
-        for &seq in seqs {
-            while chunks.next_if(|chunk| chunk.seqs.end <= seq).is_some() {}
-            chunks.peek().inspect(|chunk| chunk.prefetch(seq));
-        }
-    }
-
     /// Which of some postings of another list are in this one.
-    pub fn test(&self, sieve: &Sieve, wanted: Masks) -> Verdict {
-        let mut seqs = Vec::new();
-        sieve.append_seqs(&wanted, &mut seqs);
-        self.prefetch(&seqs[..seqs.len().min(4 * chunk::AHEAD)]);
-        let mut are_present = Vec::with_capacity(seqs.len());
-        let mut chunks = &self.chunks[..self.usable];
-        while let Some(&next) = seqs.get(are_present.len()) {
-            chunks = &chunks[chunks.partition_point(|chunk| chunk.seqs.end <= next)..];
-            let Some(chunk) = chunks.first() else { break };
-            let rest = &seqs[are_present.len()..];
-            // What a damaged chunk covers is probed for, as if it had not been copied.
-            if !chunk.test(&rest[..rest.partition_point(|&seq| seq < chunk.seqs.end)], &mut are_present) {
-                break;
+    pub fn test(&self, sieve: &Sieve, mut wanted: Masks) -> Verdict {
+        let chunks = self.from(sieve.part.seqs().start);
+        let Some(end) = chunks.last().map(|last| last.seqs.end) else { return Verdict::at_most(wanted) };
+        let mut newer = Masks::NONE;
+        if end < sieve.part.seqs().end {
+            newer = wanted.clone();
+            newer.keep_places(sieve.postings.places_in(&(end..Seq::MAX)));
+            wanted = wanted - &newer;
+        }
+        let (mut loading, mut testing, mut reading) = (chunks, chunks, Reading::default());
+        let load = |seq| {
+            while loading[0].seqs.end <= seq {
+                loading = &loading[1..];
             }
-        }
-        let certain = wanted.filter(are_present.iter().copied());
-        if are_present.len() == seqs.len() {
-            return Verdict::exactly(certain);
-        }
-        Verdict::of(certain, wanted.filter(are_present.into_iter().chain(std::iter::repeat(true))))
+            loading[0].prefetch(seq)
+        };
+        let certain = sieve.test_seqs(&wanted, (LINE_SPAN, load), |seq| {
+            while testing[0].seqs.end <= seq {
+                (testing, reading.passed) = (&testing[1..], 0);
+            }
+            testing[0].contains(seq, &mut reading)
+        });
+        // What a damaged chunk covers is probed for, as if it had not been copied.
+        if reading.is_damaged { Verdict::at_most(wanted | newer) } else { Verdict::of(certain, newer) }
     }
 }
