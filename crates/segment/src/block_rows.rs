@@ -116,6 +116,6 @@ impl<'a> BlockRows<'a> {
 #[inline(always)]
 pub fn prefetch_record(segment: &Rows, row: RowId) {
     let Range { start, end } = segment.record(row);
-    segment.file.prefetch_among_many(start);
-    segment.file.prefetch_among_many(end.wrapping_sub(1));
+    segment.file.prefetch_line(start);
+    segment.file.prefetch_line(end.wrapping_sub(1));
 }

@@ -223,35 +223,31 @@ pub fn enlarged<T: Clone>(items: &Vec<T>, more: usize) -> Option<Vec<T>> {
 /// Starts loading an item into the cache, so that several misses can overlap.
 #[inline]
 pub fn prefetch<T>(items: &[T], index: usize) {
-    hint::<true>(items.as_ptr().wrapping_add(index).cast());
+    hint(items.as_ptr().wrapping_add(index).cast());
 }
 
 /// The same for the line that has one byte of something large.
 #[inline]
 pub fn prefetch_within<T>(item: &T, byte: usize) {
-    hint::<true>(std::ptr::from_ref(item).cast::<u8>().wrapping_add(byte));
+    hint(std::ptr::from_ref(item).cast::<u8>().wrapping_add(byte));
 }
 
 /// The same for all of a few items.
 #[inline]
 pub fn prefetch_all<T>(items: &[T]) {
-    (0..size_of_val(items)).step_by(64).for_each(|byte| hint::<false>(items.as_ptr().cast::<u8>().wrapping_add(byte)));
+    (0..size_of_val(items)).step_by(64).for_each(|byte| hint(items.as_ptr().cast::<u8>().wrapping_add(byte)));
 }
 
-/// The same for one of many. It stops at the second level of cache, which can await three times as many lines.
+/// To stop at the second level of cache gained a little on a Xeon, but on an EPYC it is hardly better than no hint at all. See
+/// `journal/search/misses-at-true-size.md`.
 #[inline]
-pub fn prefetch_among_many<T>(items: &[T], index: usize) {
-    hint::<false>(items.as_ptr().wrapping_add(index).cast());
-}
-
-#[inline]
-fn hint<const IS_URGENT: bool>(address: *const u8) {
+fn hint(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     #[allow(unsafe_code)]
     // SAFETY: a prefetch is only a hint. It has no effect on memory, and never faults, whatever the address.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
-        if IS_URGENT { _mm_prefetch(address.cast(), _MM_HINT_T0) } else { _mm_prefetch(address.cast(), _MM_HINT_T1) }
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch(address.cast(), _MM_HINT_T0)
     };
     let _ = address;
 }
@@ -271,7 +267,7 @@ pub fn read_ahead<K: Copy, T>(
         let line = 64 / size_of::<T>();
         match last.wrapping_sub(first) / line {
             lines if lines < run.len() => (0..=lines).for_each(|n| prefetch(items, last - n * line)),
-            _ => run.iter().for_each(|&key| prefetch_among_many(items, place(key))),
+            _ => run.iter().for_each(|&key| prefetch(items, place(key))),
         }
     };
     let mut ahead = keys.chunks(RUN);

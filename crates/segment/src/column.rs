@@ -1,7 +1,7 @@
 //! Columns that are still growing, in a memtable.
 
 use crate::checked::Checked;
-use crate::codec::{gallop, prefetch_among_many};
+use crate::codec::{gallop, prefetch};
 use crate::damage::{ensure_intact, evened, parity, unevened};
 use crate::{RowId, interner::Interner};
 use epochal_model::ColumnId;
@@ -225,11 +225,11 @@ impl Column {
     #[inline]
     pub fn gather(&self, rows: &[RowId]) -> impl Iterator<Item = &[i64]> {
         // If some rows have no value, it takes one miss to learn where the other will be.
-        let load_start = |&row: &RowId| prefetch_among_many(&self.starts, row as usize);
+        let load_start = |&row: &RowId| prefetch(&self.starts, row as usize);
         let load_values = |&row: &RowId| {
             let start = self.starts.get(row as usize).map_or(row, Place::get);
-            prefetch_among_many(&self.values, start as usize);
-            prefetch_among_many(&self.parities, start as usize);
+            prefetch(&self.values, start as usize);
+            prefetch(&self.parities, start as usize);
         };
         let has_starts = !self.starts.is_empty();
         rows.iter().take(2 * AHEAD).filter(|_| has_starts).for_each(load_start);

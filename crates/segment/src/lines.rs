@@ -11,7 +11,7 @@
 //! The CRC-32C starts from the file's name and the line's number, so that a line of zeros or one from elsewhere fails too.
 //! A read that meets a bad line does not return. See [`damage`](crate::damage).
 
-use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead};
+use crate::codec::{fixed_at, prefetch, read_ahead};
 use crate::damage::Damage;
 use bytes::Bytes;
 use epochal_platform::paging::{is_memory_short, may_need};
@@ -96,7 +96,7 @@ impl Lines {
     pub fn gather(&self, numbers: &[usize], out: &mut [u8]) {
         // If many more cache misses are started at once, the processor drops most.
         const AHEAD: usize = 32;
-        let load = |&number: &usize| prefetch_among_many(&self.stored, number * LINE_BYTES);
+        let load = |&number: &usize| prefetch(&self.stored, number * LINE_BYTES);
         let mut ahead = numbers.iter();
         ahead.by_ref().take(AHEAD).for_each(load);
         for (place, &number) in numbers.iter().enumerate() {
@@ -193,13 +193,13 @@ impl Lines {
     #[inline]
     pub fn prefetch_range(&self, range: Range<usize>) {
         let lines = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
-        lines.for_each(|line| prefetch_among_many(&self.stored, line.wrapping_mul(LINE_BYTES)));
+        lines.for_each(|line| prefetch(&self.stored, line.wrapping_mul(LINE_BYTES)));
     }
 
-    /// See [`prefetch_among_many`].
+    /// Starts loading the line that has a position.
     #[inline]
-    pub fn prefetch_among_many(&self, at: usize) {
-        prefetch_among_many(&self.stored, (at / CONTENT_BYTES).wrapping_mul(LINE_BYTES));
+    pub fn prefetch_line(&self, at: usize) {
+        prefetch(&self.stored, (at / CONTENT_BYTES).wrapping_mul(LINE_BYTES));
     }
 
     /// See [`read_ahead`].

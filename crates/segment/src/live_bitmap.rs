@@ -5,7 +5,7 @@
 //! one more bit for 32 seqs, which says that the deletes must be asked about their dead rows.
 
 use crate::checked::{Dwindling, Mirrored};
-use crate::codec::{prefetch, prefetch_among_many};
+use crate::codec::prefetch;
 use crate::rank::{WORD_SPAN, ones};
 use crate::tuning::counting::MAX_PICKED;
 
@@ -83,12 +83,12 @@ impl LiveBitmap {
         let doubts = (doubt_at(words.start)..doubt_at(words.end) + WORDS_PER_LINE).step_by(WORDS_PER_LINE);
         // Only the dead need those.
         if doubts.len() <= wanted.count_ones() as usize / 2 {
-            doubts.for_each(|word| prefetch_among_many(&self.doubts, word));
+            doubts.for_each(|word| prefetch(&self.doubts, word));
         }
         if words.len() / WORDS_PER_LINE < wanted.count_ones() as usize {
-            words.step_by(WORDS_PER_LINE).for_each(|word| prefetch_among_many(&self.words, word));
+            words.step_by(WORDS_PER_LINE).for_each(|word| prefetch(&self.words, word));
         } else {
-            ones(wanted).for_each(|place| prefetch_among_many(&self.words, word_at(place)));
+            ones(wanted).for_each(|place| prefetch(&self.words, word_at(place)));
         }
     }
 

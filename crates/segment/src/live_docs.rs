@@ -7,7 +7,7 @@
 
 use super::live_bitmap::{LiveBitmap, RUN};
 use crate::checked::Checked;
-use crate::codec::{gallop, prefetch, prefetch_among_many, read_ahead};
+use crate::codec::{gallop, prefetch, read_ahead};
 use crate::damage::{evened, unevened};
 use crate::deletes::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
@@ -106,7 +106,7 @@ impl LiveDocs {
             let mut offsets = [0; RUN];
             for (offset, seq) in offsets.iter_mut().zip(seqs) {
                 *offset = seq.wrapping_sub(self.base).min(u32::MAX.into()) as u32;
-                prefetch_among_many(words, (*offset / WORD_SPAN) as usize);
+                prefetch(words, (*offset / WORD_SPAN) as usize);
             }
             self.live.prefetch_run(&offsets, mask::first(seqs.len()) as u64);
             (offsets, seqs.len())

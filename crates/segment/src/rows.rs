@@ -570,11 +570,11 @@ impl<'a> Cells<'a> {
     #[inline]
     pub fn prefetch(&self, row: RowId) {
         // Some fields lie across two cache lines, and to wait for those would cost more than all the rest.
-        self.file.prefetch_among_many(self.first_bit(row) / 8);
-        self.file.prefetch_among_many((self.first_bit(row) + self.bits as usize - 1) / 8);
+        self.file.prefetch_line(self.first_bit(row) / 8);
+        self.file.prefetch_line((self.first_bit(row) + self.bits as usize - 1) / 8);
         if self.layout.list().is_some() {
             // The next record tells where its values end.
-            self.file.prefetch_among_many(self.first_bit(row + 1) / 8);
+            self.file.prefetch_line(self.first_bit(row + 1) / 8);
         }
     }
 

@@ -66,7 +66,7 @@ mod usage;
 pub use changes::{ChangeWriter, trace_terms};
 pub use checkpoint::{Export, Flaws, Space, lacks_manifest};
 pub use commons::Commons;
-pub use epochal_segment::codec::prefetch_among_many;
+pub use epochal_segment::codec::prefetch;
 pub use epochal_segment::column::Bounds;
 pub use epochal_segment::companions::{Companions, Text};
 pub use epochal_segment::damage::Damage;

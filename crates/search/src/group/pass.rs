@@ -263,7 +263,7 @@ impl<'a, P: Peers> Execution<'a, P> {
                 (sampled, counted, samples, match_rate) = (0, 0, 0, FIRST_MATCH_RATE);
             }
         }
-        Ok(())
+        self.copy_a_local_chunk().await
     }
 
     /// Whether the driver's postings tell nothing of their scores, as when a tag drives a search for words. None could then
@@ -378,7 +378,9 @@ impl<'a, P: Peers> Execution<'a, P> {
             candidates.drop_deleted();
             self.filter(&mut candidates);
         }
-        if purpose == Purpose::Nominate && !candidates.is_covering && !self.local_lists.is_empty() {
+        // Codes have left few that their rows would rule out.
+        let is_unpruned = || !candidates.is_covering && !candidates.postings.has_codes();
+        if purpose == Purpose::Nominate && !self.local_lists.is_empty() && is_unpruned() {
             self.keep_competitive(&mut candidates, purpose);
         }
         if candidates.is_empty() {

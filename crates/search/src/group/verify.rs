@@ -11,6 +11,7 @@ use crate::step::{List, Pass, Probe, ProbedList, Reply, Request, Step, unexpecte
 use epochal_model::{Error, ErrorKind, GroupId, Seq};
 use epochal_store::{Frequency, Snapshot};
 use futures::future::{try_join, try_join_all};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 /// Where a pass runs. The steps that it sends side by side share this.
@@ -144,13 +145,22 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.resume(deferred, &routes, &mut answers).await
     }
 
+    /// A copy is quicker to test than a list is to probe, even one of this group.
+    pub async fn copy_a_local_chunk(&mut self) -> Result<(), Error> {
+        let probes =
+            Vec::from_iter(self.local_lists.iter().map(|&(list, _)| (list, self.work[list])).filter(|it| it.1 > 0));
+        if probes.is_empty() { Ok(()) } else { Box::pin(self.site().copy_a_chunk(self.reader, &probes)).await }
+    }
+
     /// Has the questions answered, and the statistics of all scored lists fetched.
     async fn ask(&mut self, questions: &[Question]) -> Result<Vec<Answers>, Error> {
         let mut parcels = self.parcels(questions);
         let site = self.site();
         let steps = parcels.iter_mut().map(|(group, parcel)| site.send(*group, std::mem::take(&mut parcel.probes)));
+        let probes = questions.iter().flat_map(|it| it.lists.iter().map(|&list| (list, it.seqs.len() as u64)));
+        let probes: SmallVec<[_; 8]> = probes.collect();
         let (replies, ()) =
-            try_join(try_join_all(steps.collect::<Vec<_>>()), site.copy_a_chunk(self.reader, questions)).await?;
+            try_join(try_join_all(steps.collect::<Vec<_>>()), site.copy_a_chunk(self.reader, &probes)).await?;
 
         let mut answers: Vec<Answers> = questions.iter().map(|it| vec![Vec::new(); it.lists.len()]).collect();
         for (&(group, ref parcel), reply) in parcels.iter().zip(replies) {

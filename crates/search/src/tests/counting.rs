@@ -136,7 +136,7 @@ fn usual_searches() -> Vec<Search> {
     let oak = |filter, must_not| Query::Bool(Bool { must: vec![word("oak")], filter, must_not, ..Bool::default() });
     let (sale, cheap) = (Query::Term(TAG, "sale".into()), Query::NumberRange(PRICE, 130, 2777));
     let either =
-        Query::Bool(Bool { should: vec![word("elm"), word("ash")], minimum_should_match: 1, ..Bool::default() });
+        Query::Bool(Bool { should: vec![word("elm"), word("oak")], minimum_should_match: 1, ..Bool::default() });
     let bands = Aggregation::Numbers(
         PRICE,
         Arithmetic::Ranges(vec![(-5.0, 1001.0), (1001.0, 1003.0), (70.0, 4e3), (6e3, 7e3)]),
@@ -195,7 +195,7 @@ fn check_tallies(seed: u64, search: &Search) {
                 scanned.extend((size == 0).then_some(traffic.scanned));
             }
         }
-        let spared = scanned.iter().filter(|&&postings| postings < scanned[0] / 4).count();
+        let spared = scanned.iter().filter(|&&postings| postings < LISTINGS / 10).count();
         assert!(spared >= 10, "tallies served only {spared} of {scanned:?}, of {search:?}");
     });
 }

@@ -9,7 +9,7 @@
 //! register. So the cache misses for a blob's tokens overlap, which matters since a fetch finds its codebook cold.
 
 use super::tokenizer::Tokenizer;
-use crate::codec::{prefetch_among_many, u64_at};
+use crate::codec::{prefetch, u64_at};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Weak};
@@ -124,7 +124,7 @@ impl Codebook {
                     return count;
                 }
                 *number = self.firsts[class] + ((word >> CLASS_BITS) as u16 & ((1 << width) - 1));
-                prefetch_among_many(&self.tokens, usize::from(*number));
+                prefetch(&self.tokens, usize::from(*number));
                 word >>= CLASS_BITS + width;
                 count += 1;
             }

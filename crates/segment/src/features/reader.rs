@@ -63,7 +63,7 @@ impl Chunk<'_> {
         }
         self.file.prefetch_range(self.directory..self.skip_position(0));
         let step = self.skips().div_ceil(LINES_AT_ONCE);
-        (step - 1..self.skips()).step_by(step).for_each(|skip| self.file.prefetch_among_many(self.skip_position(skip)));
+        (step - 1..self.skips()).step_by(step).for_each(|skip| self.file.prefetch_line(self.skip_position(skip)));
     }
 
     /// And then the beginning of one feature. Nothing is verified on the way, since nothing but time depends on it.

@@ -79,6 +79,12 @@ impl<'a> Postings<'a> {
         list.features()
     }
 
+    /// Whether it has codes for columns, and planes for marks.
+    #[inline]
+    pub fn has_codes(&self) -> bool {
+        self.payload().is_some_and(|payload| payload.contents.is_long)
+    }
+
     /// Whether it tells of its postings' other words.
     pub fn has_features(&self) -> bool {
         self.features().is_some()

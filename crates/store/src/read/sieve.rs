@@ -74,7 +74,7 @@ impl<'a> Sieve<'a> {
 
     /// Whether tests of columns are cheap, since the list has codes for them.
     pub fn has_codes(&self) -> bool {
-        self.postings.payload().is_some_and(|payload| payload.contents.is_long)
+        self.postings.has_codes()
     }
 
     /// Whether its postings may have signatures. If not, [`signed_with`](Self::signed_with) rules none out.

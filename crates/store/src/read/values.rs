@@ -235,9 +235,9 @@ impl Codes<'_> {
         }
         wanted.append_places(out);
         let (places, position) = (&mut out[start..], |place: u32| self.stride.first_bit(place) / 8);
-        places.iter().take(AHEAD).for_each(|&place| file.prefetch_among_many(position(place)));
+        places.iter().take(AHEAD).for_each(|&place| file.prefetch_line(position(place)));
         for at in 0..places.len() {
-            places.get(at + AHEAD).inspect(|&&place| file.prefetch_among_many(position(place)));
+            places.get(at + AHEAD).inspect(|&&place| file.prefetch_line(position(place)));
             places[at] = self.stride.code_in(file.number(position(places[at]), self.stride.bits / 8));
         }
     }

@@ -46,7 +46,7 @@ impl Wanted<'_> {
         let newest = postings.blocks().saturating_sub(SUPERBLOCK)..postings.blocks();
         postings.whole_list().inspect(|list| list.prefetch_skips(newest.end - 1));
         for plane in self.marks.iter().filter_map(|mark| payload.mark_plane(mark.place())) {
-            payload.file.prefetch_among_many(plane.of_block(newest.start));
+            payload.file.prefetch_line(plane.of_block(newest.start));
         }
         for &column in self.columns.iter().filter(|_| payload.contents.is_long) {
             let Some(numbers) = part.numbers(column).or_else(|| Some(part.keywords(column)?.ordinals())) else {
@@ -56,9 +56,7 @@ impl Wanted<'_> {
                 prefetch_all(lowest);
             }
             postings.block_bounds(numbers).inspect(|bounds| bounds.prefetch(newest.clone()));
-            payload
-                .code_stride(numbers.key())
-                .inspect(|it| payload.file.prefetch_among_many(it.of_block(newest.start)));
+            payload.code_stride(numbers.key()).inspect(|it| payload.file.prefetch_line(it.of_block(newest.start)));
         }
     }
 }

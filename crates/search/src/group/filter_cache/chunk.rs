@@ -3,7 +3,7 @@
 use crate::packing::PackedSeqs;
 use crate::step::Reply;
 use epochal_model::{Epoch, Seq, Term};
-use epochal_store::{BLOCK, Snapshot, prefetch_among_many};
+use epochal_store::{BLOCK, Snapshot, prefetch};
 use std::ops::Range;
 
 /// Which versions in a range of seqs have a term.
@@ -59,7 +59,7 @@ impl Chunk {
     #[inline]
     pub fn prefetch(&self, seq: Seq) {
         if let Set::Bitmap { first, words } = &self.set {
-            prefetch_among_many(words, (seq.wrapping_sub(*first) / BITS) as usize);
+            prefetch(words, (seq.wrapping_sub(*first) / BITS) as usize);
         }
     }
 

@@ -3,7 +3,7 @@
 use super::{Chunk, Fetch};
 use crate::group::Peers;
 use crate::group::probe::ListReader;
-use crate::group::verify::{Question, Site};
+use crate::group::verify::Site;
 use crate::step::List;
 use epochal_events::{Event, emit};
 use epochal_model::{Error, GroupId, Seq};
@@ -11,9 +11,10 @@ use futures::future::try_join_all;
 use std::collections::BTreeMap;
 
 impl<'a, P: Peers> Site<'a, P> {
-    /// Fetches the next chunk of one of the lists that some questions are about, if the cache wants any.
-    pub async fn copy_a_chunk(&self, driver: &ListReader<'_>, questions: &[Question]) -> Result<(), Error> {
-        let Some((list, fetch, end)) = self.chunk_to_copy(driver, questions) else { return Ok(()) };
+    /// Fetches the next chunk of one of some lists, if the cache wants any. Each is given by its place, with the candidates that it
+    /// is probed for.
+    pub async fn copy_a_chunk(&self, driver: &ListReader<'_>, probes: &[(usize, u64)]) -> Result<(), Error> {
+        let Some((list, fetch, end)) = self.chunk_to_copy(driver, probes) else { return Ok(()) };
         let seqs = fetch.from..end;
         let term = &list.terms[0];
         let groups = list.place.groups();
@@ -25,11 +26,10 @@ impl<'a, P: Peers> Site<'a, P> {
         Ok(())
     }
 
-    fn chunk_to_copy(&self, driver: &ListReader<'_>, questions: &[Question]) -> Option<(&'a List, Fetch, Seq)> {
+    fn chunk_to_copy(&self, driver: &ListReader<'_>, probes: &[(usize, u64)]) -> Option<(&'a List, Fetch, Seq)> {
         let mut probed = BTreeMap::<usize, u64>::new();
-        for Question { lists, seqs, .. } in questions {
-            let copied = lists.iter().filter(|&&list| super::is_copied(&self.pass.lists[list]));
-            copied.for_each(|&list| *probed.entry(list).or_default() += seqs.len() as u64);
+        for &(list, candidates) in probes.iter().filter(|it| super::is_copied(&self.pass.lists[it.0])) {
+            *probed.entry(list).or_default() += candidates;
         }
         probed.into_iter().find_map(|(place, candidates)| {
             // Seqs grow with the epoch, so every version before one that the snapshot shows is in some group by now.
