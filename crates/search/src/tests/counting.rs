@@ -185,7 +185,9 @@ fn check_tallies(seed: u64, search: &Search) {
                 let other = Search { aggregations: vec![facet(COLOUR), facet(COLOUR)], size: 0, ..search.clone() };
                 cluster.check(Limits { short_list: u32::MAX, ..limits }, cluster.latest(), &other).await;
             }
-            for (epoch, size) in [(random.pick(&[any, before]), search.size), (cluster.latest(), 0)] {
+            for (epoch, size) in
+                [(random.pick(&[any, before]), search.size), (cluster.latest(), 0), (cluster.latest(), 0)]
+            {
                 let search = &Search { size, ..search.clone() };
                 let expected = |it| super::trees::expected((&cluster, epoch), search, &search.query, it);
                 let page = cluster.expected(epoch, &Search { aggregations: Vec::new(), ..search.clone() });
@@ -196,7 +198,8 @@ fn check_tallies(seed: u64, search: &Search) {
             }
         }
         let spared = scanned.iter().filter(|&&postings| postings < LISTINGS / 10).count();
-        assert!(spared >= 10, "tallies served only {spared} of {scanned:?}, of {search:?}");
+        // Merges leave the first count of a round with no tally now and then.
+        assert!(spared >= 20, "tallies served only {spared} of {scanned:?}, of {search:?}");
     });
 }
 
