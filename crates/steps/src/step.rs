@@ -51,6 +51,11 @@ impl Step {
         of_terms + squared(scored / 8) + squared(columns / 4) + squared(sort_values / 128)
     }
 
+    /// Whether it walks a dictionary, which a gateway asks of all groups alike.
+    pub fn is_for_every_group(&self) -> bool {
+        matches!(self.0, Request::Expand(_) | Request::Survey(_))
+    }
+
     /// Whether it may take long, and wait for steps of its own. Any other step is brief, and waits for nothing.
     pub fn is_pass(&self) -> bool {
         matches!(self.0, Request::Pass(_))

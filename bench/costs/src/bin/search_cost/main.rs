@@ -7,6 +7,7 @@ mod meter;
 mod placement;
 mod report;
 mod searches;
+mod shop;
 mod stores;
 mod turn;
 
@@ -34,6 +35,9 @@ struct Options {
     /// One of the referee's files.
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../referee/workloads/peak.toml"))]
     workload: PathBuf,
+    /// Dress the searches as the `shop` of this workload says. The generator cannot check their answers.
+    #[arg(long)]
+    shop: Option<PathBuf>,
     /// In place of the workload's.
     #[arg(long)]
     seed: Option<u64>,
@@ -101,6 +105,9 @@ fn measure(options: &Options) -> Result<()> {
     progress("began");
     stores::IS_TIGHT.store(options.tight, std::sync::atomic::Ordering::Relaxed);
     let workload = Workload::read(&options.workload)?;
+    let shop = options.shop.as_deref().map(Workload::read).transpose()?.and_then(|it| it.searches.shop);
+    ensure!(shop.is_some() == options.shop.is_some(), "the workload of --shop has no [shop]");
+    ensure!(shop.is_none() || options.check == 0, "--shop needs --check 0");
     let seed = options.seed.unwrap_or(workload.seed);
     let market = &Market { workload: Workload { listings: options.listings, seed, ..workload } };
     ensure!(options.group.iter().all(|&group| group < options.groups), "--group must be less than --groups");
@@ -121,7 +128,7 @@ fn measure(options: &Options) -> Result<()> {
     let load = Load { listings: options.listings, dead_one_in: options.dead_one_in };
     let schedule = Schedule::new(options, market, options.searches * u64::from(options.groups) / groups.len() as u64);
     let edits = &Edits::new(market, load, schedule.epochs(), schedule.edits_an_epoch);
-    let run = Run { options, runtime: runtime.handle(), market, index, load, edits, schedule };
+    let run = Run { options, runtime: runtime.handle(), market, index, load, edits, schedule, shop };
 
     let mut results = Results::default();
     groups.chunks(options.at_once.into()).try_for_each(|held| run.turn(held, &mut results))?;

@@ -1,6 +1,6 @@
 //! Runs one search's steps on the spot, encoded and decoded as on a network, and counts what the held groups' passes take.
 
-use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, IndexId};
+use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, IndexId, Seq};
 use epochal_search::{Answer, FilterCache, Groups, Peers, Plan, Step, answer};
 use epochal_store::{Snapshot, rows_read};
 use futures::future::BoxFuture;
@@ -30,6 +30,8 @@ pub struct Work {
     pub rows_read: u64,
     pub bytes: u64,
     pub steps: u64,
+    /// Those that the gateway read, for phrases and wide prefixes.
+    pub documents: u64,
 }
 
 impl std::ops::AddAssign for Work {
@@ -41,6 +43,7 @@ impl std::ops::AddAssign for Work {
         self.rows_read += other.rows_read;
         self.bytes += other.bytes;
         self.steps += other.steps;
+        self.documents += other.documents;
     }
 }
 
@@ -48,6 +51,8 @@ impl std::ops::AddAssign for Work {
 pub struct Tally {
     pub held: Work,
     pub stood_in: Work,
+    /// What the held groups took for the steps that go to every group, such as walks through their dictionaries.
+    pub everywhere: Duration,
     pub plans: String,
 }
 
@@ -67,6 +72,7 @@ pub struct Meter<'a> {
     pub thread_name: Option<&'static CStr>,
     pub tally: Mutex<Tally>,
     pub recalled: Option<&'a Recalled>,
+    pub source: Option<&'a (dyn Fn(Seq) -> String + Sync)>,
 }
 
 impl<'a> Meter<'a> {
@@ -82,6 +88,7 @@ impl<'a> Meter<'a> {
             thread_name: None,
             tally,
             recalled: None,
+            source: None,
         }
     }
 
@@ -168,7 +175,13 @@ impl Peers for Call<'_> {
 impl Groups for Meter<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         let call = Call { meter: self, filters: &self.filters[self.place_of(group)], bytes: 0.into(), steps: 0.into() };
-        if !step.is_pass() {
+        if step.is_for_every_group() {
+            let began = cpu_time();
+            let (answer, tally) = (finish(call.send(group, step)).0, &mut *self.tally.lock());
+            *(if self.held.contains(&group) { &mut tally.everywhere } else { &mut tally.stood_in.cpu }) +=
+                cpu_time() - began;
+            return answer;
+        } else if !step.is_pass() {
             return call.send(group, step).await;
         }
         let mut work = Work { passes: 1, ..Work::default() };
@@ -211,8 +224,13 @@ impl Groups for Meter<'_> {
         &self.account
     }
 
-    async fn sources(&self, _: &[Hit], _: &[String]) -> Result<Vec<(Epoch, bytes::Bytes)>, Error> {
-        unreachable!("the main job has no phrases")
+    async fn sources(&self, hits: &[Hit], _: &[String]) -> Result<Vec<(Epoch, bytes::Bytes)>, Error> {
+        let (began, source) = (cpu_time(), self.source.expect("only the searches that are timed read documents"));
+        let sources = hits.iter().map(|hit| (Epoch(0), source(hit.seq).into())).collect();
+        let tally = &mut *self.tally.lock();
+        tally.held.documents += hits.len() as u64;
+        tally.stood_in.cpu += cpu_time() - began;
+        Ok(sources)
     }
 
     fn note_plan(&self, plan: &Plan) {

@@ -15,11 +15,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Of the part of one search that was timed.
 pub struct Cost {
+    pub class: &'static str,
     /// Of its passes. It stands for so much of a search, whose other passes cost alike.
     pub share: f64,
     pub work: Work,
     /// That share of the planning and merging.
     pub gateway: Duration,
+    /// And of the walks through the dictionaries of all groups.
+    pub walks: Duration,
     /// In a row. It is known only if all of its passes ran in one turn.
     pub messages: Option<u64>,
     pub plans: String,
@@ -29,7 +32,7 @@ pub struct Cost {
 
 impl Cost {
     fn micros(&self) -> f64 {
-        micros(self.work.cpu + self.gateway)
+        micros(self.work.cpu + self.gateway + self.walks)
     }
 }
 
@@ -54,6 +57,7 @@ impl Results {
             cost.share += earlier.share;
             cost.work += earlier.work;
             cost.gateway += earlier.gateway;
+            cost.walks += earlier.walks;
         }
         self.searches.insert(number, cost);
         Ok(())
@@ -112,6 +116,13 @@ impl Results {
             all.mean(|cost| cost.work.bytes as f64),
             messages.iter().sum::<u64>() as f64 / messages.len() as f64,
         );
+        if run.shop.is_some() {
+            let walks = all.mean(|cost| micros(cost.walks));
+            let documents = all.mean(|cost| cost.share * cost.work.documents as f64);
+            println!(
+                "It took {walks:.0} us in dictionaries, and read {documents:.0} documents, whose fetching is not timed"
+            );
+        }
         self.print_stores(run);
         let checksums = all.0.iter().map(|cost| xxh3_64(format!("{:?}", cost.found).as_bytes()));
         // Otherwise the planner's estimates decide which searches are among them.
@@ -127,7 +138,7 @@ impl Results {
             let (search, hash) = (market.search(number), xxh3_64(format!("{:?}", cost.found).as_bytes()));
             let Cost { share, plans, work: Work { postings_scanned, candidates_moved, rows_read, bytes, .. }, .. } =
                 cost;
-            let (class, kind) = (searches::class(&search), searches::kind(market, &search).to_string_lossy());
+            let (class, kind) = (cost.class, searches::kind(market, &search).to_string_lossy());
             let costs = format!("{:.0}\t{postings_scanned}\t{candidates_moved}\t{rows_read}\t{bytes}", cost.micros());
             format!("{number}\t{hash:x}\t{class}\t{kind}\t{share}\t{costs}\t{plans}\t{search:?}\n")
         };
@@ -139,10 +150,7 @@ impl Results {
         for (&number, cost) in &self.searches {
             let search = run.market.search(number);
             let topic = searches::has_topic_tag(run.market, &search).then_some("with a topic tag");
-            topic
-                .into_iter()
-                .chain([searches::class(&search)])
-                .for_each(|it| classes.entry(it).or_default().0.push(cost));
+            topic.into_iter().chain([cost.class]).for_each(|it| classes.entry(it).or_default().0.push(cost));
         }
         println!("CPU, us              % CPU%   mean   p50    p99  p99.9 local%  moved  scanned   rows");
         for (name, class) in classes.iter().chain([(&"ALL", all)]) {

@@ -1,11 +1,11 @@
 //! One turn: builds or reopens the stores of some groups, edits them, and times the passes that they drive.
 
-use crate::corpus::{Edits, Load};
+use crate::corpus::{Edits, Load, Version};
 use crate::feeds::Feeder;
 use crate::meter::{Meter, Recalled, Tally, cpu_time, finish};
 use crate::report::{Cost, Results};
 use crate::stores::{self, Kept, NODE_MEMORY, Pace};
-use crate::{Options, build, progress, searches};
+use crate::{Options, build, progress, searches, shop};
 use anyhow::{Result, ensure};
 use epochal_model::{Epoch, GroupId, Index, Quota, Search, SortBy, SortKey, Term};
 use epochal_platform::Host;
@@ -13,7 +13,7 @@ use epochal_search::{Estimates, FilterCache, search};
 use epochal_store::Snapshot;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use referee::market::Market;
+use referee::{market::Market, wire, workload::Shop};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::{fs, path::Path, thread};
@@ -31,6 +31,7 @@ pub struct Run<'a> {
     pub load: Load,
     pub edits: &'a Edits,
     pub schedule: Schedule,
+    pub shop: Option<Shop>,
 }
 
 /// Which searches there are, and when. Epochs are counted from the end of the load.
@@ -153,6 +154,10 @@ impl Run<'_> {
             Recalled::new(kept.unwrap_or_default())
         });
         let caches = CacheFlusher::new(options.flush_mb << 20);
+        let source = |seq| {
+            let Version { id, revision, .. } = self.edits.version(seq);
+            wire::document(market, id, revision).expect("a delete makes no version")
+        };
         let time = |(number, request, snapshots): (u64, Search, Vec<Snapshot>)| {
             let new_meter = || {
                 let mut meter = Meter::new(feeder.held, &snapshots, &filters);
@@ -168,20 +173,30 @@ impl Run<'_> {
                     break;
                 }
             }
+            let (class, requests) = match self.shop.as_ref().filter(|_| !market.search(number).words.is_empty()) {
+                Some(shop) => shop::dress(market, index, shop, number)?,
+                None => (searches::class(&market.search(number)), vec![request]),
+            };
             let mut meter = new_meter();
+            meter.source = Some(&source);
             if number >= schedule.first_timed {
                 meter.thread_name = options.profile.then(|| searches::kind(market, &market.search(number)));
                 caches.flush();
             }
             let began = cpu_time();
-            let (found, messages) = finish(search(&meter, &estimates, index, &request));
+            let answers = requests.iter().map(|request| finish(search(&meter, &estimates, index, request)));
+            let (found, messages) = answers.reduce(|a, b| (a.0.and(b.0), a.1 + b.1)).expect("there is a search");
             let all = cpu_time() - began;
-            let Tally { held, stood_in, plans } = meter.tally.into_inner();
+            let Tally { held, stood_in, everywhere, plans } = meter.tally.into_inner();
             let share = held.passes as f64 / (held.passes + stood_in.passes).max(1) as f64;
-            let gateway = (all - held.cpu - stood_in.cpu).mul_f64(share);
+            let gateway = (all - held.cpu - stood_in.cpu - everywhere).mul_f64(share);
+            let walks = everywhere.mul_f64(share * f64::from(options.groups) / feeder.held.len() as f64);
             let messages = (stood_in.passes == 0).then_some(messages);
             let epoch = schedule.epoch_of(number);
-            anyhow::Ok((number, Cost { share, work: held, gateway, messages, plans, epoch, found: found? }))
+            anyhow::Ok((
+                number,
+                Cost { class, share, work: held, gateway, walks, messages, plans, epoch, found: found? },
+            ))
         };
         thread::scope(|scope| {
             let (sender, due) = mpsc::sync_channel(0);
