@@ -185,21 +185,24 @@ fn check_tallies(seed: u64, search: &Search) {
                 let other = Search { aggregations: vec![facet(COLOUR), facet(COLOUR)], size: 0, ..search.clone() };
                 cluster.check(Limits { short_list: u32::MAX, ..limits }, cluster.latest(), &other).await;
             }
-            for (epoch, size) in
-                [(random.pick(&[any, before]), search.size), (cluster.latest(), 0), (cluster.latest(), 0)]
-            {
+            for (epoch, size) in [(random.pick(&[any, before]), search.size), (cluster.latest(), 0)] {
                 let search = &Search { size, ..search.clone() };
                 let expected = |it| super::trees::expected((&cluster, epoch), search, &search.query, it);
                 let page = cluster.expected(epoch, &Search { aggregations: Vec::new(), ..search.clone() });
                 let expected = Found { aggregations: search.aggregations.iter().map(expected).collect(), ..page };
-                let (found, traffic) = cluster.search(limits, epoch, search).await;
-                assert_eq!(found, Ok(expected), "in round {round}, at epoch {epoch}, {search:?}");
-                scanned.extend((size == 0).then_some(traffic.scanned));
+                let mut fewest = usize::MAX;
+                // Each step goes to either replica, and each of those has tallies of its own.
+                for _ in 0..if size == 0 { 6 } else { 2 } {
+                    let (found, traffic) = cluster.search(limits, epoch, search).await;
+                    assert_eq!(found.as_ref(), Ok(&expected), "in round {round}, at epoch {epoch}, {search:?}");
+                    fewest = fewest.min(traffic.scanned);
+                }
+                scanned.extend((size == 0).then_some(fewest));
             }
         }
         let spared = scanned.iter().filter(|&&postings| postings < LISTINGS / 10).count();
-        // Merges leave the first count of a round with no tally now and then.
-        assert!(spared >= 20, "tallies served only {spared} of {scanned:?}, of {search:?}");
+        // In the first rounds, all is still in memtables.
+        assert!(spared >= 10, "tallies served only {spared} of {scanned:?}, of {search:?}");
     });
 }
 
