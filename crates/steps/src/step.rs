@@ -63,6 +63,11 @@ impl Step {
 }
 
 impl Answer {
+    /// That of a pass which has found nothing.
+    pub fn without_matches() -> Answer {
+        Answer(Reply::Passed(Box::default()))
+    }
+
     /// Whether the step was a pass that was not run, since another list would be cheaper.
     pub fn is_declined(&self) -> bool {
         matches!(self.0, Reply::Declined(_))

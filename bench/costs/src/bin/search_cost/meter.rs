@@ -68,6 +68,8 @@ pub struct Meter<'a> {
     /// If set, the search fails once it has said where its first passes go.
     pub only_plans: bool,
     pub notes_plans: bool,
+    /// If set, the stand-in's passes find nothing.
+    pub skips_stand_in: bool,
     /// What the thread is named during the held groups' passes.
     pub thread_name: Option<&'static CStr>,
     pub tally: Mutex<Tally>,
@@ -85,6 +87,7 @@ impl<'a> Meter<'a> {
             account,
             only_plans: false,
             notes_plans: false,
+            skips_stand_in: false,
             thread_name: None,
             tally,
             recalled: None,
@@ -191,6 +194,9 @@ impl Groups for Meter<'_> {
             return Err(ErrorKind::Unavailable.because("the search is only being planned"));
         }
         let mut pass = pin!(async {
+            if self.skips_stand_in && !self.held.contains(&group) {
+                return Ok(Answer::without_matches());
+            }
             let Some(recalled) = self.recalled.filter(|_| !self.held.contains(&group)) else {
                 return call.send(group, step).await;
             };

@@ -179,6 +179,7 @@ impl Run<'_> {
             };
             let mut meter = new_meter();
             meter.source = Some(&source);
+            meter.skips_stand_in = self.shop.is_some();
             if number >= schedule.first_timed {
                 meter.thread_name = options.profile.then(|| searches::kind(market, &market.search(number)));
                 caches.flush();
