@@ -1,7 +1,7 @@
 # Clients that wait for the pause between epochs
 
 > **In short.** The pause grew with the rate of requests, and so it capped clients that each wait for an answer. The leader now finds that out by trial, and then hardly pauses.
-> In the simulator a write among 32 such clients takes 11 ms, from 25. **32 real buyers get [0.9 times a warm OpenSearch's sales](#beside-opensearch),** where twice was wanted.
+> Gateways then [keep their clients in step](#all-clients-in-every-epoch), which sold 1.6 times as much again in an experiment. **Twice [a warm OpenSearch's sales](#beside-opensearch) was wanted, and is not reached.**
 
 **The problem.** [32 buyers of one item](../features/scripts.md#updates) sold 2,300 a second in a cluster's first run, and 1,700 later. A pause that is proportional to the rate, and a rate that is 32 over the pause, meet at about that figure.
 The first run was faster because the rate is smoothed over a second.
@@ -45,3 +45,34 @@ a few epochs is skewed by where it ends.
 | OpenSearch, after 138,000 sales or more | 3,936 | 3,939 | 4,096 | 26 to 29 | 835 to 928 |
 
 Twelve nodes sold 3,087, 3,270 and 2,744 a second in one cold round.
+
+## All clients in every epoch
+
+**The problem.** In haste an epoch held one gateway's batch, and three were under way at once. Each takes some 30 syncs and as many messages, so each step of a sale queued behind another epoch's.
+
+[An experiment](haste-variants.patch) on `561f1393` tried the options in one call of the quiet machine: three nodes on one disk, 32 buyers, and two rounds of 9,000 sales each. The disk's speed wandered, and it was slower than in the table above.
+OpenSearch was not run beside it.
+
+| Option | Sales a second | In `/dev/shm` | With one partition and one group |
+| --- | --- | --- | --- |
+| As it was | 2,438; 2,657; 2,587; 2,785 | 4,670; 5,050 | 4,030; 3,927 |
+| No pause and no timers | 2,554; 2,398 | | |
+| Also, the gateway's turn ends once its batch is staged | 2,975; 2,553 | 5,652; 5,107 | 4,644; 4,332 |
+| No pause, and only one or two epochs ahead of the watermark | 2,778 to 3,374 | | |
+| No pause, and the leader waits for every recent gateway | 3,730; 4,284 | | |
+| No pause, and a gateway waits for its answers and then for those clients | 3,677; 4,778 | | |
+| **Both of the last two,** kept | 3,151 to 4,787, with a median of 4,400 in eight rounds | 6,500; 5,988 | 5,598; 4,035 |
+| The same with 4 threads a node, and not 32 | 5,241; 5,268 | | |
+
+The wrong guess was that of the section above: to shorten the gateway's turn only made more epochs.
+
+| Median, ms | Staging | Sealing | From proposing an epoch to its watermark | A whole batch |
+| --- | --: | --: | --: | --: |
+| As it was | 0.85 | 1.4 | 4.4 | 7.6 |
+| In step | 0.5 | 0.9 | 3.4 | 5.1 |
+| One buyer alone | 0.5 | 0.8 | 3.0 | 4.0 |
+
+**What is left.** A round takes 6.5 ms, and twice OpenSearch's rate would need 4. It has four syncs in a row: the staging, the seal, the partitions' logs and the groups'. Of those, the last two overlap in part. About 1.5 ms pass between an answer and the next batch.
+Even without a disk the rate was only 6,500. One log for all of a node's replicas would help, as the last column suggests, but it is a new format.
+
+**The code that was kept differs from the experiment's.** It applies only in haste, which the leader tells gateways of from cluster version 8 on. The hasty pause stays, since it ends before the answers come, and every wait has a bound. It has not been timed on a quiet machine.

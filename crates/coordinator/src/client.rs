@@ -11,7 +11,7 @@ use crate::tuning::client::{
 };
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Verdict, majority};
 use crate::{JobId, JobInfo, JobRequest};
-use epochal_compat::Supported;
+use epochal_compat::{Since, Supported};
 use epochal_model::{Epoch, IdempotencyKey, Index, IndexId, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Peer, Request, Rpc};
 use futures::{
@@ -51,6 +51,7 @@ pub struct Client {
 struct Pause {
     heard: Instant,
     left: Duration,
+    is_hasty: bool,
 }
 
 /// A proposal got no verdict in time.
@@ -69,7 +70,7 @@ impl Client {
     pub fn new(rpc: &Rpc, seeds: &[String]) -> Arc<Client> {
         let members = Vec::from_iter(seeds.iter().map(|seed| Peer::anyone_at(&format!("seed {seed}"))));
         members.iter().enumerate().for_each(|(seat, member)| rpc.point(member, &Peer::member(seat, &seeds[seat])));
-        let pause = Mutex::new(Pause { heard: Instant::now(), left: Duration::ZERO });
+        let pause = Mutex::new(Pause { heard: Instant::now(), left: Duration::ZERO, is_hasty: false });
         Arc::new(Client {
             rpc: rpc.clone(),
             seeds: seeds.to_vec(),
@@ -149,8 +150,13 @@ impl Client {
 
     /// No epoch is likely to be sealed before this, which may have passed.
     pub fn next_seal(&self) -> Instant {
-        let Pause { heard, left } = *self.pause.lock();
+        let Pause { heard, left, .. } = *self.pause.lock();
         heard + left
+    }
+
+    /// Whether the leader takes the writers for clients that each wait for an answer, and wants all of them in every epoch.
+    pub fn is_hasty(&self) -> bool {
+        self.pause.lock().is_hasty
     }
 
     /// Begins a new incarnation of this node, however long that takes, or gives the reason why it is not allowed one.
@@ -473,8 +479,8 @@ impl Client {
             calls.push(send(&self.rpc, &self.members[member], &request));
             let mut next_attempt = deadline.min(Instant::now() + hedge + self.pause.lock().left);
             while let Ok(Some(reply)) = timeout_at(next_attempt, calls.next()).await {
-                if let Ok(LeaderReply { leader: Some(leader), pause_left, .. }) = reply {
-                    *self.pause.lock() = Pause { heard: Instant::now(), left: pause_left };
+                if let Ok(LeaderReply { leader: Some(leader), pause_left, is_hasty: Since(is_hasty), .. }) = reply {
+                    *self.pause.lock() = Pause { heard: Instant::now(), left: pause_left, is_hasty };
                     self.leader.store(leader, Relaxed);
                 }
                 match reply.map(|reply| reply.answer) {

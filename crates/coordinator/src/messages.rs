@@ -64,6 +64,8 @@ pub(crate) struct LeaderReply {
     pub leader: Option<usize>,
     /// How long the leader means to wait before it seals another epoch.
     pub pause_left: Duration,
+    /// Whether it is in [haste](crate::Client::is_hasty).
+    pub is_hasty: Since<8, bool>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -59,6 +59,9 @@ pub mod batches {
     pub const SMALL_BATCHES_AT_ONCE: usize = 1;
     /// A batch is timed by so many before it.
     pub const STAGINGS_REMEMBERED: usize = 16;
+    /// In haste, it waits at most so long for the last one to be answered, and then so long for those clients' next requests.
+    pub const WAIT_FOR_ANSWERS: std::time::Duration = std::time::Duration::from_millis(20);
+    pub const WAIT_FOR_CLIENTS: std::time::Duration = std::time::Duration::from_millis(1);
 }
 
 /// How fast documents are reissued after a term has been placed.

@@ -199,7 +199,8 @@ impl Coordinator {
             }
             _ => Answer::NotTaken,
         };
-        LeaderReply { answer, leader: self.leader(), pause_left: self.sealer.pause_left() }
+        let (pause_left, is_hasty) = (self.sealer.pause_left(), Since(self.sealer.is_hasty()));
+        LeaderReply { answer, leader: self.leader(), pause_left, is_hasty }
     }
 
     async fn grant(&self, operation: Operation) -> Answer {

@@ -86,11 +86,15 @@ impl Load {
         at_their_pace.saturating_sub(first_batch).min(MAX_EPOCH_ALLOWANCE)
     }
 
+    pub fn is_hasty(&self, transit: Duration) -> bool {
+        self.may_be_hasty && self.haste.is_due() && transit <= MAX_TRANSIT_FOR_HASTE
+    }
+
     /// `transit` is how long epochs take to reach the watermark. If that is long then cores or disks are short, and
     /// fewer epochs are better.
     pub fn pause(&self, transit: Duration, size @ ClusterSize { data_nodes, slices, .. }: ClusterSize) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
-        if self.may_be_hasty && self.haste.is_due() && transit <= MAX_TRANSIT_FOR_HASTE {
+        if self.is_hasty(transit) {
             return (transit / HASTY_PAUSES_IN_A_TRANSIT).max(for_size.min(MAX_CALM_PAUSE));
         }
         let for_slices = (PAUSE_PER_SLICE * slices).max(size.pause_for_a_node()).min(MAX_PAUSE);

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Of the last 32 epochs. A gateway that misses more has too few writes to be worth waiting for.
 const MAX_MISSED: u32 = 1;
+/// In haste, a gateway is waited for if it wrote in any of so many epochs. That brings those which take turns into step.
+const RECENT_EPOCHS: u32 = 3;
 
 /// For each gateway, a bit for each recent epoch that it wrote in.
 #[derive(Default)]
@@ -18,6 +20,12 @@ impl Regulars {
         self.0.values_mut().for_each(|epochs| *epochs <<= 1);
         writers(proposals).for_each(|gateway| *self.0.entry(gateway).or_default() |= 1);
         self.0.retain(|_, epochs| *epochs != 0);
+    }
+
+    /// Whether all that have written in the last few epochs have proposed again.
+    pub fn are_recent_among<'a>(&self, proposals: impl IntoIterator<Item = &'a Proposal>) -> bool {
+        let present = BTreeSet::from_iter(writers(proposals));
+        self.0.iter().all(|(gateway, epochs)| epochs.trailing_zeros() >= RECENT_EPOCHS || present.contains(gateway))
     }
 
     pub fn are_all_among<'a>(&self, proposals: impl IntoIterator<Item = &'a Proposal>) -> bool {

@@ -49,6 +49,7 @@ pub(crate) struct Sealer {
     transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
     next_seal: Mutex<Duration>,
+    is_hasty: Mutex<bool>,
     /// As in [`Seal`].
     expiry: Mutex<LogTime>,
 }
@@ -69,6 +70,7 @@ impl Sealer {
             precedence: Default::default(),
             transit: Default::default(),
             next_seal: Default::default(),
+            is_hasty: Default::default(),
             expiry: Default::default(),
         });
         host.spawn(sealer.clone().run(consensus.clone(), ledger.clone())).detach();
@@ -95,6 +97,10 @@ impl Sealer {
     /// For how much longer proposals are being gathered.
     pub fn pause_left(&self) -> Duration {
         self.next_seal.lock().saturating_sub(self.host.now())
+    }
+
+    pub fn is_hasty(&self) -> bool {
+        *self.is_hasty.lock()
     }
 
     async fn run(self: Arc<Self>, consensus: Consensus<Ledger>, ledger: Arc<Ledger>) {
@@ -178,6 +184,8 @@ impl Sealer {
             let transit = self.backlog.lock().transit_for_pause(*self.transit.lock(), now);
             let pause = if self.host.has_own_cores() { Load::pause_between_machines } else { Load::pause };
             let pause = pause(&load, transit, cluster_size);
+            let is_hasty = version >= ClusterVersion::V8 && load.is_hasty(transit);
+            *self.is_hasty.lock() = is_hasty;
             *self.next_seal.lock() = now + pause;
 
             let batches = proposals.len();
@@ -208,6 +216,14 @@ impl Sealer {
             };
             self.host.spawn(see_through).detach();
             let _ = timeout(pause, self.until_full_or(|_| false)).await;
+            if is_hasty {
+                // Gateways send nothing until this epoch has been answered, and then all at once.
+                let _ = timeout(2 * transit, self.until_full_or(|queue| !queue.is_empty())).await;
+                let has_all =
+                    |queue: &VecDeque<Waiting>| regulars.are_recent_among(queue.iter().map(|it| &it.proposal));
+                let _ = timeout(transit, self.until_full_or(has_all)).await;
+                continue;
+            }
             let has_all_regulars =
                 |queue: &VecDeque<Waiting>| regulars.are_all_among(queue.iter().map(|it| &it.proposal));
             let _ = timeout(MAX_WAIT_FOR_REGULARS.min(pause / 2), self.until_full_or(has_all_regulars)).await;

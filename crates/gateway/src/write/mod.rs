@@ -375,7 +375,7 @@ pub(crate) async fn form_batches(gateway: Arc<Shared>) {
             gateway.host.spawn(BatchTask::run(gateway.clone(), requests, None)).detach();
         }
         if let Some(requests) = turn.as_ref().and_then(|_| queue.take(false)) {
-            gateway.host.spawn(BatchTask::run(gateway.clone(), requests, turn.take())).detach();
+            gateway.host.spawn(run_round(gateway.clone(), queue.timing.begin_round(), requests, turn.take())).detach();
         }
         tokio::select! {
             biased;
@@ -385,9 +385,23 @@ pub(crate) async fn form_batches(gateway: Arc<Shared>) {
     }
 }
 
+async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
+    let (queue, clients) = (&gateway.queue, requests.len());
+    BatchTask::run(gateway.clone(), requests, turn).await;
+    let waiting = queue.requests.lock().len();
+    queue.timing.end_round(round, waiting + clients);
+    if gateway.coordinator.is_hasty() {
+        queue.arrived.notify_one();
+    }
+}
+
 async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
     let turn = turns.clone().acquire_owned().await.ok();
-    let departure = gateway.queue.timing.departure(gateway.coordinator.next_seal());
+    let waiting = gateway.queue.requests.lock().len();
+    let departure = match gateway.coordinator.is_hasty() {
+        true => gateway.queue.timing.departure_in_haste(waiting),
+        false => gateway.queue.timing.departure(gateway.coordinator.next_seal()),
+    };
     if let Some(departure) = departure.filter(|&departure| departure > Instant::now()) {
         sleep_until(departure).await;
     }
