@@ -395,7 +395,10 @@ impl<P: Peers> Site<'_, P> {
         let required = [pass.driver].into_iter().chain(pass.condition.clauses().iter().filter_map(|it| it.as_list()));
         let words = required.take(MAX_SIFTING_WORDS).filter_map(|id| {
             let [term] = &pass.lists.iter().find(|list| list.id == id)?.terms[..] else { return None };
-            phrase.fixed_words().map(|(_, word)| word).find(|&word| phrase.words[word as usize].0 == *term)
+            phrase
+                .fixed_words()
+                .map(|(_, word)| word)
+                .find(|&word| phrase.words.get(word as usize).is_some_and(|it| it.0 == *term))
         });
         let rarest = Vec::from_iter(words.take(2));
         if rarest.len() < 2 || candidates * POSTINGS_PER_TEXT < pass.limits.short_list as usize {
