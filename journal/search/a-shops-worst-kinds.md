@@ -34,4 +34,7 @@ The figures are CPU for a request at a million products, in ms, with the same re
 **A wrong answer was on `main` for half an hour.** A phrase's frequency travels as the bits of an `f32`, and Rust's empty sum is -0.0. So a phrase with a slop matched short texts that only had its words.
 The naive evaluator has no slop, and only the differential test saw it, which had not been run before landing. An API test now covers it.
 
+**A second one passed 20,000 random searches and every comparison of the benchmark,** and a tester found it. To spare probes, a decided match's words were given the frequency 1. Beside another phrase or an unprobed word,
+that 1 then bounded the phrase's score, and texts that had the phrase twice were lost from the page. The recorded runs are from before its fix.
+
 Data that was moved with `mv` lost its huge pages. Twice the machine evicted the server's files, and requests took up to a hundred times the CPU. The last runs locked them in memory.
