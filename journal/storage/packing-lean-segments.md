@@ -1,7 +1,7 @@
-# A tenth fewer bytes in a group
+# Packing lean segments
 
-> **In short.** Split words take no marks, lean segments are packed by the bit, and lists cover fewer words that are rarer than their own. Together that takes a listing from 528 bytes to about 474.
-> **The aim was a fifth.** What is left is close to its entropy, or would be paid for by searches.
+> **In short.** Split words take no marks, lean segments are packed by the bit, and lists cover fewer words that are rarer than their own. At 30 million listings that saved 8% of the bytes, and by arithmetic it saves 10% of a true-size segment.
+> **The aim was a fifth, with searches no dearer, and neither is shown.** What is left is close to its entropy, or would be paid for by searches.
 
 **The problem.** [Half an hour of the peak](../scale/the-peak-for-half-an-hour.md#what-limits-it) failed on memory. Groups took 16.3 GB after the load, and up to 19.5 with garbage and a merge, where the page cache had 18.1.
 
@@ -28,6 +28,20 @@ Marks and features are decided before a merge, so that could not show them.
 - **Bands** had a slack of 1.15 at either end, and were narrowed only by two classes at once. Gateways recall a length to within an eighth, so 1.07 will do.
 - **The heap.** Live docs had a rank word and two mirrored words of flags for 32 seqs, beside the live bitmap, which says nearly the same. The flags are now a count that only the writer reads.
   That is 13 bytes for 28, or 0.19 GB for 400 million seqs. To find a posting's row now reads an array of a third of the size.
+
+## All of it together
+
+`search_cost DIR --listings 30000000 --seed 36 --searches 5000 --tight --bytes` ran on `561f1393` and on `3ab9cfc7`, side by side, once, on a host that took cores away.
+
+| | Bytes a listing | Records | Titles' features | Segments | A search, µs | Its p99 | Sent no candidate | Candidates | Rows read |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| Before | 594 | 168 | 142 | 6 | 832 | 6,252 | 89.7% | 192 | 408 |
+| After | 548 | 147 | 145 | 8 | 900 | 6,564 | 89.7% | 239 | 525 |
+
+The policy happened to leave two more segments. That costs a search time and rows, and features bytes, so the run cannot say how much of the 8% is the packing's. The further candidates are most likely the marks'.
+**Nor does it bear out the gain of narrower bands.** At 2 million listings, with seven segments each, features fell by only 2%. A search took 7% longer there, but the gateway's part, which should not differ, took 11% longer.
+
+On a cluster with 400 million listings, groups took 14.7 to 15.5 GB after the load, where they had taken 15.7 to 17.4. That build also made them more even.
 
 ## A wrong guess: that features are badly coded
 
@@ -56,4 +70,4 @@ The places alone have an entropy of 78 bytes, and the words take 20. Two constan
 | Postings by Elias and Fano | 6 B | A block would take several times as long to decode. |
 | No hashed slots for ids | 5 B | An `ids` query would bisect every segment. |
 
-Each group fewer still saves 12 bytes. Eleven groups should now take as much disk each as thirteen did, and so could have machines with a fifth more memory.
+Each group fewer still saves 12 bytes. Eleven groups should now take little more disk each than thirteen did, and so could have machines with a fifth more memory.
