@@ -165,7 +165,12 @@ impl Running<'_> {
         let mut advance = |cx: &mut Context| {
             let time = if self.is_long() { self.deadline.left() } else { MAX_SHORT_STRETCH };
             match read_within(time, || replica.store.read(|| step.as_mut().poll(cx))) {
-                Ok(Ok(progress)) => progress.map(Ok),
+                Ok(Ok(Poll::Ready(answer))) => Poll::Ready(Ok(answer)),
+                Ok(Ok(Poll::Pending)) => {
+                    // Parts of a step run side by side. One may have left a slot here that another, or its probe, is waiting for.
+                    self.state.lock().slot = None;
+                    Poll::Pending
+                }
                 Ok(Err(damage)) => Poll::Ready(Err(Refusal::from(damage))),
                 Err(OutOfTime) if self.deadline.has_passed() => Poll::Ready(Err(Refusal::Behind)),
                 // As if it needed too much memory, so the gateway sends it again as a long step.
