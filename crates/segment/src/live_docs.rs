@@ -264,16 +264,21 @@ fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
 
 #[test]
 fn a_flipped_bit_neither_kills_a_row_nor_gives_it_anothers_number() {
-    let flips: [fn(&mut LiveDocs); 3] =
-        [|it| it.words[0].ranks ^= 1 << 32, |it| it.doubts.get_mut().counts[0] ^= 1, |it| it.live.flip(0)];
+    let flips: [fn(&mut LiveDocs); 2] = [|it| it.words[0].ranks ^= 1 << 32, |it| it.live.flip(0)];
     for flip in flips {
         let mut live_docs = LiveDocs::new(0, [1].into_iter());
         flip(&mut live_docs);
         let read = || {
             live_docs.look_up(&[0], Epoch(1), |row, _| row, &mut Vec::new());
-            live_docs.with_live_bitmap(Epoch(1), |bitmap| bitmap.look_up(&[0; super::RUN], 1).alive);
-            live_docs.kill(&[0], Epoch(2), |_| ())
+            live_docs.with_live_bitmap(Epoch(1), |bitmap| bitmap.look_up(&[0; super::RUN], 1).alive)
         };
         assert!(crate::Damage::catch(read).is_err());
     }
+}
+
+#[test]
+fn a_flipped_count_of_doubtful_rows_is_noticed_by_the_next_kill() {
+    let mut live_docs = LiveDocs::new(0, [1].into_iter());
+    live_docs.doubts.get_mut().counts[0] ^= 1;
+    assert!(crate::Damage::catch(|| live_docs.kill(&[0], Epoch(2), |_| ())).is_err());
 }
