@@ -291,6 +291,24 @@ fn a_phrase_with_a_slop_matches_no_short_text_whose_words_are_too_far_apart() {
 }
 
 #[test]
+fn a_text_that_repeats_a_required_phrase_comes_first_beside_another_phrase() {
+    let server = Server::start();
+    let client = server.client();
+    let title = |n: usize| {
+        let end = if n == 0 { "pine chair" } else { "" };
+        format!("{}{}{end}", "oak table ".repeat(if n == 500 { 5 } else { 1 }), "and more ".repeat(40))
+    };
+    let lines = (0..1000).flat_map(|n| [json!({"index": {"_id": n}}), json!({"title": title(n)})]);
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+    let phrase = |text: &str| json!({"match_phrase": {"title": text}});
+    for (occurrence, other) in [("should", "and more"), ("must_not", "pine chair")] {
+        let query = json!({"bool": {"must": phrase("oak table"), occurrence: phrase(other)}});
+        let answer = client.post("/shop/_search", json!({"size": 3, "query": query})).ok();
+        assert_eq!(answer["hits"]["hits"][0]["_id"], "500", "{occurrence}");
+    }
+}
+
+#[test]
 fn paging_with_search_after_visits_every_hit_once() {
     let server = Server::start();
     let client = server.client();

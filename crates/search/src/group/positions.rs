@@ -124,9 +124,13 @@ impl<'a, P: Peers> Execution<'a, P> {
         for (purpose, mut batch) in batches {
             self.add_work(self.driver, batch.len() as u64);
             for (list, phrase) in phrases_of(self.pass) {
-                let bound =
-                    |has_words| if has_words == Truth::Yes { Frequency::UNKNOWN } else { Frequency::exactly(0) };
-                batch.frequencies[list] = evaluate::all([&phrase.has_words], &batch).map(bound);
+                let bound = |has_words, from_window: Frequency| match has_words {
+                    _ if from_window.min > 0 => from_window,
+                    Truth::Yes => Frequency::UNKNOWN,
+                    _ => Frequency::exactly(0),
+                };
+                batch.frequencies[list] =
+                    evaluate::all([&phrase.has_words], &batch).zip(&batch.frequencies[list], bound);
             }
             batch.retain(&self.truths(&batch).map(|truth| truth != Truth::No));
             let is_due = |truth| truth == Truth::Undecided && purpose == Purpose::Count || !has_bounds;
@@ -170,8 +174,9 @@ impl<'a, P: Peers> Execution<'a, P> {
             let matter =
                 if self.is_scored() { Values::Same(true) } else { self.truths(batch).map(|it| it != Truth::Yes) };
             for (&(list, _), wanted) in phrases.iter().zip(&mut wanted) {
-                let bounds = std::mem::replace(&mut batch.frequencies[list], Values::Same(Frequency::exactly(0)));
-                let are_wanted = bounds.zip(&matter, |bound, matters| (bound.max > 0) & matters).into_vec(batch.len());
+                let is_wanted = |bound: Frequency, matters| (bound.min < bound.max) & matters;
+                let are_wanted = batch.frequencies[list].zip(&matter, is_wanted).into_vec(batch.len());
+                batch.frequencies[list].update(|frequency| frequency.max = frequency.min);
                 let seqs = batch.seqs();
                 wanted.extend(places_where(&are_wanted, true).into_iter().map(|at| (seqs[at as usize], number, at)));
             }

@@ -263,8 +263,8 @@ impl<'t> Presence<'t> {
     ) -> Values<Frequency> {
         let own = &self.tests[test];
         if own.is_in_phrase && are_matches {
-            // Nothing will ask for more, and so it must not be probed for.
-            return Values::Same(Frequency::exactly(1));
+            // The phrase's own is known, so this must not be probed for. It is only ever read as an upper bound.
+            return Values::Same(Frequency::exactly(u32::MAX));
         }
         let is_present = own.is_required && are_matches || self.is_known_present(test);
         let knows_no_more =
