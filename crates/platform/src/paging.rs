@@ -22,6 +22,9 @@ const MAX_AMPLE_SHARE: f64 = 0.7;
 const MAX_UNCROWDED_SHARE: f64 = 0.8;
 /// Files of more than so many times the memory will not fit, however little garbage they have.
 const MAX_FILES_THAT_MAY_FIT: f64 = 1.25;
+/// A hint takes about a microsecond, and a wait a hundred. But a hint takes a core, so it is given only if less than this share of
+/// the files is in memory.
+const MAX_RESIDENT_IF_FAR_SHORT: f64 = 0.75;
 /// A file is looked at so much at a time.
 const STEP_BYTES: usize = crate::huge_pages::HUGE_PAGE_BYTES;
 /// While memory is short, one read in so many looks whether its pages are there. It is a prime, since reads come in patterns.
@@ -34,6 +37,7 @@ const LONG_READ_BYTES: usize = 512 << 10;
 const THREADS_WAITING: usize = 32;
 
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
+static IS_FAR_SHORT: AtomicBool = AtomicBool::new(false);
 static TOTAL_BYTES: AtomicU64 = AtomicU64::new(MemoryUse::UNLIMITED.total_bytes);
 static USED_BYTES: AtomicU64 = AtomicU64::new(MemoryUse::UNLIMITED.used_bytes);
 static MISSES: Misses = Misses(AtomicU64::new(0));
@@ -79,7 +83,13 @@ pub fn is_memory_short() -> bool {
     IS_SHORT.load(Relaxed)
 }
 
-/// Whether that is so, or the machine is nearly full. Files should then be small, even if that makes them slower to read.
+/// Whether so much is missing that any read may well have to wait.
+#[inline(always)]
+pub fn is_memory_far_short() -> bool {
+    IS_FAR_SHORT.load(Relaxed)
+}
+
+/// Whether memory is short, or the machine is nearly full. Files should then be small, even if that makes them slower to read.
 pub fn is_memory_tight() -> bool {
     MemoryUse::now().share() > MAX_AMPLE_SHARE || is_memory_short()
 }
@@ -137,6 +147,17 @@ pub fn will_need(bytes: &[u8]) {
     /// Linux reads no more than its read-ahead for one call, and that is seldom less than this.
     const READ_AHEAD_BYTES: usize = 128 << 10;
     bytes.chunks(READ_AHEAD_BYTES).for_each(|step| advise(step, libc::MADV_WILLNEED));
+}
+
+/// The same for a few bytes, unless this thread has just asked for their pages.
+#[cold]
+pub fn will_soon_read(bytes: &[u8]) {
+    const REMEMBERED: usize = 16;
+    thread_local!(static ASKED: [Cell<usize>; REMEMBERED] = const { [const { Cell::new(0) }; REMEMBERED] });
+    let pages = bytes.as_ptr().addr() / page_size()..bytes.as_ptr_range().end.addr().div_ceil(page_size());
+    if ASKED.with(|asked| pages.filter(|&page| asked[page % REMEMBERED].replace(page) != page).count() > 0) {
+        will_need(bytes);
+    }
 }
 
 /// Has a mapped file that is no longer wanted be the first to leave memory. Gives the bytes that it takes there.
@@ -226,6 +247,8 @@ impl Watch {
     /// To be called about once a second.
     pub fn look(&mut self) {
         let is_short = self.judge(major_faults().unwrap_or(0), refaults);
+        let is_far_short = |resident: u64| (resident as f64) < MAX_RESIDENT_IF_FAR_SHORT * mapped_bytes() as f64;
+        IS_FAR_SHORT.store(is_short && resident_file_bytes().is_some_and(is_far_short), Relaxed);
         if is_short && !IS_SHORT.swap(true, Relaxed) {
             tracing::warn!("memory is short: searches are reading the data from the disk, and will be slower");
         } else if !is_short && IS_SHORT.swap(false, Relaxed) {
@@ -251,7 +274,13 @@ fn major_faults() -> Option<u64> {
     }
 }
 
-/// Only Linux says. Before 5.9 it had one count for files and swap.
+/// Only Linux says.
+fn resident_file_bytes() -> Option<u64> {
+    let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(2)?.parse().ok()?;
+    Some(pages * page_size() as u64)
+}
+
+/// Likewise. Before 5.9 it had one count for files and swap.
 fn refaults() -> Option<u64> {
     let counts = std::fs::read_to_string("/proc/vmstat").ok()?;
     let names = ["workingset_refault_file ", "workingset_refault "];

@@ -10,6 +10,8 @@ pub mod scheduler {
 
     /// A worker always has a second step at hand, so it does not idle while a slot changes hands.
     pub const SLOTS_PER_WORKER: usize = 2;
+    /// Where memory is far short, steps mostly wait, off the workers. There are then so many times the slots.
+    pub const WAITING_FOR_THE_DISK: usize = 4;
     /// How much later a pass is due for each moment that it has run.
     pub const SLOWDOWN: u32 = 4;
     /// A pass that no other step waits for yields its worker at one pause in so many, which is about every millisecond.

@@ -14,7 +14,7 @@
 use crate::codec::{fixed_at, prefetch, read_ahead};
 use crate::damage::Damage;
 use bytes::Bytes;
-use epochal_platform::paging::{is_memory_short, may_need};
+use epochal_platform::paging::{is_memory_far_short, is_memory_short, may_need, will_soon_read};
 use std::hint::black_box;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
@@ -186,6 +186,7 @@ impl Lines {
     #[inline]
     pub fn prefetch(&self, at: usize, lines: usize) {
         let first = at / CONTENT_BYTES;
+        self.ask_the_disk(first, lines);
         (0..lines).for_each(|line| prefetch(&self.stored, (first + line).wrapping_mul(LINE_BYTES)));
     }
 
@@ -193,13 +194,24 @@ impl Lines {
     #[inline]
     pub fn prefetch_range(&self, range: Range<usize>) {
         let lines = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
+        self.ask_the_disk(lines.start, lines.len());
         lines.for_each(|line| prefetch(&self.stored, line.wrapping_mul(LINE_BYTES)));
     }
 
     /// Starts loading the line that has a position.
     #[inline]
     pub fn prefetch_line(&self, at: usize) {
+        self.ask_the_disk(at / CONTENT_BYTES, 1);
         prefetch(&self.stored, (at / CONTENT_BYTES).wrapping_mul(LINE_BYTES));
+    }
+
+    /// Where memory is far short, readers overlap their waits for the disk just as they do their cache misses.
+    #[inline(always)]
+    fn ask_the_disk(&self, first: usize, lines: usize) {
+        if is_memory_far_short() {
+            let rest: &[Line] = self.stored.as_chunks().0.get(first..).unwrap_or_default();
+            will_soon_read(rest[..lines.min(rest.len())].as_flattened());
+        }
     }
 
     /// See [`read_ahead`].

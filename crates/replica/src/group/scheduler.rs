@@ -24,9 +24,9 @@ use crate::messages::{Insistence, Origin};
 use crate::tuning::scheduler::{
     BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
     OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH,
-    SLOWDOWN,
+    SLOWDOWN, WAITING_FOR_THE_DISK,
 };
-use epochal_platform::TimeTaken;
+use epochal_platform::{TimeTaken, paging::is_memory_far_short};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::oneshot;
@@ -279,7 +279,9 @@ impl State {
     /// If every worker had a costly step in hand, each link of the chain that applies an epoch would wait for one.
     fn slots(&mut self) -> usize {
         self.costly_until.take_if(|until| *until <= Instant::now());
-        if self.costly_until.is_some() { (self.workers * 2 / 3).max(1) } else { self.workers * SLOTS_PER_WORKER }
+        let slots =
+            if self.costly_until.is_some() { (self.workers * 2 / 3).max(1) } else { self.workers * SLOTS_PER_WORKER };
+        if is_memory_far_short() { slots * WAITING_FOR_THE_DISK } else { slots }
     }
 
     /// Takes a slot back, and gives those that are free to the first in line.

@@ -13,6 +13,7 @@ use crate::routes::{Hedge, Routes};
 use crate::timing::{Phase, Timing};
 use epochal_events::{Event, emit};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
+use epochal_platform::paging::is_memory_far_short;
 use epochal_platform::{Deadline, off_the_workers, rpc::Heartbeat};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 /// A store that is warming says that a step would wait so long.
@@ -74,6 +76,15 @@ pub(crate) async fn run_step(
         scheduler.note_work(class, state.admitted.ran);
     }
     Ok(StepReply { answer: answer?, timing: state.timing, work: state.admitted.ran + state.others_ran })
+}
+
+/// Runs a stretch that will wait for the disk. Each that leaves the workers takes a thread, for which the allocator keeps memory.
+fn aside_if_few_are<T>(stretch: impl FnOnce() -> T) -> T {
+    static THREADS: Semaphore = Semaphore::const_new(16);
+    match THREADS.try_acquire() {
+        Ok(_thread) => off_the_workers(stretch),
+        Err(_) => stretch(),
+    }
 }
 
 /// One step on its way.
@@ -177,8 +188,13 @@ impl Running<'_> {
                 Err(OutOfTime) => Poll::Ready(Ok(Err(ErrorKind::OverBudget.because("a short step took too long")))),
             }
         };
+        let waits_for_the_disk = is_memory_far_short();
+        if waits_for_the_disk {
+            tokio::task::yield_now().await;
+        }
         let while_short = poll_fn(|cx| match self.is_long() {
             true => Poll::Ready(None),
+            false if waits_for_the_disk => aside_if_few_are(|| self.scheduler.watch(stalls, || advance(cx))).map(Some),
             false => self.scheduler.watch(stalls, || advance(cx)).map(Some),
         });
         if let Some(answer) = while_short.await {
