@@ -7,7 +7,6 @@ use crate::order::NormalizedKey;
 use crate::step::List;
 use epochal_model::{ColumnId, Seq, SortMode};
 use epochal_store::{Frequency, Masks, Numbers, Part, Postings, RowId};
-use std::borrow::Cow;
 use std::sync::OnceLock;
 
 /// Some postings of one of the driver's lists. Their seqs and rows are looked up only if something asks for them.
@@ -21,6 +20,8 @@ pub struct Candidates<'a> {
     /// Among the `postings`.
     pub places: Vec<u32>,
     seqs: OnceLock<Vec<Seq>>,
+    /// `None` if they are the seqs.
+    seq_nos: OnceLock<Option<Vec<Seq>>>,
     rows: OnceLock<Vec<RowId>>,
     /// Whether all are known to be.
     pub are_alive: bool,
@@ -62,6 +63,7 @@ impl<'a> Candidates<'a> {
             lists,
             places,
             seqs: OnceLock::new(),
+            seq_nos: OnceLock::new(),
             rows: OnceLock::new(),
             are_alive,
             are_matches: false,
@@ -101,12 +103,13 @@ impl<'a> Candidates<'a> {
     }
 
     /// What clients see as their `_seq_no`s.
-    pub fn seq_nos(&self) -> Cow<'_, [Seq]> {
-        if self.part.numbers(ColumnId::SEQ_NO).is_none() {
-            return Cow::Borrowed(self.seqs());
-        }
-        let kept = columns::numbers(self, ColumnId::SEQ_NO, SortMode::Min);
-        self.seqs().iter().zip(kept).map(|(&seq, kept)| kept.map_or(seq, |it| it as Seq)).collect()
+    pub fn seq_nos(&self) -> &[Seq] {
+        let read = || {
+            self.part.numbers(ColumnId::SEQ_NO)?;
+            let kept = columns::numbers(self, ColumnId::SEQ_NO, SortMode::Min);
+            Some(self.seqs().iter().zip(kept).map(|(&seq, kept)| kept.map_or(seq, |it| it as Seq)).collect())
+        };
+        self.seq_nos.get_or_init(read).as_deref().unwrap_or_else(|| self.seqs())
     }
 
     pub fn frequencies_of(&self, id: ListId) -> &Values<Frequency> {
@@ -172,6 +175,7 @@ impl<'a> Candidates<'a> {
                 retain(&mut self.places, keep);
                 retain(&mut self.keys, keep);
                 self.seqs.get_mut().into_iter().for_each(|seqs| retain(seqs, keep));
+                self.seq_nos.get_mut().into_iter().flatten().for_each(|seq_nos| retain(seq_nos, keep));
                 self.rows.get_mut().into_iter().for_each(|rows| retain(rows, keep));
                 self.frequencies.iter_mut().for_each(|frequencies| frequencies.retain(keep));
                 self.is_filtered.retain(keep);
@@ -200,6 +204,7 @@ impl<'a> Candidates<'a> {
         Candidates {
             places: pick(&self.places, places),
             seqs: self.seqs.get().map_or_else(OnceLock::new, |seqs| pick(seqs, places).into()),
+            seq_nos: self.seq_nos.get().map_or_else(OnceLock::new, |it| it.as_ref().map(|it| pick(it, places)).into()),
             rows: self.rows.get().map_or_else(OnceLock::new, |rows| pick(rows, places).into()),
             frequencies: self.frequencies.iter().map(|frequencies| frequencies.pick(places)).collect(),
             is_filtered: self.is_filtered.pick(places),

@@ -11,7 +11,6 @@ use crate::order::{self, NormalizedKey, Threshold, TopHits};
 use crate::step::{Goal, Pass, PassResults};
 use epochal_model::{ColumnId, FieldKind, Hit, Reduction, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
 use smallvec::SmallVec;
-use std::borrow::Cow;
 
 /// Many matches may tie on their keys. Once so many more than k are held, they are told apart as hits.
 const MAX_SPARE_ENTRANTS: usize = 16 << 10;
@@ -112,7 +111,7 @@ impl<'a> KthBest<'a> {
         if self.leaders.len() > self.k.saturating_add(self.k / 4) {
             self.raise_threshold();
         }
-        candidates.retain(&self.admitted(&candidates.keys, &seqs, floor));
+        candidates.retain(&self.admitted(&candidates.keys, seqs, floor));
         self.held += candidates.len();
         self.entrants.extend(Some(candidates).filter(|entrants| !entrants.is_empty()));
     }
@@ -123,7 +122,7 @@ impl<'a> KthBest<'a> {
         self.held = 0;
         let mut entrants = std::mem::take(&mut self.entrants);
         entrants.retain_mut(|candidates| {
-            candidates.retain(&self.admitted(&candidates.keys, &self.tie_breakers(candidates), floor));
+            candidates.retain(&self.admitted(&candidates.keys, self.tie_breakers(candidates), floor));
             !candidates.is_empty()
         });
         entrants
@@ -150,8 +149,8 @@ impl<'a> KthBest<'a> {
         }
     }
 
-    fn tie_breakers<'c>(&self, candidates: &'c Candidates<'a>) -> Cow<'c, [Seq]> {
-        if self.ties_go_by_seq_no { candidates.seq_nos() } else { Cow::Borrowed(candidates.seqs()) }
+    fn tie_breakers<'c>(&self, candidates: &'c Candidates<'a>) -> &'c [Seq] {
+        if self.ties_go_by_seq_no { candidates.seq_nos() } else { candidates.seqs() }
     }
 
     fn admitted(&self, keys: &[NormalizedKey], seqs: &[Seq], floor: Threshold) -> Values<bool> {
