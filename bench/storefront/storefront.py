@@ -71,28 +71,35 @@ def send_bulk(server, body):
         time.sleep(1)
 
 
-def load(server, catalogue, settings, fields=MAPPING, aliases=ALIASES):
-    if server.send("GET", "/listings/_count").get("count") == catalogue.size:
-        return
+def fill(server, catalogue, settings, fields=MAPPING, aliases=ALIASES):
+    """Returns the bodies that are left for a second segment."""
     server.send("DELETE", "/listings")
     definition = {"settings": {"analysis": ANALYSIS, **settings}, "mappings": {"properties": fields}, "aliases": aliases}
     answer = server.send("PUT", "/listings", definition)
     assert answer.get("acknowledged"), answer
     global CATALOGUE
-    CATALOGUE, before, firsts = catalogue, server.cpu(), range(0, catalogue.size, 1000)
+    CATALOGUE, firsts = catalogue, range(0, catalogue.size, 1000)
     body_from = functools.partial(bulk_body, fields)
     # With only one segment, OpenSearch's phrase suggester would smooth by another formula.
     firsts, in_a_second_segment = (firsts[:-1], firsts[-1:]) if fields == TEXTS else (firsts, [])
     with multiprocessing.get_context("fork").Pool(4) as makers, ThreadPoolExecutor(3) as senders:
         for some in range(0, len(firsts), 48):
             list(senders.map(lambda body: send_bulk(server, body), makers.imap(body_from, firsts[some : some + 48])))
+    return [body_from(first) for first in in_a_second_segment]
+
+
+def load(server, catalogue, settings, fields=MAPPING, aliases=ALIASES):
+    if server.send("GET", "/listings/_count").get("count") == catalogue.size:
+        return
+    before = server.cpu()
+    in_a_second_segment = fill(server, catalogue, settings, fields, aliases)
     server.connection.timeout = None
     server.connection.close()
     if settings:
         # OpenSearch completes a phrase's prefix segment by segment. One segment is also its quickest.
         server.send("POST", "/listings/_forcemerge?max_num_segments=1")
-    for first in in_a_second_segment:
-        send_bulk(server, body_from(first))
+    for body in in_a_second_segment:
+        send_bulk(server, body)
     server.send("POST", "/listings/_refresh")
     server.wait_until_idle(15)
     print(f"loaded {catalogue.size} products into {server.prefix}listings with {server.cpu() - before:.0f} s of CPU", file=sys.stderr)

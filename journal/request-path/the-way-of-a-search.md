@@ -2,6 +2,8 @@
 
 > **In short.** The cost is spread thinly over much code, so what helped was what helps all code: optimizing the whole program, and huge pages for it.
 > A borrowing parser and flat hits were reckoned to be large gains. The profile says otherwise, and they were not built.
+>
+> **Since then.** [The release build](the-release-build.md) has thin LTO and a profile, in place of fat LTO.
 
 **The problem.** On three nodes at saturation, `b2e1ba4` spent 192 µs of each search on HTTP, JSON and planning, and 143 on the fetch, 530 allocations
 and the rest. The floors are 30 and 3, and the budgets were 80 and 45. **Neither budget was met.**

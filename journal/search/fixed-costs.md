@@ -2,6 +2,8 @@
 
 > **In short.** The present search had made small clusters dearer, mostly through their edits. Cached columns, shared fetches and profile-guided
 > optimisation won some of that back.
+>
+> **Since then.** [Every release build](../request-path/the-release-build.md) is guided by a profile.
 
 **The problem.** At 10 million listings on one machine, every workload [took more CPU](../../results/benchmarks.md#against-the-search-before-this-one-on-one-machine)
 than on `2cfd397`, and at 12,000 searches a second many were refused. Nobody knew why. At 400 million, the same fixed costs were a quarter of a search.
