@@ -5,6 +5,10 @@
 //! A backlog is an overload only if it stays above the limit for a second in which work was getting done, and is not
 //! draining, or sooner if it [may surge](Backlog::may_surge) and does. One of reads that stays [`MILD`] has five seconds.
 //! From then on, whatever would exceed the limit is refused, until a second passes without that.
+//!
+//! A read's refusal counts for that only while the backlog is at least half full on average. Clients leave a gateway that refuses them, and
+//! all go to the next. Their bursts would otherwise keep every gateway refusing for ever, though each is idle most of the time.
+//! The limit for writes is half a second's worth, which has room for such bursts.
 
 use crate::tuning::backlog::{
     DRAINING, MAX_WORK, MILD, MIN_LIMIT, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING,
@@ -20,6 +24,8 @@ pub(crate) struct Backlog {
     may_surge: bool,
     min_limit: usize,
     in_hand: usize,
+    /// Over time, up to when it was last worked out.
+    mean_in_hand: (f64, Duration),
     finished_per_second: f64,
     /// The same in the last period alone.
     latest_rate: f64,
@@ -46,6 +52,7 @@ impl Backlog {
             may_surge: false,
             min_limit: MIN_LIMIT,
             in_hand: 0,
+            mean_in_hand: (0.0, now),
             finished_per_second: 0.0,
             latest_rate: 0.0,
             period: Period { began: now, finished: 0, min_in_hand: 0 },
@@ -87,11 +94,18 @@ impl Backlog {
 
     /// Whether a request that arrives now is one too many.
     pub fn refuses(&mut self, now: Duration) -> bool {
+        self.average(now);
         let refuses = self.is_shedding(now) && self.in_hand >= self.limit();
-        if refuses {
+        if refuses && (self.may_surge || 2.0 * self.mean_in_hand.0 >= self.limit() as f64) {
             self.shedding_until = now + RECOVERY;
         }
         refuses
+    }
+
+    fn average(&mut self, now: Duration) {
+        let (mean, until) = &mut self.mean_in_hand;
+        let elapsed = now.saturating_sub(std::mem::replace(until, now));
+        *mean += elapsed.div_duration_f64(RATE_MEMORY).min(1.0) * (self.in_hand as f64 - *mean);
     }
 
     pub fn enter(&mut self) {
@@ -105,6 +119,7 @@ impl Backlog {
     }
 
     pub fn finish(&mut self, now: Duration) {
+        self.average(now);
         self.leave();
         self.period.finished += 1;
         self.see_progress(now);
@@ -149,4 +164,25 @@ impl Backlog {
     fn limit(&self) -> usize {
         self.min_limit.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
     }
+}
+
+#[test]
+fn bursts_at_a_gateway_that_is_mostly_idle_do_not_prolong_an_overload() {
+    let (mut backlog, milli) = (Backlog::new(Duration::from_millis(75), Duration::ZERO), Duration::from_millis(1));
+    // It can finish two requests in each millisecond. Gives how many are refused.
+    let mut run = |millis: std::ops::Range<u32>, arrivals: fn(u32) -> u32| {
+        let mut refused = 0;
+        for time in millis {
+            for _ in 0..arrivals(time) {
+                if backlog.refuses(time * milli) { refused += 1 } else { backlog.enter() }
+            }
+            (0..backlog.in_hand().min(2)).for_each(|_| backlog.finish(time * milli));
+        }
+        refused
+    };
+    let bursts = |time: u32| if time.is_multiple_of(250) { 100 } else { 0 };
+    run(0..3000, |_| 3);
+    assert!(run(3000..6000, |_| 3) > 2900);
+    assert!(run(6000..10_000, bursts) > 0);
+    assert_eq!(run(10_000..15_000, bursts), 0);
 }
