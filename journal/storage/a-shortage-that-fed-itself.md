@@ -19,6 +19,7 @@ That cause was found by reading, and the threads were not counted.
 ## What changed
 
 - **One read in 61 looks whether its pages are there,** while memory is short. Hints to the kernel, and fetches off the workers, begin only if one in 16 of those misses. A term node with 98% of its pages had been making a system call for every list of every segment.
-- **Such a fetch is a job on one of 32 threads,** and the workers stay where they are.
+- **Such a fetch is a job on one of 32 threads,** and the workers stay where they are. At first those were of the pool that also applies epochs and writes logs. At 400 million, a node so came to have 113 threads and a heap of 3.4 GB,
+  while another had 17 and 1.2. Now they are a pool of their own, and while memory is short, all threads give up what they keep every five seconds.
 - **A node without terms takes twice the rate of writes,** if there are twice as many nodes with only terms. The rate had allowed for groups' memtables that such a node does not have: at the peak's 12,000 edits a second it took 1.3 GB of its 4G.
   Measuring the memory instead, as a node with both roles does, would say nothing of the groups' nodes.

@@ -105,6 +105,9 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
             looked_at_machine = Some(Instant::now());
             memory_use(|path| std::fs::read_to_string(path).ok()).unwrap_or(MemoryUse::UNLIMITED).note();
             // A freed page that is kept would push out one that searches read, which costs far more than it saves.
+            if paging::is_memory_short() {
+                epochal_allocator::ask_threads_to_tidy();
+            }
             if paging::is_memory_crowded() {
                 collect();
             }

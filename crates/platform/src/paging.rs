@@ -4,11 +4,11 @@
 //! disk for all that they will need at once, and wait for it off the workers. Nothing but speed depends on any of this, and a
 //! simulation never finds memory short.
 
-use crate::{Host, real::mapped_bytes};
+use crate::real::{PAGE_WAITERS, mapped_bytes};
 use rustix::param::page_size;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 
 /// Memory is short if between two looks the process waited for the disk so often,
 const MIN_FAULTS: u64 = 100;
@@ -33,8 +33,6 @@ const SAMPLED_ONE_IN: u32 = 61;
 const MIN_MISSES_IN_64: u32 = 4;
 /// A longer read is a merge's, which is worth a hint in any case.
 const LONG_READ_BYTES: usize = 512 << 10;
-/// Enough to keep a disk busy.
-const THREADS_WAITING: usize = 32;
 
 static IS_SHORT: AtomicBool = AtomicBool::new(false);
 static IS_FAR_SHORT: AtomicBool = AtomicBool::new(false);
@@ -130,16 +128,16 @@ impl Misses {
     }
 }
 
-impl Host {
-    /// Runs work that is likely to wait for pages of mapped files, on one of a few threads.
-    ///
-    /// It does not go [`off_the_workers`](crate::off_the_workers). Done for every request, that hands the workers' part round
-    /// hundreds of threads, and what the allocator keeps for those makes memory shorter still.
-    pub async fn waiting_for_pages<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        static THREADS: Semaphore = Semaphore::const_new(THREADS_WAITING);
-        let thread = THREADS.acquire().await;
-        self.blocking(move || (work(), thread).0).await
-    }
+/// Runs work that is likely to wait for pages of mapped files, on one of a few threads that do nothing else. For while
+/// [misses are common](are_misses_common).
+///
+/// In any other pool, it would add threads that the rest of that pool's work then goes round. The allocator keeps many
+/// megabytes for each of those, which makes memory shorter still.
+pub async fn waiting_for_pages<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (done, output) = oneshot::channel();
+    // Work that nobody waits for any more must not lengthen the queue.
+    PAGE_WAITERS.spawn_blocking(move || !done.is_closed() && done.send(work()).is_ok());
+    output.await.expect("the work has panicked")
 }
 
 /// Starts reading part of a mapped file from the disk, unless it is in memory.

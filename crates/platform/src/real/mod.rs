@@ -17,6 +17,6 @@ mod writeback;
 pub(crate) use disk::{ReadOnlyDisk, RealDisk};
 pub(crate) use maps::mapped_bytes;
 pub(crate) use process::{RealProcess, tune};
-pub(crate) use threads::pool_size;
 pub use threads::runtime_within;
+pub(crate) use threads::{PAGE_WAITERS, pool_size};
 pub use turns::share_disk_through;

@@ -27,6 +27,12 @@ pub(super) static JOBS: LazyLock<Runtime> = LazyLock::new(|| {
     pool.expect("a runtime without drivers needs nothing from the system")
 });
 
+/// Likewise. They are enough to keep a disk busy.
+pub(crate) static PAGE_WAITERS: LazyLock<Runtime> = LazyLock::new(|| {
+    let pool = Builder::new_current_thread().max_blocking_threads(32).thread_name("paging").build();
+    pool.expect("a runtime without drivers needs nothing from the system")
+});
+
 /// Begins the runtime of a process that has a memory budget of so many bytes.
 pub fn runtime_within(budget: usize) -> Builder {
     BUDGET.store(budget, Relaxed);

@@ -496,7 +496,7 @@ impl Partition {
             return Ok(self.replica.store.read(fetch)?);
         }
         let store = self.replica.store.clone();
-        Ok(Box::pin(self.replica.host.waiting_for_pages(move || store.read(fetch))).await?)
+        Ok(Box::pin(epochal_platform::paging::waiting_for_pages(move || store.read(fetch))).await?)
     }
 
     pub async fn list_old(
