@@ -9,6 +9,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 const MAX_HEADERS: usize = 48;
+/// A longer body is sent from where it is. A copy would delay the head, and so count as the server's lateness.
+const LONGEST_COPIED_BODY: usize = 1 << 20;
 
 pub struct Request {
     pub method: &'static str,
@@ -128,13 +130,16 @@ impl Connection {
     pub fn exchange(&mut self, request: &Request, headers: &[(&str, &str)]) -> io::Result<Response> {
         let Request { method, path, body, idempotency_key } = request;
         let key = idempotency_key.as_deref().map(|key| ("Idempotency-Key", key));
-        let mut message = String::with_capacity(path.len() + body.len() + 256);
+        let (copied, rest) = body.split_at(if body.len() <= LONGEST_COPIED_BODY { body.len() } else { 0 });
+        let mut message = String::with_capacity(path.len() + copied.len() + 256);
         let _ = write!(message, "{method} {path} HTTP/1.1\r\n");
         for (name, value) in headers.iter().chain(&key) {
             let _ = write!(message, "{name}: {value}\r\n");
         }
-        let _ = write!(message, "Content-Length: {}\r\n\r\n{body}", body.len());
-        self.exchange_bytes(message.as_bytes())
+        let _ = write!(message, "Content-Length: {}\r\n\r\n{copied}", body.len());
+        self.stream.get_mut().send(message.as_bytes())?;
+        self.stream.get_mut().send(rest.as_bytes())?;
+        self.receive()
     }
 
     /// The same for a request that has been written out, and need not be text.
