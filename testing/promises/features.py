@@ -1,7 +1,7 @@
 """The requests that need cluster version 8, and their judge: scripts, tasks, the feed of changes, filtered aliases, live reindexing and snapshots.
 
 Most go to the index `market`, whose writes are part of the model. Half of its titles are long enough to have positions. It is loaded,
-edited and searched from the start, so it also meets the upgrade. The other workloads wait until `await_version_8` has prepared for them.
+edited and searched from the start, as is `leaflets`, so it also meets the upgrade. The other workloads wait until `await_version_8` has prepared for them.
 """
 import bisect, contextlib, itertools, math, threading, time
 import catalogue, oracle
@@ -12,6 +12,7 @@ from history import epoch_of, reason
 from workloads import IN_FULL, as_request, close_pit, edit, mapping, open_pit, whole
 
 MARKET = [number for number in range(500) if not catalogue.takes_external_versions(number)]
+LEAFLETS = [number for number in range(1000) if not catalogue.takes_external_versions(number)]
 EVERYTHING = {"query": {"match_all": {}}, "size": 1000, **IN_FULL}
 FILTERS = {"market-sale": {"term": {"tags": "sale"}}, "market-cheap": {"range": {"price": {"lt": 300}}},
            "market-red": {"nested": {"path": "variants", "query": {"term": {"variants.colour": "red"}}, "score_mode": "none"}}}
@@ -50,8 +51,18 @@ def wordy(client, number):
     return item
 
 
+def repetitive(client, number):
+    """So few words that a phrase has hundreds of matches, some of which have it several times. All have positions, which changes the plan."""
+    item = whole(client, "leaflets", number)
+    words = client.random.choices(catalogue.WORDS[:8], k=client.random.randint(60, 90))
+    refrain = client.random.sample(catalogue.WORDS[:12], 2) * client.random.choice([0, 0, 0, 10])
+    item["source"]["title"] = " ".join(words + refrain)
+    return item
+
+
 def set_up(client):
     calls = [client.once("set-up", "PUT", "/market", catalogue.MAPPING, timeout=30), edit(client, [wordy(client, number) for number in MARKET]),
+             client.once("set-up", "PUT", "/leaflets", catalogue.MAPPING, timeout=30), edit(client, [repetitive(client, number) for number in LEAFLETS]),
              client.once("set-up", "PUT", "/counters", mapping(raised=LONG), timeout=30),
              *(client.write("set-up", "PUT", f"/counters/_doc/{id}", {"raised": 0}) for id in range(COUNTERS))]
     for call in calls:
@@ -86,11 +97,24 @@ def edit_the_market(client):
 @workload(rest=0.1, waits=False)
 def search_the_market(client):
     body = catalogue.search_of_phrases_and_trees(client.random)
+    if ready.is_set() and client.random.random() < 0.25:
+        body["query"] = catalogue.with_a_script(client.random, body["query"])
     if ready.is_set() and client.random.random() < 0.4:
         alias = client.random.choice(list(FILTERS))
         client.call("search", "POST", f"/{alias}/_search", body, indexes=["market"], filter=FILTERS[alias], reads=True)
     else:
         client.read("search", "POST", "/market/_search", body, indexes=["market"])
+
+
+@workload(rest=0.3, waits=False)
+def edit_and_search_the_leaflets(client):
+    edit(client, [repetitive(client, client.random.choice(LEAFLETS))])
+    chance, body = client.random, catalogue.search_of_phrases_and_trees(client.random)
+    if chance.random() < 0.5:
+        rarer = {"match_phrase": {"title": " ".join(chance.sample(catalogue.WORDS[:12], 2))}}
+        query = {"bool": {"must": [catalogue.phrase(chance)], chance.choice(["should", "must_not"]): [rarer]}}
+        body = {"query": query, "size": chance.choice([3, 10]), **IN_FULL}
+    client.read("search", "POST", "/leaflets/_search", body, indexes=["leaflets"])
 
 
 @workload(rest=0.05, waits=False)

@@ -3,7 +3,7 @@
 They are recorded as those of faults.py are. Where nobody is `out`, no request may fail through any gateway.
 """
 import base64, glob, json, os, shutil, signal, threading, time
-import faults
+import evacuation, faults
 from cluster import ZONES, until
 from faults import FAULTS, into, out_of
 from workloads import expect, mapping
@@ -21,7 +21,8 @@ class Director(faults.Director):
     def __init__(self, cluster, record, seed, chosen, say, client, detour):
         super().__init__(cluster, record, seed, [], say)
         self.client, self.detour = client, detour
-        self.actions = {name: action for name, action in {**FAULTS, **MISHAPS, "vacant-seat": faults.vacant_seat}.items() if name in chosen}
+        self.actions = {name: action for name, action in {**FAULTS, **MISHAPS, "vacant-seat": faults.vacant_seat, "evacuate": evacuation.evacuate}.items()
+                        if name in chosen}
 
     def found(self):
         self.cluster.use_host_names()
