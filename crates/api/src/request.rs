@@ -21,6 +21,8 @@ const BYTES_FOR_A_SECOND: usize = 4 << 20;
 const MAX_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 /// The most of a timeout that is kept back for writing the answer.
 const TIME_TO_REPLY: Duration = Duration::from_millis(10);
+/// More is kept back for each byte of a body, since a node that holds a huge one is slow to come to its timers.
+const TIME_FOR_A_BYTE: Duration = Duration::from_nanos(2);
 const MAY_DIFFER_IN_A_RETRY: &[&str] = &[
     "cluster_manager_timeout",
     "error_trace",
@@ -216,6 +218,12 @@ impl Deadline {
         timeout.saturating_sub(self.arrived.elapsed() + TIME_TO_REPLY.min(timeout / 10))
     }
 
+    /// The same for a request whose body has so many bytes.
+    pub fn left_beside(&self, bytes: usize) -> Duration {
+        let left = self.left();
+        left - (TIME_FOR_A_BYTE * bytes.try_into().unwrap_or(u32::MAX)).min(left / 4)
+    }
+
     /// For what asks every node, and waits for a silent one. To wait for less would have a slow node pass for dead.
     pub async fn hear_nodes<T>(&self, survey: impl Future<Output = T>) -> Result<T> {
         tokio::time::timeout(self.left(), survey).await.map_err(|_| nodes_unheard())
@@ -230,4 +238,18 @@ impl Deadline {
     pub fn took_ms(&self) -> u64 {
         self.arrived.elapsed().as_millis() as u64
     }
+}
+
+#[test]
+fn a_large_write_has_more_time_unless_it_names_its_own_and_keeps_some_back() {
+    let left = |timeout: Option<u64>, bytes| {
+        // No time passes before its arrival.
+        let arrived = Instant::now() + MAX_TIMEOUT;
+        let deadline = Deadline { arrived, ..Deadline::at(WallTime(0)) };
+        timeout.into_iter().for_each(|millis| deadline.set(Duration::from_millis(millis)));
+        deadline.allow_for(bytes);
+        deadline.left_beside(bytes).as_millis()
+    };
+    assert_eq!([left(None, 0), left(None, 100_000_000)], [4990, 27_790]);
+    assert_eq!([left(Some(1500), 100_000_000), left(Some(410), 100_000_000)], [1290, 300]);
 }

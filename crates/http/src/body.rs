@@ -91,6 +91,10 @@ impl Upload {
         self.rest.is_none()
     }
 
+    pub fn declared_bytes(&self) -> usize {
+        self.rest.as_ref().map_or(0, |rest| rest.size_hint().lower() as usize)
+    }
+
     /// The whole body, decompressed.
     pub async fn receive<'a>(
         mut self,
@@ -103,7 +107,8 @@ impl Upload {
         let gzip = is_gzip(headers)?;
         let mut charge = budget.charge(key);
         let late = |_| ErrorKind::Unavailable.because("the request's body did not arrive within its [timeout]");
-        let mut body = timeout(deadline.left(), self.collect(&mut charge)).await.map_err(late)??;
+        let mut body =
+            timeout(deadline.left_beside(self.declared_bytes()), self.collect(&mut charge)).await.map_err(late)??;
         if gzip && !body.is_empty() {
             body = Box::pin(gunzip(&body, &mut charge, aside, deadline)).await?;
         }

@@ -236,7 +236,6 @@ impl Server {
         pretty: &mut bool,
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
-        let declared_bytes = hyper::body::Body::size_hint(&body).lower() as usize;
         let upload = Upload::new(&head.headers, body);
         let (Caller { key, owner, application, .. }, limits) =
             self.let_in(&head, upload.is_empty(), visit, work, deadline).await?;
@@ -251,7 +250,7 @@ impl Server {
         }
         // A compressed bulk's size is known only once it has been inflated.
         if work == Some(Work::Write) && !head.headers.contains_key(CONTENT_ENCODING) {
-            deadline.allow_for(declared_bytes);
+            deadline.allow_for(upload.declared_bytes());
         }
         // To start it now would only add to the load, and might leave its outcome unknown.
         if work == Some(Work::Write) && deadline.left().is_zero() {

@@ -24,8 +24,6 @@ use std::time::Duration;
 const RESULT_BYTES: usize = 200;
 /// So much of the timeout is kept back for writing each.
 const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
-/// And for each byte of a bulk, since a node that is applying it is slow to come to its timers.
-const TIME_FOR_A_BYTE: Duration = Duration::from_nanos(2);
 
 pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: Option<&str>) -> Result<Reply> {
     let (shared, is_forced) = take_common_params(&mut request)?;
@@ -116,9 +114,8 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let parse = |meter: Meter| bulk::parse(&request.body, index, &shared, meter);
     let (mut writes, labels, mut filters) = with_stored_scripts(&request, parse).await?;
     spare_what_clients_made(&request, &mut writes);
-    let time_left = request.deadline.left();
-    let time_to_reply = TIME_FOR_A_RESULT * writes.len() as u32 + TIME_FOR_A_BYTE * request.body.len() as u32;
-    let time_to_reply = time_to_reply.min(time_left / 4);
+    let time_left = request.deadline.left_beside(request.body.len());
+    let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
     let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
