@@ -46,6 +46,8 @@ pub mod scheduler {
     pub const HALF_LIFE: Duration = Duration::from_secs(1);
     /// Whoever has less is forgotten.
     pub const NEGLIGIBLE_WORK: Duration = Duration::from_micros(100);
+    /// But a cheap pass is less than that, so what passes took is kept for so long in any case.
+    pub const HALF_LIVES_OF_A_PROOF: u32 = 8;
     /// Light clients may have one of so many parts of the work, and light shapes another. The rest is left to the line, so
     /// that it moves.
     pub const LIGHT_PARTS: u32 = 3;

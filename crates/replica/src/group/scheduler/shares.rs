@@ -9,7 +9,9 @@
 
 use super::Class;
 use crate::messages::Origin;
-use crate::tuning::scheduler::{BAR_LASTS, CHEAP_PASSES_IN_A_USUAL_ONE, HALF_LIFE, LIGHT_PARTS, NEGLIGIBLE_WORK};
+use crate::tuning::scheduler::{
+    BAR_LASTS, CHEAP_PASSES_IN_A_USUAL_ONE, HALF_LIFE, HALF_LIVES_OF_A_PROOF, LIGHT_PARTS, NEGLIGIBLE_WORK,
+};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
@@ -39,6 +41,8 @@ struct Load {
     /// Of the last few steps.
     mean: Option<Duration>,
     mean_pass: Option<Duration>,
+    /// How often it has been halved since a step last ran.
+    idle: u32,
 }
 
 impl Shares {
@@ -85,7 +89,7 @@ impl Shares {
             // One that was given up in line says nothing of the next.
             if !ran.is_zero() {
                 let moved = |mean: Option<Duration>| Some(mean.map_or(ran, |mean| (3 * mean + ran) / 4));
-                load.mean = moved(load.mean);
+                (load.mean, load.idle) = (moved(load.mean), 0);
                 load.mean_pass = if class == Class::Pass { moved(load.mean_pass) } else { load.mean_pass };
             }
         }
@@ -104,7 +108,9 @@ impl Shares {
                 loads.bar = None;
                 loads.by_digest.retain(|_, load| {
                     load.done /= 2_u32.saturating_pow(halvings);
-                    load.done > NEGLIGIBLE_WORK || !load.expected.is_zero()
+                    load.idle = load.idle.saturating_add(halvings);
+                    let is_proven = load.mean_pass.is_some() && load.idle < HALF_LIVES_OF_A_PROOF;
+                    is_proven || load.done > NEGLIGIBLE_WORK || !load.expected.is_zero()
                 });
             }
         }
