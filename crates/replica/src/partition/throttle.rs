@@ -37,7 +37,7 @@ const COSTLY_SHARE: u32 = 2;
 /// It is to spare while all slices together are no further ahead of it than this, so that none has to wait.
 const LEAD_TO_SPARE: Duration = Duration::from_millis(400);
 /// A partition borrows until it may hold so much. More of such writes would begin to delay others.
-const MAX_BY_BORROWING: usize = 32 << 20;
+const MAX_BY_BORROWING: usize = 48 << 20;
 /// Beyond this they are *in debt*. For as long again they still come in, but by turns. So those that wait keep the debt
 /// standing, and do not all get in together when it ends.
 const LEAD_OF_COSTLY: Duration = Duration::from_secs(1);
