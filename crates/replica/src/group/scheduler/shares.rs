@@ -69,10 +69,13 @@ impl Shares {
             let known = || loads.values().filter_map(|load| Some((load.mean_pass?, load.sum())));
             let all = known().map(|(_, load)| load).sum::<Duration>().max(NEGLIGIBLE_WORK);
             let usual: Duration = known().map(|(pass, load)| pass.mul_f64(load.div_duration_f64(all))).sum();
-            let bar = usual / CHEAP_PASSES_IN_A_USUAL_ONE;
             // They too may have only their part, or a flood of them would never be refused.
-            let of_cheap: Duration = known().filter(|&(pass, _)| pass < bar).map(|(_, load)| load).sum();
-            (if of_cheap < all / LIGHT_PARTS { bar } else { Duration::ZERO }, now)
+            let below = |bar| known().filter(|&(pass, _)| pass < bar).map(|(_, load)| load).sum::<Duration>();
+            let mut bar = usual / CHEAP_PASSES_IN_A_USUAL_ONE;
+            while below(bar) >= all / LIGHT_PARTS {
+                bar /= 2;
+            }
+            (bar, now)
         });
         loads.get(&origin.shape).and_then(|load| load.mean_pass).is_some_and(|pass| pass < bar)
     }
