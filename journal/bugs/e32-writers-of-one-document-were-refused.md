@@ -63,7 +63,7 @@ At 1G that document takes 17 patches a second, so many more writers than these a
 ## It came back
 
 With cluster version 8, 29 of 236 patches got a 429, where `b2e1ba4` served 319 and refused none. The rule of the throttle had not changed, but it goes by the bytes that a write makes.
-A long text's feeds now have its positions, by reckoning some 30 KB for these 10,400 words on top of 94 KB. That takes the rate from 17 patches a second back to 13, at which a round of 48 is too slow.
+A long text's feeds now have its positions, and repeat more of its terms. Going by the rates that were served, a patch makes some 200 KB where it made 94, and a round of 48 then takes too long.
 The commit was not found by bisection.
 
 The deeper cause is that a node's share for recent writes was divided evenly among its partitions. All of these patches go to one, so three quarters of that memory lay unused while they were refused.
@@ -72,7 +72,8 @@ The deeper cause is that a node's share for recent writes was divided evenly amo
 | --- | --- |
 | Count positions for less | Not built. They take more in a memtable than in a feed. |
 | One throttle for the whole node | Not built. A flood at one of sixteen partitions would make sixteen times as many versions, far more than D9's stories allow. |
-| **A partition borrows for its costly writes while the node as a whole is not ahead of its rate, until it may hold 32 MB** | Chosen. It is a hierarchical token bucket with a ceiling. With four partitions, nothing changes from 2G up. |
+| **A partition borrows for its costly writes while the node as a whole is not ahead of its rate, until it may hold 48 MB** | Chosen. It is a hierarchical token bucket with a ceiling. With four partitions, nothing changes from 3G up. |
 
-The reproducer then served 396 patches and refused none, and the slowest took 3.5 s, on four cores of a very busy machine.
+With a ceiling of 32 MB, four of five runs on four cores of a very busy machine served 380 to 396 patches and refused none. The fifth refused 9, and `b2e1ba4` refused 93 in a run between them. A round took 2.2 s.
+The ceiling was therefore raised, so that a node of 1G lends all of its rate. Two runs then served 470 and 484, and refused none.
 `costly_slices_borrow_only_what_the_other_partitions_of_a_small_node_leave` holds one, two and four busy partitions to the node's rate.

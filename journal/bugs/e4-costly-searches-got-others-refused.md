@@ -44,8 +44,16 @@ A cure would have to judge a new shape before it has run, as by the lengths of i
 A test of the scheduler showed another cause for such refusals. Each of the flood's shapes has so little work that a modest shape, once it is served, has more than any of them, and stops being light.
 
 A shape is now *cheap* if its passes take under a quarter of the usual one, and it then goes ahead of light shapes whatever its load. The usual pass is the mean of all shapes' weighted by their work, and brief steps are left out,
-so neither the cheap passes themselves nor a flood's questions about its terms can lower it. Cheap shapes too are spared only while they have under a third of the work together.
+so neither the cheap passes themselves nor a flood's questions about its terms can lower it. The bar is halved until cheap shapes have under a third of the work together.
 
 The test is `a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_its_own_clients_cheap_searches`. A first form spared cheap shapes only while the line of light ones was long, and had a refusal there.
 
-**What is left.** A replica must have run one pass of a shape within the last few seconds. So the reproducer's first cheap search still waits with the flood, for 2.5 to 3.3 s.
+| On four cores of a very busy machine | The cheap searches' median in each run of the reproducer, in s. None was refused. |
+| --- | --- |
+| Before | 1.87 |
+| The first form | 0.14, 0.47, 0.11 and 0.16 |
+| No shape is cheap if those that would be have over a third of the work | 0.62 and 0.37 |
+| And what passes took is remembered for 8 s | 0.59, 1.62 and 0.16 |
+| **The same, but the bar is lowered instead** | 0.09, 0.15 and 0.12 |
+
+**What is left.** A replica must have run one pass of a shape within the last few seconds. So the reproducer's first cheap search still waits with the flood, for 2.5 and 3.3 s in two runs of the first form. The script therefore stays among the open ones.

@@ -1,5 +1,7 @@
 # E6: A large bulk holds up other writes (partly open)
 
+[A later entry](../overload/a-large-epochs-timeline.md) has the present figures.
+
 ## How it showed
 
 - With seed 4152 of the check of promises, three small writes failed at a gateway that was staging a bulk of 10 MB over slow links.

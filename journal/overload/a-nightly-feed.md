@@ -2,6 +2,8 @@
 
 > **In short.** A gateway's dry run now sets a request's grant, heavy batches begin with one at a time, and queued edits go before the next bulk. A write still waits for one whole bulk,
 > and **the main job has not been seen to keep its limits beside eight streams of 5 MB.**
+>
+> **Since then.** [A later entry](a-large-epochs-timeline.md) replaces the rest after a bulk, and [another](one-way-to-pace.md) the last section.
 
 `bench/scenarios/feed.py` made these figures on 32 quiet cores, with builds without LTO. `687050f6` had one run, and the changed build two. That had the first two changes below, and the first form of [the bound on hedges](large-replies.md).
 
