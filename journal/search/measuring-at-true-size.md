@@ -71,7 +71,7 @@ Both runs had 16 searches at a time, each after reading 16 MiB, so they may have
 
 ## With wide windows and lean segments
 
-[`714a5a40`](../../results/a-group-at-400-million.md) takes 2,035 µs at the mean and 24,111 at the p99, in the 20 lean segments of [a machine that is nearly full](../storage/a-machine-that-is-nearly-full.md).
+`714a5a40`, [since improved](tallies-and-guesses.md), takes 2,035 µs at the mean and 24,111 at the p99, in the 20 lean segments of [a machine that is nearly full](../storage/a-machine-that-is-nearly-full.md).
 That is 0.40 and 0.36 of the baseline, so **the three aims are still missed.** The run cannot tell what lean segments, or more of them, cost by themselves.
 
 Searches of all words without a facet, which are three in five, take 0.28 of the baseline. Facets are a tenth of the searches and 35% of the CPU, and topic tags a tenth and 27%.

@@ -54,6 +54,6 @@ We took the setting up of each superblock for most of the gap. Wide windows gave
 ## Not built
 
 - **Clusters and deaths by term** (stages 5 and 6 of [the plan](search-plan.md)). Liveness is nearly half of a facet's cost, so deaths by term should come first.
-- **Stored facet counts.** Counting codes is 4% of the profile, so they could save 2 or 3%.
+- **Stored facet counts.** Counting codes is 4% of the profile, so they could save 2 or 3%. They were [built later](tallies-and-guesses.md).
 - **A lower fixed cost.** It is spread over code that runs once in a search.
 - **Saving the round for document frequencies.**
