@@ -180,6 +180,10 @@ impl BatchTask {
                     if self.requests.is_empty() {
                         return Err(not_sealed().into());
                     }
+                    // A throttle may keep a large slice for the rest of its time without a word, which would pass for an outage.
+                    if !sliced.is_small() && Instant::now() + UNSTAGE_AFTER + TIME_TO_APPLY > self.deadline {
+                        self.requests.iter().for_each(|request| request.claim.note_no_room());
+                    }
                     sliced = self.slice().await?;
                 }
                 // Only a coordinator that has lost its history gives such an epoch, which would pass for confirmed.
