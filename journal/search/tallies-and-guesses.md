@@ -38,7 +38,8 @@ twelve seconds of a replica at the peak, and used the seed that the work was tun
 | All | 100 | |
 
 **Half was the passes of typos.** A driver does not cover the rarer spellings of the other words, so no score had a useful bound, and every posting became a candidate.
-[A patch](rarer-spellings-drive.patch) has every spelling that is rarer than the longest driver drive too, and first, so that a pass asks only about commoner words. It passes the tests of exactness, but was not timed, and so is left out.
+Now every spelling that is rarer than the longest driver drives too, and first, so that a pass asks only about commoner words. By itself that took a typo's candidates from 576,890 to 4,499, its mean to 175 ms,
+and the mean of all to 39. The machine was then less crowded, so that the other kinds took up to a quarter less too.
 
 **Walks through dictionaries were 44 ms of the 100, and are not cured.** Each word takes one in each of some 23 parts of 13 groups. One merged list of words for each group would leave about four parts to walk,
 for about 65 MB of its heap. That is reckoned, and not built.

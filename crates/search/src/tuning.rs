@@ -18,6 +18,8 @@ pub mod plan {
     pub const HANDICAP_PER_CLAUSE: u64 = 3;
     /// A covering list is ranked so many times as fast as one with signatures.
     pub const COVERED_PER_SIGNATURE: usize = 4;
+    /// To probe for all of so many short lists takes longer than the passes of some rarer words that would spare it.
+    pub const SHORT_LISTS_FOR_ALTERNATIVES: u64 = 16;
     /// A list that has a tally is only ranked, which is at least so many times as fast as to count it.
     pub const TALLIED_PER_COUNTED: usize = 16;
     /// A search that a tag drives reads a row or probes for each posting, in which time a word's list has so many tested.

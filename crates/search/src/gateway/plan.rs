@@ -10,7 +10,8 @@ use crate::score::{Bm25, Score};
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
 use crate::tuning::plan::{
     COVERED_PER_ROW, HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, RANGES_FOR_A_SORTED_TAG,
-    SCORED_UNSIGNED_HANDICAP, SHORT_LISTS_PER_ROUND, SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
+    SCORED_UNSIGNED_HANDICAP, SHORT_LISTS_FOR_ALTERNATIVES, SHORT_LISTS_PER_ROUND, SIGNATURES_PER_MATCH,
+    SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
 };
 use epochal_compat::Since;
 use epochal_model::{Hit, Index, Search, Seq, SignedWord, Term};
@@ -27,6 +28,9 @@ const MAX_FURTHER_CLAUSES: usize = 3;
 
 /// Each of thousands of lists may be weighed as a driver, so each is compared with only so many.
 const MAX_COMPARED_LISTS: usize = 32;
+
+/// With more lists than this, a pass cannot test for them all in any case.
+const MAX_JOINED_LISTS: usize = 64;
 
 /// Each pass that scores its matches and counts them all is probed for in the earlier ones' lists too.
 const MAX_DRIVERS_TOGETHER: usize = 4;
@@ -331,11 +335,35 @@ impl Compiled {
     /// The cheapest ones.
     pub fn drivers(&self, search: &Search, limits: Limits) -> Drivers {
         let cheapest = self.condition.driver_set(&|list| self.cost_of_driving(list, limits));
-        let lists = cheapest.map(|(_, lists)| lists).unwrap_or_default();
+        let mut lists = cheapest.map(|(_, lists)| lists).unwrap_or_default();
         // Where each match belongs to one pass, that must also know all of its score.
         let can_share = !(self.needs_exact_scores(search) || self.is_scored && is_exhaustive(search));
         let shared = (can_share && self.has_covering_lists).then(|| self.share_a_union(&lists)).flatten();
-        shared.unwrap_or(Drivers { lists, stood_for: Vec::new() })
+        shared.unwrap_or_else(|| {
+            let may_join = can_share && self.has_covering_lists && self.is_scored;
+            let rarer = may_join.then(|| self.rarer_alternatives(&lists, limits)).flatten().unwrap_or_default();
+            lists.extend(rarer);
+            Drivers { lists, stood_for: Vec::new() }
+        })
+    }
+
+    /// The words of other unions that are rarer than some driver, such as the spellings of a second word with a typo. A list does
+    /// not cover them, so it could bound no score, and all of its postings would be probed for. If they drive first, it need not ask.
+    fn rarer_alternatives(&self, drivers: &[ListId], limits: Limits) -> Option<Vec<ListId>> {
+        let text = self.list(*drivers.first()?).signed_text.filter(|_| self.lists.len() <= MAX_JOINED_LISTS)?;
+        let length = |id: ListId| {
+            let list = self.list(id);
+            list.estimate
+                .filter(|_| list.field() == Some(text) && list.signed_text == Some(text) && list.terms.len() == 1)
+        };
+        let longest = drivers.iter().try_fold(0, |longest, &id| Some(length(id)?.max(longest)))?;
+        (longest > SHORT_LISTS_FOR_ALTERNATIVES * u64::from(limits.short_list)).then_some(())?;
+        let options = self.condition.clauses().iter().flat_map(|clause| match clause {
+            Condition::AtLeast(1, options) => &options[..],
+            _ => &[],
+        });
+        let words = options.filter_map(|option| if let Condition::In(id) = *option { Some(id) } else { None });
+        Some(words.filter(|&id| !drivers.contains(&id) && length(id).is_some_and(|it| it < longest)).collect())
     }
 
     /// A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.

@@ -6,6 +6,7 @@
 use super::cluster::Cluster;
 use super::naive::Fields;
 use super::random::{Random, field};
+use crate::step::{Request, Step};
 use crate::{Frequency, Limits, frequencies};
 use epochal_compat::ClusterVersion;
 use epochal_model::{
@@ -232,6 +233,36 @@ fn a_list_whose_first_matches_mislead_the_guess_is_ranked_again() {
         for _ in 0..10 {
             cluster.write([], false).await;
             cluster.check(Limits::NORMAL, cluster.latest(), &search).await;
+        }
+    });
+}
+
+#[test]
+fn the_rare_words_of_a_second_union_drive_so_that_no_list_is_probed_for_them() {
+    World::run(0, async |world| {
+        let mut random = Random::new(0, 2000);
+        let mut cluster = Cluster::start(&world, schema(), 5, 240, 100_000).await;
+        let stock = Vec::from_iter((0..2000).map(|id| (id.to_string(), Some(listing(&mut random, false)))));
+        cluster.write(stock, false).await;
+        let any = |words: &[&str]| {
+            let should = words.iter().map(|word| Query::Term(TITLE, word.to_string())).collect();
+            Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() })
+        };
+        for round in 0..12 {
+            let edit = |_| (random.id(), random.rng.bool().then(|| listing(&mut random, false)));
+            cluster.write(Vec::from_iter((0..20).map(edit)), false).await;
+            let must = vec![any(&["elm", "pad1"][..1 + round % 2]), any(&["oak", "ash", "yew", "pad1"])];
+            let (query, sort) =
+                (Query::Bool(Bool { must, ..Bool::default() }), vec![SortKey::new(SortBy::Score, true)]);
+            let count_up_to = random.pick(&[0, 100, 1000]);
+            let search = Search { query, sort, after: None, from: 0, size: 30, count_up_to, aggregations: Vec::new() };
+            let (_, traffic) =
+                cluster.check(Limits { short_list: 20, ..Limits::NORMAL }, cluster.latest(), &search).await;
+            let is_of_yew = |step: &Step| {
+                let Request::Pass(pass) = &step.0 else { return false };
+                pass.lists.iter().any(|list| list.id == pass.driver && list.terms[0] == Term::new(TITLE, b"yew"))
+            };
+            assert!(round < 2 || traffic.steps.iter().any(|(_, step)| is_of_yew(step)), "in round {round}");
         }
     });
 }
