@@ -219,19 +219,28 @@ fn a_count_that_comes_again_reads_only_those_who_have_died_since() {
 #[test]
 fn a_list_whose_first_matches_mislead_the_guess_is_ranked_again() {
     World::run(0, async |world| {
-        let mut random = Random::new(0, 4000);
+        let mut random = Random::new(0, 6000);
         let mut cluster = Cluster::start(&world, schema(), 2, 240, 100_000).await;
-        let mut stock = Vec::from_iter((0..4000).map(|_| listing(&mut random, false)));
-        // The newest are scanned first.
-        stock[3985..].iter_mut().zip(9000..).for_each(|(fields, price)| fields[2] = vec![Value::Number(price)]);
-        cluster.write((0..).zip(stock).map(|(id, fields): (u32, _)| (id.to_string(), Some(fields))), false).await;
-        let filter = vec![Query::Term(TITLE, "oak".into()), Query::NumberRange(PRICE, 100, 9999)];
-        let (query, sort) =
-            (Bool { filter, ..Bool::default() }, vec![SortKey::new(SortBy::Field(PRICE, SortMode::Max), true)]);
-        let query = Query::Bool(query);
-        let search = Search { query, sort, after: None, from: 0, size: 30, count_up_to: 50, aggregations: Vec::new() };
-        for _ in 0..10 {
+        let mut ids = (0u32..).map(|id| id.to_string());
+        // The newest part is scanned first, and has a third of a page of the best. The others have one each, or their bounds
+        // would keep the guess down.
+        for (listings, best) in [(4000, 1), (1200, 1), (500, 1), (300, 20)] {
+            let mut stock = Vec::from_iter((0..listings).map(|_| listing(&mut random, false)));
+            for (fields, price) in stock[..best].iter_mut().zip(9000..) {
+                fields[0] = ["oak", "oak", "elm"].map(|word| Value::Keyword(word.into())).into();
+                (fields[2], fields[3]) = (vec![Value::Number(price)], vec![Value::Keyword("sale".into())]);
+            }
+            cluster.write(Vec::from_iter(stock.into_iter().map(|it| (ids.next().unwrap(), Some(it)))), false).await;
+        }
+        for _ in 0..60 {
             cluster.write([], false).await;
+            let words = WORDS[..random.pick(&[1, 2])].iter().map(|(word, _)| Query::Term(TITLE, word.to_string()));
+            let filters = [Query::NumberRange(PRICE, 100, 9999), Query::Term(TAG, "sale".into())];
+            let filter = filters.into_iter().filter(|_| random.rng.bool()).collect();
+            let query = Query::Bool(Bool { must: words.collect(), filter, ..Bool::default() });
+            let by = if random.rng.bool() { SortBy::Score } else { SortBy::Field(PRICE, SortMode::Max) };
+            let (sort, count_up_to) = (vec![SortKey::new(by, true)], random.pick(&[0, 50, 1000, 10_000]));
+            let search = Search { query, sort, after: None, from: 0, size: 60, count_up_to, aggregations: Vec::new() };
             cluster.check(Limits::NORMAL, cluster.latest(), &search).await;
         }
     });
