@@ -19,6 +19,15 @@ The last two rows are from a crowded machine: one cluster of 1.5 million listing
 The 0.86 and the 0.98 are of a run that was overloaded. Direct calls, the single unit and the profile were not timed apart. Nor was fat LTO timed on this code: on `b2e1ba4` it saved 11% of a search and 5% of an edit,
 and [a profile saved another tenth](../search/fixed-costs.md).
 
+The first build and the last then took turns on 32 cores, with 12 nodes and 6 million listings, for 5 s a figure and just after a restart. **The host took 1.4 to 5 cores, so most runs were overloaded.** No answer was wrong.
+The guided build took 576 s there, beside the other's 230. No build on this page had line tables.
+
+| Offered | No LTO, three runs | Guided, three runs |
+| --- | --- | --- |
+| 25,000 searches alone | All overloaded, on 21.2 to 21.9 cores | Two on 18.9 cores, with a p99 of 12 and 10 ms; one overloaded |
+| 20,000 with their edits | All overloaded | One on 21.1 cores, with p99s of 34 and 119 ms, in the calmest run; two overloaded |
+| 25,000 with their edits | Not tried | All overloaded |
+
 **Direct calls.** Without fat LTO, half of the calls in a sample of the program went through the global offset table, since that is how `rustc` calls another unit when RELRO is full. Each then reads a line of data and needs a predicted target.
 The compiler is now told that RELRO is partial, and the linker still makes it full.
 
