@@ -69,7 +69,7 @@ documents 4%. (The second and third overlap.)
 
 ## `0c9b8cce` against `b2e1ba4`
 
-This came before [the present comparison](../../results/against-b2e1ba4.md), and had its method, but for three things: both programs had whole-program optimization, the seed was 40516, and 14,000 was not tried.
+This came before [the comparison of `523f92b8`](../../results/against-b2e1ba4.md#523f92b8), and had its method, but for three things: both programs had whole-program optimization, the seed was 40516, and 14,000 was not tried.
 It showed no gain in capacity, a load at 0.63 times the speed, and 1.44 times the disk. All 19 verdicts were `ok`. The slow load led to [the work on a congested disk](../writes/a-congested-disk.md).
 
 | Searches a second | Commit | Run | The nodes' cores | Search p50 / p99 / p99.9, ms | Edit p50 / p99, ms | Failed searches, edits | Disk afterwards, MiB | Limits |

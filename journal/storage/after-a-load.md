@@ -3,7 +3,7 @@
 > **In short.** For a minute after a load, a group merges its backlog in one lane, with its usual rests. By a model that writes up to three tenths less, at a quarter of the rate.
 > We feared that searches would lose more by meeting many segments for longer than edits gain. But [at 8,000 a second both gained](../writes/taking-turns-at-the-disk.md), with other changes.
 
-**The problem.** At 10 million listings on one machine, [edits missed their limit](../../results/against-b2e1ba4.md) for a minute after a load. A group may have twenty segments while it is loaded, and five after.
+**The problem.** At 10 million listings on one machine, [edits missed their limit](../../results/against-b2e1ba4.md#523f92b8) for a minute after a load. A group may have twenty segments while it is loaded, and five after.
 So all twelve replicas found themselves far behind at the same moment, and each ran two merges without rests, on one disk.
 
 The second lane was also wasteful. A merge beside another may write only a seventh of the table, so it joined pairs, which the next merge then wrote again.

@@ -3,7 +3,7 @@
 > **In short.** Edits were slow after a load because 24 merges kept a throttled disk at its limit. A group now merges a load's backlog in one lane, and the nodes of a disk take turns at it.
 > In the minute after a load the edits' p99 fell from 308-698 ms to 174-290, in one run each. **A load of 10 million is no faster,** since it is bound by that disk's bytes, and **an edit's CPU is not halved.**
 
-**The problem.** With 10 million listings on twelve nodes, [edits missed their limit](../../results/against-b2e1ba4.md) for a minute and a half after a load, and the load was only as fast as that of `b2e1ba4`.
+**The problem.** With 10 million listings on twelve nodes, [edits missed their limit](../../results/against-b2e1ba4.md#523f92b8) for a minute and a half after a load, and the load was only as fast as that of `b2e1ba4`.
 
 **How it was measured.** The nodes logged each epoch's phases (`RUST_LOG=info,epochs=trace,epochal_store=debug`), which were laid beside `/sys/block/*/stat` and `/proc/stat`. The machine had 32 quiet cores. One program, built without
 whole-program optimization, had a switch for each change. **Each figure is of one run.** Listings were read back, but no answers were compared with the oracle. The traffic is that of `RATES="8000 8000 8000" bench/scenarios/cpu-cost`, without its warm-ups.
