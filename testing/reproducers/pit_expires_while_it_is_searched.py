@@ -15,7 +15,7 @@ SEARCH = {"size": 0, "track_total_hits": True, "query": {"match_phrase": {"t": "
 
 def body(c):
     r = random.Random(1)
-    for _ in range(20):
+    for _ in range(100):
         pairs = (({"index": {}}, {"t": " ".join(f"w{r.randrange(8)}" for _ in range(40))}) for _ in range(1000))
         c.must("POST", "/shop/_bulk?timeout=60s", [line for pair in pairs for line in pair])
     open_pit = lambda: c.must("POST", f"/shop/_search/point_in_time?keep_alive={KEEP_ALIVE}s")["pit_id"]
