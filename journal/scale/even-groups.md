@@ -21,6 +21,8 @@ Samples now count covering postings by shard. Once the hot terms and [the heavy 
 
 The second run also had two marks fewer. A sample of 16,000 versions tells a group's size to about 1%, so the largest of 13 cannot get much below 1.02.
 
+At 400 million, two minutes after the load, each group's smallest replica took 14.7 to 15.3 GB of page cache. Merges under way made others up to 1.4 GB larger.
+
 ## What went wrong
 
 - **The advice went in a circle** in the test that tries 3,000 kinds of traffic, for as long as sizes were also evened out under searches. A busy group sheds terms by its own rule. Now an index that is searched is left to that rule.

@@ -1,5 +1,7 @@
 # Which settings matter between machines
 
+> **In short.** Few do. Hedging steps costs a seventh of the p99 on busy machines. Gateways could go on refusing for ever after a brief overload, and with that mended, 255 cores answer the peak at 400 million, but twice too slowly.
+
 ## The question
 
 [The last run at 400 million](the-peak-for-half-an-hour.md#what-limits-it) had a p99 of 80 ms at a low rate, where the one before had 41. The hosts, the hedging and the layout all differed.
@@ -48,3 +50,53 @@ Shorter epochs, and writing at once, were adopted for nodes that have their own 
 
 The smallest cluster that holds the data is still [that of the last run](the-peak-for-half-an-hour.md#sharing-out-256-cores), and [its four questions](the-peak-for-half-an-hour.md#the-questions-at-400-million) stand.
 Do the settings have the same effects there, with real passes and full memories?
+
+## An overload that never ended
+
+The first run of the peak began with cold caches and a load's merges, and some gateways refused requests. **They were still refusing a third of the searches eight minutes later, with over half of the cores idle.**
+
+The referee, like many balancers, leaves a gateway for 250 ms after a failure. With most gateways left, all traffic goes to the few that are not, as a burst. A gateway went on refusing until a whole second had passed without a refusal, and so each burst renewed that.
+One gateway had 3 reads in hand and a mean latency of 28 ms, and had refused 44% of its searches. The last run's refusals were put down to memory alone, and some of them were probably this.
+
+A read's refusal now prolongs an overload only while the backlog is half full on average (`gateway/admission/backlog.rs`). The next run began as cold, and refused 0.3%. It also had a cheaper pass, so the two gains are not known apart.
+The referee was not changed.
+
+## The effects at 400 million
+
+These are of eight minutes of the peak, on `96afc268` with that fix. One term machine, which was also a member, was out or being rebuilt for most of them.
+
+| | Search p50 | Search p99 | Edit p99 |
+| --- | --: | --: | --: |
+| The mean span, ms | 23 | 129 | 275 |
+| The standard error | 2 | 5 | 2 |
+| No early hedges of steps, heartbeats or ranges elsewhere | **-6** | **-14** | **-6** |
+| No ranges elsewhere | +2 | +7 | +1 |
+| No early hedges of fetches | 0 | +6 | -2 |
+| A node that loses a race is not passed over | -1 | -3 | +2 |
+| No calls leave a node that is only somewhat slow | +2 | 0 | +1 |
+| A replica declines a step at 3 ms of queue | +1 | +5 | +1 |
+| Twice as many steps run at once | **+5** | +9 | +2 |
+| No page waits to share its fetches | -2 | -2 | +3 |
+| The longer epochs | **-4** | **-11** | +3 |
+| Workers that wake may preempt | -3 | -3 | +1 |
+
+**On busy machines, hedging steps costs a seventh of the p99,** probably because a step that is only waiting for a core is sent again. That is not mended: the simulator shows that hedges are needed where machines stall, so they should stop only while replicas are busy.
+**The shorter epochs are a worse trade here** than on the small cluster. At the peak an epoch takes so long to apply that they gain edits little, and they cost searches a tenth.
+
+A copy ran at 64 to 71 MB a second on the small cluster, hardly more than without a window, while that went by the one quickest chunk. By mean times it ran at about 170 here, in its first 14 s and without traffic.
+
+## What limits it
+
+[The half hour](../../results/cluster-sizes.md#the-peak-at-400-million-listings-with-smaller-groups) missed the searches' p99 by 2.2 times, and the edits' by 1.4. Memory no longer stops it. These are the gateways' mean times, in ms:
+
+| | Watermark | Network | Replica's queue | Retries | Working | Probes, and their queue | Fetch |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| All searches | 1.3 | 4.7 | 2.6 | 0.7 | 1.0 | 2.5 | 6.5 |
+| The 3.8% over 50 ms | 7.9 | 12.4 | 27.8 | 9.4 | 3.9 | 13.1 | 12.3 |
+
+1. **Steps wait for the term machines' cores.** Those have 3.1 of 5 busy on average. On the busiest, a third of the machine was the workers' own code, in which no function had 2%, and over a tenth was the network's tunnel and its driver.
+2. **Merges.** While the pin held the large ones back, 134 cores were busy and the p99 was 57 to 65 ms. Afterwards it was 151 cores, and 77 to 210 ms. They run so hard because memory has room for only a few percent of garbage.
+3. **The hosts.** Even at 10,000 a second the p99 was 53 ms, with 19 cores stolen. At the peak, though, the calmest gateway's was 78, so they do not explain it all.
+
+None of these remedies was measured: a fifth more memory, so that merges can rest; no hedges while replicas are busy; and feeds without a relay at 13 groups, which would save an edit one crossing of the network.
+Since the best minute still missed by 7 ms, **more cores or calmer hosts are probably needed as well.**

@@ -1,5 +1,7 @@
 # The peak for half an hour, and the layout for it
 
+> **Since then.** [A later run](settings-between-machines.md#what-limits-it) fitted in memory, and found another cause of refusals.
+
 [The last run at 400 million](covering-lists-at-400-million.md#the-second-run) met the limits for a minute at 15,000 searches a second, with a stub in place of a fix and with gateways that were started by hand.
 
 ## Sharing out 256 cores

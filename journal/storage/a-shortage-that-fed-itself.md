@@ -23,3 +23,5 @@ That cause was found by reading, and the threads were not counted.
   while another had 17 and 1.2. Now they are a pool of their own, and while memory is short, all threads give up what they keep every five seconds.
 - **A node without terms takes twice the rate of writes,** if there are twice as many nodes with only terms. The rate had allowed for groups' memtables that such a node does not have: at the peak's 12,000 edits a second it took 1.3 GB of its 4G.
   Measuring the memory instead, as a node with both roles does, would say nothing of the groups' nodes.
+
+With all of these, no document node's heap passed 1.35 GB in [half an hour of the peak](../../results/cluster-sizes.md#the-peak-at-400-million-listings-with-smaller-groups) with `--memory 4G`, though nearly all were short of memory at times.
