@@ -83,7 +83,7 @@ These are of eight minutes of the peak, on `96afc268` with that fix. One term ma
 **On busy machines, hedging steps costs a seventh of the p99,** probably because a step that is only waiting for a core is sent again. That is not mended: the simulator shows that hedges are needed where machines stall, so they should stop only while replicas are busy.
 **The shorter epochs are a worse trade here** than on the small cluster. At the peak an epoch takes so long to apply that they gain edits little, and they cost searches a tenth.
 
-A copy ran at 64 to 71 MB a second on the small cluster, hardly more than without a window, while that went by the one quickest chunk. By mean times it ran at about 170 here, in its first 14 s and without traffic.
+A copy ran at 64 to 71 MB a second on the small cluster, hardly more than without a window, while that went by the one quickest chunk. By mean times, one copy here began at about 170, and another made 93 over its 15.9 GB, both nearly without traffic.
 
 ## What limits it
 
