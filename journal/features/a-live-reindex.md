@@ -45,7 +45,7 @@ All three missed the limits on latency, on a machine with a load of about 150. T
 [At ten million listings](../../results/jobs.md#the-live-reindex), the copy slowed from 22,500 to 12,900 listings a second. The likely cause is that a step read one page of each partition, however few of its documents still needed copying.
 The scan must also pass all that has been edited since it began, to find the reissued documents among those, and edits keep moving that end. Now a step that has kept at most half of its first pages reads on, for up to 100 ms.
 
-**The gain has not been shown.** These runs had 3 nodes of the tests' build on 4 cores of a machine whose load was 60 to 155, and the two builds differed in other commits too.
+**The gain has not been shown.** At ten million the copy now slows from 24,600 to 16,000, and ends, but that is with a faster build and a ninth fewer edits. The runs below had 3 nodes of the tests' build on 4 cores of a machine whose load was 60 to 155, and the two builds differed in other commits too.
 
 | Listings | Edits a second | Before | After |
 | --: | --- | --- | --- |

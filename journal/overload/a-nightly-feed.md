@@ -1,7 +1,7 @@
 # A nightly feed beside sellers' edits
 
 > **In short.** A gateway's dry run now sets a request's grant, heavy batches begin with one at a time, and queued edits go before the next bulk. A write still waits for one whole bulk,
-> and **the main job has not been seen to keep its limits beside eight streams of 5 MB.**
+> and **with these changes alone the main job did not keep its limits beside eight streams of 5 MB.** [Later runs](a-large-epochs-timeline.md#with-all-of-the-changes) sometimes did.
 >
 > **Since then.** [A later entry](a-large-epochs-timeline.md) replaces the rest after a bulk, and [another](one-way-to-pace.md) the last section.
 

@@ -1,7 +1,7 @@
 # Clients that wait for the pause between epochs
 
 > **In short.** The pause grew with the rate of requests, and so it capped clients that each wait for an answer. The leader now finds that out by trial, and then hardly pauses.
-> Gateways then [keep their clients in step](#all-clients-in-every-epoch), which sold 1.6 times as much again in an experiment. **Twice [a warm OpenSearch's sales](#beside-opensearch) was wanted, and is not reached.**
+> Gateways then [keep their clients in step](#all-clients-in-every-epoch), which sold 1.6 times as much again in an experiment. **Twice [a warm OpenSearch's sales](#in-step-beside-opensearch) was wanted, and 1.3 times is reached.**
 
 **The problem.** [32 buyers of one item](../features/scripts.md#updates) sold 2,300 a second in a cluster's first run, and 1,700 later. A pause that is proportional to the rate, and a rate that is 32 over the pause, meet at about that figure.
 The first run was faster because the rate is smoothed over a second.
@@ -75,4 +75,15 @@ The wrong guess was that of the section above: to shorten the gateway's turn onl
 **What is left.** A round takes 6.5 ms, and twice OpenSearch's rate would need 4. It has four syncs in a row: the staging, the seal, the partitions' logs and the groups'. Of those, the last two overlap in part. About 1.5 ms pass between an answer and the next batch.
 Even without a disk the rate was only 6,500. One log for all of a node's replicas would help, as the last column suggests, but it is a new format.
 
-**The code that was kept differs from the experiment's.** It applies only in haste, which the leader tells gateways of from cluster version 8 on. The hasty pause stays, since it ends before the answers come, and every wait has a bound. It has not been timed on a quiet machine.
+**The code that was kept differs from the experiment's.** It applies only in haste, which the leader tells gateways of from cluster version 8 on. The hasty pause stays, since it ends before the answers come, and every wait has a bound.
+
+## In step, beside OpenSearch
+
+The release build of `fac70859` and then OpenSearch 3.9.0 had one run each on 32 quiet cores, [as above](#beside-opensearch): three nodes, three copies, and rounds of `buyers.py URLS --stock 15000`. The stock always added up.
+
+| Sales a second | The first round | The last four | Their median | Their p99, ms |
+| --- | --: | --- | --: | --- |
+| Epochal, five rounds | 4,142 | 4,996; 5,235; 5,723; 5,260 | 5,248 | 20 to 21 |
+| OpenSearch, fourteen rounds | 2,110 | 3,965; 3,994; 4,021; 4,060 | 4,008 | 25 to 27 |
+
+That is 1.3 times OpenSearch's rate. This build is guided by a profile and `8c96472a` was not, so not all of the gain over that one is from keeping in step.
