@@ -20,7 +20,7 @@ def body(c):
     assert c.command("restart", "b2").returncode == 0
     assert c.status()["cluster_version"] == 7
     c.signal("a2", signal.SIGCONT)
-    return until(lambda: c.status()["cluster_version"] == 8, 5) and "the only order was refused, and yet the upgrade is finished"
+    return until(lambda: c.status()["cluster_version"] > 7, 5) and "the only order was refused, and yet the upgrade is finished"
 
 
 os.environ["EPOCHAL_MAX_VERSION"] = "7"

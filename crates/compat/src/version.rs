@@ -15,11 +15,13 @@ impl ClusterVersion {
     pub const V6: ClusterVersion = ClusterVersion(6);
     /// The messages, formats and rules that it took to mend the bugs of version 6. `docs/upgrading.md` lists them.
     pub const V7: ClusterVersion = ClusterVersion(7);
-    /// The version that is under way. `docs/upgrading.md` says what it changes.
+    /// Scripts, tasks, the feed of changes, snapshots and covering lists. `docs/upgrading.md` has the whole list.
     pub const V8: ClusterVersion = ClusterVersion(8);
+    /// The messages, formats and rules that it takes to mend the bugs of version 8. `docs/upgrading.md` lists them.
+    pub const V9: ClusterVersion = ClusterVersion(9);
 
     /// The last of those above.
-    pub const NEWEST: ClusterVersion = ClusterVersion::V8;
+    pub const NEWEST: ClusterVersion = ClusterVersion::V9;
 }
 
 impl Default for ClusterVersion {

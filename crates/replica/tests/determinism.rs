@@ -78,10 +78,10 @@ fn record(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../compat/schema").join(name)
 }
 
-/// The release's last line is for the version at which it can work beside this build.
+/// The release has a line for each version at which it can work beside this build.
 fn assert_as_released(fingerprints: &str) {
     let released = fs::read_to_string(record("released-epochs.txt")).unwrap_or_default();
-    let is_kept = released.lines().last().is_none_or(|line| fingerprints.contains(line));
+    let is_kept = released.lines().all(|line| fingerprints.contains(line));
     assert!(is_kept, "The last release applies these epochs differently. See docs/changing-formats.md.");
 }
 

@@ -307,9 +307,11 @@ impl State {
     /// Tells readers from which epoch on a new version's rules hold.
     fn note_cluster_version(&mut self) {
         let (epoch, version) = (self.sealed, self.roster.cluster_version);
-        if self.catalog.cluster_version_at(epoch) < version {
+        let previous = self.catalog.cluster_version_at(epoch);
+        if previous < version {
             self.edit_catalog().first_epochs.0.push((epoch, version));
-            if version == ClusterVersion::V8 {
+            // An upgrade may pass over a version.
+            if previous < ClusterVersion::V8 && version >= ClusterVersion::V8 {
                 self.begin_conversions();
             }
         }
