@@ -4,7 +4,7 @@
 //! source, and a [`Runner`] on the doc values of one document after another.
 //!
 //! Every replica runs an update while it applies an epoch. So a run is a pure function of its input, on any processor, and
-//! no input makes it panic or recurse without bound. Its [cost](epochal_model::cost) bounds both its time and its memory.
+//! no input makes it recurse without bound. A panic is that run's error. Its [cost](epochal_model::cost) bounds both its time and its memory.
 //! **What a script does, what it costs and the words of its errors are rules of an epoch,** which change only with the cluster version.
 //!
 //! ```
@@ -78,7 +78,7 @@ pub fn compile(source: &str) -> Result<Arc<Program>, Error> {
     } else if let Some(program) = CACHE.read().0.get(source) {
         return Ok(program.clone());
     }
-    let program = Arc::new(parser::parse(source).map_err(|fault| fault.into_error("compile", source))?);
+    let program = Arc::new(guarded(|| parser::parse(source)).map_err(|fault| fault.into_error("compile", source))?);
     let (programs, bytes) = &mut *CACHE.write();
     *bytes += source.len() + 32;
     if *bytes > MAX_CACHED_BYTES {
@@ -106,6 +106,13 @@ impl Program {
             },
         )
     }
+}
+
+/// Makes a fault of a panic, in words that are the same in every build.
+#[inline]
+fn guarded<T>(work: impl FnOnce() -> heap::Outcome<T>) -> heap::Outcome<T> {
+    let reason = "the script met a bug in Epochal, which the nodes' logs describe";
+    epochal_model::unless_it_panics(work).unwrap_or_else(|| Err(Fault::new(reason)))
 }
 
 /// Why a script failed, and where.

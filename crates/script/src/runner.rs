@@ -4,7 +4,7 @@ use crate::formula::Formula;
 use crate::heap::{Heap, Outcome, Span, Value};
 use crate::machine::Machine;
 use crate::tree::Method as M;
-use crate::{Fault, MAX_RUN_COST, Program, compile};
+use crate::{Fault, MAX_RUN_COST, Program, compile, guarded};
 use epochal_model::{
     Error, ErrorKind, FieldId, FieldKind, GeoPoint, Schema, ScriptField, ScriptResult, ScriptedValues, SearchScript,
     WallTime, number,
@@ -265,14 +265,10 @@ impl Runner {
                 Some((_, epochal_model::Value::Keyword(keyword))) => heap.string(&keyword)?,
                 Some((kind, epochal_model::Value::Number(encoded))) => Value::double(number::decode(kind, encoded)),
             };
-            Machine::new(program, heap, Some(document), script.now.0).run([
-                params,
-                value,
-                Value::Doc,
-                Value::double(score),
-            ])
+            let globals = [params, value, Value::Doc, Value::double(score)];
+            guarded(|| Machine::new(program, heap, Some(document), script.now.0).run(globals))
         });
-        let result = value.and_then(|value| finish(heap, value));
+        let result = value.and_then(|value| guarded(|| finish(heap, value)));
         *credit = heap.limit.saturating_sub(heap.spent);
         self.is_exhausted = heap.spent > heap.limit;
         result.map_err(|fault| fault.into_error("runtime", &program.source))

@@ -107,7 +107,8 @@ fn no_mutation_of_a_script_panics() {
         }
         let script = script.join(if dice.u8(..8) == 0 { "" } else { " " });
         compiled += usize::from(compile(&script).is_ok());
-        let _ = edit(&script, "{}", &CostMeter::new(200_000));
+        let outcome = edit(&script, "{}", &CostMeter::new(200_000));
+        assert!(!outcome.is_err_and(|error| error.reason.contains("met a bug")), "{script}");
     }
     assert!(compiled > 10_000, "{compiled}");
 }

@@ -2,7 +2,7 @@
 
 use crate::heap::{Heap, Outcome, Value};
 use crate::machine::Machine;
-use crate::{Fault, MAX_RUN_COST, Program, compile};
+use crate::{Fault, MAX_RUN_COST, Program, compile, guarded};
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, ErrorKind, ScriptedUpdate};
 
@@ -52,7 +52,7 @@ pub fn update(script: &str, params: &[u8], context: Context, meter: &CostMeter) 
     let program = compile(script)?;
     program.check_variables(&["ctx"])?;
     let mut heap = Heap::new(&program.text, params.len() + context.source.len() + 256, MAX_RUN_COST.min(meter.left()));
-    let edited = edit(&program, &mut heap, params, context);
+    let edited = guarded(|| edit(&program, &mut heap, params, context));
     meter.charge(heap.spent.min(MAX_RUN_COST + 1) as usize)?;
     edited.map_err(|fault| fault.into_error("runtime", script))
 }

@@ -9,6 +9,7 @@ use super::change_log::{LoggedChange, Recorder};
 use super::decision::{Effect, check_size, decide, mirrors, next_number, routing};
 use super::documents::{Stamp, Stored, Version, store};
 use super::dry_run::DRY_RUN_SEQ;
+use super::panics::{guarded, read_guarded};
 use super::prices::{self, GroupRows, Quote};
 use super::uncertain::Uncertainty;
 use crate::messages::ItemRef;
@@ -279,15 +280,10 @@ impl<'a> Edit<'a> {
 
         // What the document becomes, if anything changes.
         let effect = match item.action {
-            _ if !buffers.uncertainty.is_borne_out(item) => decide(
-                item,
-                old.as_ref(),
-                deletion,
-                filling.and_then(|filling| filling.replaces_before),
-                self.index,
-                self.head,
-                meter,
-            )?,
+            _ if !buffers.uncertainty.is_borne_out(item) => {
+                let copy_began = filling.and_then(|filling| filling.replaces_before);
+                guarded(|| decide(item, old.as_ref(), deletion, copy_began, self.index, self.head, meter))?
+            }
             Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
             _ => Effect::Delete,
         };
@@ -303,7 +299,7 @@ impl<'a> Edit<'a> {
         if let Some(merged) = source.as_deref().filter(|_| is_patched && filling.is_some_and(|it| it.suspends_rules)) {
             let leave = |_| meter.charge(prices::KEYS_AT_A_GLANCE * (schema.fields.len() + schema.objects.len()));
             let mut discovery = Discovery::at(self.head.cluster_version.0, schema).without_rules(true);
-            discovery.read_with_leave(merged, &leave, |_, _| Ok(()))?;
+            guarded(|| discovery.read_with_leave(merged, &leave, |_, _| Ok(())))?;
         }
         let shown = show(source.as_deref())?;
 
@@ -315,7 +311,7 @@ impl<'a> Edit<'a> {
             (Some((old, source)), _) => {
                 meter.charge(old.cost.min(MAX_DOCUMENT_COST) as usize)?;
                 self.surcharge += size_if_outgrown(old.cost).unwrap_or(0);
-                buffers.new.read_again(schema, extent(old), source, None)?;
+                read_guarded(&mut buffers.new, |it| it.read_again(schema, extent(old), source, None))?;
                 let quote = self.group_rows.quote(&buffers.new);
                 meter.charge(quote.places)?;
                 self.group_rows.add(&buffers.new, &quote);
@@ -363,7 +359,8 @@ impl<'a> Edit<'a> {
                 Change::Created
             }
             (Some((old, old_source)), Some(source)) => {
-                buffers.old.read_again(schema, extent(old), old_source, Some((source, &buffers.new)))?;
+                let next = Some((&source[..], &buffers.new));
+                read_guarded(&mut buffers.old, |it| it.read_again(schema, extent(old), old_source, next))?;
                 self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new), width);
                 if let Some(kept_seq) = kept_seq {
                     self.postings.keep_seq_no(kept_seq);
@@ -371,7 +368,7 @@ impl<'a> Edit<'a> {
                 Change::Updated
             }
             (Some((old, old_source)), None) => {
-                buffers.old.read_again(schema, extent(old), old_source, None)?;
+                read_guarded(&mut buffers.old, |it| it.read_again(schema, extent(old), old_source, None))?;
                 self.postings.remove(old.seq, id, &buffers.old);
                 Change::Deleted
             }
@@ -553,7 +550,7 @@ impl Pricing<'_> {
 
     fn read(&self, schema: &Schema, source: &[u8], analysis: &mut Analysis, meter: &CostMeter) -> Result<Quote, Error> {
         meter.charge(prices::SOURCE_BYTE * source.len())?;
-        analysis.read_by_rules_of(self.rules, schema, source, meter)?;
+        read_guarded(analysis, |it| it.read_by_rules_of(self.rules, schema, source, meter))?;
         Ok(self.group_rows.quote(analysis))
     }
 }

@@ -20,6 +20,7 @@ mod footprint;
 mod histories;
 mod kept;
 mod numbering;
+mod panics;
 mod prices;
 mod recent;
 mod records;
