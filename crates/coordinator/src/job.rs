@@ -85,6 +85,12 @@ pub enum JobEffect {
     Switch(Switch),
     /// It needs no change up to this epoch any more, so drop those that nobody else follows.
     Release(Epoch),
+    /// It writes to these indexes, so none of them may be switched until it ends. From cluster version 9.
+    WriteTo(Vec<IndexId>),
+    /// Nothing, but it fails while another job writes to this index. From cluster version 9.
+    CheckWriters(IndexId),
+    /// Give its destination the fields that its source has gained after this epoch. From cluster version 9.
+    CarryFields(Epoch),
 }
 
 /// The indexes whose changes a job reads.

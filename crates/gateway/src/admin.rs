@@ -73,6 +73,13 @@ impl Remapped<'_> {
                     index.name
                 )));
             }
+            let is_idle = || index.schema.changed(change.clone(), epochal_model::Epoch(0)).map(|it| it == index.schema);
+            if catalog.mirrors().any(|(source, _)| source == index.id) && !is_idle()? {
+                return Err(ErrorKind::IllegalArgument.because(format!(
+                    "a reindex with a switch is copying [{}], and would undo this; wait for it or cancel it, see GET /_tasks",
+                    index.name
+                )));
+            }
             weight += change.weight();
             changes.push((target, change));
         }

@@ -95,6 +95,10 @@ async fn page(
         (Start::Cursor(cursor), _) if (cursor.cluster, cursor.index) != (cluster, index.id) => {
             return Err(gone(format!("the cursor is of another index than [{name}] now stands for; scan this one")));
         }
+        // There is no epoch 0, so whoever names that has nothing of any index yet.
+        (Start::Epoch(epoch @ Epoch(1..)), _) if !reader.has_meant(name, index.id, epoch.min(reader.epoch())) => {
+            return Err(gone(format!("[{name}] has come to stand for this index after epoch {epoch}; scan it anew")));
+        }
         (_, None) => {
             let reason = format!("[{}] records no changes; set [index.changes] to [after] or [both]", index.name);
             return Err(Failure::illegal(reason));
@@ -113,7 +117,11 @@ async fn page(
         Err(error) if error.kind == ErrorKind::ChangesGone => {
             Err(gone(format!("{error}; scan a point in time, and go on after its epoch")))
         }
-        page => Ok((index, page?)),
+        Err(error) => Err(error.into()),
+        Ok(mut page) => {
+            page.changes.retain(|change| change.change != Change::NotFound);
+            Ok((index, page))
+        }
     }
 }
 

@@ -66,6 +66,12 @@ pub trait Job: Sized + Send + Sync + 'static {
     fn may_start_over(_cursor: &Self::Cursor) -> bool {
         false
     }
+
+    /// The [`Step::took_ms`] at which a cursor was made. A job that [replays](Self::REPLAYS) ends if no gateway has been
+    /// able to repeat its step for too long after that.
+    fn made_at_ms(_cursor: &Self::Cursor) -> u64 {
+        0
+    }
 }
 
 /// Where a job stands. Gateways of the last release read and write this too, for writes by a query.

@@ -8,7 +8,7 @@
 //! job goes on from the bookmark, and whatever it writes is refused once that has moved or gone. Before cluster version 8
 //! there are bookmarks but no records, so only a copy of the request resumes it.
 
-use crate::step::News;
+use crate::step::{News, PATIENCE};
 use crate::{Job, Stage, Step};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{Bookmark, Gateway, JOB_LEASE, JobAnswer, JobChange, JobId, JobState, JobStep, NewJob, RunId};
@@ -21,6 +21,8 @@ use tokio::time::sleep;
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How often a run whose client waits looks at the job, while another has the lease.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
+/// A change of the lease has a bookmark refused once. So many refusals mean that a batch stands in its way.
+const MAX_REFUSALS: u32 = 3;
 
 pub(crate) struct Run<J> {
     pub job: J,
@@ -63,11 +65,11 @@ impl<J: Job> Run<J> {
     }
 
     async fn all_steps(&mut self, mut stage: Stage<J::Cursor>) -> Result<JobAnswer> {
-        let mut may_cancel = true;
+        let mut refusals = 0;
         loop {
             let next = match stage {
                 Stage::New => self.begin_job().await?,
-                Stage::Running(cursor) => self.advance(cursor, may_cancel).await?,
+                Stage::Running(cursor) => self.advance(cursor, refusals).await?,
                 Stage::Ended { status, body } => return Ok(JobAnswer { status, body }),
             };
             let number = self.step.key.map_or(0, |_| self.step.bookmark.step + 1);
@@ -76,7 +78,7 @@ impl<J: Job> Run<J> {
             }
             stage = if self.step.key.is_some() { self.keep(number, next).await? } else { next.stage };
             // An earlier run has applied a batch of this step, which the counts must not leave out.
-            may_cancel = self.step.bookmark.step >= number;
+            refusals = if self.step.bookmark.step >= number { 0 } else { refusals + 1 };
         }
     }
 
@@ -102,22 +104,29 @@ impl<J: Job> Run<J> {
         Ok(Next { stage, progress, is_provisional: false })
     }
 
-    async fn advance(&mut self, standing: J::Cursor, may_cancel: bool) -> Result<Next<J::Cursor>> {
+    /// `refusals` counts the bookmarks in a row that it has offered in place of this one.
+    async fn advance(&mut self, standing: J::Cursor, refusals: u32) -> Result<Next<J::Cursor>> {
         self.step.take_turn().await;
-        if let Some(stage) = self.cancelled(&standing).filter(|_| may_cancel) {
+        if let Some(stage) = self.cancelled(&standing).filter(|_| refusals == 0) {
             return Ok(Next { stage, progress: Some(self.progress(&standing)), is_provisional: J::REPLAYS });
         }
+        let mut lacks_batch = false;
         let (stage, cursor) = loop {
             let mut cursor = standing.clone();
             let failure = match self.job.advance(&mut self.step, &mut cursor).await {
-                Ok(stage) => break (stage, cursor),
+                Ok(stage) => {
+                    // Only a batch's key can tell that an earlier try went otherwise. Without one, the coordinator must.
+                    lacks_batch = J::REPLAYS && !self.step.has_counted();
+                    if lacks_batch && refusals >= MAX_REFUSALS {
+                        return self.give_up_step(&standing);
+                    }
+                    break (stage, cursor);
+                }
                 Err(failure) => failure,
             };
             self.step.wanted = None;
             if failure.is_key_reused() {
-                // The bookmark stays, for a gateway that can cut the batch as the first one did.
-                let reason = "another copy of this request wrote a batch that is too large for this gateway";
-                return Err(ErrorKind::OutcomeUnknown.because(reason).into());
+                return self.give_up_step(&standing);
             }
             let waited = if self.step.key.is_some() { self.step.wait_out(failure).await } else { Err(failure) };
             match waited {
@@ -125,7 +134,7 @@ impl<J: Job> Run<J> {
                 // To keep the same cursor under a new number turns away whatever this try has left on its way.
                 Ok(()) => break (None, standing),
                 // A retry of the request goes on from the bookmark.
-                Err(failure) if !failure.is_final() && self.step.news.borrow().job.is_none() => return Err(failure),
+                Err(failure) if !failure.is_final() && !self.step.is_on_record() => return Err(failure),
                 Err(failure) => {
                     let cancelled = self.cancelled(&cursor).filter(|_| !failure.is_final());
                     break (Some(cancelled.unwrap_or_else(|| self.job.fail(&self.step, &cursor, failure))), cursor);
@@ -133,8 +142,22 @@ impl<J: Job> Run<J> {
             }
         };
         let progress = Some(self.progress(&cursor));
-        let is_provisional = matches!(stage, Some(Stage::New));
+        let is_provisional = lacks_batch || matches!(stage, Some(Stage::New));
         Ok(Next { stage: stage.unwrap_or(Stage::Running(cursor)), progress, is_provisional })
+    }
+
+    /// For a step that does not come to the batch which an earlier try has applied. The bookmark stays, for a gateway that
+    /// can cut the batch as the first one did, until the task is cancelled or has waited too long for one.
+    fn give_up_step(&mut self, standing: &J::Cursor) -> Result<Next<J::Cursor>> {
+        self.step.wanted = None;
+        let reason = "another copy of this request wrote a batch that this gateway cannot repeat";
+        let failure = Failure::from(ErrorKind::OutcomeUnknown.because(reason));
+        let idle = Duration::from_millis(self.step.took_ms().saturating_sub(J::made_at_ms(standing)));
+        if !(self.step.is_cancelled() || self.step.is_on_record() && idle > PATIENCE) {
+            return Err(failure);
+        }
+        let (stage, progress) = (self.job.fail(&self.step, standing, failure), Some(self.progress(standing)));
+        Ok(Next { stage, progress, is_provisional: false })
     }
 
     fn cancelled(&self, cursor: &J::Cursor) -> Option<Stage<J::Cursor>> {

@@ -200,9 +200,19 @@ impl Step {
         self.last.1 += documents as u64;
     }
 
+    /// Whether the present step has counted any.
+    pub(crate) fn has_counted(&self) -> bool {
+        self.last.1 > 0
+    }
+
     /// The most documents a second.
     pub fn rate(&self) -> Option<f32> {
         self.news.borrow().job.as_ref().map_or(self.rate, |job| job.rate)
+    }
+
+    /// Whether it is a task, which clients may have been told of.
+    pub(crate) fn is_on_record(&self) -> bool {
+        self.news.borrow().job.is_some()
     }
 
     /// Whether it has been asked to stop. A step that waits for long should look.

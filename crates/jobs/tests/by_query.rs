@@ -1,8 +1,8 @@
 //! Writes by a query and scrolls, while nodes fail.
 
 use crate::rig::{Rig, SECOND, for_seeds, text};
-use epochal_sim::Shape;
-use futures::future::join4;
+use epochal_sim::{Condition, Shape};
+use futures::future::{join, join4};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -104,4 +104,57 @@ fn before_the_upgrade_a_request_outlasts_its_client_but_is_no_task() {
             rig.until("all are deleted", async || rig.contents("shop").await.1.is_empty()).await;
         },
     );
+}
+
+/// Kills the first gateway some milliseconds from now, and does some work before its tasks are resumed.
+async fn interrupt(rig: &Rig<'_>, after_ms: u32, work: impl Future<Output = ()>) {
+    sleep(SECOND * after_ms / 1000).await;
+    let down = rig.cluster.impose(&[0], &[Condition::Down]);
+    work.await;
+    rig.cluster.lift(down);
+    rig.cluster.await_serving().await;
+    sleep(SECOND).await;
+}
+
+#[test]
+fn a_resumed_task_leaves_alone_the_index_that_has_taken_the_name_of_its_own() {
+    for_seeds(2, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        for line in ["POST /shop/_delete_by_query", "POST /shop/_update_by_query"] {
+            let line = format!("{line}?q=*&wait_for_completion=false&scroll_size=50");
+            let task = rig.send(0, &line, None, "").await.unwrap().1;
+            interrupt(rig, 0, async {
+                rig.must("DELETE /shop", "").await;
+                rig.load("shop", DOCUMENTS).await;
+            })
+            .await;
+            rig.end_of(&task).await;
+            assert_versions(rig, "shop", 1).await;
+        }
+    });
+}
+
+/// The gateway is killed at many moments of a step, so that some fall between a batch and its bookmark.
+#[test]
+fn a_step_that_is_taken_again_has_the_time_and_the_stored_script_of_the_first_try() {
+    for_seeds(1, shape, async |rig| {
+        let store = async |source: &str| {
+            rig.must("PUT /_scripts/stamp", json!({"script": {"lang": "painless", "source": source}})).await;
+        };
+        for round in 0..8 {
+            let index = format!("shop-{round}");
+            rig.load(&index, DOCUMENTS).await;
+            store("if ((ctx._source.n + ctx._now) % 3 == 0) { ctx.op = 'noop' } else { ctx._source.n = ctx._now }")
+                .await;
+            let line = format!("POST /{index}/_update_by_query?scroll_size=2");
+            let send = async |node| rig.send(node, &line, Some(&index), r#"{"script": {"id": "stamp"}}"#).await;
+            let (first, ()) = join(send(0), interrupt(rig, 400 + 7 * round, store("ctx._source.n = -1"))).await;
+            assert_eq!(first, None);
+            let (status, answer) = send(1).await.unwrap();
+            assert_eq!((status, &answer["updated"]), (200, &json!(DOCUMENTS / 3 * 2)), "{answer}");
+            let mut written = Vec::from_iter(rig.contents(&index).await.1.into_values().filter(|it| it.0 > 1));
+            written.dedup();
+            assert!(matches!(&written[..], [(2, source)] if source["n"] != -1), "{written:?}");
+        }
+    });
 }

@@ -3,7 +3,7 @@
 use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Contents, Sellers, reshape};
 use epochal_sim::{Condition, Shape};
-use futures::future::join5;
+use futures::future::{join, join5};
 use serde_json::{Value as Json, json};
 use tokio::time::sleep;
 
@@ -146,4 +146,56 @@ fn nothing_of_it_is_taken_before_the_upgrade() {
             }
         },
     );
+}
+
+#[test]
+fn an_epoch_at_which_the_name_meant_another_index_is_refused() {
+    for_seeds(1, shape, async |rig| {
+        let definition = json!({"settings": {"changes": "after"}, "aliases": {"shop": {}}});
+        let status =
+            async |name: &str, after: u64| rig.insist(&format!("GET /{name}/_changes?after={after}"), "").await.0;
+        rig.must("PUT /shop-1", &definition).await;
+        rig.must("PUT /shop-2", json!({"settings": {"changes": "after"}})).await;
+        let before = number(&rig.must("PUT /shop/_doc/1", json!({})).await["_epoch"]);
+        assert_eq!(status("shop", before).await, 200);
+        let switch = json!({"source": {"index": "shop"}, "dest": {"index": "shop-2"}});
+        let switched = number(&rig.must("POST /_reindex/_switch", switch).await["_epoch"]);
+        rig.must("DELETE /shop-1", "").await;
+        rig.must("PUT /shop-1", json!({"settings": {"changes": "after"}})).await;
+        // The second time, the catalog has forgotten what the names stood for.
+        for _ in 0..2 {
+            assert_eq!([status("shop", before).await, status("shop-1", before).await], [410; 2]);
+            assert_eq!([status("shop", switched).await, status("shop", 0).await], [200; 2]);
+            sleep(60 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_read_that_is_held_up_while_its_changes_expire_leaves_none_out() {
+    let shape = || Shape::new(["gcdt", "gcdt", "gcdt"]).with_sets(2);
+    for_seeds(1, shape, async |rig| {
+        const CHANGES: usize = 600;
+        let settings = json!({"changes": "after", "changes_retention": "10s"});
+        let line = |id| format!("{}\n{}\n", json!({"index": {"_id": id}}), json!({"text": "oak ".repeat(150)}));
+        let mut refused = 0;
+        for round in 0..12 {
+            rig.must(&format!("PUT /shop-{round}"), json!({"settings": settings, "mappings": {"dynamic": false}}))
+                .await;
+            rig.must(&format!("POST /shop-{round}/_bulk"), String::from_iter((0..CHANGES).map(line))).await;
+            rig.must(&format!("POST /shop-{round}/_search/point_in_time?keep_alive=2m"), "").await;
+            let read = format!("GET /shop-{round}/_changes?after=0&size=100000&timeout=150s");
+            let freeze = async {
+                sleep(SECOND * round / 1000).await;
+                rig.cluster.hold(&[0], &[Condition::Frozen], 65 * SECOND).await;
+            };
+            let (status, page) = join(rig.send(0, &read, None, ""), freeze).await.0.unwrap();
+            match status {
+                200 => assert_eq!(page["changes"].as_array().unwrap().len(), CHANGES),
+                _ => refused += usize::from(status == 410),
+            }
+            rig.cluster.await_serving().await;
+        }
+        assert!(refused > 0, "no read was held up");
+    });
 }

@@ -69,3 +69,100 @@ fn without_faults_every_first_attempt_at_a_write_succeeds_and_the_first_switch_d
         assert_eq!(join(reindex, join3(edit(0), edit(1), edit(2))).await.0, 0);
     });
 }
+
+/// Begins a slow switch of `shop` to `shop-1`, and returns once that has copied something.
+async fn start_slowly(rig: &Rig<'_>) -> Json {
+    let task = start(rig, 1, "1", true).await;
+    rig.until("it has copied something", async || !rig.contents("shop-1").await.1.is_empty()).await;
+    task
+}
+
+async fn finish(rig: &Rig<'_>, task: &Json) {
+    rig.must(&format!("POST /_reindex/{}/_rethrottle?requests_per_second=-1", text(&task["task"])), "").await;
+    assert_eq!(rig.wait_for(task).await["switched"], true);
+}
+
+#[test]
+fn the_destination_refuses_writes_and_aliases_for_just_as_long_as_the_task_runs() {
+    for cancels in [false, true] {
+        for_seeds(1, shape, async |rig| {
+            rig.load("shop", DOCUMENTS).await;
+            let task = start_slowly(rig).await;
+            let requests = [("PUT /shop-1/_doc/new", "{}", 403), ("PUT /shop-1/_alias/early", "", 400)];
+            for (line, body, status) in requests {
+                assert_eq!(rig.insist(line, body).await.0, status, "{line}");
+            }
+            if cancels {
+                rig.must(&format!("POST /_tasks/{}/_cancel", text(&task["task"])), "").await;
+                rig.end_of(&task).await;
+            } else {
+                finish(rig, &task).await;
+            }
+            for (line, body, _) in requests {
+                rig.must(line, body).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn the_versions_of_deletes_from_before_and_during_the_task_outlast_the_switch() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        rig.must("PUT /shop/_settings", json!({"changes": "after"})).await;
+        let path = |id, version| format!("/shop/_doc/{id}?version_type=external&version={version}");
+        let delete = async |id, version| rig.insist(&format!("DELETE {}", path(id, version)), "").await.0;
+        assert_eq!([delete("1", 9).await, delete("early", 9).await], [200, 404]);
+        let task = start_slowly(rig).await;
+        assert_eq!([delete("2", 3).await, delete("2", 9).await, delete("late", 9).await], [200, 404, 404]);
+        let feed = rig.get("/shop/_changes").await;
+        assert_eq!(Vec::from_iter(feed["changes"].as_array().unwrap().iter().map(|it| text(&it["_id"]))), ["1", "2"]);
+        finish(rig, &task).await;
+        for id in ["1", "early", "2", "late"] {
+            assert_eq!(rig.insist(&format!("PUT {}", path(id, 5)), "{}").await.0, 409, "{id}");
+        }
+    });
+}
+
+#[test]
+fn a_change_of_the_sources_definition_is_carried_over_or_refused() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let task = start_slowly(rig).await;
+        assert_eq!(rig.insist("PUT /shop/_mapping", r#"{"properties": {"sku": {"type": "keyword"}}}"#).await.0, 400);
+        rig.must("PUT /shop/_mapping", json!({"properties": {"state": {"type": "keyword"}}})).await;
+        // Only the second version is copied, which would make a date of the field.
+        let line = |note| format!("{}\n{}\n", json!({"index": {"_id": 1}}), json!({"of": {"note": note}}));
+        rig.must("POST /shop/_bulk", line("soon") + &line("2030-01-01")).await;
+        rig.must("PUT /shop/_settings", json!({"changes": "both", "blocks.write": true})).await;
+        finish(rig, &task).await;
+        let copy = rig.get("/shop-1").await["shop-1"].take();
+        assert_eq!(copy["mappings"]["properties"]["of"]["properties"]["note"]["type"], "text");
+        assert_eq!(copy["settings"]["index"]["changes"], "both");
+        assert_eq!(rig.insist("PUT /shop/_doc/1", "{}").await.0, 403);
+
+        // A block from before a task holds on too, whoever has made the destination.
+        rig.must("PUT /shop-3", "").await;
+        for copy in ["shop-2", "shop-3"] {
+            rig.must("POST /_reindex/_switch", json!({"source": {"index": "shop"}, "dest": {"index": copy}})).await;
+            assert_eq!(rig.insist("PUT /shop/_doc/1", "{}").await.0, 403);
+        }
+    });
+}
+
+#[test]
+fn a_switch_waits_for_a_task_that_writes_to_its_source() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let line = "POST /shop/_update_by_query?wait_for_completion=false&scroll_size=10&requests_per_second=10";
+        let update = rig.must(line, json!({"script": "ctx._source.state = 'new'"})).await;
+        let task = start(rig, 1, "-1", true).await;
+        assert_eq!(rig.wait_for(&update).await["updated"], DOCUMENTS);
+        let end = rig.end_of(&task).await;
+        assert_eq!(
+            (&end["response"]["switched"], &end["task"]["status"]["failed_switches"]),
+            (&json!(true), &json!(0))
+        );
+        assert_eq!(rig.get("/shop/_count?q=state:new").await["count"], DOCUMENTS);
+    });
+}

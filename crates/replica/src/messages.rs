@@ -242,6 +242,8 @@ pub struct Scan {
     pub max_bytes: Since<8, Option<usize>>,
     /// The first version that is not wanted.
     pub below: Since<8, Option<Seq>>,
+    /// Whether the deletes whose versions are still remembered come too, as documents without a source.
+    pub has_deletes: Since<9, bool>,
 }
 
 /// Asks for a partition's part of one volume of a change log. Not sent before cluster version 8.

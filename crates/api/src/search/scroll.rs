@@ -250,6 +250,11 @@ impl Scroll {
         self.cursor.total.unwrap_or(0)
     }
 
+    /// When it began.
+    pub fn now(&self) -> WallTime {
+        self.now
+    }
+
     pub fn pin(&self) -> Pin {
         self.pit.pin
     }

@@ -1,6 +1,7 @@
 //! What readers need to know of an index's [change log](epochal_model::DocumentChange).
 
 use super::Catalog;
+use epochal_compat::Since;
 use epochal_model::{Epoch, IndexId};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -15,11 +16,19 @@ pub struct ChangeLog {
     pub volumes: VecDeque<(IndexId, Epoch)>,
     pub(crate) keeps_old: bool,
     pub(crate) retention: Duration,
+    /// The index that a live reindex is copying these changes to.
+    pub(crate) mirror: Since<9, Option<IndexId>>,
 }
 
 impl Catalog {
     /// That of an index which is followed. For a job it outlives the index, until its changes have expired.
     pub fn change_log(&self, index: IndexId) -> Option<&ChangeLog> {
         self.change_logs.0.get(&index)
+    }
+
+    /// The source and the destination of each live reindex, from cluster version 9. The [targets](super::Target) of both
+    /// are outdated when it begins and when it ends.
+    pub fn mirrors(&self) -> impl Iterator<Item = (IndexId, IndexId)> {
+        self.change_logs.0.iter().filter_map(|(&source, log)| Some((source, log.mirror.0?)))
     }
 }

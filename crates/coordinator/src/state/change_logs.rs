@@ -7,6 +7,7 @@ use super::{Draft, State};
 use crate::catalog::{ChangeLog, Entry};
 use crate::job::JobId;
 use crate::proposal::{Outcome, Share};
+use epochal_compat::Since;
 use epochal_model::{Epoch, IndexId, LogTime, Recording};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -67,7 +68,8 @@ impl State {
     /// Gives a log to each index that is followed, and takes it from the others. Gives the tables to drop.
     pub(super) fn follow_indexes(&mut self) -> Vec<IndexId> {
         let mut old = self.catalog.change_logs.0.clone();
-        let mut new = BTreeMap::new();
+        old.values_mut().for_each(|log| log.mirror = Since(None));
+        let (mut new, mirrors) = (BTreeMap::new(), self.mirrors());
         for Entry { index, created, .. } in self.catalog.entries.iter().filter(|entry| entry.deleted.is_none()) {
             let Some(keeps_old) = index.schema.wanted_changes().or(self.is_followed_by_job(index.id).then_some(false))
             else {
@@ -75,12 +77,17 @@ impl State {
             };
             let floor = if *created == self.sealed { Epoch(0) } else { self.sealed };
             let (floor, volumes) = old.remove(&index.id).map_or((floor, VecDeque::new()), |it| (it.floor, it.volumes));
-            new.insert(index.id, ChangeLog { floor, volumes, keeps_old, retention: index.schema.changes_retention() });
+            let (retention, mirror) = (index.schema.changes_retention(), Since(mirrors.get(&index.id).copied()));
+            new.insert(index.id, ChangeLog { floor, volumes, keeps_old, retention, mirror });
         }
         // A job may have yet to read the last changes of an index that has been deleted.
         new.extend(old.extract_if(.., |&index, log| self.is_followed_by_job(index) && !log.volumes.is_empty()));
         if new != self.catalog.change_logs.0 {
+            let before = BTreeSet::from_iter(self.catalog.mirrors());
             self.edit_catalog().change_logs.0 = new;
+            for &(source, destination) in before.symmetric_difference(&self.catalog.mirrors().collect()) {
+                self.outdate_targets([source, destination]);
+            }
         }
         let dropped = Vec::from_iter(old.into_values().flat_map(|log| log.volumes).map(|(table, _)| table));
         dropped.iter().for_each(|&table| self.forget_volume(table));

@@ -9,7 +9,7 @@ use crate::job::{
     Followed, JOB_LEASE, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
 };
 use crate::proposal::{Bookmark, Intent, Outcome};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -41,6 +41,7 @@ struct Job {
     /// Until it ends.
     request: Option<Arc<JobRequest>>,
     follows: Option<Followed>,
+    writes_to: Since<9, Vec<IndexId>>,
 }
 
 impl PartialEq for Job {
@@ -56,6 +57,12 @@ impl Job {
         }
         let age = std::time::Duration::from_millis(now.0 - self.recorded.0);
         JobInfo { age, run: self.info.run.filter(|_| now <= self.lease), ..self.info.clone() }
+    }
+
+    /// Its source and its destination, if it is a live reindex.
+    fn copies(&self) -> Option<(IndexId, IndexId)> {
+        let Some(Followed::Copied(source, destination)) = self.follows else { return None };
+        Some((source, destination))
     }
 
     /// Tells whether the run has the lease now.
@@ -185,6 +192,20 @@ impl State {
         self.jobs.0.running.values().filter(follows).map(|job| job.info.id)
     }
 
+    /// The destination of each live reindex, by its source. They have no rules of their own before cluster version 9.
+    pub(super) fn mirrors(&self) -> BTreeMap<IndexId, IndexId> {
+        let jobs = self.jobs.0.running.values().filter(|_| self.roster.cluster_version >= ClusterVersion::V9);
+        jobs.filter_map(Job::copies).collect()
+    }
+
+    /// A write by a query keeps to the index that it has read, so a switch would leave it half done.
+    fn check_writers(&self, index: IndexId) -> Result<(), Error> {
+        match self.jobs.0.running.values().find(|job| job.writes_to.0.contains(&index)) {
+            Some(job) => Err(ErrorKind::VersionConflict.because(job.info.description.clone())),
+            None => Ok(()),
+        }
+    }
+
     fn take_effect(&mut self, id: JobId, effect: JobEffect, draft: &mut Draft) -> Result<(), Error> {
         match effect {
             JobEffect::Follow(followed) => {
@@ -206,7 +227,26 @@ impl State {
                 Ok(())
             }
             JobEffect::HoldWrites(..) => Ok(()),
-            JobEffect::Switch(switch) => self.switch(switch, draft),
+            JobEffect::Switch(switch) => {
+                self.check_writers(switch.source)?;
+                self.switch(switch, draft)?;
+                // The destination takes clients' writes from now on, however long the job takes to end.
+                if self.roster.cluster_version >= ClusterVersion::V9 {
+                    self.jobs.0.running.entry(id).and_modify(|job| job.follows = None);
+                }
+                Ok(())
+            }
+            JobEffect::WriteTo(indexes) => {
+                self.jobs.0.running.entry(id).and_modify(|job| job.writes_to = Since(indexes));
+                Ok(())
+            }
+            JobEffect::CheckWriters(index) => self.check_writers(index),
+            JobEffect::CarryFields(after) => {
+                if let Some((source, destination)) = self.jobs.0.running.get(&id).and_then(Job::copies) {
+                    self.carry_fields(source, destination, after, draft);
+                }
+                Ok(())
+            }
             JobEffect::Release(through) => {
                 self.release_changes(id, through);
                 Ok(())
@@ -231,8 +271,16 @@ impl State {
         let (is_cancelled, run, answer) = (false, Some(run), None);
         let info =
             JobInfo { id, kind, description, started, rate, age, is_cancelled, run, progress, answer, effect: None };
-        let job =
-            Job { info, key, began, recorded: now, lease: now + JOB_LEASE, request: Some(request), follows: None };
+        let job = Job {
+            info,
+            key,
+            began,
+            recorded: now,
+            lease: now + JOB_LEASE,
+            request: Some(request),
+            follows: None,
+            writes_to: Since::default(),
+        };
         self.jobs.0.running.insert(id, job);
         self.count_jobs();
         id
@@ -240,7 +288,7 @@ impl State {
 
     fn end_job(&mut self, id: JobId) {
         if let Some(job) = self.jobs.0.running.remove(&id) {
-            self.jobs.0.remember(Job { request: None, ..job });
+            self.jobs.0.remember(Job { request: None, writes_to: Since::default(), ..job });
         }
         self.count_jobs();
     }

@@ -10,6 +10,7 @@ mod fills;
 mod indexes;
 mod jobs;
 mod keys;
+mod mirrors;
 mod pins;
 mod receipts;
 mod regrouping;
@@ -257,6 +258,7 @@ impl State {
 
         let mut dropped = self.expire_volumes();
         if self.catalog.version != catalog_before && self.roster.cluster_version >= ClusterVersion::V8 {
+            self.carry_new_fields(&mut draft);
             dropped.extend(self.follow_indexes());
         }
         let recorded = Since(self.record_changes(&mut draft));
@@ -361,7 +363,7 @@ impl State {
     fn carry_out(&mut self, intent: Intent, limits: Limits, draft: &mut Draft) -> Result<Outcome, Error> {
         match intent {
             Intent::Write(_) => unreachable!("a batch is judged by itself"),
-            Intent::ChangeSettings(indexes, change) => self.change_settings(&indexes, &change, limits, draft),
+            Intent::ChangeSettings(indexes, change) => self.change_mirrored_settings(&indexes, &change, limits, draft),
             Intent::Refuse(error) => Err(error),
             Intent::Nothing => Ok(Outcome::Done),
             Intent::Tick(_) => Ok(Outcome::Ticked(self.time_of_day())),
@@ -383,7 +385,7 @@ impl State {
             Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
             Intent::Remap(target, change) => self.remap(&target, change, limits, draft),
             Intent::RemapAll(changes) => self.remap_all(changes, limits, draft),
-            Intent::ChangeAliases(changes) => self.change_aliases(changes),
+            Intent::ChangeAliases(changes) => self.change_aliases_beside_mirrors(changes),
             Intent::PutTemplate { template, must_be_new } => self.put_template(template, must_be_new, limits),
             Intent::StoreScript(id, source) => self.store_script(id, source),
             Intent::SetRepository(name, definition) => self.set_repository(name, definition),

@@ -32,7 +32,8 @@ impl State {
         // A write that names the old index itself would be lost to all who read the new one.
         let settings = [(Schema::WRITE_BLOCKS[0].into(), Some("true".into()))].into();
         let block = SettingsChange { settings, preserves_existing: false };
-        let outcome = self.change_settings(&[source], &block, Limits::Waived, draft);
+        let outcome = self.hand_over(source, destination, draft);
+        let outcome = outcome.and_then(|()| self.change_settings(&[source], &block, Limits::Waived, draft));
         let outcome = outcome.and_then(|_| self.change_aliases(changes));
         if outcome.is_err() {
             (self.catalog, draft.indexes) = (catalog, written);

@@ -42,18 +42,23 @@ impl Reader {
 
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
-        self.scan_up_to(index, partition, from, None).await
+        self.scan_between(index, partition, (from, None), None).await
     }
 
-    /// The same with a smaller page, which takes cluster version 8.
-    pub async fn scan_up_to(
+    /// The same with a smaller page, for a copy that is to take the index's place. From cluster version 9, it also has the
+    /// deletes whose versions are still remembered, as documents without a source.
+    pub async fn scan_to_mirror(
         &self,
         index: &Index,
         partition: PartitionId,
         from: Seq,
-        max_bytes: Option<usize>,
+        max_bytes: usize,
     ) -> Result<Page, Error> {
-        self.scan_between(index, partition, (from, None), max_bytes).await
+        self.require_all_documents("a scan")?;
+        let has_deletes = Since(self.cluster_version() >= epochal_compat::ClusterVersion::V9);
+        let (max_bytes, below) = (Since(Some(max_bytes)), Since(None));
+        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, has_deletes };
+        self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
 
     /// The same, of the versions below a second one if that is given. Such a page has no `next` once it has them all.
@@ -66,7 +71,8 @@ impl Reader {
     ) -> Result<Page, Error> {
         self.require_all_documents("a scan")?;
         let (max_bytes, below) = (Since(max_bytes), Since(below));
-        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below };
+        let request =
+            Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, has_deletes: Since(false) };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
 

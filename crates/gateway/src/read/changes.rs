@@ -5,6 +5,7 @@
 //! has been used.
 
 use crate::Reader;
+use epochal_coordinator::{Catalog, ChangeLog};
 use epochal_model::{
     ChangePosition, ChangeSlice, DocumentChange, Epoch, Error, ErrorKind, IndexId, PartitionId, ReplicaSet, Seq,
 };
@@ -51,18 +52,26 @@ impl Reader {
         self.catalog.change_log(index).map(|log| log.floor)
     }
 
+    /// Whether a name is known to have meant an index at an earlier epoch.
+    pub fn has_meant(&self, name: &str, index: IndexId, epoch: Epoch) -> bool {
+        self.catalog.index_at(name, epoch).is_ok_and(|meant| meant.id == index)
+    }
+
     /// It fails with [`ErrorKind::ChangesGone`] if the position is below the floor, or the index is not followed.
     pub async fn changes(&self, wanted: WantedChanges) -> Result<ChangePage, Error> {
         self.require_all_documents("a log of changes")?;
-        let mut next = wanted.from;
-        let gone = |reason: String| Err(ErrorKind::ChangesGone.because(reason));
-        let Some(log) = self.catalog.change_log(wanted.index) else {
-            return gone("the index's changes are not being recorded".into());
-        };
-        if next.epoch < log.floor {
-            let (asked, floor) = (next.epoch, log.floor);
-            return gone(format!("the changes after epoch {asked} are no longer kept, but only those after {floor}"));
+        let log = log_with(&self.catalog, wanted)?;
+        let page = self.read_log(log, wanted).await?;
+        // No pin keeps a volume, and a partition cannot tell one that it has dropped from one in which it had nothing. So the
+        // page is whole only if its volumes are still kept now. Otherwise the read is made again, by a newer catalog.
+        if !log.volumes.is_empty() && log_with(&self.gateway.watermarks.fresh().await?.catalog, wanted).is_err() {
+            return Err(self.outlive());
         }
+        Ok(page)
+    }
+
+    async fn read_log(&self, log: &ChangeLog, wanted: WantedChanges) -> Result<ChangePage, Error> {
+        let mut next = wanted.from;
         let mut page = Gathered::default();
         for (place, &(volume, first)) in log.volumes.iter().enumerate() {
             let last = log.volumes.get(place + 1).map_or(self.epoch, |(_, next)| Epoch(next.0 - 1).min(self.epoch));
@@ -138,6 +147,17 @@ impl Reader {
             None => ChangePosition { epoch: last, ..from },
         })
     }
+}
+
+/// The log that has all of some changes.
+fn log_with(catalog: &Catalog, wanted: WantedChanges) -> Result<&ChangeLog, Error> {
+    let asked = wanted.from.epoch;
+    let reason = match catalog.change_log(wanted.index) {
+        Some(log) if log.floor <= asked => return Ok(log),
+        Some(log) => format!("the changes after epoch {asked} are no longer kept, but only those after {}", log.floor),
+        None => "the index's changes are not being recorded".into(),
+    };
+    Err(ErrorKind::ChangesGone.because(reason))
 }
 
 /// A page so far.

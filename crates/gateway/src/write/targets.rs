@@ -215,6 +215,7 @@ async fn survey(
     let mut refusals = BTreeMap::new();
     let mut lasting = BTreeSet::new();
     let mut blocks = BTreeMap::new();
+    let mirrors = BTreeSet::from_iter(catalog.mirrors().map(|(_, destination)| destination));
     let mut room = catalog.room();
     let mut work_done = 0;
     let is_refused = AtomicBool::new(false);
@@ -251,6 +252,12 @@ async fn survey(
             (Action::Script(_), _) if version < ClusterVersion::V8 => Err(crate::stored_scripts::too_early()),
             (action, Ok((target, index, _))) if *action != Action::Reissue && catalog.bars_writes(target) => {
                 Err(crate::read::backup::being_restored(index))
+            }
+            (_, Ok((_, index, _))) if mirrors.contains(&index.id) && !may_go_to_a_mirror(write) => {
+                Err(ErrorKind::WriteBlocked.because(format!(
+                    "[{}] takes no writes while a reindex with a switch fills it; write to its source, see GET /_tasks",
+                    index.name
+                )))
             }
             (action, Ok((_, index, _))) if blocks.contains_key(&index.id) && !matches!(action, Action::Reissue) => {
                 let reason = format!("index [{}] blocked by: [FORBIDDEN/8/index.{}];", index.name, blocks[&index.id]);
@@ -320,6 +327,12 @@ async fn survey(
     }
     let estimate = if needs.is_empty() { estimate(writes, &amplifying, scratch) } else { Estimate::Usual };
     Ok((Targets { by_name, reserved, refusals, estimate, lasting, ..Targets::default() }, needs))
+}
+
+/// Whether it is one of a live reindex, or changes nothing that a client can see.
+fn may_go_to_a_mirror(write: &Write) -> bool {
+    let mirrors = write.extras.as_ref().is_some_and(|extras| extras.mirrors.0);
+    write.action == Action::Reissue || mirrors && matches!(write.expect, Expect::Same { .. })
 }
 
 /// The mapping of the index that a write copies its document from, if it does.

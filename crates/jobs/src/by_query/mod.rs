@@ -13,7 +13,6 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::json_tree;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::url_query;
-use epochal_gateway::Pin;
 use epochal_model::{Action, Document, Expect, ExternalVersion, Extras, IndexId, SourceFilter, Write};
 use epochal_platform::in_proportion_to;
 use epochal_script::{Edit, Edited};
@@ -48,8 +47,8 @@ struct Plan {
     script: Option<Given>,
     max_docs: u64,
     proceeds_on_conflicts: bool,
-    /// The last one that ended before it had been used.
-    lost_pin: Option<Pin>,
+    /// The last beginning whose pin ended before it had been used.
+    lost: Option<run::Progress>,
 }
 
 /// What is done with each match.
@@ -167,7 +166,7 @@ impl Plan {
         if matches!(task, Task::Copy(_)) && search.source == SourceFilter::Nothing {
             return Err(Failure::invalid("_source:false is not supported in this context"));
         }
-        Ok(Plan { source: index.into(), search, task, script, max_docs, proceeds_on_conflicts, lost_pin: None })
+        Ok(Plan { source: index.into(), search, task, script, max_docs, proceeds_on_conflicts, lost: None })
     }
 }
 

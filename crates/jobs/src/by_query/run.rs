@@ -8,10 +8,11 @@ use crate::provenance::vouch_for;
 use crate::{Job, Stage, Step};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
-use epochal_api::shared::{Scroll, SearchBody};
+use epochal_api::shared::Scroll;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
-use epochal_gateway::{Gateway, Pin};
+use epochal_gateway::{Gateway, JobEffect, Pin};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, IndexId, Quota, Write, WriteOutcome, Written,
@@ -27,9 +28,18 @@ const KEEP_ALIVE: Duration = Duration::from_secs(60);
 /// An answer that is kept in the coordinator's memory lists no more than these.
 const MAX_KEPT_FAILURES: usize = 10;
 
+/// It fixes all that a step depends on: the scroll has the epoch, and so the mappings, and the time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Progress {
     scroll: Scroll,
+    /// The indexes that the request's names meant when it began.
+    #[serde(default)]
+    sources: Vec<IndexId>,
+    /// The source of its script at that time, if that is a stored one.
+    #[serde(default)]
+    stored_script: Option<String>,
+    #[serde(default)]
+    made_at_ms: u64,
     /// Of a copy. It stays the same, whatever its name comes to mean.
     destination: Option<(String, IndexId)>,
     /// It falls below what was asked for while the documents are too large for that.
@@ -78,16 +88,22 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
     }
 
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
+        // A gateway of the last release has a task start over once its pin has ended.
+        if step.is_on_record() {
+            return Err(indexes_changed());
+        }
         Run { job: &self.0, step }.begin().await
     }
 
     async fn advance(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
         let (gateway, pin) = (step.gateway().clone(), progress.scroll.pin());
-        let may_start_over = step.key.is_some() && Self::may_start_over(progress) && self.0.lost_pin != Some(pin);
+        // The pin of a task does not expire, and the task's client knows that its matches have been chosen.
+        let is_unused = step.key.is_some() && !step.is_on_record() && Self::may_start_over(progress);
+        let may_start_over = is_unused && self.0.lost.as_ref().and_then(Self::pin) != Some(pin);
         match holding(&gateway, pin, Run { job: &self.0, step }.advance(progress)).await {
             // This gateway has stalled. If a batch was applied after all, the old bookmark stands, and fails again.
             Err(failure) if failure.is_pin_missing() && may_start_over => {
-                self.0.lost_pin = Some(pin);
+                self.0.lost = Some(progress.clone());
                 Ok(Some(Stage::New))
             }
             outcome => outcome,
@@ -108,6 +124,10 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
 
     fn may_start_over(progress: &Progress) -> bool {
         progress.counts.batches == 0
+    }
+
+    fn made_at_ms(progress: &Progress) -> u64 {
+        progress.made_at_ms
     }
 }
 
@@ -139,30 +159,51 @@ impl Run<'_> {
         };
         self.step.note_pin(scroll.pin());
         scroll.rewind();
-        let destination = match &self.job.task {
-            Task::Copy(destination) => {
-                let found = self.find(destination, &scroll, &first, has_work);
+        let sources = match has_work || matches!(self.job.task, Task::Copy(_)) {
+            true => Vec::from_iter(scroll.indexes(&self.step.request(), &first).await?.iter().map(|index| index.id)),
+            false => return Ok(self.end(Counts::default())),
+        };
+        let destination = match (&self.job.task, &self.job.lost) {
+            (_, Some(lost)) if lost.sources != sources => return Err(indexes_changed()),
+            (_, Some(lost)) => lost.destination.clone(),
+            (Task::Copy(destination), None) => {
+                let found = self.find(destination, &sources, has_work);
                 match holding(self.step.gateway(), scroll.pin(), found).await? {
                     None => return Ok(self.end(Counts::default())),
                     found => found,
                 }
             }
-            Task::Delete | Task::Update => None,
+            (Task::Delete | Task::Update, None) => None,
         };
         // Reading that page again could only fail, if the pin has ended since.
         if !has_work {
             return Ok(self.end(Counts::default()));
         }
         let counts = Counts { total: scroll.total().min(self.job.max_docs), ..Counts::default() };
-        Ok(Stage::Running(Progress { scroll, destination, page_size: search.size(), counts }))
+        let (stored_script, page_size, made_at_ms) = (self.stored_script().await?, search.size(), 0);
+        let progress = Progress { scroll, sources, stored_script, made_at_ms, destination, page_size, counts };
+        self.announce(&progress).await;
+        Ok(Stage::Running(progress))
+    }
+
+    /// Has a switch of the indexes that it writes to wait, from the bookmark on that puts it on record.
+    async fn announce(&mut self, progress: &Progress) {
+        if self.step.gateway().is_at(ClusterVersion::V9, self.step.time_left()).await == Ok(true) {
+            let written = progress.destination.as_ref().map_or_else(|| progress.sources.clone(), |&(_, id)| vec![id]);
+            self.step.ask_for(JobEffect::WriteTo(written));
+        }
+    }
+
+    async fn stored_script(&self) -> Result<Option<String>> {
+        let (Some(script), request) = (&self.job.script, self.step.request()) else { return Ok(None) };
+        script.look_up(request.gateway, request.meter().on(&request.account.part()), self.step.time_left()).await
     }
 
     /// A destination that is missing is created, unless there is nothing to copy.
     async fn find(
         &self,
         destination: &Destination,
-        scroll: &Scroll,
-        search: &SearchBody,
+        sources: &[IndexId],
         has_work: bool,
     ) -> Result<Option<(String, IndexId)>> {
         let request = &self.step.request();
@@ -178,13 +219,17 @@ impl Run<'_> {
             found => found,
         };
         let (name, id) = found.map_err(|error| Failure::from(error).about(&destination.index))?;
-        if scroll.indexes(request, search).await?.iter().any(|source| source.id == id) {
+        if sources.contains(&id) {
             return Err(Failure::invalid(&format!("reindex cannot write into an index its reading from [{name}]")));
         }
         Ok(Some((name, id)))
     }
 
     async fn advance(&mut self, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
+        // A cursor of the last release has none.
+        if progress.stored_script.is_none() {
+            progress.stored_script = self.stored_script().await?;
+        }
         let has_more = loop {
             let batches = progress.counts.batches;
             let failure = match self.write_page(progress).await {
@@ -208,6 +253,8 @@ impl Run<'_> {
             return Ok(Some(self.end(progress.counts.clone())));
         }
         progress.page_size = self.job.search.size().min(progress.page_size + progress.page_size.div_ceil(8));
+        progress.made_at_ms = self.step.took_ms();
+        self.announce(progress).await;
         Ok(None)
     }
 
@@ -231,7 +278,7 @@ impl Run<'_> {
         let index = progress.destination.clone().unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
         let meter = request.meter().on(&account);
         let script = match &job.script {
-            Some(script) => Some(script.resolve(request.gateway, meter, self.step.time_left()).await?),
+            Some(script) => Some(script.at(progress.scroll.now(), progress.stored_script.clone(), meter)?),
             None => None,
         };
         // Nothing tells beforehand how long a script takes.
@@ -400,6 +447,11 @@ impl Counts {
     fn written(&self) -> u64 {
         self.created + self.updated + self.deleted
     }
+}
+
+fn indexes_changed() -> Failure {
+    let reason = "the request's point in time has ended, and its names may no longer mean the indexes that it read";
+    ErrorKind::PinMissing.because(reason).into()
 }
 
 /// One page may take many times the keep-alive to write.

@@ -4,8 +4,8 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::script::Script;
 use epochal_gateway::Gateway;
-use epochal_model::Document;
 use epochal_model::cost::CostMeter;
+use epochal_model::{Document, WallTime};
 use epochal_script::{Context, Edited, MAX_RUN_COST, update};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -40,15 +40,22 @@ impl Given {
         Ok(Given(body.script))
     }
 
-    pub async fn resolve(&self, gateway: &Gateway, meter: Meter<'_>, timeout: Duration) -> Result<Editing<'_>> {
-        let Script { source, params } = match Script::of_write(&self.0, meter) {
+    /// The source that is stored under its id now, if it gives an id.
+    pub async fn look_up(&self, gateway: &Gateway, meter: Meter<'_>, timeout: Duration) -> Result<Option<String>> {
+        match Script::of_write(&self.0, meter) {
             Err(failure) if failure.is_for_stored_scripts() => {
                 let stored = gateway.stored_scripts(timeout).await?;
-                Script::of_write(&self.0, Meter { stored_scripts: Some(&stored), ..meter })
+                Ok(Some(Script::of_write(&self.0, Meter { stored_scripts: Some(&stored), ..meter })?.source?))
             }
-            script => script,
-        }?;
-        Ok(Editing { source: source?, params, now: meter.now() })
+            script => script.map(|_| None),
+        }
+    }
+
+    /// `stored` is what was [looked up](Self::look_up).
+    pub fn at(&self, now: WallTime, stored: Option<String>, meter: Meter) -> Result<Editing<'_>> {
+        let Script { source, params } =
+            Script::of_write(&self.0, Meter { stored_scripts: Some(&Default::default()), ..meter })?;
+        Ok(Editing { source: stored.map_or(source, Ok)?, params, now: now.0 })
     }
 }
 

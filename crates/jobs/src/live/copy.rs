@@ -40,7 +40,7 @@ pub struct Indexes {
     pub destination: (String, IndexId),
 }
 
-/// The documents that have yet to be copied, of those that were written before the source was followed.
+/// The documents and deletes that have yet to be copied, of those that were written before the source was followed.
 ///
 /// Each step looks at another epoch. A document that changes meanwhile is in the change log. One that is reissued is not,
 /// but moves to a higher seq of its partition, so a partition's scan goes on to its very end.
@@ -92,8 +92,7 @@ impl Scan {
     ) -> std::result::Result<(Scanned, usize), Error> {
         let cursors = self.cursors_in(reader.partitions()?);
         let max_bytes = SCAN_BYTES.min(max_bytes / cursors.len().max(1));
-        let pages =
-            cursors.iter().map(|(&partition, &from)| reader.scan_up_to(index, partition, from, Some(max_bytes)));
+        let pages = cursors.iter().map(|(&partition, &from)| reader.scan_to_mirror(index, partition, from, max_bytes));
         let pages = try_join_all(Vec::from_iter(pages)).await?;
         let unfinished = cursors.keys().zip(&pages).filter_map(|(&partition, page)| Some((partition, page.next?)));
         let rest = Scan { written_by: self.written_by, cursors: Some(unfinished.collect()) };
@@ -132,17 +131,14 @@ pub async fn step(
     position: &mut ChangePosition,
     scan: Option<&mut Scan>,
 ) -> Result<Copied> {
-    let (name, index) = &indexes.source;
     let account = step.request().account.part();
     let memory = step.gateway().memory() / 256;
     let of_rate = step.rate().map_or(usize::MAX, |rate| (rate * BYTES_FOR_A_DOCUMENT) as usize);
     let (from, slice, max_bytes) = (*position, ChangeSlice::WHOLE, MAX_CHANGE_BYTES.min(memory));
-    let wanted = WantedChanges { index: *index, from, slice, max_count: usize::MAX, max_bytes };
+    let wanted = WantedChanges { index: indexes.source.1, from, slice, max_count: usize::MAX, max_bytes };
     let unscanned = scan.as_deref();
     let read = |reader: Reader| async move {
-        let source = reader.index(name).ok().filter(|source| source.id == *index);
-        let deleted = || ErrorKind::IndexNotFound.because(format!("the index [{name}] has been deleted"));
-        let source = source.ok_or_else(deleted)?;
+        let source = super::find(&reader, &indexes.source)?;
         let page = reader.changes(wanted).await?;
         // The changes come first, since they are kept only for so long.
         let scanned = match unscanned.filter(|_| !page.has_more) {
@@ -156,7 +152,8 @@ pub async fn step(
         step.gateway().read_for(&account, options, read).await?.value;
 
     let documents = scanned.as_mut().map(|it| std::mem::take(&mut it.documents)).unwrap_or_default();
-    let (documents_scanned, changes_read) = (documents.len(), changes.len() as u64);
+    let documents_scanned = documents.len();
+    let changes_read = changes.iter().filter(|change| change.change != Change::NotFound).count() as u64;
     let batches = in_proportion_to(account.charged(), || batches(indexes, changes, documents));
     // The scan adds a batch for each partition to an epoch, and the changes go along as fast as they have come.
     let rounds = scanned.as_ref().map_or(1, |it| documents_scanned.div_ceil(BATCH_WRITES * it.width.max(1)).max(1));

@@ -6,19 +6,23 @@
 //! the switch. The coordinator makes that only if the source has not been written to since.
 
 mod copy;
+mod definition;
 
 use crate::{Job, Stage, Step};
 use copy::{Copied, Indexes, Scan};
+use definition::Reading;
 use epochal_api::backup_definition;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::{count_documents, create_like};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
 use epochal_gateway::{Followed, JobEffect, ReadOptions, Reader, Switch};
-use epochal_model::{ChangePosition, Epoch, ErrorKind, check_index_name};
+use epochal_model::{ChangePosition, Epoch, ErrorKind, Index, IndexId, check_index_name};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -29,6 +33,8 @@ const MAX_DOUBLINGS: u32 = 2;
 const REST_FOR_A_HOLD: u32 = 10;
 /// A step that follows the changes has at least this long for them to gather, unless writes are being held.
 const BETWEEN_STEPS: Duration = Duration::from_millis(100);
+/// After so many steps it asks again whether another task still writes to the source.
+const REST_FOR_A_WRITER: u32 = 10;
 
 pub struct LiveReindex {
     source: String,
@@ -49,6 +55,12 @@ pub struct LiveProgress {
     created: u64,
     changes: u64,
     failed_switches: u32,
+    /// Until the coordinator keeps the destination a mirror of the source.
+    #[serde(default)]
+    reading: Option<Reading>,
+    /// The description of a task that writes to the source, and has to end first.
+    #[serde(default)]
+    awaited: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -95,26 +107,52 @@ impl Job for LiveReindex {
         let (request, this, first_seen) = (step.request(), &*self, step.first_seen());
         let copies = request.gateway.copies();
         let options = || ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
-        let look = |reader: Reader| async move { own_fault(this.definition_to_create(&reader, copies, first_seen)) };
-        if let Some(like) = request.read(options(), look).await?.value? {
+        let define = |reader: Reader| {
+            let source = epochal_api::sight::whole_index(&reader, &this.source)?;
+            let like = this.definition_to_create(&reader, &source, copies, first_seen)?;
+            // An earlier copy of this request may have made the destination, by the definition of its own time.
+            let epoch = first_seen.filter(|_| like.is_none()).unwrap_or(reader.epoch());
+            Ok(((source.name.clone(), source.id), Some(Reading::of(&source, epoch)), like))
+        };
+        let (ref source, reading, like) =
+            request.read(options(), |reader| async { own_fault(define(reader)) }).await?.value?;
+        if let Some(like) = like {
             create_like(&request, &self.destination, self.differences.clone(), like).await?;
         }
-        let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader).await) };
+        let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader, source).await) };
         let (indexes, total) = request.read(options(), look).await?.value?;
         step.ask_for(JobEffect::Follow(Followed::Copied(indexes.source.1, indexes.destination.1)));
         let (phase, position) = (Phase::Starting, ChangePosition::default());
-        Ok(Stage::Running(LiveProgress { indexes, phase, position, total, created: 0, changes: 0, failed_switches: 0 }))
+        Ok(Stage::Running(LiveProgress {
+            indexes,
+            phase,
+            position,
+            total,
+            created: 0,
+            changes: 0,
+            failed_switches: 0,
+            reading,
+            awaited: None,
+        }))
     }
 
     async fn advance(&mut self, step: &mut Step, progress: &mut LiveProgress) -> Result<Option<Stage<LiveProgress>>> {
+        let is_at_9 = step.gateway().is_at(ClusterVersion::V9, step.time_left()).await?;
         match (&progress.phase, step.effect()) {
             (Phase::Starting, since) => {
                 progress.position = ChangePosition::after(since?);
-                // Another job may have filled the destination since it was looked at, but from now on none can.
-                let this = &*self;
-                let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader).await) };
+                // Either index may have changed since it was looked at, but from now on the coordinator sees to that.
+                let indexes = &progress.indexes;
+                let look = |reader: Reader| async move {
+                    let (source, destination) = (find(&reader, &indexes.source)?, find(&reader, &indexes.destination)?);
+                    own_fault(check_empty(&reader, destination).await.map(|()| source))
+                };
                 let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
-                step.request().read(options, look).await?.value?;
+                let source = step.request().read(options, look).await?.value?;
+                if let Some(reading) = progress.reading.take_if(|_| is_at_9) {
+                    reading.check(&source)?;
+                    step.ask_for(JobEffect::CarryFields(reading.epoch));
+                }
                 progress.phase = Phase::Scanning(Scan::of_all_before(progress.position.epoch));
                 return Ok(None);
             }
@@ -124,6 +162,12 @@ impl Job for LiveReindex {
                 let steps = hold(progress).div_duration_f64(BETWEEN_STEPS) as u32;
                 progress.phase = Phase::Following(REST_FOR_A_HOLD * steps);
                 progress.failed_switches += 1;
+            }
+            (Phase::Following(0), writers) => {
+                progress.awaited = writers.err().filter(|_| is_at_9).map(|error| error.reason);
+                if progress.awaited.is_some() {
+                    progress.phase = Phase::Following(REST_FOR_A_WRITER);
+                }
             }
             (Phase::Following(2..), _) => sleep(BETWEEN_STEPS).await,
             _ => {}
@@ -137,7 +181,13 @@ impl Job for LiveReindex {
         let Indexes { source: (_, source), destination: (_, destination) } = progress.indexes;
         progress.phase = match progress.phase.clone() {
             Phase::Scanning(scan) if scan.is_finished() => Phase::Following(1),
-            Phase::Following(steps @ 1..) if has_caught_up => Phase::Following(steps - 1),
+            Phase::Following(steps @ 1..) if has_caught_up => {
+                // Writes are not to be held for a switch that would be refused.
+                if steps == 1 && is_at_9 {
+                    step.ask_for(JobEffect::CheckWriters(source));
+                }
+                Phase::Following(steps - 1)
+            }
             Phase::Following(0) if has_caught_up => {
                 step.ask_for(JobEffect::HoldWrites(source, hold(progress)));
                 Phase::Holding
@@ -173,14 +223,18 @@ impl Job for LiveReindex {
             Phase::Following(_) => "catching up",
             Phase::Holding | Phase::Switching => "switching",
         };
-        json!({
+        let mut status = json!({
             "phase": phase,
             "total": total,
             "created": created,
             "changes": changes,
             "followed_epoch": position.epoch,
             "failed_switches": failed_switches,
-        })
+        });
+        if let Some(task) = &progress.awaited {
+            status["waiting_for"] = json!(task);
+        }
+        status
     }
 }
 
@@ -188,10 +242,28 @@ fn hold(progress: &LiveProgress) -> Duration {
     FIRST_HOLD * (1 << progress.failed_switches.min(MAX_DOUBLINGS))
 }
 
+/// One of the job's two indexes, and none that has taken its name.
+fn find(reader: &Reader, (name, id): &(String, IndexId)) -> std::result::Result<Arc<Index>, epochal_model::Error> {
+    let deleted = || ErrorKind::IndexNotFound.because(format!("the index [{name}] has been deleted"));
+    reader.index(name).ok().filter(|index| index.id == *id).ok_or_else(deleted)
+}
+
+async fn check_empty(reader: &Reader, destination: Arc<Index>) -> Result<()> {
+    if count_documents(reader, destination.clone()).await? > 0 {
+        return Err(Failure::illegal(format!("[{}] must be empty to take an index's place", destination.name)));
+    }
+    Ok(())
+}
+
 impl LiveReindex {
     /// The source's definition, unless the destination is there already.
-    fn definition_to_create(&self, reader: &Reader, copies: usize, first_seen: Option<Epoch>) -> Result<Option<Json>> {
-        let source = epochal_api::sight::whole_index(reader, &self.source)?;
+    fn definition_to_create(
+        &self,
+        reader: &Reader,
+        source: &Index,
+        copies: usize,
+        first_seen: Option<Epoch>,
+    ) -> Result<Option<Json>> {
         if reader.fills().any(|(_, index)| index.id == source.id || index.name == self.destination) {
             return Err(Failure::illegal("an index that is being restored or imported cannot be switched"));
         } else if !self.deletes_source && reader.aliases().all(|(_, index)| index != source.id) {
@@ -201,7 +273,7 @@ impl LiveReindex {
             )));
         }
         let Ok(existing) = reader.index(&self.destination) else {
-            return Ok(Some(backup_definition(&source, std::iter::empty(), copies)));
+            return Ok(Some(backup_definition(source, std::iter::empty(), copies)));
         };
         // An earlier copy of this request may have made it.
         if self.differences.is_some() && first_seen.is_none_or(|epoch| !reader.is_newer(existing.id, epoch)) {
@@ -212,13 +284,12 @@ impl LiveReindex {
     }
 
     /// Also counts the source's documents.
-    async fn check_indexes(&self, reader: &Reader) -> Result<(Indexes, u64)> {
-        let (source, destination) = (reader.index(&self.source)?, reader.index(&self.destination)?);
+    async fn check_indexes(&self, reader: &Reader, source: &(String, IndexId)) -> Result<(Indexes, u64)> {
+        let (source, destination) = (find(reader, source)?, reader.index(&self.destination)?);
         if destination.name != self.destination || destination.id == source.id {
             return Err(Failure::invalid("[dest] must name another index than [source], and not by an alias"));
-        } else if count_documents(reader, destination.clone()).await? > 0 {
-            return Err(Failure::illegal(format!("[{}] must be empty to take an index's place", destination.name)));
         }
+        check_empty(reader, destination.clone()).await?;
         let indexes = Indexes {
             source: (source.name.clone(), source.id),
             destination: (destination.name.clone(), destination.id),

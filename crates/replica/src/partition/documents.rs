@@ -252,14 +252,37 @@ pub(super) fn scan_where(
     let whole = SourceFilter::default();
     let work = Cell::new(0);
     let mut read = reader(&whole, &work);
+    page_of(snapshot, seqs, max_bytes, |row| read(row).filter(|document| is_wanted(&document.id, row.seq())))
+}
+
+/// Like [`scan`], with a document that has no source for each tombstone that has not expired.
+pub(super) fn scan_with_deletes(snapshot: &Snapshot, seqs: Range<Seq>, max_bytes: usize, now: LogTime) -> Page {
+    let work = Cell::new(0);
+    let mut read = reader(&SourceFilter::All, &work);
+    page_of(snapshot, seqs, max_bytes, |row| {
+        read(row).or_else(|| {
+            let mut blob = Vec::new();
+            let Stamp { number: version, seq, epoch, .. } = Stored::of(row).version(now, &mut blob)?.stamp;
+            row.blob(&mut blob);
+            let id = String::from_utf8_lossy(&blob).into();
+            Some(Document { id, version, seq, epoch, routing: None, source: None, original_epoch: Since(None) })
+        })
+    })
+}
+
+fn page_of(
+    snapshot: &Snapshot,
+    seqs: Range<Seq>,
+    max_bytes: usize,
+    mut read: impl FnMut(Row) -> Option<Document>,
+) -> Page {
     let mut documents = Vec::new();
     let mut bytes = 0;
     for row in snapshot.rows_in(seqs) {
         if bytes > max_bytes {
             return Page { documents, next: Some(row.seq()) };
         }
-        let seq = row.seq();
-        let document = read(row).filter(|document| is_wanted(&document.id, seq));
+        let document = read(row);
         // Tombstones count too, so that a long run of them does not make a slow page.
         bytes += size_of::<Document>() + document.as_ref().map_or(0, Document::bytes);
         documents.extend(document);

@@ -376,7 +376,7 @@ impl<'a> Edit<'a> {
         };
 
         if let Some(recorder) = &mut self.recorder
-            && change != Change::NotFound
+            && (change != Change::NotFound || self.head.cluster_version.0 >= ClusterVersion::V9)
             && item.action != Action::Reissue
         {
             let old_routing = live.filter(|_| source.is_none()).and_then(|(old, _)| old.routing.as_deref());

@@ -534,16 +534,19 @@ impl Partition {
 
     pub async fn scan(
         self: &Arc<Self>,
-        Scan { index, epoch, from, max_bytes, below, .. }: Scan,
+        Scan { index, epoch, from, max_bytes, below, has_deletes, .. }: Scan,
     ) -> Result<Page, Refusal> {
         let snapshot = self.snapshot(index, epoch).await?;
         let host = &self.replica.host;
         // A whole index is not likely to be in memory.
         let max_bytes = host.limit(PAGE_BYTES).min(max_bytes.0.unwrap_or(usize::MAX));
         let store = self.replica.store.clone();
-        Ok(host
-            .blocking(move || store.read(|| documents::scan(&snapshot, from..below.0.unwrap_or(Seq::MAX), max_bytes)))
-            .await?)
+        let (seqs, now) = (from..below.0.unwrap_or(Seq::MAX), store.applied().1);
+        let scan = move || match has_deletes.0 {
+            true => documents::scan_with_deletes(&snapshot, seqs, max_bytes, now),
+            false => documents::scan(&snapshot, seqs, max_bytes),
+        };
+        Ok(host.blocking(move || store.read(scan)).await?)
     }
 }
 
