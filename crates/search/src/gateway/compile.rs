@@ -51,6 +51,8 @@ pub struct Compiled {
 pub struct CompiledList {
     pub place: Place,
     pub terms: Terms,
+    /// Set only if all of its terms are known to be of this field.
+    pub field: Option<FieldId>,
     /// Whether its frequencies go into the score.
     pub is_scored: bool,
     /// Set if it is a piece of a set in which no document is twice: the number of the first piece.
@@ -80,6 +82,7 @@ impl CompiledList {
         CompiledList {
             place,
             terms: Terms::new(),
+            field: None,
             is_scored: false,
             piece_of: None,
             keywords: None,
@@ -90,11 +93,6 @@ impl CompiledList {
             phrase: None,
             pattern: None,
         }
-    }
-
-    /// All of its terms are of one field, or of none.
-    pub fn field(&self) -> Option<FieldId> {
-        Term::field_of(self.terms.first()?.as_bytes())
     }
 
     /// Whether no document has two of its terms.
@@ -543,7 +541,10 @@ impl Compiler<'_> {
         terms.sort_by_key(|(place, is_alone, ..)| (place.whole(), *is_alone));
         let first = self.lists.len() as u32;
         self.lists.extend(terms.chunk_by(|a, (place, is_alone, ..)| a.0 == *place && !is_alone).map(|together| {
+            let mut fields = together.iter().map(|(_, _, term, _)| Term::field_of(term.as_bytes()));
+            let field = fields.next().flatten().filter(|&first| fields.all(|field| field == Some(first)));
             CompiledList {
+                field,
                 terms: together.iter().map(|(_, _, term, _)| term.clone()).collect(),
                 mark: if let [(_, _, term, _)] = together {
                     self.index.split(term).and_then(|it| it.mark())
@@ -551,8 +552,7 @@ impl Compiler<'_> {
                     None
                 },
                 estimate: together.iter().map(|&(.., estimate)| estimate).sum(),
-                signed_text: Term::field_of(together[0].2.as_bytes())
-                    .and_then(|field| self.index.schema.signature_sources().nth(field.0.into())?),
+                signed_text: field.and_then(|field| self.index.schema.signature_sources().nth(field.0.into())?),
                 ..CompiledList::without_terms(together[0].0.clone())
             }
         }));

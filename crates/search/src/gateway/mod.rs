@@ -16,6 +16,7 @@ mod profile;
 mod rare;
 mod rewrite;
 mod scripts;
+mod shortcuts;
 mod spellings;
 mod stages;
 mod statistics;
@@ -24,6 +25,8 @@ mod two_phase;
 
 pub use estimates::Estimates;
 pub use plan::Plan;
+#[cfg(test)]
+pub use plan::SHORTCUTS;
 pub use profile::{Profile, Watched};
 pub use rewrite::holds_throughout;
 pub use spellings::{Frequency, Spelling};

@@ -88,11 +88,10 @@ impl<'a> Plan<'a> {
         seqs: Range<Seq>,
     ) -> Plan<'a> {
         let Drivers { lists: mut drivers, stood_for } = query.drivers(search, limits);
-        let needs_exact_scores = query.needs_exact_scores(search);
         let overlap = match query.are_disjoint(&drivers) {
             true => Overlap::Impossible,
-            false if is_exhaustive(search) || needs_exact_scores => Overlap::Excluded,
-            false => Overlap::Merged,
+            false if !is_exhaustive(search) && query.may_overlook_words(search) => Overlap::Merged,
+            false => Overlap::Excluded,
         };
         let postings = |id: &ListId| query.list(*id).estimate.unwrap_or(0);
         match overlap {
@@ -217,7 +216,7 @@ impl<'a> Plan<'a> {
         let signed_text = query.list(driver).signed_text;
         let list = |id: ListId| {
             let list = query.list(id);
-            let is_in_signature = signed_text.is_some() && list.field() == signed_text;
+            let is_in_signature = signed_text.is_some() && list.field == signed_text;
             let is_tested = is_in_signature && id != driver && list.terms.len() <= MAX_TESTED_TERMS;
             let weight = |term: &Term| self.index.common_words.weight(SignedWord::new(term.as_bytes()).hash());
             List {
@@ -337,8 +336,8 @@ impl Compiled {
         let cheapest = self.condition.driver_set(&|list| self.cost_of_driving(list, limits));
         let mut lists = cheapest.map(|(_, lists)| lists).unwrap_or_default();
         // Where each match belongs to one pass, that must also know all of its score.
-        let can_share = !(self.needs_exact_scores(search) || self.is_scored && is_exhaustive(search));
-        let shared = (can_share && self.has_covering_lists).then(|| self.share_a_union(&lists)).flatten();
+        let can_share = self.may_overlook_words(search) && !(self.is_scored && is_exhaustive(search));
+        let shared = (can_share && self.has_covering_lists).then(|| self.share_a_union(&lists, search)).flatten();
         shared.unwrap_or_else(|| {
             let may_join = can_share && self.has_covering_lists && self.is_scored;
             let rarer = may_join.then(|| self.rarer_alternatives(&lists, limits)).flatten().unwrap_or_default();
@@ -354,7 +353,7 @@ impl Compiled {
         let length = |id: ListId| {
             let list = self.list(id);
             list.estimate
-                .filter(|_| list.field() == Some(text) && list.signed_text == Some(text) && list.terms.len() == 1)
+                .filter(|_| list.field == Some(text) && list.signed_text == Some(text) && list.terms.len() == 1)
         };
         let longest = drivers.iter().try_fold(0, |longest, &id| Some(length(id)?.max(longest)))?;
         (longest > SHORT_LISTS_FOR_ALTERNATIVES * u64::from(limits.short_list)).then_some(())?;
@@ -366,16 +365,9 @@ impl Compiled {
         Some(words.filter(|&id| !drivers.contains(&id) && length(id).is_some_and(|it| it < longest)).collect())
     }
 
-    /// A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
-    /// A script may make more of a lower score.
-    pub(super) fn needs_exact_scores(&self, search: &Search) -> bool {
-        self.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some())
-            || crate::scripts::any(&self.condition, &self.score, &[], &mut |it| it.script.reads_score)
-    }
-
     /// For a union of words beside a required keyword, if the drivers are the one or the other. The keyword's list would have
     /// all of its postings probed for the rarer words, and the commoner ones have longer lists. So each drives where it is shorter.
-    fn share_a_union(&self, drivers: &[ListId]) -> Option<Drivers> {
+    fn share_a_union(&self, drivers: &[ListId], search: &Search) -> Option<Drivers> {
         let (clauses, words) = (self.condition.clauses(), self.union()?);
         let length = |id: ListId| self.list(id).estimate;
         let text = self.list(words[0]).signed_text?;
@@ -383,10 +375,12 @@ impl Compiled {
         let keywords = clauses.iter().filter_map(Condition::as_list).filter(|&id| self.list(id).keywords.is_some());
         let (postings, keyword) =
             keywords.filter(|&id| knows_words(id)).filter_map(|id| Some((length(id)?, id))).min()?;
-        let is_word = |&id: &ListId| self.list(id).field() == Some(text) && length(id).is_some();
+        let is_word = |&id: &ListId| self.list(id).field == Some(text) && length(id).is_some();
         let are_driving =
             drivers == [keyword] || drivers.len() == words.len() && drivers.iter().all(|id| words.contains(id));
-        if !are_driving || !words.iter().all(is_word) {
+        // Passes that are merged make up for what the keyword's overlooks. Those that exclude each other do not.
+        let is_right = || !is_exhaustive(search) || self.are_interchangeable(&words);
+        if !are_driving || !words.iter().all(is_word) || !is_right() {
             return None;
         }
         let (mut lists, stood_for): (Vec<_>, Vec<_>) = words.into_iter().partition(|&id| length(id) < Some(postings));
@@ -462,7 +456,7 @@ impl Compiled {
             let handicap = handicap * (1 + HANDICAP_PER_CLAUSE * further.min(MAX_FURTHER_CLAUSES) as u64);
             // Where any word will do, no probe rules a candidate out before the last.
             let options = clauses.iter().take(MAX_COMPARED_LISTS).find_map(|clause| match clause {
-                Condition::AtLeast(1, options) if list.field().is_some() => {
+                Condition::AtLeast(1, options) if list.field.is_some() => {
                     Some(options.len().clamp(1, MAX_TESTED_TERMS))
                 }
                 _ => None,
@@ -483,7 +477,7 @@ impl Compiled {
         }
         // A keyword's list covers only the words that are commoner, and would have all of its postings probed for others.
         let is_rarer_word = |word: &CompiledList| {
-            word.field() == list.signed_text && word.estimate.is_some_and(|length| length < postings)
+            word.field == list.signed_text && word.estimate.is_some_and(|length| length < postings)
         };
         if list.keywords.is_some() && self.lists.iter().take(MAX_COMPARED_LISTS).any(is_rarer_word) {
             postings =
@@ -505,5 +499,42 @@ impl Compiled {
         // To decline costs a round, which a slightly better driver would not repay.
         let max = as_cheap.max(list.estimate.unwrap_or(0)).saturating_mul(2).saturating_add(limits.short_list.into());
         (!list.is_measured && list.place.whole().is_some()).then_some(max)
+    }
+}
+
+/// What a plan may do because of the lengths of lists. The tests see to it that they reach each.
+#[cfg(test)]
+pub const SHORTCUTS: [&str; 8] = [
+    "a keyword stands for words, in passes that are merged",
+    "a keyword stands for words, in passes that exclude each other",
+    "the rarer words of another union drive too",
+    "rare words are dealt out, and drive",
+    "rare words are dealt out, and are probed for",
+    "a driver tells of its namesakes",
+    "the statistics give the count",
+    "a driver may be declined",
+];
+
+#[cfg(test)]
+impl Plan<'_> {
+    /// Those of [`SHORTCUTS`] that it takes.
+    pub fn shortcuts(&self) -> impl Iterator<Item = &'static str> {
+        let query = self.query;
+        let cheapest = query.condition.driver_set(&|list| query.cost_of_driving(list, self.limits)).unwrap_or_default();
+        let share = match query.condition.clauses() {
+            [Condition::In(list), Condition::Among(_), ..] if query.list(*list).signed_text.is_none() => Some(*list),
+            _ => None,
+        };
+        let are_taken = [
+            !self.stood_for.is_empty() && self.overlap == Overlap::Merged,
+            !self.stood_for.is_empty() && self.overlap == Overlap::Excluded,
+            self.stood_for.is_empty() && self.drivers.len() > cheapest.1.len() && self.drivers.contains(&cheapest.1[0]),
+            share.is_some_and(|list| self.drivers == [list]),
+            share.is_some_and(|list| self.drivers != [list]),
+            !query.namesakes(&self.drivers).is_empty(),
+            self.count_limit == 0,
+            self.max_postings.is_some(),
+        ];
+        SHORTCUTS.into_iter().zip(are_taken).filter_map(|(shortcut, is_taken)| is_taken.then_some(shortcut))
     }
 }

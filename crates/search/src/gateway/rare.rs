@@ -36,7 +36,7 @@ impl<G: Groups> Searcher<'_, G> {
     pub(super) fn rare_words(&self, query: &Compiled, search: &Search) -> Vec<Bm25> {
         let short = u64::from(self.groups.limits().short_list);
         let fewest = (short / SHORT_POSTINGS_PER_PASS).max(2) as usize;
-        let is_page = || query.is_scored && !query.needs_exact_scores(search) && search.aggregations.is_empty();
+        let is_page = || query.is_scored && query.may_overlook_words(search) && search.aggregations.is_empty();
         if query.lists.len() < fewest || !is_page() || !query.has_covering_lists {
             return Vec::new();
         }
@@ -174,7 +174,8 @@ impl Compiled {
         terms.sort_unstable();
         terms.dedup();
         let driver = Condition::In(ListId(lists.len() as u32));
-        // No other driver can be cheaper, and it tells nothing that the gateway lacks.
+        // It tells nothing that the gateway lacks. A list that is thought to be empty may drive in its place, and it is then
+        // probed for, since its words may be of several fields.
         lists.push(CompiledList {
             terms,
             estimate: Some(0),

@@ -278,6 +278,8 @@ pub struct Traffic {
     pub scanned: usize,
     /// Documents that were read for phrases.
     pub read: usize,
+    /// Those that its plans took.
+    pub shortcuts: BTreeSet<&'static str>,
 }
 
 pub struct Wire<'a> {
@@ -338,6 +340,10 @@ impl Groups for Wire<'_> {
 
     fn has_covering_lists(&self) -> bool {
         self.cluster.version >= ClusterVersion::V8
+    }
+
+    fn note_plan(&self, plan: &crate::Plan) {
+        self.traffic.lock().shortcuts.extend(plan.shortcuts());
     }
 
     fn limits(&self) -> Limits {

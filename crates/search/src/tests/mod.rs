@@ -12,6 +12,7 @@ mod marks;
 mod naive;
 mod random;
 mod robustness;
+mod shortcuts;
 mod threads;
 mod thrift;
 mod trees;

@@ -12,6 +12,8 @@ use fastrand::Rng;
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
+const WORDS: u32 = 200;
+
 pub fn field(number: usize, kind: FieldKind, indexed: bool, doc_values: bool) -> Field {
     Field { indexed, doc_values, ..Field::new(&format!("f{number}"), kind) }
 }
@@ -45,6 +47,14 @@ impl Random {
         let widths = fields.iter().map(|field| if field.kind == Text { [6, 60] } else { [1, 4] }[rng.usize(..2)]);
         let has_stand_ins = !seed.is_multiple_of(4);
         Random { has_stand_ins, widths: widths.collect(), schema: Schema { fields, ..Schema::default() }, rng, ids }
+    }
+
+    /// The same, with another text as its last field.
+    pub fn with_a_second_text(mut self) -> Random {
+        self.schema.fields.push(field(self.widths.len(), FieldKind::Text, true, false));
+        let width = self.pick(&[6, 60]);
+        self.widths.push(width);
+        self
     }
 
     pub fn id(&mut self) -> String {
@@ -144,6 +154,68 @@ impl Random {
         }
         let sort = vec![SortKey::new(SortBy::Score, true)];
         Search { query, sort, ..self.search() }
+    }
+
+    /// Some words in one or two texts, in a shape that the planner has shortcuts for. Each further feature comes by a chance of
+    /// its own, so that any two of them meet often.
+    pub fn search_with_any_features(&mut self) -> Search {
+        let texts = self.schema.iter().filter(|(_, field)| field.kind == FieldKind::Text).map(|(id, _)| id);
+        let mut texts = Vec::from_iter(texts);
+        texts.truncate(self.pick(&[1, 1, 2]));
+        let (has_typos, needs_all) = (self.rng.usize(..3) == 0, self.rng.usize(..4) == 0);
+        let words = Vec::from_iter((0..self.pick(&[1, 2, 2, 3, 5])).map(|_| self.word()));
+        let in_text = |&field: &FieldId| {
+            let word = |word: &String| match has_typos {
+                true => {
+                    Query::Fuzzy(Fuzzy { field, word: word.clone(), edits: 1, swaps: true, fixed: 0, max_words: 6 })
+                }
+                false => Query::Term(field, word.clone()),
+            };
+            let minimum_should_match = if needs_all { words.len() } else { 1 };
+            Query::Bool(Bool { should: words.iter().map(word).collect(), minimum_should_match, ..Bool::default() })
+        };
+        let mut query = Query::Best(texts.iter().map(in_text).collect(), self.pick(&[0.0, 0.3, 1.0]));
+
+        let mut features = [0, 1, 2, 3, 4, 5];
+        self.rng.shuffle(&mut features);
+        for feature in features {
+            let chance = self.rng.usize(..6);
+            let (beside, place) = match feature {
+                0 if chance < 3 => (Query::Term(FieldId(1), self.word()), self.rng.usize(..3)),
+                1 if chance < 2 => (Query::Term(self.pick(&texts), self.word()), self.rng.usize(..4)),
+                2 if chance < 2 => (self.query(chance), self.rng.usize(..5)),
+                3 if chance < 1 && words.len() > 1 => {
+                    let stretches = words[..2].iter().map(|word| vec![vec![Some(word.clone())]]).collect();
+                    (Query::Phrase(self.pick(&texts), stretches), self.rng.usize(1..5))
+                }
+                4 if chance < 1 => {
+                    query = self.with_functions(query);
+                    continue;
+                }
+                5 if chance < 2 => {
+                    let min_score = Some(self.pick(&[0.2, 0.5, 1.0, 2.0]));
+                    query = FunctionScore { min_score, ..FunctionScore::of(query) }.into();
+                    continue;
+                }
+                _ => continue,
+            };
+            let mut clauses = Bool { must: vec![query], ..Bool::default() };
+            match place {
+                0 | 1 => clauses.filter.push(beside),
+                2 => clauses.must.push(beside),
+                3 => clauses.should.push(beside),
+                _ => clauses.must_not.push(beside),
+            }
+            query = Query::Bool(clauses);
+        }
+        let mut search = Search { query, ..self.search() };
+        if self.rng.usize(..3) == 0 {
+            search.sort[0] = SortKey::new(SortBy::Score, true);
+        }
+        // The keys that a gateway adds, to break ties and to show scores.
+        let hidden = [SortBy::SeqNo, SortBy::Score].map(|by| SortKey::new(by, true));
+        search.sort.extend(hidden.into_iter().take(self.pick(&[0, 1, 1, 1, 2])));
+        search
     }
 
     pub fn query(&mut self, depth: usize) -> Query {
@@ -338,7 +410,15 @@ impl Random {
 
     /// A few are in most documents, and most are in few. Some differ only after more bytes than a merit holds.
     fn word(&mut self) -> String {
-        let number = (200f64.powf(self.rng.f64().powi(2))) as u32;
+        Random::spell(f64::from(WORDS).powf(self.rng.f64().powi(2)) as u32)
+    }
+
+    /// All that a text or a keyword can have.
+    pub fn vocabulary() -> impl Iterator<Item = String> {
+        (1..WORDS).map(Random::spell)
+    }
+
+    fn spell(number: u32) -> String {
         if number.is_multiple_of(3) { format!("averylongcommonprefix{number}") } else { format!("w{number}") }
     }
 
