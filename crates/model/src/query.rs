@@ -73,6 +73,8 @@ pub enum Query {
     Script(Arc<ScriptUse>),
     /// What the engine makes of a range or a pattern that has too many terms to name.
     Surveyed(Box<Surveyed>),
+    /// The documents whose ids have a slot between these two, both included, with score 1. No group is sent it.
+    Slots(Slot, Slot),
 }
 
 /// A range or a pattern whose terms each group is to find for itself.

@@ -18,7 +18,7 @@ use epochal_dsl::source_filter;
 use epochal_dsl::{query, url_query};
 use epochal_gateway::PinUse;
 use epochal_model::{
-    Bool, Function, FunctionScore, NestedId, Query, Schema, Search, SortBy, SourceFilter, Value, WeightedFunction,
+    Bool, Function, FunctionScore, NestedId, Query, Schema, Search, Slot, SortBy, SourceFilter, Value, WeightedFunction,
 };
 use epochal_platform::in_proportion_to;
 use serde_json::{Value as Json, json};
@@ -295,6 +295,16 @@ impl SearchBody {
         Err(Failure::invalid(&format!("{obstacle} in a scroll context")))
     }
 
+    /// Each slice of a scroll has an epoch of its own, so slices that go by `_seq_no` would miss edited documents.
+    pub fn check_slice_of_scroll(&self, version: ClusterVersion) -> Result<()> {
+        if self.slice.is_some() && version < ClusterVersion::V9 {
+            return Err(Failure::illegal(
+                "a scroll with a [slice] needs cluster version 9: finish the upgrade, or take the slices under one [pit]",
+            ));
+        }
+        Ok(())
+    }
+
     /// Such a scroll goes through one index after another, so its hits must need no order.
     pub fn check_scroll_of_several(&self) -> Result<()> {
         let is_unordered = match &self.sort[..] {
@@ -411,7 +421,8 @@ impl SearchBody {
             return Err(Failure::invalid("[slice] can only be used with a scroll or a point in time"));
         }
         let query = match self.slice {
-            Some(slice) => sliced(query, slice),
+            Some(slice) if meter.cluster_version >= ClusterVersion::V9 => sliced_by_id(query, slice),
+            Some(slice) => sliced_by_seq_no(query, slice),
             None => query,
         };
         let mut search = Search {
@@ -450,8 +461,16 @@ fn parse_slice(_: &str, json: Json) -> Result<(u64, u64)> {
     options.finish().map(|()| (id, max))
 }
 
-/// Each version has a random number from 0 to 1, by its `_seq_no`, and each slice takes a range of those.
-fn sliced(query: Query, (id, max): (u64, u64)) -> Query {
+/// Each slice takes a range of the slots, so no edit moves a document to another.
+fn sliced_by_id(query: Query, (id, max): (u64, u64)) -> Query {
+    let slots = Vec::from_iter((0..=u8::MAX).filter(|&slot| (u64::from(slot) * max) >> u8::BITS == id).map(Slot));
+    let own = slots.first().zip(slots.last()).map_or(Query::None, |(&first, &last)| Query::Slots(first, last));
+    Query::Bool(Bool { must: vec![query], filter: vec![own], ..Bool::default() })
+}
+
+/// The slices of an epoch before cluster version 9, of which an older gateway may serve some. Each version has a random number
+/// from 0 to 1, by its `_seq_no`, and each slice takes a range of those.
+fn sliced_by_seq_no(query: Query, (id, max): (u64, u64)) -> Query {
     let from = |slice: u64| {
         let functions = vec![WeightedFunction { filter: Query::All, function: Function::Random(None, 0), weight: 1.0 }];
         let min_score = Some(slice as f32 / max as f32);

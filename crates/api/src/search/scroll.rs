@@ -280,6 +280,7 @@ fn ended() -> Error {
 async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
     let is_first = cursor.total.is_none();
     if is_first {
+        body.check_slice_of_scroll(reader.cluster_version())?;
         let indexes = body.indexes(reader)?;
         cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
         if let Target::Index(names) = &body.target {

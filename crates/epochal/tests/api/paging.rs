@@ -191,3 +191,41 @@ fn paging_passes_the_ends_of_a_range_where_values_are_missing_too() {
         }
     }
 }
+
+#[test]
+fn the_slices_of_a_scroll_give_each_document_once_though_it_is_edited_between_their_openings() {
+    let server = Server::start();
+    let client = server.client();
+    load(&client, json!({}), (0..300).map(|_| json!({"price": 0})));
+    for max in [2, 3, 7] {
+        let mut seen = Vec::new();
+        for id in 0..max {
+            let mut page =
+                client.post("/shop/_search?scroll=1m", json!({"slice": {"id": id, "max": max}, "size": 40})).ok();
+            assert!(!hits(&page).is_empty());
+            let edit = |n: usize| [json!({"update": {"_id": n.to_string()}}), json!({"doc": {"price": 10 * max + id}})];
+            client.post_lines("/shop/_bulk", (0..300).step_by(3).flat_map(edit)).ok();
+            while !hits(&page).is_empty() {
+                seen.extend_from_slice(hits(&page));
+                page = client.post("/_search/scroll", json!({"scroll_id": page["_scroll_id"]})).ok();
+            }
+        }
+        assert_each_once(&seen, 300, &json!(max));
+    }
+}
+
+#[test]
+fn slices_need_a_point_in_time_before_version_9_which_keeps_them_through_the_upgrade() {
+    let mut server = Server::start_at(ClusterVersion::V8);
+    let client = server.client();
+    load(&client, json!({}), (0..100).map(|_| json!({"price": 0})));
+    let scroll = client.post("/shop/_search?scroll=1m", json!({"slice": {"id": 0, "max": 2}}));
+    refused(scroll, 400, "illegal_argument_exception", "[pit]");
+    let pit = open_pit(&client);
+    let slice = |client: Client, id| {
+        hits(&client.post("/_search", json!({"pit": pit, "slice": {"id": id, "max": 2}, "size": 100})).ok()).to_vec()
+    };
+    let first = slice(client, 0);
+    server.upgrade();
+    assert_each_once(&[first, slice(server.client(), 1)].concat(), 100, &pit);
+}

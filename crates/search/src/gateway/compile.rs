@@ -240,6 +240,9 @@ impl Compiler<'_> {
             Query::Nested(nested) => return self.nested(nested, boost, depth + 1),
             Query::WeighedPhrase(phrase) => return self.phrase(phrase, boost, depth + 1),
             Query::Surveyed(surveyed) => self.surveyed(surveyed)?,
+            Query::Slots(first, last) => {
+                Condition::column(ColumnId::SLOT, Predicate::NumberRange(first.0.into(), last.0.into()), Vec::new())
+            }
             Query::WithoutPositions => {
                 Condition::column(ColumnId::HAS_POSITIONS, Predicate::Exists, Vec::new()).negated()
             }

@@ -194,6 +194,7 @@ impl<'a> Naive<'a> {
             Query::Within(field, area) => numbers(field).any(|&point| area.contains(point)),
             Query::Exists(field) => values(field).len() > 0,
             Query::Ids(ids) => ids.contains(id),
+            Query::Slots(first, last) => (first.0..=last.0).contains(&Slot::of(id).0),
             Query::Constant(inner) => self.score(inner, 1.0, id, fields).is_some(),
             Query::Boost(inner, factor) => return self.score(inner, boost * factor, id, fields),
             Query::Best(options, others) => {

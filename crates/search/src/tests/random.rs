@@ -5,8 +5,8 @@ use crate::Limits;
 use epochal_compat::Since;
 use epochal_model::{
     Aggregation, Arithmetic, Bool, BoostMode, BucketOrder, Curve, Decay, DistanceMode, Field, FieldId, FieldKind,
-    Function, FunctionScore, Fuzzy, LoosePhrase, Modifier, Origin, Query, Schema, ScoreMode, Search, SortBy, SortKey,
-    SortMode, Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
+    Function, FunctionScore, Fuzzy, LoosePhrase, Modifier, Origin, Query, Schema, ScoreMode, Search, Slot, SortBy,
+    SortKey, SortMode, Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
 };
 use fastrand::Rng;
 use std::collections::BTreeSet;
@@ -184,6 +184,7 @@ impl Random {
                 0 if chance < 3 => (Query::Term(FieldId(1), self.word()), self.rng.usize(..3)),
                 1 if chance < 2 => (Query::Term(self.pick(&texts), self.word()), self.rng.usize(..4)),
                 2 if chance < 2 => (self.query(chance), self.rng.usize(..5)),
+                2 if chance < 3 => (Query::Slots(Slot(self.rng.u8(..100)), Slot(self.rng.u8(100..))), 0),
                 3 if chance < 1 && words.len() > 1 => {
                     let stretches = words[..2].iter().map(|word| vec![vec![Some(word.clone())]]).collect();
                     (Query::Phrase(self.pick(&texts), stretches), self.rng.usize(1..5))

@@ -135,7 +135,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::Phrase(..) | Query::LoosePhrase(_) => false,
         // These cannot be asked of an object.
         Query::Ids(_) | Query::Script(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
-        Query::WithoutPositions | Query::Surveyed(_) => false,
+        Query::WithoutPositions | Query::Surveyed(_) | Query::Slots(..) => false,
     };
     matches.then_some(1.0)
 }
