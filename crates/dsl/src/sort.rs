@@ -47,8 +47,10 @@ const KINDS: &[(&str, FieldKind)] = &[
 pub struct Order {
     /// Empty if it is by descending score alone, in which case hits show no sort values.
     levels: Vec<Level>,
-    /// A last key that the client does not see: the score if it is to be shown, or else one where there would be none.
+    /// A key that the client does not see, where there would otherwise be none.
     hidden: Option<SortKey>,
+    /// The place among a hit's values of a score that is only to be shown.
+    tracked_score: Option<usize>,
     /// The score of every hit, if the engine is not asked for it.
     equal_score: Option<f32>,
 }
@@ -66,13 +68,7 @@ struct Level {
 
 impl Order {
     /// For hits that are documents, or else some nested objects.
-    pub fn parse(
-        schema: &Schema,
-        within: Option<NestedId>,
-        sort: Vec<Json>,
-        track_scores: bool,
-        meter: Meter,
-    ) -> Result<Order> {
+    pub fn parse(schema: &Schema, within: Option<NestedId>, sort: Vec<Json>, meter: Meter) -> Result<Order> {
         let mut levels = Vec::new();
         for entry in sort {
             match entry {
@@ -96,8 +92,8 @@ impl Order {
         if matches!(&levels[..], [only] if only.key == Some(BEST_FIRST)) {
             levels.clear();
         }
-        let mut order = Order { levels, hidden: None, equal_score: None };
-        if order.levels.is_empty() || (track_scores && order.place_of_score().is_none()) {
+        let mut order = Order { levels, hidden: None, tracked_score: None, equal_score: None };
+        if order.levels.is_empty() {
             order.hidden = Some(BEST_FIRST);
         } else if order.each_key().next().is_none() {
             order.hidden = Some(NEWEST_FIRST);
@@ -146,13 +142,27 @@ impl Order {
         }
     }
 
+    /// Has the hits of a search of this order bring their scores. The engine gives only keys, so the score becomes the last. It
+    /// decides nothing there, since `ties` is put before it unless another key leaves no ties.
+    pub fn track_scores(&mut self, search: &mut Search, ties: Option<SortKey>) {
+        if self.equal_score.is_some() || self.place_of_score().is_some() {
+            return;
+        }
+        let has_ties = !search.sort.iter().any(|key| key.by.is_unique());
+        search.sort.extend(ties.filter(|_| has_ties));
+        self.tracked_score = Some(search.sort.len());
+        search.sort.push(BEST_FIRST);
+        // No value comes last, so this lets through no hit that ties on all the other keys.
+        search.after.iter_mut().for_each(|values| values.resize(search.sort.len(), None));
+    }
+
     /// Whether `search_after` has a score among its values.
     pub fn pages_by_score(&self) -> bool {
         self.levels.iter().any(|level| matches!(level.key, Some(SortKey { by: SortBy::Score, .. })))
     }
 
     fn place_of_score(&self) -> Option<usize> {
-        self.each_key().position(|key| key.by == SortBy::Score)
+        self.each_key().position(|key| key.by == SortBy::Score).or(self.tracked_score)
     }
 
     /// Turns `search_after` into one value for each of the engine's keys.
@@ -177,10 +187,7 @@ impl Order {
             }
         }
         // A hidden key descends, and must not let through a hit that ties on all the others.
-        after.extend(self.hidden.as_ref().map(|key| match key.by {
-            SortBy::Score => Some(Value::Number(number::from_f64(-1.0))),
-            _ => Some(Value::Number(0)),
-        }));
+        after.extend(self.hidden.as_ref().map(|_| Some(Value::Number(0))));
         Ok(after)
     }
 
@@ -472,13 +479,13 @@ mod tests {
     use epochal_model::Slot;
     use serde_json::json;
 
-    fn order(sort: Json, track_scores: bool) -> Result<Order> {
-        Order::parse(&schema(), None, json::one_or_many(sort), track_scores, Meter::unlimited())
+    fn order(sort: Json) -> Result<Order> {
+        Order::parse(&schema(), None, json::one_or_many(sort), Meter::unlimited())
     }
 
     /// Checks how a hit's values are shown, and that they come back as they were.
     fn round_trip(sort: Json, values: Vec<Option<Value>>, shown: &str) {
-        let order = order(sort, false).unwrap();
+        let order = order(sort).unwrap();
         let mut out = Vec::new();
         order.write_values(&mut out, &Hit { seq: 1, slot: Slot(0), sort: values.clone().into() });
         assert_eq!(String::from_utf8(out).unwrap(), format!(r#","sort":{shown}"#));
@@ -509,7 +516,7 @@ mod tests {
 
     #[test]
     fn the_direction_chooses_among_several_values() {
-        let by = |sort| order(sort, false).unwrap().keys().remove(0).by;
+        let by = |sort| order(sort).unwrap().keys().remove(0).by;
         assert_eq!(by(json!("price")), SortBy::Field(field("price"), SortMode::Min));
         assert_eq!(by(json!({"price": "desc"})), SortBy::Field(field("price"), SortMode::Max));
         assert_eq!(by(json!({"price": {"mode": "max"}})), SortBy::Field(field("price"), SortMode::Max));
@@ -517,14 +524,19 @@ mod tests {
 
     #[test]
     fn the_score_is_a_key_by_default_and_when_tracked() {
-        assert_eq!(order(json!([]), false).unwrap().keys(), [BEST_FIRST]);
-        assert_eq!(order(json!("_score"), true).unwrap().keys(), [BEST_FIRST]);
-        assert_eq!(order(json!("price"), true).unwrap().keys()[1], BEST_FIRST);
+        assert_eq!(order(json!([])).unwrap().keys(), [BEST_FIRST]);
+        assert_eq!(order(json!("_score")).unwrap().keys(), [BEST_FIRST]);
+        let mut by_price = order(json!("price")).unwrap();
+        let (query, sort) = (Query::All, by_price.keys());
+        let mut search =
+            Search { query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations: Vec::new() };
+        by_price.track_scores(&mut search, Some(NEWEST_FIRST));
+        assert_eq!(search.sort[1..], [NEWEST_FIRST, BEST_FIRST]);
     }
 
     #[test]
     fn the_values_of_a_forged_scroll_do_not_fit() {
-        let keys = order(json!(["tags", "_doc"]), false).unwrap().keys();
+        let keys = order(json!(["tags", "_doc"])).unwrap().keys();
         let keyword = || Some(Value::Keyword("a".into()));
         let number = || Some(Value::Number(1));
         assert!(fit_keys(&schema(), &keys, &[keyword(), number()]) && fit_keys(&schema(), &keys, &[None, number()]));
@@ -544,7 +556,7 @@ mod tests {
             (json!({"price": {"missing": 0}}), "[missing]"),
             (json!({"price": {"nested": {}}}), "[nested]"),
         ] {
-            assert!(order(sort, false).err().expect(fault).reason.contains(fault), "{fault}");
+            assert!(order(sort).err().expect(fault).reason.contains(fault), "{fault}");
         }
     }
 }

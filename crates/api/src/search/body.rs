@@ -18,7 +18,8 @@ use epochal_dsl::source_filter;
 use epochal_dsl::{query, url_query};
 use epochal_gateway::PinUse;
 use epochal_model::{
-    Bool, Function, FunctionScore, NestedId, Query, Schema, Search, Slot, SortBy, SourceFilter, Value, WeightedFunction,
+    Bool, Function, FunctionScore, NestedId, Query, Schema, Search, Slot, SortBy, SortKey, SourceFilter, Value,
+    WeightedFunction,
 };
 use epochal_platform::in_proportion_to;
 use serde_json::{Value as Json, json};
@@ -400,7 +401,7 @@ impl SearchBody {
         if let Some(failure) = parts.passed_over.take().filter(|_| self.chooses_writes) {
             return Err(failure);
         }
-        let mut order = Order::parse(schema, self.within, self.sort.clone(), self.track_scores, meter)?;
+        let mut order = Order::parse(schema, self.within, self.sort.clone(), meter)?;
         if self.scrolls_after.is_some() && query == Query::All {
             order = order.knowing_equal_scores();
         }
@@ -434,19 +435,35 @@ impl SearchBody {
             count_up_to: self.count_up_to.unwrap_or(0),
             aggregations: aggregations.requests(),
         };
+        self.add_hidden_keys(&mut order, &mut search, meter.cluster_version);
         if let Some(after) = &self.scrolls_after {
-            // Only a key can say where among the ties the last page ended.
-            if search.sort.iter().all(|key| key.by != SortBy::Seq) {
-                search.sort.push(sort::NEWEST_FIRST);
-            }
             if after.as_ref().is_some_and(|after| !sort::fit_keys(schema, &search.sort, after)) {
                 return Err(scroll::not_an_id());
             }
             search.after = after.clone();
-        } else if self.within.is_none() && meter.cluster_version >= ClusterVersion::V7 {
-            order.break_ties(&mut search);
         }
         Ok(Plan { search, post_filter, order, aggregations, parts })
+    }
+
+    /// Those that break ties, and then the score if it is only to be shown.
+    fn add_hidden_keys(&self, order: &mut Order, search: &mut Search, version: ClusterVersion) {
+        if self.scrolls_after.is_some() {
+            // An older gateway may give the next page, and reads the values in a scroll's id in this order.
+            if self.track_scores && version < ClusterVersion::V9 {
+                search.sort.retain(|key| key.by != SortBy::Seq || order.needs_pit_to_page());
+                order.track_scores(search, None);
+            }
+            // Only a key can say where among the ties the last page ended.
+            if search.sort.iter().all(|key| key.by != SortBy::Seq) {
+                search.sort.push(sort::NEWEST_FIRST);
+            }
+        } else if self.within.is_none() && version >= ClusterVersion::V7 {
+            order.break_ties(search);
+        }
+        if self.track_scores {
+            // Left to themselves, documents that tie come newest first, and nested objects as in their source.
+            order.track_scores(search, Some(SortKey::new(SortBy::Seq, self.within.is_none())));
+        }
     }
 }
 

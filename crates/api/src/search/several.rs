@@ -80,7 +80,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     }
 
     let order =
-        orders.first().cloned().map_or_else(|| Order::parse(&Schema::default(), None, Vec::new(), false, meter), Ok)?;
+        orders.first().cloned().map_or_else(|| Order::parse(&Schema::default(), None, Vec::new(), meter), Ok)?;
     let limit = of_each.count_up_to.unwrap_or(0);
     meter.in_turn(100 * rows.len(), || rows.sort_by(|a, b| orders[a.4].compare(&a.0, &orders[b.4], &b.0)))?;
     let page = rows.into_iter().take(of_each.size()).skip(from);

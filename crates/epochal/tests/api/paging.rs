@@ -229,3 +229,42 @@ fn slices_need_a_point_in_time_before_version_9_which_keeps_them_through_the_upg
     server.upgrade();
     assert_each_once(&[first, slice(server.client(), 1)].concat(), 100, &pit);
 }
+
+#[test]
+fn tracking_scores_changes_no_order() {
+    let server = Server::start();
+    let client = server.client();
+    let properties = json!({"title": {"type": "text"}, "kind": {"type": "keyword"}, "parts": {"type": "nested"}});
+    let title = |n: usize| format!("oak{}", " table".repeat(n * 5 % 7));
+    let parts = Value::from_iter((0..3).map(|n| json!({"name": title(n + 1), "price": 1})));
+    let listing = |n| json!({"title": title(n), "kind": (n % 3).to_string(), "price": n % 2, "parts": parts});
+    load(&client, properties, (0..20).map(listing));
+
+    let order = |answer: &Value| Vec::from_iter(hits(answer).iter().map(|hit| json!([hit["_id"], hit["_nested"]])));
+    let unmapped = json!([{"nothing": {"unmapped_type": "long"}}]);
+    for (sort, of_parts) in [(json!(["price"]), json!(["parts.price"])), (unmapped.clone(), unmapped)] {
+        let orders = |tracks: bool| {
+            let list = json!({"sort": sort, "track_scores": tracks});
+            let search = |path, more: Value| {
+                let mut body = list.clone();
+                body["query"] = json!({"match": {"title": "oak"}});
+                body.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+                client.post(path, body).ok()
+            };
+            let inner_hits = json!({"sort": of_parts, "track_scores": tracks});
+            let nested = json!({"path": "parts", "query": {"match": {"parts.name": "oak"}}, "inner_hits": inner_hits});
+            let answers = [
+                search("/shop/_search", json!({"from": 5})),
+                search("/shop/_search?scroll=1m", json!({})),
+                search("/shop/_search", json!({"collapse": {"field": "kind"}})),
+                search("/shop/_search", json!({"aggs": {"top": {"top_hits": list}}}))["aggregations"]["top"].take(),
+                hits(&search("/shop/_search", json!({"query": {"nested": nested}})))[0]["inner_hits"]["parts"].clone(),
+            ];
+            assert!(answers[..3].iter().flat_map(hits).all(|hit| hit["_score"].is_number() == tracks));
+            answers.map(|answer| order(&answer))
+        };
+        assert_eq!(orders(true), orders(false), "{sort}");
+    }
+    let after = json!({"query": {"match": {"title": "oak"}}, "sort": "price", "search_after": [0], "size": 20});
+    assert_eq!(hits(&client.post("/shop/_search?track_scores", after).ok()).len(), 10);
+}
