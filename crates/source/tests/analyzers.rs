@@ -128,3 +128,24 @@ proptest! {
         prop_assert!(tokens.iter().all(|token| token["start_offset"].as_u64() <= token["end_offset"].as_u64()));
     }
 }
+
+#[test]
+fn synonyms_that_a_text_does_not_have_change_none_of_the_words_that_it_is_searched_by() {
+    let same = json!({"type": "synonym_graph", "synonyms": ["sofa, couch"]});
+    let replace = |pattern| json!({"type": "pattern_replace", "pattern": pattern});
+    for filters in [
+        json!([same, replace(r"\W")]),
+        json!([same, replace(r"^0+(?=\d)")]),
+        json!([same, {"type": "keyword_marker", "keywords_pattern": r"(?=r)\w+"}, "porter_stem"]),
+        json!([{"type": "keyword_marker", "keywords": ["running"]}, same, "porter_stem"]),
+        json!([{"type": "keyword_marker", "keywords_pattern": "r.*"}, same, "porter_stem"]),
+        json!([{"type": "stemmer_override", "rules": ["shoes => shoes"]}, same, "porter_stem"]),
+    ] {
+        let schema = schema_with(json!({"tokenizer": "whitespace", "filter": filters}));
+        let (analyzer, text) = (epochal_source::Analyzer::named(&schema, "mine").unwrap(), "café 007 running shoes");
+        let mut indexed = Vec::new();
+        analyzer.tokens(text, |token| indexed.push(token.word.to_owned()));
+        let searched = analyzer.stretches(text, 9).unwrap().into_iter().flatten().flatten().flatten();
+        assert_eq!(Vec::from_iter(searched), indexed, "{filters}");
+    }
+}

@@ -226,13 +226,22 @@ impl<'a> Analyzer<'a> {
             WordFilter::Synonyms(rules) => Some((place, rules)),
             _ => None,
         });
-        let Some((place, rules)) = synonyms.filter(|_| self.has_plain_synonyms()) else {
+        // Only bare words pass from the one part to the other below, without the mark that keeps a stemmer off them.
+        let protects = |filter: &WordFilter| {
+            matches!(
+                filter,
+                WordFilter::Edit(WordEdit::Protect(_) | WordEdit::ProtectMatches(_) | WordEdit::OverrideStems(_))
+            )
+        };
+        let can_be_parted = |place: usize| self.has_plain_synonyms() && !self.filters[..place].iter().any(protects);
+        let Some((place, rules)) = synonyms.filter(|&(place, _)| can_be_parted(place)) else {
             return graph::without_remnants(self.by_position(text, most, purpose, meter)?, purpose, most, meter);
         };
 
         let words = Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, purpose, meter)?;
         let mut replaced = synonyms::replace(rules, words);
-        let later = Analyzer { filters: &self.filters[place + 1..], ..Analyzer::KEYWORD };
+        let later =
+            Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &self.filters[place + 1..], ..self };
         for slot in replaced.iter_mut().flatten().flat_map(|it| &mut it.words) {
             let Some(word) = slot.take() else { continue };
             let mut keep = |token: Token| {
