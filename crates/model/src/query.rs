@@ -77,6 +77,16 @@ pub enum Query {
     Slots(Slot, Slot),
 }
 
+impl Query {
+    /// Any word or keyword that has a prefix, with score 1.
+    pub fn beginning_with(field: FieldId, prefix: String) -> Query {
+        // The first string that is above all of them has the next character in place of the last that has a next.
+        let next = |(at, last): (usize, char)| Some(format!("{}{}", &prefix[..at], (last..=char::MAX).nth(1)?));
+        let end = prefix.char_indices().rev().find_map(next).map_or(Bound::Unbounded, Bound::Excluded);
+        Query::TermRange(field, Bound::Included(prefix), end)
+    }
+}
+
 /// A range or a pattern whose terms each group is to find for itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Surveyed {

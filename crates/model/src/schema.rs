@@ -411,6 +411,8 @@ pub enum FieldOption {
     Context(String, Option<String>),
     /// A version with this text gets [positions](crate::PositionCode), however short it is.
     IndexPhrases,
+    /// A phrase's prefix of so many characters, at least and at most, stands for all of its words. From cluster version 9.
+    IndexPrefixes(u8, u8),
 }
 
 impl Field {

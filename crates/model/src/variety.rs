@@ -79,6 +79,22 @@ impl Field {
     }
 }
 
+impl crate::Schema {
+    /// The fields of the `search_as_you_type` that a field is one of: that of its words, that of their pairs, and so on. It is
+    /// empty for any other type.
+    pub fn shingle_fields(&self, field: &Field) -> Vec<crate::FieldId> {
+        let name = match field.variety() {
+            Some(Variety::SearchAsYouType(_)) => &field.name,
+            Some(Variety::Shingles(_)) => field.name.rsplit_once('.').map_or("", |(parent, _)| parent),
+            _ => return Vec::new(),
+        };
+        let of_size = |size| {
+            self.find(&format!("{name}._{size}gram")).filter(|(_, it)| it.variety() == Some(Variety::Shingles(size)))
+        };
+        self.find(name).into_iter().chain((2..).map_while(of_size)).map(|(id, _)| id).collect()
+    }
+}
+
 impl FieldOption {
     fn is_for_searches(&self) -> bool {
         matches!(
@@ -87,6 +103,7 @@ impl FieldOption {
                 | FieldOption::NoNorms
                 | FieldOption::Similarity(_)
                 | FieldOption::IndexPhrases
+                | FieldOption::IndexPrefixes(..)
         )
     }
 

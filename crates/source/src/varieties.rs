@@ -88,6 +88,15 @@ pub(crate) fn read_parameter(schema: &Schema, field: &mut Field, parameter: &str
                 .ok_or_else(|| unfit("BM25, boolean, or one that the index defines"))?;
             field.options.push(FieldOption::Similarity(show(value)));
         }
+        ("index_prefixes", None) if is_text && value.is_null() => {}
+        ("index_prefixes", None) if is_text => {
+            let is_plain = as_object(value, parameter)?.keys().all(|key| ["min_chars", "max_chars"].contains(&&**key));
+            let length = |key, usual| value.get(key).map_or(Some(usual), |it| show(it).parse::<u8>().ok());
+            let (min, max) = (length("min_chars", 2).zip(length("max_chars", 5)))
+                .filter(|&(min, max)| is_plain && 0 < min && min <= max && max < 20)
+                .ok_or_else(|| unfit("a [min_chars] and a [max_chars], in that order from 1 to 19"))?;
+            field.options.push(FieldOption::IndexPrefixes(min, max));
+        }
         ("max_shingle_size", Some(Variety::SearchAsYouType(_))) => {
             let size =
                 show(value).parse().ok().filter(|size| (2..=4).contains(size)).ok_or_else(|| unfit("2, 3 or 4"))?;
@@ -164,6 +173,9 @@ pub(crate) fn render_parameters(schema: &Schema, field: &Field, definition: &mut
     for option in &field.options {
         match option {
             FieldOption::Similarity(name) => definition["similarity"] = name.as_str().into(),
+            FieldOption::IndexPrefixes(min, max) => {
+                definition["index_prefixes"] = json!({"min_chars": min, "max_chars": max});
+            }
             FieldOption::Variety(Variety::SearchAsYouType(size)) => {
                 definition["doc_values"] = false.into();
                 definition["max_shingle_size"] = (*size).into();

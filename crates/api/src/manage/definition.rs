@@ -23,6 +23,8 @@ pub struct Draft {
     pub aliases: Vec<Alias>,
     /// It comes from a backup, so it was accepted once.
     pub is_restored: bool,
+    /// Whether the cluster is known to be at a version that obeys `index_prefixes`.
+    pub has_prefixes: bool,
 }
 
 pub struct Definition {
@@ -39,6 +41,7 @@ impl Draft {
             mappings: body.take("mappings"),
             aliases: body.read("aliases", aliases::parse_all)?.unwrap_or_default(),
             is_restored: false,
+            has_prefixes: false,
         })
     }
 
@@ -61,7 +64,7 @@ impl Draft {
 
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
         let is_upgraded = rules >= AnalysisRules::V8;
-        let Draft { mut settings, mappings, aliases, is_restored } = self;
+        let Draft { mut settings, mappings, aliases, is_restored, has_prefixes } = self;
         aliases.iter().filter(|_| !is_upgraded).try_for_each(Alias::check_for_version_7)?;
         // It could not be filled otherwise.
         settings.retain(|name, _| !(is_restored && Schema::WRITE_BLOCKS.contains(&name.as_str())));
@@ -89,7 +92,10 @@ impl Draft {
         obstacles.note(settings::check_similarities(&schema))?;
         let mut mappings = mappings.unwrap_or_else(|| json!({}));
         let has_defaults = settings::gives_defaults(&schema);
-        idle_options::remove(&mut mappings, idle_options::Context { warnings, has_norms: is_upgraded, has_defaults });
+        idle_options::remove(
+            &mut mappings,
+            idle_options::Context { warnings, has_norms: is_upgraded, has_prefixes, has_defaults },
+        );
         let schema =
             in_proportion_to(work_of_reading(&mappings), || epochal_source::parse_mapping_into(schema, &mappings));
         if let Err(error) = obstacles.finish() {
@@ -125,7 +131,8 @@ pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
     let warnings = Warnings::default();
     let read = || {
         let mut body = Object::new("create index", body)?;
-        let Definition { aliases, .. } = Draft::take(&mut body)?.finish(COPIES, AnalysisRules::V8, &warnings)?;
+        let Definition { aliases, .. } =
+            Draft { has_prefixes: true, ..Draft::take(&mut body)? }.finish(COPIES, AnalysisRules::V8, &warnings)?;
         aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
         body.finish()
     };

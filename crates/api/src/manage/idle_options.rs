@@ -1,6 +1,9 @@
 //! The options of a mapping that have no effect here. They are taken out before it is read, and are not kept.
 
+use crate::request::Request;
 use crate::warnings::Warnings;
+use epochal_compat::ClusterVersion;
+use epochal_model::Error;
 use serde_json::{Map, Value as Json};
 
 /// Of a field. They say what Lucene is to prepare in order to be quick, or are notes for people.
@@ -37,8 +40,15 @@ pub struct Context<'a> {
     pub warnings: &'a Warnings,
     /// Whether the cluster is at a version that obeys `norms`.
     pub has_norms: bool,
+    /// Whether the cluster is at a version that obeys `index_prefixes`.
+    pub has_prefixes: bool,
     /// Whether the index's settings give fields other defaults.
     pub has_defaults: bool,
+}
+
+/// See [`Context::has_prefixes`].
+pub async fn has_prefixes(request: &Request<'_>) -> Result<bool, Error> {
+    request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await
 }
 
 /// Whatever has the wrong shape is left for the mapping's reader to refuse.
@@ -67,11 +77,16 @@ fn remove_below(parent: &mut Map<String, Json>, context: Context) {
 
 fn remove_from_field(field: &mut Map<String, Json>, context: Context) {
     let is_text = field.get("type").is_some_and(|kind| kind == "text" || kind == "search_as_you_type");
+    let takes_prefixes = field.get("type").is_some_and(|kind| kind == "text");
     field.retain(|option, value| {
         let warning = match (option.as_str(), text_of(value).as_str()) {
             _ if is_among(&FIELD_DEFAULTS, option, value) => return false,
             _ if !context.has_defaults && is_among(&INHERITED_DEFAULTS, option, value) => return false,
             ("norms", "false") | ("index_phrases", "true") if is_text && context.has_norms => return true,
+            ("index_prefixes", _) if takes_prefixes && context.has_prefixes => return true,
+            ("index_prefixes", _) if takes_prefixes => {
+                "[index_prefixes] is not kept before the upgrade to cluster version 9 is finished".into()
+            }
             ("norms", given @ ("true" | "false")) if (given == "true") == is_text => return false,
             ("norms", "true" | "false") => {
                 "[norms] has no effect on this type, or before the upgrade to cluster version 8 is finished".into()
@@ -113,7 +128,10 @@ fn options_are_removed_at_any_depth_and_fields_of_the_same_names_stay() {
             "fields": {"raw": {"type": "keyword", "eager_global_ordinals": true}},
         }}}},
     });
-    remove(&mut mappings, Context { warnings: &Warnings::default(), has_norms: true, has_defaults: false });
+    remove(
+        &mut mappings,
+        Context { warnings: &Warnings::default(), has_norms: true, has_prefixes: true, has_defaults: false },
+    );
     let norms = json!({"type": "text", "coerce": false, "fields": {"raw": {"type": "keyword"}}});
     let expected = json!({
         "dynamic_templates": [{"all": {"mapping": {"type": "keyword"}}}],

@@ -64,6 +64,7 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
+    draft.has_prefixes = idle_options::has_prefixes(&request).await?;
     let rules = request.analysis_rules().await?;
     let Request { gateway, deadline, .. } = request;
     let definition = async {
@@ -96,6 +97,7 @@ pub async fn create_like(request: &Request<'_>, name: &str, differences: Option<
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
     like.settings.remove(settings::ANALYSIS_RULES);
     draft.fill_from(like, TemplateKind::Composable)?;
+    draft.has_prefixes = idle_options::has_prefixes(request).await?;
     let Request { gateway, deadline, .. } = *request;
     let Definition { sharding, schema, common_filters, .. } =
         draft.finish(gateway.copies(), request.analysis_rules().await?, request.warnings)?;
@@ -138,11 +140,12 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let is_restoring = request.is_restoring();
     let is_upgraded = request.analysis_rules().await? >= epochal_model::AnalysisRules::V8;
+    let has_prefixes = idle_options::has_prefixes(&request).await?;
     let change = |schema: &Schema| {
         let (mut mappings, has_defaults) = (mappings.clone(), settings::gives_defaults(schema));
         idle_options::remove(
             &mut mappings,
-            idle_options::Context { warnings: request.warnings, has_norms: is_upgraded, has_defaults },
+            idle_options::Context { warnings: request.warnings, has_norms: is_upgraded, has_prefixes, has_defaults },
         );
         let work = super::definition::work_of_reading(&mappings);
         let mut change =

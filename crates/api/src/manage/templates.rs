@@ -45,6 +45,7 @@ pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Re
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
+    draft.has_prefixes = super::idle_options::has_prefixes(&request).await?;
     let rules = request.analysis_rules().await?;
     // A template is shown as it was sent, so only a refusal can tell that it is from an older build.
     draft.is_restored =

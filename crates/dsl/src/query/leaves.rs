@@ -274,7 +274,7 @@ impl Compiler<'_> {
     }
 
     /// Joins queries that each score 1 into one that does.
-    fn any_of(&mut self, mut queries: Vec<Query>) -> Result<Query> {
+    pub(super) fn any_of(&mut self, mut queries: Vec<Query>) -> Result<Query> {
         self.add_clauses(queries.len())?;
         Ok(match queries.len() {
             0 => Query::None,

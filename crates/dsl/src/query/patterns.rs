@@ -2,7 +2,6 @@
 
 use super::Compiler;
 use super::leaves::Searched;
-use super::text::beginning_with;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::regexp::{self, Regexp};
@@ -95,7 +94,7 @@ impl Compiler<'_> {
         match wildcard.symbols[prefix.chars().count()..] {
             [] => Ok(Query::Terms(field, vec![prefix])),
             [Symbol::Any] if prefix.is_empty() => Ok(Query::Exists(field)),
-            [Symbol::Any] => Ok(beginning_with(field, prefix)),
+            [Symbol::Any] => Ok(Query::beginning_with(field, prefix)),
             _ => self.add_pattern(name, field).map(|()| Query::Wildcard(wildcard)),
         }
     }

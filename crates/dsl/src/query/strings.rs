@@ -4,7 +4,7 @@ use super::COPIES_OF_A_KEYWORD;
 use super::fields::Fields;
 use super::leaves::Searched;
 use super::normalize::too_costly;
-use super::text::{Fuzziness, Manner, Wanted, beginning_with, lengths_for};
+use super::text::{Fuzziness, Manner, Wanted, lengths_for};
 use super::{Compiler, MAX_DEPTH, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
@@ -139,7 +139,7 @@ impl Compiler<'_> {
                 _ => {
                     let prefix = compiler.folded(named, name, text)?;
                     let Some((field, key)) = compiler.terms_of("prefix", name)? else { return Ok(NO_CHOICE) };
-                    Ok(beginning_with(field, key + &compiler.normalized(field, prefix)?))
+                    compiler.begun_by(field, key + &compiler.normalized(field, prefix)?)
                 }
             }
         })?;
@@ -171,12 +171,12 @@ impl Compiler<'_> {
             };
             let mut words: Vec<String> = words.iter().map(normalize).collect::<Result<_>>()?;
             clauses.push(match (words.len(), is_last) {
-                (1, true) if number == 1 => return Ok(beginning_with(field, words.remove(0))),
-                (1, true) => beginning_with(field, words.remove(0)),
+                (1, true) if number == 1 => return Ok(Query::beginning_with(field, words.remove(0))),
+                (1, true) => Query::beginning_with(field, words.remove(0)),
                 (1, false) => Query::Term(field, words.remove(0)),
                 (_, false) => Query::Synonyms(field, BTreeSet::from_iter(words).into_iter().collect()),
                 (_, true) => {
-                    let should = words.into_iter().map(|word| beginning_with(field, word)).collect();
+                    let should = words.into_iter().map(|word| Query::beginning_with(field, word)).collect();
                     require_optional(Bool { should, ..Bool::default() }, None)?
                 }
             });

@@ -9,7 +9,6 @@ use epochal_model::cost::CostMeter;
 use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Schema, Stretch, Symbol};
 use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
 use serde_json::Value as Json;
-use std::ops::Bound;
 
 const DEFAULT_EXPANSIONS: u64 = 50;
 /// Stop words are no clauses, so a text may have more words than a query has clauses.
@@ -83,17 +82,21 @@ impl Compiler<'_> {
         let value = self.text(name, &options.require("value")?)?;
         super::patterns::allow_constant_rewrite(options)?;
         if options.read("case_insensitive", json::flag)? == Some(true) {
-            return self.in_any_case(name, &value, Some(Symbol::Any));
+            let Some((field, _)) = self.terms_of("wildcard", name)? else { return Ok(Query::None) };
+            return self.across_shingles(field, &value, |compiler, id, text, is_whole| {
+                let name = if id == field { name } else { &compiler.schema.field(id).name };
+                compiler.in_any_case(name, text, (!is_whole).then_some(Symbol::Any))
+            });
         }
         self.prefix_in(name, value)
     }
 
     fn prefix_in(&mut self, name: &str, value: String) -> Result<Query> {
         if let Searched::Flat(key) = self.look_up(name)? {
-            return Ok(beginning_with(key.field(), key.term(&value)));
+            return Ok(Query::beginning_with(key.field(), key.term(&value)));
         }
         let Some(field) = self.words_of("prefix", name)? else { return Ok(Query::None) };
-        Ok(beginning_with(field, self.normalized(field, value)?))
+        self.begun_by(field, self.normalized(field, value)?)
     }
 
     pub(super) fn fuzzy(&mut self, name: &str, options: &mut Object) -> Result<Query> {
@@ -150,7 +153,7 @@ impl Compiler<'_> {
             }
             _ if wanted.analyzer.is_some() => return self.words_as_values(name, &text, wanted),
             (Searched::Keyword(field), _) if wanted.manner == Manner::AsTyped => {
-                return Ok(beginning_with(field, self.normalized(field, text)?));
+                return Ok(Query::beginning_with(field, self.normalized(field, text)?));
             }
             (other, None) => return self.equal_to(name, other, &wanted.value),
             (_, Some(fuzziness)) => return self.near_in(name, text, fuzziness),
@@ -342,7 +345,7 @@ impl Compiler<'_> {
         {
             let word = std::mem::take(word);
             return match &wanted.fuzziness {
-                _ if is_unfinished => Ok(beginning_with(field, word)),
+                _ if is_unfinished => Ok(Query::beginning_with(field, word)),
                 Some(fuzziness) => self.near(field, word, fuzziness),
                 None => Ok(Query::Term(field, word)),
             };
@@ -447,13 +450,6 @@ pub fn lengths(name: &str, json: Json) -> Result<[usize; 2]> {
         "2" => Ok(lengths_for(2)),
         _ => chosen().ok_or_else(|| json::expected(name, "0, 1, 2, AUTO or AUTO:low,high", &json)),
     }
-}
-
-pub fn beginning_with(field: FieldId, prefix: String) -> Query {
-    // The first string that is above all of them has the next character in stretch of the last that has a next.
-    let next = |(at, last): (usize, char)| Some(format!("{}{}", &prefix[..at], (last..=char::MAX).nth(1)?));
-    let end = prefix.char_indices().rev().find_map(next).map_or(Bound::Unbounded, Bound::Excluded);
-    Query::TermRange(field, Bound::Included(prefix), end)
 }
 
 pub fn no_phrase_in(name: &str) -> Failure {

@@ -1,4 +1,4 @@
-//! The queries of features and of addresses, and those that need a [lookup](crate::lookups).
+//! The queries of features, addresses and shingles, and those that need a [lookup](crate::lookups).
 use super::{Compiler, boost};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
@@ -97,6 +97,35 @@ impl Compiler<'_> {
             ..FunctionScore::of(Query::Exists(id))
         };
         Ok(if self.scoring { scored.into() } else { scored.query })
+    }
+
+    /// A `prefix` that has been normalized.
+    pub(super) fn begun_by(&mut self, field: FieldId, prefix: String) -> Result<Query> {
+        self.across_shingles(field, &prefix, |_, id, text, is_whole| {
+            Ok(if is_whole { Query::Terms(id, vec![text.into()]) } else { Query::beginning_with(id, text.into()) })
+        })
+    }
+
+    /// In any field of a `search_as_you_type`, a prefix may have as many words as the longest shingle, and may end with a space.
+    /// `find` gives the query for a term of one field that begins with a text, or that is the whole of it.
+    pub(super) fn across_shingles(
+        &mut self,
+        field: FieldId,
+        prefix: &str,
+        find: impl Fn(&mut Self, FieldId, &str, bool) -> Result<Query>,
+    ) -> Result<Query> {
+        let fields = self.schema.shingle_fields(self.schema.field(field));
+        if fields.is_empty() {
+            return find(self, field, prefix, false);
+        }
+        self.meter.spend(2 * fields.len() * super::COPIES_OF_A_KEYWORD * prefix.len())?;
+        let spaces = prefix.matches(' ').count();
+        let begun = fields.iter().take(spaces + 1).map(|&id| (id, prefix, false));
+        let shorter = fields.iter().take(spaces.min(fields.len() - 1));
+        let whole = shorter.filter_map(|&id| Some((id, prefix.strip_suffix(' ')?, true)));
+        let options = begun.chain(whole).map(|(id, text, is_whole)| find(self, id, text, is_whole));
+        let options = options.collect::<Result<_>>()?;
+        self.any_of(options)
     }
 
     pub(super) fn is_address(&self, id: FieldId) -> bool {

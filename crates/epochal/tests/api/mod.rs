@@ -25,6 +25,7 @@ mod options;
 mod overload;
 mod paging;
 mod pins;
+mod prefixes;
 mod readings;
 mod retries;
 mod scoring;

@@ -12,6 +12,7 @@ mod patterns;
 mod phrase;
 mod plan;
 mod positions;
+mod prefixes;
 mod profile;
 mod rare;
 mod rewrite;

@@ -22,6 +22,8 @@ const CLAUSES_AT_ONCE: usize = 6;
 const MAX_STEPS_OF_TERMS: usize = 8;
 /// To find so many matches of a prefix that has hundreds of words, it is as a rule quicker to read documents.
 const FEW_MATCHES: u64 = 100;
+/// A lone prefix that stands for all of its words is scored as one word, unless they are more than this. It then scores 1.
+const MAX_SCORED_COMPLETIONS: usize = 256;
 
 /// Whether a query can be compiled as it is.
 fn is_plain(index: &Index, query: &Query) -> bool {
@@ -289,12 +291,16 @@ impl<G: Groups> Searcher<'_, G> {
         let mut places = loose.places.clone();
         let last = places.last_mut().expect("a phrase has a word");
         if let Some(max) = loose.completions {
-            for prefix in std::mem::take(last) {
-                last.extend(self.first_words_in(&TermRange::beginning_with(id, &prefix), max, |_| true).await?);
+            let (takes_all, is_lone) = (self.takes_all_completions(loose), loose.places.len() == 1);
+            let max = if takes_all && is_lone { max.max(MAX_SCORED_COMPLETIONS) } else { max };
+            let prefixes = std::mem::replace(last, self.first_completions(loose, max + usize::from(takes_all)).await?);
+            if takes_all && is_lone {
+                let ranges = prefixes.into_iter().map(|prefix| Query::beginning_with(id, prefix)).collect();
+                let any = if last.len() > max { Query::Best(ranges, 0.0) } else { Query::Synonyms(id, last.clone()) };
+                return self.rewrite(&any, setting).await;
+            } else if last.len() > max {
+                *last = self.all_completions(loose).await?;
             }
-            last.sort_unstable();
-            last.dedup();
-            last.truncate(max);
         }
         if last.is_empty() {
             return Ok(Query::None);

@@ -152,6 +152,11 @@ impl<'a> Analyzer<'a> {
         self.filters.iter().any(WordFilter::is_synonyms)
     }
 
+    /// Whether its filters only change or drop words, so that no two share a position.
+    pub fn adds_no_words(self) -> bool {
+        self.filters.iter().all(|filter| matches!(filter, WordFilter::Edit(_)))
+    }
+
     /// The most words in one of its shingles, if it makes any.
     pub fn longest_shingle(self) -> Option<usize> {
         self.filters.iter().find_map(|filter| match filter {

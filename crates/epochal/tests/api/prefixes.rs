@@ -1,0 +1,64 @@
+//! Where OpenSearch indexes the prefixes of a text, a search finds all their words. The expected hits are its own.
+
+use super::*;
+use epochal_compat::ClusterVersion;
+
+/// More words begin with `c` and with `cu` than a prefix of an ordinary text stands for, and they come first.
+fn load(client: &Client, title: Value) {
+    client.put("/shop", json!({"mappings": {"properties": {"title": title}}})).ok();
+    let others = (10..80).map(|number| format!("pine cu{number}"));
+    let titles = ["oak crate", "oak cupboard", "big old red oak cupboard", "cupboard of oak", "oaken cup"];
+    let titles = titles.map(String::from).into_iter().chain(others);
+    let lines = titles.flat_map(|title| [json!({"index": {"_id": title}}), json!({"title": title})]);
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+}
+
+fn count_of(client: &Client, query: Value) -> u64 {
+    let answer = client.post("/shop/_search", json!({"query": query, "size": 100})).ok();
+    assert_eq!(answer["hits"]["total"]["value"], hits(&answer).len());
+    hits(&answer).len() as u64
+}
+
+#[test]
+fn a_search_box_finds_every_word_that_a_prefix_begins() {
+    let server = Server::start();
+    let client = server.client();
+    load(&client, json!({"type": "search_as_you_type"}));
+    for (query, expected) in [
+        (json!({"match_phrase_prefix": {"title": "oak c"}}), 3),
+        (json!({"match_phrase_prefix": {"title": {"query": "pine c", "max_expansions": 2}}}), 70),
+        (json!({"match_phrase_prefix": {"title": "big old red oak c"}}), 1),
+        (json!({"match_phrase_prefix": {"title._2gram": "pine c"}}), 70),
+        (json!({"multi_match": {"query": "oak c", "type": "phrase_prefix", "fields": ["title"]}}), 3),
+        (json!({"match_phrase_prefix": {"title": {"query": "oak cu", "slop": 1}}}), 0),
+        (json!({"match_phrase_prefix": {"title": "cu"}}), 50),
+        (json!({"prefix": {"title": "oak c"}}), 3),
+        (json!({"prefix": {"title": "red oak c"}}), 1),
+        (json!({"prefix": {"title": "old red oak c"}}), 0),
+        (json!({"prefix": {"title": "oak "}}), 4),
+        (json!({"prefix": {"title._3gram": "cra"}}), 1),
+        (json!({"query_string": {"query": "title:oak\\ c*"}}), 3),
+    ] {
+        assert_eq!(count_of(&client, query.clone()), expected, "{query}");
+    }
+}
+
+#[test]
+fn index_prefixes_lifts_the_limit_on_the_last_word_of_a_phrase_from_version_9() {
+    let mut server = Server::start_at(ClusterVersion::V8);
+    let title = json!({"type": "text", "index_prefixes": {}});
+    load(&server.client(), title.clone());
+    let mapped = |client: &Client| client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"]["title"].take();
+    assert_eq!(mapped(&server.client()), json!({"type": "text"}));
+
+    server.upgrade();
+    let client = server.client();
+    client.put("/shop/_mapping", json!({"properties": {"title": title}})).ok();
+    assert_eq!(mapped(&client)["index_prefixes"], json!({"min_chars": 2, "max_chars": 5}));
+    for (text, expected) in [("oak cu", 2), ("cu", 74), ("oak c", 1)] {
+        assert_eq!(count_of(&client, json!({"match_phrase_prefix": {"title": text}})), expected, "{text}");
+    }
+    let all = json!({"query": {"match_all": {}}});
+    assert_eq!(client.post("/shop/_delete_by_query", all).ok()["deleted"], 75);
+    assert_eq!(count_of(&client, json!({"match_phrase_prefix": {"title": "cu"}})), 0);
+}
