@@ -3,7 +3,7 @@
 use crate::harness::{Client, Cluster, Ports, epochal, stdout, wait_until};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
@@ -621,4 +621,41 @@ fn a_failing_script_tells_a_key_with_a_filter_nothing_of_other_documents() {
     };
     assert_eq!(count_by("doc['seller.keyword'].value == 'ann'".into()).ok()["count"], 1);
     assert!(!count_by(format!("{parse} > 0")).expect(400).to_string().contains("bob"));
+}
+
+#[test]
+fn a_key_with_a_filter_gets_the_same_answers_however_many_terms_are_hidden() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let admin = secrets.client(&cluster, "admin");
+    let code = json!({"type": "keyword", "doc_values": false});
+    let orders = json!({"type": "nested", "properties": {"code": code}});
+    let fields = json!({"seller": {"type": "keyword"}, "sign": code, "orders": orders});
+    admin.put("/shop", json!({"mappings": {"properties": fields}})).ok();
+    admin.put("/shop/_doc/own", json!({"seller": "ann", "sign": "ab", "orders": [{"code": "x"}, {"code": "c9"}]})).ok();
+    let key = admin.put("/_epochal/keys/ann", json!({"filter": {"term": {"seller": "ann"}}})).ok()["key"].take();
+    let ann = with_password(&Client::trusting(&admin.url, &secrets.path("ca.pem")), key.as_str().unwrap());
+
+    let nested = |query| json!({"nested": {"path": "orders", "query": query, "inner_hits": {}}});
+    let queries = [
+        nested(json!({"regexp": {"orders.code": "c[0-9]+"}})),
+        nested(json!({"wildcard": {"orders.code": "c?*"}})),
+        nested(json!({"prefix": {"orders.code": "c"}})),
+        json!({"constant_score": {"filter": {"fuzzy": {"sign": {"value": "ab", "fuzziness": 1}}}}}),
+    ];
+    let answers = || {
+        let twice = |query| json!({"query": query, "post_filter": {"match_all": {}}, "aggs": {"s": {"terms": {"field": "seller"}}}});
+        let bodies = queries.iter().flat_map(|query| [json!({"query": query}), twice(query)]);
+        Vec::from_iter(bodies.map(|body| ann.post("/shop/_search?timeout=25s", body).ok()["hits"].take()))
+    };
+    let alone = answers();
+    assert!(alone.iter().all(|hits| hits["total"]["value"] == 1), "{alone:?}");
+    assert_eq!(alone[0]["hits"][0]["inner_hits"]["orders"]["hits"]["total"]["value"], 1);
+    for listing in 0..17 {
+        let numbers = 1000 * listing..1000 * (listing + 1);
+        let orders = Value::from_iter(numbers.clone().map(|number| json!({"code": format!("c{number}")})));
+        let signs = Value::from_iter(numbers.map(|number| format!("a{}", char::from_u32(0x4e00 + number).unwrap())));
+        admin.post("/shop/_doc?timeout=25s", json!({"seller": "bob", "sign": signs, "orders": orders})).ok();
+    }
+    assert_eq!(answers(), alone);
 }

@@ -59,7 +59,13 @@ impl Pool {
     }
 
     fn open_up_to(self: &Arc<Pool>, max_bytes: usize) -> Account {
-        let request = Balance { pool: self.clone(), max_bytes, holder: OnceLock::new(), bytes: AtomicUsize::new(0) };
+        let request = Balance {
+            pool: self.clone(),
+            max_bytes,
+            withheld: OnceLock::new(),
+            holder: OnceLock::new(),
+            bytes: AtomicUsize::new(0),
+        };
         Account { request: Arc::new(request), charged: AtomicUsize::new(0) }
     }
 
@@ -106,6 +112,8 @@ impl Drawn {
 struct Balance {
     pool: Arc<Pool>,
     max_bytes: usize,
+    /// It is refused so many bytes early. See [`Account::blur_limit`].
+    withheld: OnceLock<usize>,
     holder: OnceLock<Holder>,
     bytes: AtomicUsize,
 }
@@ -159,6 +167,12 @@ impl Account {
         self.request.holder.get_or_init(|| holder.clone());
     }
 
+    /// Has the request refused early, by a random part of an eighth of its limit, so that a client cannot measure what it was
+    /// charged by padding it until it is refused. Only the first call counts.
+    pub fn blur_limit(&self, random: u64) {
+        self.request.withheld.get_or_init(|| random as usize % (self.request.limit() / 8 + 1));
+    }
+
     /// A number for whose request it is, if others share the pool.
     pub fn holder(&self) -> Option<usize> {
         self.request.holder.get().map(|Holder(drawn)| Arc::as_ptr(drawn).addr())
@@ -173,7 +187,8 @@ impl Account {
     /// request would not fit even alone, and otherwise [`ErrorKind::Overloaded`].
     pub fn charge(&self, bytes: usize) -> Result<(), Error> {
         let pool = &self.request.pool;
-        if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) > self.request.limit() {
+        let withheld = self.request.withheld.get().copied().unwrap_or(0);
+        if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) + withheld > self.request.limit() {
             return Err(ErrorKind::OverBudget.because(format!(
                 "this request needs more than the {} MB that the node's --memory allows for it; ask for less at a \
                  time, or send smaller bulks",
@@ -184,7 +199,7 @@ impl Account {
             return Ok(());
         }
         let ceiling = if self.is_large() { pool.ceiling.load(Relaxed) } else { pool.capacity };
-        if !self.request.fits_under(ceiling) {
+        if !self.request.fits_under(ceiling.saturating_sub(withheld)) {
             self.refund(bytes);
             let reason = format!(
                 "other requests are using this client's share of the {} MB that a node has for them",
@@ -311,6 +326,20 @@ mod tests {
         assert!(take_all(&Holder::default(), 8 << 20).len() >= 8);
         let _small = take_all(&greedy, SMALL_BYTES);
         assert!(take_all(&Holder::default(), 8 << 20).len() >= 4);
+    }
+
+    #[test]
+    fn a_blurred_limit_refuses_early_and_does_not_tell_by_how_much() {
+        let pool = Pool::new(BUDGET);
+        let refusal = |random, bytes| {
+            let account = pool.open();
+            account.blur_limit(random);
+            account.blur_limit(0);
+            account.charge(bytes).err()
+        };
+        let limit = pool.max_for_one();
+        assert_eq!((refusal(0, limit), refusal(u64::MAX, limit / 8 * 7)), (None, None));
+        assert_eq!(refusal(limit as u64 / 9, limit), Some(refusal(0, 2 * limit).unwrap()));
     }
 
     #[test]

@@ -23,6 +23,10 @@ pub(super) struct IndexAtEpoch<'a> {
 impl<'a> IndexAtEpoch<'a> {
     pub fn new(reader: &'a Reader, index: &'a Index, search: Option<&Search>) -> IndexAtEpoch<'a> {
         let (account, origin) = (reader.account(), reader.origin(index, search));
+        if reader.has_key_with_filter() {
+            // What a search is charged depends on the terms of hidden documents too.
+            account.blur_limit(reader.gateway.host.random());
+        }
         IndexAtEpoch { reader, index, account: account.part(), replies: Replies::new(account), origin }
     }
 }
@@ -86,6 +90,14 @@ impl Groups for IndexAtEpoch<'_> {
 
     fn has_covering_lists(&self) -> bool {
         self.reader.cluster_version() >= ClusterVersion::V8
+    }
+
+    fn has_patterns_in_records(&self) -> bool {
+        self.reader.cluster_version() >= ClusterVersion::V9
+    }
+
+    fn hides_documents(&self) -> bool {
+        self.reader.has_key_with_filter()
     }
 
     fn limits(&self) -> Limits {

@@ -585,10 +585,12 @@ impl Reader {
         Box::pin(async move {
             let groups = IndexAtEpoch::new(self, index, None);
             let estimates = &self.gateway.estimates;
+            let filter = self.filter_of_key(index)?;
+            let filters = filter.as_slice();
             match profile {
-                None => epochal_search::rewrite(&groups, estimates, index, query).await,
+                None => epochal_search::rewrite(&groups, estimates, index, query, filters).await,
                 Some(profile) => {
-                    epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query).await
+                    epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query, filters).await
                 }
             }
         })

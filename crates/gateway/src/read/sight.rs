@@ -81,7 +81,7 @@ impl Reader {
         self.sight.as_ref().is_none_or(|sight| sight.key.covers(&index.name))
     }
 
-    fn filter_of_key(&self, index: &Index) -> Result<Option<Query>, Error> {
+    pub(super) fn filter_of_key(&self, index: &Index) -> Result<Option<Query>, Error> {
         let Some(Sight { key, compile }) = &self.sight else { return Ok(None) };
         if !self.sees(index) {
             return Err(Error::no_such_index(&index.name));

@@ -98,7 +98,7 @@ pub fn word_of(term: &Term) -> Option<&str> {
 impl<G: Groups> Searcher<'_, G> {
     /// The words or keywords in a range, distinct and in order.
     pub(super) async fn words_in(&self, range: &TermRange) -> Result<Vec<String>, Error> {
-        self.words_up_to(range, MAX_TERMS).await?.ok_or_else(|| self.too_many_terms(range))
+        self.words_up_to(range, self.refusing_above(MAX_TERMS)).await?.ok_or_else(|| self.too_many_terms(range))
     }
 
     /// The same, unless there are more than so many.
@@ -132,7 +132,7 @@ impl<G: Groups> Searcher<'_, G> {
             let words: Vec<String> = progress.first_words().take_while(is_needed).cloned().collect();
             if missing == 0 || progress.unfinished.is_empty() {
                 return Ok(words);
-            } else if words.len() > MAX_TERMS {
+            } else if words.len() > self.refusing_above(MAX_TERMS) {
                 return Err(self.too_many_terms(range));
             }
             budget = budget.saturating_mul(BUDGET_GROWTH);

@@ -72,6 +72,17 @@ pub trait Groups: Sized + Sync {
         true
     }
 
+    /// Whether the groups can match a pattern in the record of a nested object, as they can from cluster version 9.
+    fn has_patterns_in_records(&self) -> bool {
+        true
+    }
+
+    /// Whether the client may not see some documents. No count of terms or candidates may then refuse its search, since it
+    /// could read what is hidden from which searches are refused. Memory and time still bound the search.
+    fn hides_documents(&self) -> bool {
+        false
+    }
+
     /// Is shown each plan once it has run.
     fn note_plan(&self, _plan: &Plan) {}
 
@@ -101,14 +112,19 @@ pub async fn search(
     two_phase::search(&searcher, search).await
 }
 
-/// A query that means the same at this epoch, with its fuzzy words and required phrases looked up. It is for running several times.
+/// A query that means the same at this epoch, with its fuzzy words and required phrases looked up. It is for running several times,
+/// and holds only for the documents that pass the filters.
 pub async fn rewrite(
     groups: &impl Groups,
     estimates: &Estimates,
     index: &Index,
     query: &Query,
+    filters: &[Query],
 ) -> Result<Query, Error> {
-    Searcher { groups, estimates, index }.rewrite(query, Setting::SHARED).await
+    let context = Vec::from_iter(filters.iter().filter(|filter| rewrite::can_be_context(index, filter)));
+    let mut setting = Setting::SHARED;
+    setting.context = &context;
+    Searcher { groups, estimates, index }.rewrite(query, setting).await
 }
 
 /// All the words that a fuzzy one could stand for, itself included, in alphabetical order.
@@ -208,6 +224,11 @@ impl<G: Groups> Searcher<'_, G> {
                 Outcome::Declined(statistics) => self.learn(&mut query, &statistics, &[])?,
             }
         }
+    }
+
+    /// A count above which the search is refused, unless that [would tell of hidden documents](Groups::hides_documents).
+    fn refusing_above(&self, limit: usize) -> usize {
+        if self.groups.hides_documents() { u32::MAX as usize } else { limit }
     }
 
     async fn ask(&self, group: GroupId, request: Request) -> Result<Reply, Error> {

@@ -88,6 +88,14 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.has_covering_lists()
     }
 
+    fn has_patterns_in_records(&self) -> bool {
+        self.groups.has_patterns_in_records()
+    }
+
+    fn hides_documents(&self) -> bool {
+        self.groups.hides_documents()
+    }
+
     fn limits(&self) -> Limits {
         self.groups.limits()
     }

@@ -52,7 +52,7 @@ fn lacks_pivot(function: &Function) -> bool {
 }
 
 /// Whether it can also be taken out of its place. What a `min_score` matches depends on the boosts around it.
-fn can_be_context(index: &Index, query: &Query) -> bool {
+pub fn can_be_context(index: &Index, query: &Query) -> bool {
     is_plain(index, query) && !has_min_score(query)
 }
 
@@ -83,6 +83,11 @@ fn has_only_a_column(index: &Index, id: FieldId) -> bool {
     field(index, id).is_ok_and(|field| !field.indexed)
 }
 
+/// Whether it is a keyword without a column, so that a range of it must be spelt out as terms.
+fn lacks_a_column(index: &Index, id: FieldId) -> bool {
+    field(index, id).is_ok_and(|field| field.kind == FieldKind::Keyword && !field.doc_values)
+}
+
 /// A search for some matches alone, by one key.
 pub fn bare_search(query: Query, by: SortBy, size: usize) -> Search {
     let sort = vec![SortKey::new(by, true)];
@@ -96,6 +101,8 @@ pub struct Setting<'a> {
     /// which spares a phrase most of its candidates.
     pub context: &'a [&'a Query],
     is_scored: bool,
+    /// Whether it is inside a nested query.
+    is_of_objects: bool,
     /// Whether a check may be left for later here,
     defers: bool,
     /// and in a clause below this that only adds to the score.
@@ -116,6 +123,7 @@ impl Setting<'_> {
         Setting {
             context: &[],
             is_scored,
+            is_of_objects: false,
             defers: defers_optional && search.aggregations.is_empty(),
             defers_optional,
             // Bounds cannot tell which documents come before a score, so all of those would be read.
@@ -129,6 +137,7 @@ impl Setting<'_> {
     pub const SHARED: Setting<'static> = Setting {
         context: &[],
         is_scored: true,
+        is_of_objects: false,
         defers: false,
         defers_optional: true,
         reads_first: false,
@@ -136,7 +145,7 @@ impl Setting<'_> {
     };
 
     /// That of a query inside a nested one. No document is read for it, and the clauses outside say nothing of an object.
-    pub const OF_OBJECTS: Setting<'static> = Setting { defers_optional: false, ..Setting::SHARED };
+    pub const OF_OBJECTS: Setting<'static> = Setting { is_of_objects: true, defers_optional: false, ..Setting::SHARED };
 
     fn unscored(self) -> Self {
         Setting { is_scored: false, ..self }
@@ -162,6 +171,7 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// The result is [plain](is_plain) but for its nested queries, and the checks that are deferred.
     pub(super) fn rewrite<'a>(&'a self, query: &'a Query, setting: Setting<'a>) -> BoxFuture<'a, Result<Query, Error>> {
+        let avoids_dictionary = setting.is_of_objects && self.groups.hides_documents();
         let rewritten = async move {
             Ok(match query {
                 Query::Synonyms(field, words) => match self.weigh(*field, words).await? {
@@ -171,6 +181,11 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Fuzzy(fuzzy) if !has_only_a_column(self.index, fuzzy.field) => self.respell(fuzzy).await?,
                 Query::Phrase(..) => self.rewrite_phrase(query, setting).await?,
                 Query::LoosePhrase(loose) => self.complete(loose, setting).await?,
+                // The records of its own documents can answer these, so the terms of hidden ones need cost it no memory.
+                Query::Wildcard(_) if avoids_dictionary && self.groups.has_patterns_in_records() => query.clone(),
+                Query::TermRange(id, ..) if avoids_dictionary && lacks_a_column(self.index, *id) => {
+                    self.check_or_defer(query, setting).await?
+                }
                 Query::TermRange(id, from, to) => match self.survey(*id, query, setting).await? {
                     Some(surveyed) => surveyed,
                     None if is_text(self.index, *id) => self.list_range(*id, from, to, setting).await?,
@@ -259,7 +274,8 @@ impl<G: Groups> Searcher<'_, G> {
             return Ok(query.clone());
         }
         let check = Check::new(self, query).await?;
-        match check.of_all_candidates(self, setting.context, MAX_CANDIDATES).await? {
+        let max = if setting.defers { MAX_CANDIDATES } else { self.refusing_above(MAX_CANDIDATES) };
+        match check.of_all_candidates(self, setting.context, max).await? {
             Some(versions) => Ok(versions),
             None if setting.defers => Ok(query.clone()),
             None => Err(check.too_many_candidates(self.index)),

@@ -223,7 +223,8 @@ impl<G: Groups> Phases<'_, G> {
     /// Reads some candidates, and gives the best so many of them by the exact query, and how many match.
     async fn among(&mut self, candidates: &[Hit], size: usize) -> Result<Found, Stop> {
         self.reads += candidates.len() * self.checks.len();
-        if self.reads > if self.is_trial { self.max_reads_in_trial() } else { MAX_READS } {
+        if self.reads > if self.is_trial { self.max_reads_in_trial() } else { self.searcher.refusing_above(MAX_READS) }
+        {
             return Err(Stop::TooManyReads { was_trial: self.is_trial });
         }
         let account = self.searcher.groups.account().part();

@@ -16,6 +16,9 @@ use epochal_source::{NestedObject, NestedText, Objects, Values};
 use epochal_store::count_values;
 use std::ops::RangeBounds;
 
+/// To ready a pattern for matching takes about as long as reading so many values.
+const VALUES_FOR_A_MATCHER: usize = 512;
+
 /// The score of what has these objects, if any of them matches.
 pub fn score_of_parent(nested: &Nested, objects: Objects) -> Option<f64> {
     let mut scores = Reducer::default();
@@ -108,6 +111,12 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
             let mut speller = Speller::new(fuzzy);
             values(&fuzzy.field)?.keywords().any(|keyword| speller.is_near(keyword))
         }
+        Query::Wildcard(wildcard) => {
+            let values = values(&wildcard.field)?;
+            count_values(VALUES_FOR_A_MATCHER);
+            let fits = wildcard.matcher();
+            terms(values).inspect(|term| count_values(term.len())).any(|term| str::from_utf8(term).is_ok_and(&fits))
+        }
         Query::Exists(field) => values(field).is_some(),
         Query::Constant(inner) => score(inner, object).is_some(),
         Query::Weighed(field, words, weight) => {
@@ -131,7 +140,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::Nested(nested) => return score_of_parent(nested, object.children),
         Query::None => false,
         // These have been rewritten.
-        Query::Term(..) | Query::Synonyms(..) | Query::Wildcard(_) | Query::Blended(..) => false,
+        Query::Term(..) | Query::Synonyms(..) | Query::Blended(..) => false,
         Query::Phrase(..) | Query::LoosePhrase(_) => false,
         // These cannot be asked of an object.
         Query::Ids(_) | Query::Script(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
