@@ -13,7 +13,7 @@ To take `0101.21` for text unasked would be wrong as often, since older systems 
 
 ## What was left
 
-In each of these, the file has another fair reading, and the command prints the one that it chose:
+These have since been [fixed](v8-i1-import-chose-between-two-readings.md). In each of these, the file has another fair reading, and the command prints the one that it chose:
 
 - A column of lists that all look like `"38,40"` is read with a decimal comma, unless another column has decimal points.
 - One unquoted column of names such as `Smith, John` is read as a title above two columns. So is a header that names only its first column, above rows of text.

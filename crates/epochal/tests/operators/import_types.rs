@@ -97,3 +97,16 @@ fn no_kind_of_template_has_an_integer_cut_a_fraction_off_unasked() {
         assert_eq!(count(&client, json!({"term": {"price": 9}})), 1);
     }
 }
+
+#[test]
+fn a_field_that_is_listed_as_a_date_is_one_however_the_index_detects_dates() {
+    let server = Server::start();
+    let client = server.client();
+    for mappings in [json!({"date_detection": false}), json!({"dynamic_date_formats": ["dd.MM.yyyy"]})] {
+        client.put("/shop", json!({"mappings": mappings})).ok();
+        stdout(import(&client, "sku,listed\nA,31.01.2024\n", &[]));
+        assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"]["listed"]["type"], "date");
+        assert_eq!(count(&client, json!({"range": {"listed": {"gte": "2024-01-30||+1d"}}})), 1);
+        client.delete("/shop").ok();
+    }
+}

@@ -19,7 +19,11 @@ pub enum Conversion {
         /// It is the id too.
         keeps_spelling: bool,
     },
-    Date(DateOrder),
+    Date {
+        order: DateOrder,
+        /// By `--date-order`.
+        is_given: bool,
+    },
     /// A date, whose field says how it is spelled.
     OwnFormat,
 }
@@ -49,12 +53,17 @@ impl Conversion {
                     None => json.extend(number.to_json().as_bytes()),
                 }
             }
-            Conversion::Date(_) if date::is_iso(bare) => serde_json::to_writer(json, bare)?,
-            Conversion::Date(order) => {
+            Conversion::Date { .. } if date::is_iso(bare) => serde_json::to_writer(json, bare)?,
+            Conversion::Date { order, is_given } => {
                 // The field would take it for milliseconds, and so for the first minutes of 1970.
                 let is_serial = date::may_be_serial(bare);
                 ensure!(!is_serial, "is a spreadsheet's number for a day, {bare}; format that column as dates");
-                serde_json::to_writer(json, date::parse(bare, *order).as_ref().map_or(bare, |it| &it.iso))?;
+                let iso = date::parse(bare, *order, *is_given).map(|it| it.iso).or_else(|| date::parse_compact(bare));
+                ensure!(
+                    iso.is_some() || !date::passes_for_millis(bare),
+                    "would be taken for {bare} milliseconds since 1970; write it as 2024-01-31T10:30"
+                );
+                serde_json::to_writer(json, iso.as_deref().unwrap_or(bare))?;
             }
         }
         Ok(())

@@ -4,9 +4,15 @@ use epochal_model::FieldKind;
 use epochal_source::{Notation, Round};
 use jiff::civil::Date;
 use jiff::fmt::strtime;
+use std::ops::Range;
 
 /// A year of two digits is in the last century from this one on, as POSIX has it.
 const PIVOT_YEAR: i16 = 69;
+const USUAL_YEARS: Range<i16> = 1700..2200;
+/// From April 1970 to the year 2286.
+const USUAL_MILLIS: Range<f64> = 1e10..1e13;
+/// The years 1 and 9999 are further than this from 1970, and the fourteen digits of a usual day and time are less.
+const LEAST_MILLIS_FOR_NEVER: f64 = 6e13;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum DateOrder {
@@ -34,8 +40,32 @@ pub fn may_be_serial(text: &str) -> bool {
     text.parse().is_ok_and(|days: f64| (25_569.0..54_789.0).contains(&days))
 }
 
-/// The order matters only for three numbers with slashes or hyphens, of which the last is the year.
-pub fn parse(text: &str, order: DateOrder) -> Option<Moment> {
+/// The day that eight digits such as `20240131` stand for.
+pub fn parse_compact(text: &str) -> Option<String> {
+    let day = Date::strptime("%Y%m%d", text).ok().filter(|day| text.len() == 8 && USUAL_YEARS.contains(&day.year()))?;
+    Some(day.to_string())
+}
+
+/// Whether it is a number that a field of dates would take for milliseconds, though it hardly counts those. It may count
+/// seconds or days, or be the digits of a date.
+pub fn passes_for_millis(text: &str) -> bool {
+    let Ok(number) = text.parse::<f64>() else { return false };
+    let is_year = text.len() == 4 && text.parse::<u16>().is_ok();
+    let has_a_day = text.len() == 12 && text.get(..8).and_then(parse_compact).is_some();
+    let are_millis = number == 0.0 || USUAL_MILLIS.contains(&number.abs()) || number.abs() >= LEAST_MILLIS_FOR_NEVER;
+    !is_year && (has_a_day || !are_millis)
+}
+
+/// Whether a date of ISO 8601 is so far off that it may be a code. Databases write the years 1 and 9999 for "never".
+pub fn is_remote(iso: &str) -> bool {
+    iso.get(..4)
+        .and_then(|year| year.parse().ok())
+        .is_some_and(|it| !USUAL_YEARS.contains(&it) && ![1, 9999].contains(&it))
+}
+
+/// The order matters only for three numbers, of which the last is the year. With dots the day comes first, unless the order
+/// `is_given` by the user.
+pub fn parse(text: &str, order: DateOrder, is_given: bool) -> Option<Moment> {
     let is_joint = |it: char| "/-., ".contains(it);
     let (first, rest) = split_run(text, |it| it.is_ascii_alphanumeric());
     let (joint, rest) = split_run(rest, is_joint);
@@ -51,7 +81,7 @@ pub fn parse(text: &str, order: DateOrder) -> Option<Moment> {
         (None, Some(day)) => (third, month_called(first)?, day),
         // Such as the version 1.2.10.
         _ if !are_alike || joint != "/" && third.len() == 2 && first.len() + second.len() < 4 => return None,
-        (day, month) if order == DateOrder::Dmy || joint == "." => (third, month?, day?),
+        (day, month) if order == DateOrder::Dmy || joint == "." && !is_given => (third, month?, day?),
         (month, day) => (third, month?, day?),
     };
     let has_short_year = year.len() == 2;
@@ -99,11 +129,11 @@ fn each_spelling_gives_its_moment() {
         ("2024-01-31 10:30:00.25 -0500", "2024-01-31T10:30:00.25-0500"),
         ("2024-01-31 10:30:00 UTC", "2024-01-31T10:30:00Z"),
     ] {
-        assert_eq!(parse(text, DateOrder::Mdy).expect(text).iso, iso);
+        assert_eq!(parse(text, DateOrder::Mdy, false).expect(text).iso, iso);
     }
     for text in
         ["31/1/2024", "2/30/2024", "1.2.10", "1/2", "1/2/345", "1 2 2024", "1/2/2024 sale", "1/2/2024 25:00", ""]
     {
-        assert!(parse(text, DateOrder::Mdy).is_none(), "{text}");
+        assert!(parse(text, DateOrder::Mdy, false).is_none(), "{text}");
     }
 }

@@ -7,12 +7,14 @@ use crate::import::line::{self, Line, Reading};
 use crate::import::records::{Place, Record, Records};
 use anyhow::{Result, bail};
 use memchr::memmem::Finder;
-use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{Deserializer, Error, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 use std::fmt;
 
 /// Far more than a mapping can have. A file may have any number of keys, and the further ones are not looked at.
 const MAX_FIELDS: usize = 10_000;
 const MAX_PATH_BYTES: usize = 1024;
+const MAX_DEPTH: usize = 128;
 
 /// Bad documents are passed over. They are reported when they are loaded.
 pub fn profile(records: &mut dyn Records, mapping: &Mapping) -> Result<Contents> {
@@ -21,7 +23,7 @@ pub fn profile(records: &mut dyn Records, mapping: &Mapping) -> Result<Contents>
     while let Some(Record { place, fault }) = records.next(&mut text)? {
         let mut walk = |source: &[u8]| {
             fields.path.clear();
-            let walk = Walk { fields: &mut fields, place: &place };
+            let walk = Walk { fields: &mut fields, place: &place, depth: 0 };
             let _ = serde_json::Deserializer::from_slice(source).deserialize_map(walk);
         };
         // Most lines are bare documents, which are not worth parsing twice.
@@ -66,22 +68,28 @@ impl Fields<'_> {
 struct Walk<'a, 'b> {
     fields: &'a mut Fields<'b>,
     place: &'a Place,
+    depth: usize,
 }
 
 impl Walk<'_, '_> {
+    /// Each value is read by itself. A cluster takes some that `serde_json` does not, and those must hide no later one.
+    fn descend(&mut self, value: &RawValue) {
+        let (place, depth) = (self.place, self.depth + 1);
+        if depth > MAX_DEPTH {
+            return;
+        }
+        let outcome = value.deserialize_any(Walk { fields: self.fields, place, depth });
+        if outcome.is_err() && value.get().starts_with('"') {
+            // It has half of a surrogate pair, so it is a text. So is its spelling.
+            let _ = Walk { fields: self.fields, place, depth }.visit_str::<serde_json::Error>(value.get());
+        }
+    }
+
     fn add<E>(self, add: impl FnOnce(&mut Profile, &Place)) -> Result<(), E> {
         if let Some(profile) = self.fields.present() {
             add(profile, self.place);
         }
         Ok(())
-    }
-}
-
-impl<'de> DeserializeSeed<'de> for Walk<'_, '_> {
-    type Value = ();
-
-    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<(), D::Error> {
-        json.deserialize_any(self)
     }
 }
 
@@ -97,7 +105,7 @@ impl<'de> Visitor<'de> for Walk<'_, '_> {
     }
 
     fn visit_bool<E: Error>(self, is_so: bool) -> Result<(), E> {
-        self.add(|profile, place| profile.add_text(if is_so { "true" } else { "false" }, place, &[]))
+        self.add(|profile, place| profile.add_text(if is_so { "true" } else { "false" }, place, None))
     }
 
     fn visit_i64<E: Error>(self, number: i64) -> Result<(), E> {
@@ -119,25 +127,27 @@ impl<'de> Visitor<'de> for Walk<'_, '_> {
                 return profile.empty_strings.note_if(true, &text, place);
             }
             profile.strings.note_if(true, &text, place);
-            profile.add_text(text, place, &[]);
+            profile.add_text(text, place, None);
         })
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
-        while items.next_element_seed(Walk { fields: self.fields, place: self.place })?.is_some() {}
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<(), A::Error> {
+        while let Some(item) = items.next_element()? {
+            self.descend(item);
+        }
         Ok(())
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
+    fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<(), A::Error> {
         #[derive(serde::Deserialize)]
         struct Key<'a>(#[serde(borrow)] std::borrow::Cow<'a, str>);
 
         let parent = self.fields.path.len();
-        while let Some(Key(key)) = members.next_key()? {
+        while let Some((key, value)) = members.next_entry::<&RawValue, &RawValue>()? {
+            let Ok(Key(key)) = serde_json::from_str(key.get()) else { continue };
             self.fields.path.extend([".", &key]);
-            match &*self.fields.path {
-                "._id" => _ = members.next_value::<IgnoredAny>()?,
-                _ => members.next_value_seed(Walk { fields: self.fields, place: self.place })?,
+            if self.fields.path != "._id" {
+                self.descend(value);
             }
             self.fields.path.truncate(parent);
         }

@@ -3,6 +3,7 @@
 use super::FileOptions;
 use super::date::{self, DateOrder};
 use super::number::{DecimalMark, Number, is_currency};
+use super::profile::is_missing;
 use super::rows::{Dialect, Quoting, Row, Rows};
 use anyhow::{Context, Result, bail, ensure};
 use std::cmp::Reverse;
@@ -54,7 +55,13 @@ impl Layout {
                 header.line,
                 String::from_utf8_lossy(value)
             ),
-            (None, None) => {}
+            (None, None) => ensure!(
+                titles == 0 || is_surely_a_header(&rows[titles - 1], &header, &rows[titles + 1..]),
+                "line {0} may be a title, or may name the columns. Give --header-line {1} if it is a title. Otherwise give \
+                 --header-line {0}, or --delimiter '\\t' if each line is one cell",
+                rows[titles - 1].line,
+                header.line
+            ),
         }
         let usual_width = usual_width(rows.iter().filter(|row| row.line > header.line));
         let width = if header.line == 0 { usual_width } else { header.width() };
@@ -138,11 +145,23 @@ fn count_titles(rows: &[Row]) -> usize {
     titles - usize::from(titles > 0 && is_data(&rows[titles]))
 }
 
+/// Whether the row below the last title cannot as well be data, under a header that names few columns.
+fn is_surely_a_header(title: &Row, header: &Row, body: &[Row]) -> bool {
+    let stands_apart = header.line - title.line > body.first().map_or(1, |first| first.line - header.line);
+    let is_no_header = title.cell(0).starts_with(b"#") || title.filled().any(|(_, cell)| is_value(cell));
+    let names_values = |(place, name): (usize, &[u8])| {
+        let cells = body.iter().map(|row| row.cell(place)).filter(|cell| !cell.is_empty());
+        !is_missing(&String::from_utf8_lossy(name), &[])
+            && 2 * cells.clone().filter(|it| is_value(it)).count() > cells.count()
+    };
+    stands_apart || is_no_header || header.filled().any(names_values)
+}
+
 /// Whether it is a number or a date. A year is neither, since it often names a column.
 pub fn is_value(cell: &[u8]) -> bool {
     let text = str::from_utf8(cell).unwrap_or_default();
     let is_number = |mark| Number::parse(text, mark).is_some_and(|it| it.unit.is_empty() || is_currency(it.unit));
-    let is_date = |order| date::parse(text, order).is_some();
+    let is_date = |order| date::parse(text, order, false).is_some();
     !matches!(text.parse(), Ok(1990..2100))
         && ([DecimalMark::Point, DecimalMark::Comma].into_iter().any(is_number)
             || [DateOrder::Dmy, DateOrder::Mdy].into_iter().any(is_date))

@@ -95,7 +95,6 @@ impl Mapping {
     }
 
     pub fn slot(&self, name: &str) -> Slot<'_> {
-        let is_off = |option: &Value| *option == false || *option == "false" || *option == "strict";
         let (mut object, mut is_closed) = (&self.json, name == "_id");
         for key in name.trim_end_matches('.').split('.') {
             if !is_object(object) || is_off(&object["enabled"]) {
@@ -128,7 +127,9 @@ impl Mapping {
             }
             json!({number.to_string(): numbered})
         });
-        let Ok(schema) = parse_mapping(&json!({"dynamic_templates": Vec::from_iter(numbered)})) else {
+        let rules = ["date_detection", "dynamic_date_formats"].map(|rule| Some((rule, self.json.get(rule)?.clone())));
+        let rules = rules.into_iter().flatten().chain([("dynamic_templates", numbered.collect())]);
+        let Ok(schema) = parse_mapping(&rules.collect()) else {
             return Slot::Open;
         };
         let mut discovery = Discovery::new(&schema);
@@ -141,24 +142,34 @@ impl Mapping {
             None => Slot::Closed,
         }
     }
-}
 
-/// Has an index map some fields, and creates it if need be.
-pub fn add_fields(gateways: &mut Gateways, index: &str, fields: &[(&str, Type)]) -> Result<()> {
-    let (dynamic, explicit): (Vec<_>, Vec<_>) = fields.iter().partition(|(_, kind)| *kind == kind.nearest_dynamic());
-    if let Some(&&(name, kind)) = explicit.first() {
-        show(gateways, index, vec![json!({})])?;
-        let definition = |(name, kind): &&(&str, Type)| (name.to_string(), json!({"type": kind.to_string()}));
-        let body = json!({"properties": Map::from_iter(explicit.iter().map(definition))}).to_string();
-        let path = format!("/{}/_mapping", segment(&destination(gateways, index)?));
-        gateways.insist("PUT", &path, Some(&new_key()?), body.as_bytes()).with_context(|| {
-            let nearest = kind.nearest_dynamic();
+    /// Whether a document makes a date of a new field that is spelled in one of the usual ways.
+    pub fn detects_usual_dates(&self) -> bool {
+        !is_off(&self.json["date_detection"]) && self.json["dynamic_date_formats"].is_null()
+    }
+
+    /// Has its index map some fields, and creates that if need be.
+    pub fn add_fields(&self, gateways: &mut Gateways, index: &str, fields: &[(&str, Type)]) -> Result<()> {
+        let nearest = |kind: Type| {
+            if kind == Type::Date && !self.detects_usual_dates() { Type::Text } else { kind.nearest_dynamic() }
+        };
+        let (dynamic, explicit): (Vec<_>, Vec<_>) = fields.iter().partition(|&&(name, kind)| {
+            kind == nearest(kind) || kind == Type::Date && matches!(self.template_for(name, kind), Slot::Mapped(_))
+        });
+        if let Some(&&(name, kind)) = explicit.first() {
+            show(gateways, index, vec![json!({})])?;
+            let definition = |(name, kind): &&(&str, Type)| (name.to_string(), json!({"type": kind.to_string()}));
+            let body = json!({"properties": Map::from_iter(explicit.iter().map(definition))}).to_string();
+            let path = format!("/{}/_mapping", segment(&destination(gateways, index)?));
+            gateways.insist("PUT", &path, Some(&new_key()?), body.as_bytes()).with_context(|| {
+            let nearest = nearest(kind);
             format!(
                 "[{name}] could not be mapped as a {kind}. That takes an admin's key, unlike --type {name}={nearest}"
             )
         })?;
+        }
+        show(gateways, index, dynamic.iter().map(|(name, kind)| kind.specimen(name)).collect())
     }
-    show(gateways, index, dynamic.iter().map(|(name, kind)| kind.specimen(name)).collect())
 }
 
 /// Has an index map the fields of some documents, without storing them.
@@ -180,6 +191,10 @@ fn show(gateways: &mut Gateways, index: &str, mut documents: Vec<Value>) -> Resu
         ensure!(documents.len() < sent, "nothing was imported, since {index} cannot map new fields now: {reason}");
     }
     Ok(())
+}
+
+fn is_off(option: &Value) -> bool {
+    *option == false || *option == "false" || *option == "strict"
 }
 
 fn is_object(definition: &Value) -> bool {

@@ -9,6 +9,7 @@ mod date;
 mod documents;
 mod input;
 mod layout;
+mod lists;
 mod mapping;
 mod number;
 mod options;
@@ -25,11 +26,11 @@ pub use options::FileOptions;
 use super::loader::Loader;
 use super::records::{Items, Lines, Records};
 use super::{Options, Reading, progress_bar};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use input::{Format, Input};
 use layout::Layout;
-use mapping::Mapping;
+use mapping::{Mapping, Slot};
 use std::io::{BufRead, Write, stderr, stdout};
 use std::path::Path;
 use table::Table;
@@ -51,7 +52,10 @@ pub fn import(options: &Options, index: &str, path: &Path) -> Result<()> {
         return plan.show(&mut stdout());
     }
     let new_fields = Vec::from_iter(plan.choices.iter().filter_map(|it| Some((it.name.as_str(), it.to_map?))));
-    mapping::add_fields(&mut gateways, index, &new_fields)?;
+    mapping.add_fields(&mut gateways, index, &new_fields)?;
+    if !new_fields.is_empty() {
+        plan.check_types(&Mapping::read(&mut gateways, index)?)?;
+    }
 
     let progress = progress_bar("Importing", Some(input.bytes()?))?;
     let loader = Loader::new(&gateways, index, Reading::Import(reading.id_field.as_deref()), &progress);
@@ -111,6 +115,18 @@ impl Plan {
             None if self.format == Format::Json => Box::new(Items::new(text)?),
             None => Box::new(Lines::new(text)),
         })
+    }
+
+    /// Fails if the index has given a new field another type than was chosen, as when somebody else has mapped it meanwhile.
+    fn check_types(&self, mapping: &Mapping) -> Result<()> {
+        for Choice { name, type_name, .. } in self.choices.iter().filter(|choice| choice.to_map.is_some()) {
+            if let Slot::Mapped(definition) = mapping.slot(name)
+                && let Some(found) = definition["type"].as_str().filter(|found| found != type_name)
+            {
+                bail!("nothing was imported, since the index has made [{name}] a {found}, and not a {type_name}");
+            }
+        }
+        Ok(())
     }
 
     fn show(&self, out: &mut impl Write) -> Result<()> {

@@ -4,6 +4,7 @@
 const DIGITS_OF_ROUNDED: i64 = 12;
 /// With a plus, so many digits are a telephone number.
 const DIGITS_OF_TELEPHONE: usize = 7;
+pub const MINUS: [char; 2] = ['-', '−'];
 const MAX_UNIT_CHARS: usize = 6;
 const CURRENCY_SIGNS: &str = "$€£¥￥₹₩₽₺₪₫฿₴₦₱";
 const CURRENCY_NAMES: &str = "AED ARS AUD BGN BRL CAD CHF CLP CNY COP CZK DKK EGP EUR GBP HKD HUF IDR ILS INR ISK JPY \
@@ -50,6 +51,8 @@ impl<'a> Number<'a> {
             |it: char| (it == other_mark || it.is_whitespace() || "'’".contains(it)) && is_grouped(whole, it);
         let is_sound = separator.is_none_or(separates)
             && decimals.is_none_or(is_digits)
+            // The years `2015-` have no end, and the price `¥980-` has no decimals.
+            && (decimals.is_some() || !text.ends_with(MINUS))
             && (exponent.is_empty() || exponent.parse::<i16>().is_ok());
         is_sound.then_some(Number { sign, whole, separator, decimals, exponent, unit })
     }
@@ -141,7 +144,6 @@ pub fn is_currency(unit: &str) -> bool {
 
 /// Reads what stands on either side of the digits. Accountants put a minus behind them, or brackets around them.
 fn sign_and_unit<'a>(mut before: &'a str, mut after: &'a str) -> Option<(Option<char>, &'a str)> {
-    const MINUS: [char; 2] = ['-', '−'];
     if before.is_empty() && after.is_empty() {
         return Some((None, ""));
     }

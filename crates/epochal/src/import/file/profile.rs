@@ -2,8 +2,10 @@
 //!
 //! Which decimal mark or order of dates is right is known only at the end, so each reading has a tally of its own.
 
+use super::FileOptions;
 use super::date::{self, DateOrder};
-use super::number::{DecimalMark, Number, fits_float};
+use super::lists::Lists;
+use super::number::{DecimalMark, MINUS, Number, fits_float};
 use crate::import::records::Place;
 use std::fmt::{self, Display};
 
@@ -35,6 +37,8 @@ pub struct Profile {
     pub numbers: [Numbers; 2],
     /// By [`DateOrder`].
     pub dates: [Dates; 2],
+    /// See [`date::passes_for_millis`]. Only the first is counted.
+    pub false_millis: Seen,
     /// The strings of JSON, but for the empty ones.
     pub strings: Seen,
     pub empty_strings: Seen,
@@ -52,6 +56,11 @@ pub struct Numbers {
     /// Grouped by plain spaces, as telephone numbers are too.
     pub spaced: Seen,
     pub codes: Seen,
+    pub lists: Lists,
+    /// How many are spelled as addresses of IPv4 are.
+    pub addresses: u64,
+    /// Those that are negative only to an accountant, such as `4.4-` and `(2015)`.
+    pub odd_signs: Seen,
     pub rounded: Seen,
     pub decimals: Seen,
     pub fractions: Seen,
@@ -70,13 +79,17 @@ pub struct Dates {
     pub others: Seen,
     /// Those that are not spelled as in ISO 8601.
     pub respelled: Seen,
-    /// Those of them that begin as `2024/01/31` does, which a cluster knows for dates by itself.
+    /// Those of them that are like `2024/01/31` or `2024/01/31 10:30:00`, which a cluster knows for dates by itself.
     pub slashed: u64,
     /// Those that the other order cannot read.
     pub proof: Seen,
     /// Those that the other order reads as another day.
     pub ambiguous: Seen,
     pub short_years: Seen,
+    /// Those like `1200-11`, which may be part numbers.
+    pub without_days: Seen,
+    /// See [`date::is_remote`].
+    pub remote: Seen,
 }
 
 impl Seen {
@@ -106,10 +119,10 @@ pub fn is_missing(text: &str, further_marks: &[String]) -> bool {
 }
 
 impl Profile {
-    /// Adds a cell, or a string of JSON.
-    pub fn add_text(&mut self, text: &str, place: &Place, further_marks: &[String]) {
+    /// Adds a cell, with the options for reading its table, or a string of JSON.
+    pub fn add_text(&mut self, text: &str, place: &Place, options: Option<&FileOptions>) {
         let text = text.trim();
-        if is_missing(text, further_marks) {
+        if is_missing(text, options.map_or(&[], |it| &it.missing)) {
             return self.missing.note_if(true, &text, place);
         }
         let (mut numbers, mut is_iso, mut moments) = ([None; 2], false, [None, None]);
@@ -120,13 +133,15 @@ impl Profile {
             }
             is_iso = date::is_iso(text);
             if !is_iso && numbers.iter().all(Option::is_none) {
-                moments = [DateOrder::Dmy, DateOrder::Mdy].map(|order| date::parse(text, order));
+                let is_given = options.is_some_and(|it| it.date_order.is_some());
+                moments = [DateOrder::Dmy, DateOrder::Mdy].map(|order| date::parse(text, order, is_given));
             }
+            self.false_millis.note_if(!self.false_millis.any() && date::passes_for_millis(text), &text, place);
         }
         self.add_value(text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false"), &text, place);
         for (reading, tally) in self.numbers.iter_mut().enumerate() {
             match &numbers[reading] {
-                Some(number) => tally.add(number, numbers[1 - reading].is_none(), &text, place),
+                Some(number) => tally.add(number, numbers[1 - reading].is_none(), text, place),
                 None => tally.add_other(text, place),
             }
         }
@@ -134,9 +149,14 @@ impl Profile {
             let (moment, other) = (&moments[reading], &moments[1 - reading]);
             tally.count += u64::from(is_iso || moment.is_some());
             tally.others.note_if(!is_iso && moment.is_none(), &text, place);
+            tally.without_days.note_if(is_iso && text.len() < "2024-01-31".len(), &text, place);
+            let iso = moment.as_ref().map(|it| it.iso.as_str()).or(is_iso.then_some(text));
+            tally.remote.note_if(iso.is_some_and(date::is_remote), &text, place);
             let Some(moment) = moment else { continue };
             tally.respelled.note_if(true, &text, place);
-            tally.slashed += u64::from(matches!(text.as_bytes(), [_, _, _, _, b'/', _, _, b'/', _, _, ..]));
+            if let [_, _, _, _, b'/', _, _, b'/', _, _, time @ ..] = text.as_bytes() {
+                tally.slashed += u64::from(matches!(time, [] | [b' ', _, _, b':', _, _, b':', _, _]));
+            }
             tally.proof.note_if(other.is_none(), &text, place);
             tally.ambiguous.note_if(other.as_ref().is_some_and(|other| other != moment), &text, place);
             tally.short_years.note_if(moment.has_short_year, &text, place);
@@ -147,6 +167,11 @@ impl Profile {
     pub fn add_number(&mut self, number: &serde_json::Number, place: &Place) {
         self.add_value(false, number, place);
         self.dates.iter_mut().for_each(|tally| tally.others.note_if(true, number, place));
+        self.false_millis.note_if(
+            !self.false_millis.any() && date::passes_for_millis(&number.to_string()),
+            number,
+            place,
+        );
         let value = number.as_f64().unwrap_or_default();
         let is_beyond_float = self.numbers[0].beyond_float.any() || !fits_float(value);
         for tally in &mut self.numbers {
@@ -166,7 +191,12 @@ impl Profile {
 }
 
 impl Numbers {
-    fn add(&mut self, number: &Number, is_only_reading: bool, text: &dyn Display, place: &Place) {
+    fn add(&mut self, number: &Number, is_only_reading: bool, text: &str, place: &Place) {
+        self.lists.add(text, place);
+        self.addresses += u64::from(number.separator == Some('.') && text.parse::<std::net::Ipv4Addr>().is_ok());
+        let is_bare = !number.has_mark() && number.separator.is_none() && number.unit.is_empty();
+        self.odd_signs.note_if(text.ends_with(MINUS) || is_bare && text.ends_with(')'), &text, place);
+        let text = &text;
         self.serials += u64::from(self.serials == self.fitting.count && date::may_be_serial(&number.to_json()));
         self.fitting.note_if(true, text, place);
         self.proof.note_if(is_only_reading && number.has_mark(), text, place);

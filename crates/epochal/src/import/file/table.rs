@@ -69,7 +69,7 @@ pub fn profile(text: impl Read, layout: &Layout, options: &FileOptions) -> Resul
             continue;
         }
         for (place, cell) in row.filled().filter(|(place, _)| layout.names[*place].is_some()) {
-            profiles[place].add_text(decode(cell, row.line)?, &Place::Line(row.line), &options.missing);
+            profiles[place].add_text(decode(cell, row.line)?, &Place::Line(row.line), Some(options));
         }
         std::mem::swap(&mut row, &mut last);
     }

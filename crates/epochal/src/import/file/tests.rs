@@ -80,7 +80,7 @@ fn a_column_gets_the_type_that_holds_all_of_its_cells() {
         ("12|n/a|NULL|-|#DIV/0!|7", "long 12 null null null null 7"),
         ("1.234|2.500", "float 1.234 2.5"),
         ("1,234|2.5", "float 1234 2.5"),
-        ("1,234|2,5", "float 1.234 2.5"),
+        ("1,234|0,5", "float 1.234 0.5"),
         ("1234567.89|1", "double 1234567.89 1"),
         ("2000000111117|2000000111124.0|2.000000111131E+12", "long 2000000111117 2000000111124 2000000111131"),
         ("TRUE|false|n/a", "boolean true false null"),
@@ -117,6 +117,7 @@ fn a_column_in_doubt_is_named_with_an_option_that_settles_it() {
     for (cells, option, value, expected) in [
         ("1,234|12", "--decimal point", "", "long 1234 12"),
         ("1,234|12", "--decimal comma", "", "float 1.234 12"),
+        ("1,234|2,5", "--type v=float", "", "float 1.234 2.5"),
         ("1.5|2,5", "--type v=text", "", r#"text "1.5" "2,5""#),
         ("9.99|12|POA", "--missing", "POA", "float 9.99 12 null"),
         ("9|12|ca. 15", "--type v=long", "", "long 9 12 bad"),
@@ -220,4 +221,77 @@ fn a_header_without_its_first_name_is_no_title() {
     assert!(read(text, "").unwrap_err().to_string().contains("--column 1=NAME"));
     let documents = [r#"{"wood":"oak","colour":"red"}"#, r#"{"wood":"elm","colour":"blue"}"#];
     assert_eq!(read(text, "--column 1=wood").unwrap().1, documents);
+}
+
+#[test]
+fn a_table_with_two_fair_readings_is_refused_until_an_option_chooses() {
+    for (text, option, first) in [
+        ("a,v\nx,\"38,40\"\ny,\"42,44\"\n", "--type v=text", r#"{"a":"x","v":"38,40"}"#),
+        ("a;v\n1,05;38,40\n2,5;42\n", "--type v=text", r#"{"a":1.05,"v":"38,40"}"#),
+        ("a\tv\nx\t3,17\ny\t25,4\n", "--type v=float", r#"{"a":"x","v":3.17}"#),
+        ("a,v\n1.5,\"12,345\"\n2,\"101,102,103\"\n", "--type v=text", r#"{"a":1.5,"v":"12,345"}"#),
+        ("a,v\n1.5,\"12,345\"\n", "--decimal point", r#"{"a":1.5,"v":12345}"#),
+        ("a;v\n19,99;52.521\n", "--type v=text", r#"{"a":19.99,"v":"52.521"}"#),
+        ("a;v\n19,99;52.521\n", "--decimal comma", r#"{"a":19.99,"v":52521}"#),
+        ("a,v\nx,1200-11\ny,1300-02\n", "--type v=text", r#"{"a":"x","v":"1200-11"}"#),
+        ("a,v\nx,1200-11-05\ny,4300.02.11\n", "--type v=text", r#"{"a":"x","v":"1200-11-05"}"#),
+        ("a,v\nx,4.4-\ny,5.1\n", "--type v=float", r#"{"a":"x","v":-4.4}"#),
+        ("a,v\nx,(2015)\ny,2019\n", "--type v=text", r#"{"a":"x","v":"(2015)"}"#),
+        ("v\nOak, solid\nPine, waxed\nElm, oiled\n", "--delimiter", r#"{"v":"Oak, solid"}"#),
+        ("Woods,,\na,b,c\nPine,white,waxed\n", "--header-line 2", r#"{"a":"Pine","b":"white","c":"waxed"}"#),
+    ] {
+        let doubt = read(text, "--format csv").expect_err(text).to_string();
+        assert!(doubt.contains(option) && doubt.contains("line "), "{doubt}");
+        let value = if option == "--delimiter" { r"\t" } else { "" };
+        assert_eq!(read(text, &format!("--format csv {option} {value}")).expect(text).1[0], first);
+    }
+    let mapped = json!({"properties": {"v": {"type": "float"}}});
+    assert!(read_into(mapped, "a;v\n19,99;52.521\n", "").is_err());
+}
+
+#[test]
+fn a_table_that_rules_the_other_reading_out_needs_no_option() {
+    for (text, first) in [
+        ("a;v\n1,5;192.168.100.200\n", r#"{"a":1.5,"v":"192.168.100.200"}"#),
+        ("a,v\nx,\"38,40\"\ny,\"7,00\"\n", r#"{"a":"x","v":38.40}"#),
+        ("a,v\nx,\"89,99\"\ny,\"5,50\"\n", r#"{"a":"x","v":89.99}"#),
+        ("a;v\nx;38,40\ny;7,25\n", r#"{"a":"x","v":38.40}"#),
+        ("a,v\n1.5,\"12,345\"\n2,\"1,000\"\n", r#"{"a":1.5,"v":12345}"#),
+        ("a;v\n1,5;12.345\n2;1.234.567\n", r#"{"a":1.5,"v":12345}"#),
+        ("a;v\n1,5;1.299 €\n", r#"{"a":1.5,"v":1299}"#),
+        ("Woods\n\na,b\nPine,white\nElm,grey\n", r#"{"a":"Pine","b":"white"}"#),
+    ] {
+        assert_eq!(read(text, "--format csv").expect(text).1[0], first);
+    }
+}
+
+#[test]
+fn a_hyphen_behind_a_whole_number_is_no_minus() {
+    assert_eq!(column("2015-|2019-|2021", "").unwrap(), r#"text "2015-" "2019-" "2021""#);
+    assert_eq!(column("¥980-|¥500", "--type v=long").unwrap(), "long bad 500");
+    assert!(column("2015-|2019|2021", "").unwrap_err().to_string().contains("2015-"));
+}
+
+#[test]
+fn the_order_that_is_given_holds_for_dates_with_dots() {
+    assert_eq!(column("03.04.2024", "").unwrap(), r#"date "2024-04-03""#);
+    assert_eq!(column("03.04.2024|01.31.2024", "--date-order mdy").unwrap(), r#"date "2024-03-04" "2024-01-31""#);
+    assert!(column("31.01.2024", "--date-order mdy").unwrap_err().to_string().contains("31.01.2024"));
+}
+
+#[test]
+fn digits_that_are_no_milliseconds_make_no_date_in_1970() {
+    let cells = "20240131|1706659200000|1706659200|202401311030|240131";
+    assert_eq!(column(cells, "--type v=date").unwrap(), r#"date "2024-01-31" "1706659200000" bad bad bad"#);
+    for (text, options) in [(r#"{"v": 20240131}"#, "--type v=date"), (r#"{"v": "2024/01/31 10:00"}"#, "")] {
+        assert!(read(text, options).expect_err(text).to_string().contains("JSON is stored as it is"));
+    }
+}
+
+#[test]
+fn half_an_emoji_hides_no_later_value() {
+    for odd in [r#""t": "\ud83d""#, r#""t": ["\ude00", "x"]"#, r#""\ud83d": 1"#] {
+        let text = format!("{{\"t\": \"oak\", \"v\": 10}}\n{{{odd}, \"v\": 2.5}}\n");
+        assert_eq!(read(text, "").unwrap().0, "text float", "{odd}");
+    }
 }

@@ -36,9 +36,13 @@ pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> 
         ensure!(contents.fields.iter().any(|it| it.0 == *name), "--type names [{name}], which the file does not have");
     }
     let profiles = || contents.fields.iter().map(|(_, profile)| profile);
-    let proves_mark = |it: &Numbers| it.proof.any() && !it.others.any();
+    let proves_mark = |reading: usize, it: &Numbers| {
+        let may_be_lists =
+            if contents.delimiter == Some(b';') { it.lists.are_likely() } else { it.lists.are_possible() };
+        it.proof.any() && !it.others.any() && !(reading == DecimalMark::Comma as usize && may_be_lists)
+    };
     let proves_order = |it: &Dates| it.proof.any() && !it.others.any();
-    let marks = [0, 1].map(|reading| profiles().any(|it| proves_mark(&it.numbers[reading])));
+    let marks = [0, 1].map(|reading| profiles().any(|it| proves_mark(reading, &it.numbers[reading])));
     let orders = [0, 1].map(|reading| profiles().any(|it| proves_order(&it.dates[reading])));
 
     let (mut choices, mut doubts) = (Vec::new(), String::new());
@@ -118,11 +122,14 @@ impl<'a> Field<'a> {
                     && [Type::Float, Type::Long, Type::Date].iter().all(|&it| template(it) == template(Type::Text));
                 let kind =
                     guess().or_else(|doubt| if is_settled || self.is_id { Ok(Type::Text) } else { Err(doubt) })?;
+                let are_slashed = self.dates.slashed == self.profile.values;
                 match template(kind) {
                     Slot::Mapped(definition) => self.as_defined(definition, Some(kind.nearest_dynamic())),
                     Slot::Closed => self.as_type(kind, false),
                     // A cluster gives dates with slashes a format of their own.
-                    Slot::Open if self.is_json && kind == Type::Date && self.dates.slashed == self.profile.values => {
+                    Slot::Open
+                        if self.is_json && kind == Type::Date && are_slashed && mapping.detects_usual_dates() =>
+                    {
                         Ok(self.choice(kind, Conversion::Text))
                     }
                     Slot::Open => Ok(Choice { to_map: Some(kind), ..self.as_type(kind, false)? }),
@@ -154,6 +161,11 @@ impl<'a> Field<'a> {
             0 => return Ok(Type::Text),
             _ if self.is_id && !self.is_json => return Ok(Type::Text),
             all if 2 * dates.count > all || dates.proof.any() && 2 * dates.count == all => (Type::Date, &dates.others),
+            all if self.options.date_order.is_some() && profile.dates.iter().any(|it| 2 * it.count > all) => bail!(
+                "has {}, which is no date by that --date-order. Give the other order or none, or {}",
+                dates.others,
+                self.option(Type::Text)
+            ),
             // Whoever wrote the JSON put these in quotes. Prices are often quoted too, but they have decimals.
             all if profile.strings.count == all + profile.missing.count && !self.are_amounts() => {
                 return Ok(Type::Text);
@@ -183,7 +195,7 @@ impl<'a> Field<'a> {
     }
 
     fn guess_number(&self) -> Result<Type> {
-        let numbers @ Numbers { codes, with_unit, spaced, .. } = self.numbers;
+        let numbers @ Numbers { codes, with_unit, spaced, lists, odd_signs, .. } = self.numbers;
         let has_measures = with_unit.any() && !is_currency(&numbers.unit);
         let kind = match (numbers.beyond_float.any(), numbers.fractions.any()) {
             (true, true) => Type::Double,
@@ -195,7 +207,8 @@ impl<'a> Field<'a> {
         let has_skus = numbers.others.any() && !numbers.words.any();
         // Such as `16 GB` in every cell, or the house number `12a` in some.
         let has_labels = has_measures && (with_unit.count == numbers.fitting.count || numbers.unit.len() == 1);
-        if !self.are_amounts() && (codes.any() || has_skus || has_labels) {
+        let has_addresses = 2 * numbers.addresses > numbers.fitting.count;
+        if !self.are_amounts() && (codes.any() || has_skus || has_labels || has_addresses) {
             return Ok(Type::Text);
         }
         ensure!(!codes.any(), "has amounts, but {codes} looks like a code. Give {as_number} or {as_text}");
@@ -209,6 +222,14 @@ impl<'a> Field<'a> {
             "has {}, but other fields have decimal points, so it may be a list. Give {as_number} or {as_text}",
             numbers.proof
         );
+        let has_decimal_commas = self.has_semicolons || self.marks[DecimalMark::Comma as usize];
+        let may_be_lists = if has_decimal_commas { lists.are_likely() } else { lists.are_possible() };
+        ensure!(
+            !(self.mark == DecimalMark::Comma && may_be_lists && !self.is_json),
+            "has {}, which may be a number or a list. Give {as_number} or {as_text}",
+            lists.all
+        );
+        ensure!(!odd_signs.any(), "has {odd_signs}, which may be negative. Give {as_number} if it is, or {as_text}");
         // Such as the sizes or the versions "7" and "7.10".
         let Profile { strings, values, .. } = self.profile;
         ensure!(
@@ -279,6 +300,12 @@ impl<'a> Field<'a> {
             "has {twofold}, which may have decimals or thousands. Give --decimal point or --decimal comma, or {as_text}"
         );
         ensure!(
+            !grouped.any() || self.are_thousands(kind, is_guessed),
+            "has {grouped}, which may have thousands, or else be {}. Give --decimal {} if it has thousands, or {as_text}",
+            if self.mark == DecimalMark::Point { "a list" } else { "written with a decimal point" },
+            if self.mark == DecimalMark::Point { "point" } else { "comma" }
+        );
+        ensure!(
             !(is_currency(&numbers.unit) || self.wanted.is_some()) || !with_other_unit.any(),
             "has both {with_unit} and {with_other_unit}. Give the unit a column of its own, or give {as_text}"
         );
@@ -288,18 +315,44 @@ impl<'a> Field<'a> {
             remarks.push("if these are a spreadsheet's numbers for days, export them as dates".into());
         }
         remarks.extend(grouped.any().then(|| format!("{grouped} has thousands")));
+        remarks.extend(numbers.odd_signs.any().then(|| format!("{} is negative", numbers.odd_signs)));
         remarks.extend((!unit.is_empty()).then(|| format!("without its {unit}")));
         Ok(Conversion::Number { mark: self.mark, unit: unit.into(), must_be_whole, keeps_spelling: self.is_id })
     }
 
+    /// Whether what separates its digits in threes may be dropped. The decimal mark of other fields does not prove that, since
+    /// lists have commas in any language, and coordinates have points.
+    fn are_thousands(&self, kind: Type, is_guessed: bool) -> bool {
+        let Numbers { proof, unit, lists, fitting, .. } = self.numbers;
+        let has_no_other_reading = match self.mark {
+            DecimalMark::Point => !is_guessed || !lists.are_possible(),
+            DecimalMark::Comma => {
+                let with_points = &self.profile.numbers[DecimalMark::Point as usize].fitting;
+                !is_guessed && kind == Type::Long || fitting.count > with_points.count
+            }
+        };
+        self.options.decimal.is_some() || proof.any() || is_currency(unit) || has_no_other_reading
+    }
+
     fn as_date(&self, is_guessed: bool, remarks: &mut Vec<String>) -> Result<Conversion> {
-        let Dates { respelled, ambiguous, short_years, .. } = self.dates;
+        let Dates { respelled, ambiguous, short_years, without_days, remote, count, .. } = self.dates;
         let as_text = self.option(Type::Text);
+        // A cluster too takes the month `2024-01` in JSON for a date.
+        let mut odd = [Some(remote), (!self.is_json).then_some(without_days)].into_iter().flatten();
+        if let Some(odd) = odd.find(|odd| is_guessed && 2 * odd.count >= *count) {
+            bail!("has {odd}, which may be a date or a code. Give {} or {as_text}", self.option(Type::Date));
+        }
         if self.is_json {
             ensure!(
                 !(is_guessed && respelled.any()),
                 "has {respelled}, and JSON is stored as it is. Write dates as 2024-01-31T10:30, create the index first \
                  with their format, or give {as_text}"
+            );
+            let false_millis = &self.profile.false_millis;
+            ensure!(
+                self.wanted.is_none() || !false_millis.any(),
+                "has {false_millis}, which a date takes for milliseconds, and JSON is stored as it is. Create the index \
+                 first with its format"
             );
             return Ok(Conversion::Text);
         }
@@ -316,7 +369,7 @@ impl<'a> Field<'a> {
         let order = self.order.unwrap_or(DateOrder::Dmy);
         remarks
             .extend(ambiguous.any().then(|| if order == DateOrder::Dmy { "day first" } else { "month first" }.into()));
-        Ok(Conversion::Date(order))
+        Ok(Conversion::Date { order, is_given: self.options.date_order.is_some() })
     }
 
     fn choice(&self, kind: Type, conversion: Conversion) -> Choice {
