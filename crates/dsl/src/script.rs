@@ -5,14 +5,13 @@ use crate::json::{self, Object};
 use crate::meter::Meter;
 use epochal_compat::ClusterVersion;
 use epochal_model::{Error, ErrorKind, OnFailure, Schema, ScriptResult, ScriptUse, SearchScript, WallTime};
+use epochal_script::Runner;
 use serde::Deserialize;
 use serde_json::{Value as Json, value::RawValue};
 use std::sync::Arc;
 
 /// Every group that a search asks reads them.
 const MAX_PARAMETER_BYTES: usize = 1 << 20;
-/// What an interpreter makes of a byte of a script or of its parameters.
-const EXPANSION: usize = 32;
 
 /// The script of a write. Its parameters are as they were written, since they may become part of documents.
 pub struct Script<'a> {
@@ -92,7 +91,7 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
         return Err(Failure::illegal("the [params] of a search's [script] are limited to 1 MB"));
     }
     let source = resolve(source, id, lang, meter)??;
-    meter.spend(EXPANSION * (source.len() + params.len()))?;
+    meter.spend(Runner::idle_bytes(&source, &params))?;
     let script = epochal_script::bind(&source, params, variables, schema, WallTime(meter.now()))?;
     meter.spend(script.fields.iter().map(|field| 4 * (size_of_val(field) + field.name.len())).sum())?;
     Ok(script.into())

@@ -1,30 +1,33 @@
-//! The methods of lists, sets, maps and streams. A stream is a copy of a list, and each of its steps is taken at once.
+//! The methods of lists, sets and maps.
 
 use crate::Fault;
 use crate::heap::{Heap, Outcome, Part, Value};
+use crate::iteration::Iteration;
 use crate::machine::{Machine, within};
-use crate::numbers::arithmetic;
-use crate::tree::{Lambda, Method as M, Op, Type};
-use Value::{Boolean, Int, List, Map, Null, Stream, View};
+use crate::tree::{Lambda, Method as M};
+use Value::{Boolean, Int, List, Map, Null, View};
+use std::sync::Arc;
 
 impl Heap {
     #[inline(never)]
     pub fn of_collection(&mut self, owner: Value, method: M, arguments: &[Value]) -> Outcome<Option<Value>> {
         let len = self.len(owner).unwrap_or(0);
         Ok(Some(match (owner, method, arguments) {
-            (Value::Entry(map, place), M::getKey, []) => self.maps[map as usize].entries[place as usize].1,
+            (Value::Entry(map, place), M::getKey, []) => self.maps[map as usize].entry(place)[0],
             (Value::Entry(map, place), M::getValue, []) => self.maps[map as usize].entries[place as usize].2,
             (Value::Entry(map, place), M::setValue, &[new]) => {
                 std::mem::replace(&mut self.map_mut(map)?.entries[place as usize].2, new)
             }
-            (Value::Optional(list), M::isPresent, []) => Boolean(!self.lists[list as usize].is_empty()),
-            (Value::Optional(list), M::orElse, &[other]) => self.lists[list as usize].first().copied().unwrap_or(other),
-            (Value::Optional(list), M::get, []) => {
-                *self.lists[list as usize].first().ok_or_else(|| Fault::new("no value is present"))?
+            (Value::Optional(list, _), M::isPresent, []) => Boolean(!self.elements(list).is_empty()),
+            (Value::Optional(list, ty), M::orElse, &[other]) => {
+                self.elements(list).first().copied().unwrap_or(other.assigned_to(ty)?)
+            }
+            (Value::Optional(list, _), M::get, []) => {
+                *self.elements(list).first().ok_or_else(|| Fault::new("no value is present"))?
             }
             (Value::Builder(list), M::append, &[part]) => {
-                let part = self.printed(part).and_then(|text| self.string(&text))?;
-                self.list_mut(list, 1)?.push(part);
+                let part = self.string_of(part)?;
+                self.push(list, part)?;
                 owner
             }
             (Value::Builder(_), M::length, []) => Int(self.printed(owner)?.encode_utf16().count() as i32),
@@ -33,19 +36,9 @@ impl Heap {
             (_, M::isEmpty, []) => Boolean(len == 0),
             (Map(map), ..) => return self.of_map(map, method, arguments),
 
-            (Stream(_), M::count, []) => Value::Long(len as i64),
-            (Stream(list), M::findFirst, []) => Value::Optional(list),
-            (Stream(_), M::collect, [List(_)]) => self.items(owner).and_then(|items| self.new_list(items)).map(List)?,
-            (Stream(_), M::sum, []) => {
-                let add = |sum, item| arithmetic(Op::Add, sum, item).ok_or_else(|| Fault::cast(item, "double"));
-                self.items(owner)?.into_iter().try_fold(Int(0), add)?
+            (_, M::stream | M::count | M::findFirst | M::collect | M::sum | M::distinct | M::sorted, _) => {
+                return self.of_eager_stream(owner, method, arguments);
             }
-            (Stream(_), M::distinct, []) => {
-                let set = View(self.new_map()?, Part::Set);
-                self.of_collection(set, M::addAll, &[owner])?;
-                return self.of_collection(set, M::stream, &[]);
-            }
-            (_, M::stream, []) => self.items(owner).and_then(|items| self.new_list(items)).map(Stream)?,
             (_, M::join, &[separator]) => self.join(separator, owner)?,
             (_, M::contains, &[item]) => Boolean(self.position(owner, item)?.is_some()),
             (_, M::containsAll, &[other]) => {
@@ -56,7 +49,15 @@ impl Heap {
                         .try_fold(true, |all, it| self.position(owner, it).map(|at| all && at.is_some()))?,
                 )
             }
-            (_, M::clear, []) => self.remove_where(owner, &vec![true; len]).map(|_| Null)?,
+            (_, M::clear, []) => {
+                self.remove_where(owner, &vec![true; len])?;
+                self.count_change(owner);
+                Null
+            }
+            // Java reads the one while it moves the elements of the other.
+            (List(a), M::removeAll | M::retainAll, &[List(b)]) if a != b && self.locate(a).0 == self.locate(b).0 => {
+                return Err(Fault::new("the two lists share their elements; copy the [subList] with [new ArrayList]"));
+            }
             (_, M::removeAll | M::retainAll, &[other]) => {
                 let items = self.items(owner)?.into_iter();
                 let doomed = items.map(|item| Ok(self.position(other, item)?.is_some() == (method == M::removeAll)));
@@ -78,38 +79,34 @@ impl Heap {
             (_, M::indexOf, &[item]) => Int(self.position(owner, item)?.map_or(-1, |at| at as i32)),
             (_, M::subList, [from, to]) => {
                 let to = within(to.to_int()?, len + 1)?;
-                let part = self.slice(owner).unwrap_or_default()[within(from.to_int()?, to + 1)?..to].to_vec();
-                List(self.new_list(part)?)
+                List(self.sub_list(owner, within(from.to_int()?, to + 1)?..to)?)
             }
-            (List(list), M::add, &[item]) => self.list_mut(list, 1).map(|it| it.push(item)).map(|()| Boolean(true))?,
+            (List(list), M::add, &[item]) => self.push(list, item).map(|()| Boolean(true))?,
             (List(list), M::add, &[at, item]) => {
                 self.charge(len)?;
-                self.list_mut(list, 1)?.insert(within(at.to_int()?, len + 1)?, item);
+                self.edit_list(list, 1, |all| within(at.to_int()?, len + 1).map(|at| all.insert(at, item)))?;
                 Null
             }
             (List(list), M::addAll, &[other]) => {
                 let items = self.items(other)?;
-                self.list_mut(list, items.len())?.extend(&items);
+                self.extend(list, &items)?;
+                self.count_change(owner);
                 Boolean(!items.is_empty())
             }
             (List(list), M::set, &[at, item]) => {
-                std::mem::replace(&mut self.list_mut(list, 0)?[within(at.to_int()?, len)?], item)
+                std::mem::replace(&mut self.elements_mut(list)?[within(at.to_int()?, len)?], item)
             }
             // Painless has no `remove` of an element.
             (List(list), M::remove, [at]) => {
                 self.charge(len)?;
-                self.list_mut(list, 0)?.remove(within(at.to_int()?, len)?)
+                self.edit_list(list, 0, |all| Ok(all.remove(within(at.to_int()?, len)?)))?
             }
             (List(list), M::reverse, []) => {
-                self.charge(len).and_then(|()| self.list_mut(list, 0)).map(|it| it.reverse()).map(|()| Null)?
+                self.charge(len).and_then(|()| self.elements_mut(list)).map(|it| it.reverse()).map(|()| Null)?
             }
             (List(list), M::sort, [] | [Null]) => {
-                *self.list_mut(list, 0)? = sorted(self.items(owner)?, &mut |a, b| self.compare(a, b))?;
-                Null
-            }
-            (Stream(_), M::sorted, []) => {
-                let items = sorted(self.items(owner)?, &mut |a, b| self.compare(a, b))?;
-                Stream(self.new_list(items)?)
+                let items = sorted(self.items(owner)?, &mut |a, b| self.natural_order(a, b))?;
+                self.put_in_order(list, items)?
             }
             _ => return Ok(None),
         }))
@@ -154,15 +151,24 @@ impl Heap {
         Ok(None)
     }
 
+    fn put_in_order(&mut self, list: u32, sorted: Vec<Value>) -> Outcome<Value> {
+        self.edit_list(list, 0, |all| Ok(std::mem::replace(all, sorted)))?;
+        self.count_change(List(list));
+        Ok(Null)
+    }
+
     /// Tells whether any element was removed.
-    fn remove_where(&mut self, collection: Value, doomed: &[bool]) -> Outcome<Value> {
+    pub fn remove_where(&mut self, collection: Value, doomed: &[bool]) -> Outcome<Value> {
         self.charge(4 * doomed.len())?;
         let mut each = doomed.iter();
         match collection {
             _ if self.len(collection) != Some(doomed.len()) => {
                 return Err(Fault::new("the lambda changed its collection"));
             }
-            List(list) => self.list_mut(list, 0)?.retain(|_| each.next() == Some(&false)),
+            List(list) => self.edit_list(list, 0, |all| {
+                all.retain(|_| each.next() == Some(&false));
+                Ok(())
+            })?,
             View(map, _) => {
                 let mut places = self.places(map)?.into_iter().filter(|_| each.next() == Some(&true));
                 places.try_for_each(|place| self.remove_entry(map, place).map(drop))?;
@@ -175,64 +181,64 @@ impl Heap {
 
 impl Machine<'_> {
     #[inline(never)]
-    pub fn with_lambda(&mut self, owner: Value, method: M, arguments: &[Value], lambda: &Lambda) -> Outcome<Value> {
-        let items = match (owner, method, arguments) {
+    pub fn with_lambda(
+        &mut self,
+        owner: Value,
+        method: M,
+        arguments: &[Value],
+        lambda: &Arc<Lambda>,
+    ) -> Outcome<Value> {
+        let changes = self.heap.changes(owner);
+        match (owner, method, arguments) {
             (Map(map), M::computeIfAbsent, &[key]) => {
                 let Null = self.index(owner, key)? else { return self.index(owner, key) };
                 let value = self.apply(lambda, &[key])?;
-                return if value == Null { Ok(Null) } else { self.heap.put(map, key, value).map(|_| value) };
+                self.heap.check_unchanged(owner, changes)?;
+                if value == Null { Ok(Null) } else { self.heap.put(map, key, value).map(|_| value) }
             }
-            (Map(map), M::forEach, []) => {
-                let mut pairs = self.heap.pairs(map)?.into_iter();
-                return pairs.try_for_each(|(key, value)| self.apply(lambda, &[key, value]).map(drop)).map(|()| Null);
+            (List(list), M::sort, []) => {
+                let items = sorted(self.heap.items(owner)?, &mut |a, b| self.apply(lambda, &[a, b])?.to_int())?;
+                self.heap.check_unchanged(owner, changes)?;
+                self.heap.put_in_order(list, items)
             }
-            (_, _, []) => self.heap.items(owner)?,
-            _ => return Err(Fault::no_method(&owner.type_name(), method)),
-        };
-        let mut kept = Vec::new();
-        match (owner, method) {
-            (List(list), M::sort) => {
-                *self.heap.list_mut(list, 0)? = sorted(items, &mut |a, b| self.apply(lambda, &[a, b])?.to_int())?;
-                return Ok(Null);
+            _ if self.heap.is_version_8 => self.with_lambda_on_a_copy(owner, method, arguments, lambda),
+            (Value::LazyStream(stream), ..) => self.of_stream(stream, method, arguments, Some(lambda)),
+            (_, M::forEach, []) => {
+                let all = if let Map(map) = owner { View(map, Part::Entries) } else { owner };
+                let mut all = Iteration::new(self.heap, all)?;
+                while let Some(item) = all.next(self.heap)? {
+                    match (owner, item) {
+                        (Map(_), Value::Entry(map, at)) => self.apply(lambda, &self.heap.maps[map as usize].entry(at)),
+                        _ => self.apply(lambda, &[item]),
+                    }?;
+                }
+                all.check(self.heap).map(|()| Null)
             }
-            (Stream(_), M::sorted) => kept = sorted(items, &mut |a, b| self.apply(lambda, &[a, b])?.to_int())?,
-            (_, M::forEach) => {
-                return items.into_iter().try_for_each(|it| self.apply(lambda, &[it]).map(drop)).map(|()| Null);
-            }
-            (_, M::removeIf) => {
-                let doomed = items.into_iter().map(|item| self.apply(lambda, &[item])?.to_boolean());
-                let doomed: Vec<bool> = doomed.collect::<Outcome<_>>()?;
-                return self.heap.remove_where(owner, &doomed);
-            }
-            (Stream(_), M::anyMatch | M::allMatch | M::noneMatch) => {
-                for item in items {
-                    if self.apply(lambda, &[item])?.to_boolean()? != (method == M::allMatch) {
-                        return Ok(Boolean(method == M::anyMatch));
+            // A map loses its entries one by one, and a list its elements at the end.
+            (_, M::removeIf, []) => {
+                let (mut all, mut doomed) = (Iteration::new(self.heap, owner)?, Vec::new());
+                while let Some(item) = all.next(self.heap)? {
+                    let is_doomed = self.apply(lambda, &[item])?.to_boolean()?;
+                    if is_doomed {
+                        all.remove(self.heap)?;
                     }
+                    doomed.push(is_doomed);
                 }
-                return Ok(Boolean(method != M::anyMatch));
-            }
-            (Stream(_), M::filter | M::map | M::mapToInt | M::mapToLong | M::mapToDouble) => {
-                for item in items {
-                    let result = self.apply(lambda, &[item])?;
-                    kept.extend(match method {
-                        M::filter => result.to_boolean()?.then_some(item),
-                        M::mapToInt => Some(result.assigned_to(Type::int)?),
-                        M::mapToLong => Some(result.assigned_to(Type::long)?),
-                        M::mapToDouble => Some(result.assigned_to(Type::double)?),
-                        _ => Some(result),
-                    });
+                all.check(self.heap)?;
+                if let View(..) = owner {
+                    Ok(Boolean(doomed.contains(&true)))
+                } else {
+                    self.heap.remove_where(owner, &doomed)
                 }
             }
-            _ => return Err(Fault::no_method(&owner.type_name(), method)),
+            _ => Err(Fault::no_method(&owner.type_name(), method)),
         }
-        self.heap.new_list(kept).map(Stream)
     }
 }
 
 /// A stable merge sort. The library's may panic on an order that contradicts itself, and its comparisons, which are charged
 /// for, differ between compilers.
-fn sorted(mut items: Vec<Value>, compare: &mut dyn FnMut(Value, Value) -> Outcome<i32>) -> Outcome<Vec<Value>> {
+pub fn sorted(mut items: Vec<Value>, compare: &mut dyn FnMut(Value, Value) -> Outcome<i32>) -> Outcome<Vec<Value>> {
     let mut width = 1;
     while width < items.len() {
         let mut merged = Vec::with_capacity(items.len());

@@ -1,43 +1,129 @@
 //! Dates. All are in UTC, as those of documents are.
 
 use crate::Fault;
-use crate::heap::{Outcome, Value};
+use crate::heap::{Heap, Outcome, Value};
 use crate::tree::Method as M;
-use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use jiff::{SignedDuration, Timestamp, civil::DateTime};
 
 pub const SECOND: i64 = 1000;
 pub const MINUTE: i64 = 60 * SECOND;
 pub const HOUR: i64 = 60 * MINUTE;
 pub const DAY: i64 = 24 * HOUR;
+const NANOS_IN_A_MILLI: i128 = 1_000_000;
+const START: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
-fn civil(millis: i64) -> Outcome<DateTime> {
-    Timestamp::from_millisecond(millis).map(|it| Offset::UTC.to_datetime(it)).map_err(|_| out_of_range())
+/// Java's classes of dates have the same methods here, but each is printed in its own way.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Class {
+    Date,
+    Instant,
+    Zoned,
+    /// [Version 8](crate::version_8) has only this one. It has whole milliseconds, and ends a day before the year 10000.
+    OfVersion8,
+}
+
+impl Heap {
+    pub fn date(&self, millis: i64, class: Class) -> Value {
+        Value::Date(millis, 0, if self.is_version_8 { Class::OfVersion8 } else { class })
+    }
+
+    pub fn parse_date(&self, text: &str, class: Class) -> Outcome<Value> {
+        let local = text.strip_suffix('Z').or(text.strip_suffix("+00:00"));
+        let nanos = match self.is_version_8 {
+            true => local.and(text.parse().ok()).map(Timestamp::as_nanosecond),
+            false => local
+                .filter(|local| has_javas_form(local, class))
+                .and_then(|local| Some(local.parse::<DateTime>().ok()?.duration_since(START).as_nanos())),
+        };
+        let nanos = nanos
+            .ok_or_else(|| Fault::new(format!("[{text}] is not a date in UTC, such as [2030-01-31T12:00:00Z]")))?;
+        let (millis, rest) = (nanos.div_euclid(NANOS_IN_A_MILLI) as i64, nanos.rem_euclid(NANOS_IN_A_MILLI) as u32);
+        Ok(if self.is_version_8 { self.date(millis, class) } else { Value::Date(millis, rest, class) })
+    }
+}
+
+/// Java takes fewer forms than the library does, and no leap second. A digit of the pattern is the highest for its place.
+fn has_javas_form(local: &str, class: Class) -> bool {
+    let fits =
+        |(own, wanted): (u8, u8)| own.eq_ignore_ascii_case(&wanted) || wanted <= b'9' && (b'0'..wanted).contains(&own);
+    (matches!(local.len(), 19 | 21..=29) || local.len() == 16 && class == Class::Zoned)
+        && local.bytes().zip(*b"9999-99-99T99:99:59.999999999").all(fits)
+}
+
+fn in_nanos((millis, nanos): (i64, u32)) -> i128 {
+    i128::from(millis) * NANOS_IN_A_MILLI + i128::from(nanos)
+}
+
+fn civil(millis: i64, nanos: u32, class: Class) -> Outcome<DateTime> {
+    let time = START.checked_add(SignedDuration::from_millis(millis) + SignedDuration::from_nanos(nanos.into())).ok();
+    time.filter(|_| class != Class::OfVersion8 || Timestamp::from_millisecond(millis).is_ok()).ok_or_else(out_of_range)
 }
 
 fn out_of_range() -> Box<Fault> {
     Fault::new("the date is out of range")
 }
 
-pub fn parse(text: &str) -> Outcome<Value> {
-    let parsed = text.parse::<Timestamp>().ok().filter(|_| text.ends_with('Z') || text.ends_with("+00:00"));
-    let millis = parsed.map(|it| it.as_nanosecond().div_euclid(1_000_000) as i64);
-    millis
-        .map(Value::Date)
-        .ok_or_else(|| Fault::new(format!("[{text}] is not a date in UTC, such as [2030-01-31T12:00:00Z]")))
+/// With so many digits of the second's fraction. Java gives a year before 0 four digits, and the library six.
+fn iso(time: DateTime, digits: usize) -> String {
+    format!("{time:.digits$}Z").replacen("-00", "-", usize::from(time.year() < 0))
 }
 
-pub fn printed(millis: i64) -> Outcome<String> {
-    civil(millis).map(|time| format!("{time:.3}Z"))
+/// How many digits the second's fraction has.
+fn precision(time: DateTime) -> usize {
+    (0..9).find(|&digits| time.subsec_nanosecond() % 10_i32.pow(9 - digits) == 0).unwrap_or(9) as usize
+}
+
+/// Java's `toString`.
+pub fn printed(millis: i64, nanos: u32, class: Class) -> Outcome<String> {
+    let time = civil(millis, nanos, class)?;
+    Ok(match class {
+        Class::OfVersion8 => format!("{time:.3}Z"),
+        // Java has the Julian calendar there.
+        Class::Date if time.year() <= 1582 => return Err(out_of_range()),
+        Class::Date => time.strftime("%a %b %d %H:%M:%S UTC %Y").to_string(),
+        Class::Zoned if time.second() == 0 && precision(time) == 0 => iso(time, 0).replace(":00Z", "Z"),
+        Class::Zoned | Class::Instant => iso(time, precision(time).next_multiple_of(3)),
+    })
+}
+
+/// As OpenSearch writes a date into JSON.
+pub fn stored(millis: i64, nanos: u32, class: Class) -> Outcome<String> {
+    civil(millis, nanos, class).map(|time| iso(time, precision(time).max(3)))
+}
+
+/// Java's `compareTo`, which within one second gives the difference.
+pub fn compare(a: (i64, u32), b: (i64, u32), class: Class) -> i32 {
+    if matches!(class, Class::Instant | Class::Zoned) && a.0.div_euclid(SECOND) == b.0.div_euclid(SECOND) {
+        (in_nanos(a) - in_nanos(b)) as i32
+    } else {
+        a.cmp(&b) as i32
+    }
+}
+
+/// In whole units of so many milliseconds.
+pub fn between(from: Value, to: Value, unit: i64) -> Option<Value> {
+    match (from, to) {
+        (Value::Date(from, _, Class::OfVersion8), Value::Date(to, ..)) => {
+            Some(Value::Long(to.saturating_sub(from) / unit))
+        }
+        (Value::Date(from, x, _), Value::Date(to, y, _)) => {
+            i64::try_from((in_nanos((to, y)) - in_nanos((from, x))) / in_nanos((unit, 0))).ok().map(Value::Long)
+        }
+        _ => None,
+    }
 }
 
 #[inline(never)]
-pub fn of_date(millis: i64, method: M, arguments: &[Value]) -> Outcome<Option<Value>> {
-    let part = |part: fn(DateTime) -> i16| civil(millis).map(|time| Value::Int(part(time).into()));
+pub fn of_date(date: Value, method: M, arguments: &[Value]) -> Outcome<Option<Value>> {
+    let Value::Date(millis, nanos, class) = date else { return Ok(None) };
+    let part = |part: fn(DateTime) -> i16| civil(millis, nanos, class).map(|time| Value::Int(part(time).into()));
     let shifted = |by: &Value, unit: i64| {
-        by.to_long()?.checked_mul(unit).and_then(|by| millis.checked_add(by)).map(Value::Date).ok_or_else(out_of_range)
+        let millis = by.to_long()?.checked_mul(unit).and_then(|by| millis.checked_add(by));
+        millis.map(|millis| Value::Date(millis, nanos, class)).ok_or_else(out_of_range)
     };
     Ok(Some(match (method, arguments) {
-        (M::toInstant, []) => Value::Date(millis),
+        (M::toInstant, []) if class == Class::OfVersion8 => date,
+        (M::toInstant, []) => Value::Date(millis, nanos, Class::Instant),
         (M::getMillis | M::getTime | M::toEpochMilli, []) => Value::Long(millis),
         (M::toEpochSecond | M::getEpochSecond, []) => Value::Long(millis.div_euclid(SECOND)),
         (M::getYear, []) => part(DateTime::year)?,
@@ -47,10 +133,12 @@ pub fn of_date(millis: i64, method: M, arguments: &[Value]) -> Outcome<Option<Va
         (M::getHour, []) => part(|it| it.hour().into())?,
         (M::getMinute, []) => part(|it| it.minute().into())?,
         (M::getSecond, []) => part(|it| it.second().into())?,
-        (M::getDayOfWeek | M::getDayOfWeekEnum, []) => Value::Weekday(civil(millis)?.weekday().to_monday_one_offset()),
-        (M::isBefore, &[Value::Date(other)]) => Value::Boolean(millis < other),
-        (M::isAfter, &[Value::Date(other)]) => Value::Boolean(millis > other),
-        (M::isEqual, &[Value::Date(other)]) => Value::Boolean(millis == other),
+        (M::getDayOfWeek | M::getDayOfWeekEnum, []) => {
+            Value::Weekday(civil(millis, nanos, class)?.weekday().to_monday_one_offset())
+        }
+        (M::isBefore, &[Value::Date(other, rest, _)]) => Value::Boolean((millis, nanos) < (other, rest)),
+        (M::isAfter, &[Value::Date(other, rest, _)]) => Value::Boolean((millis, nanos) > (other, rest)),
+        (M::isEqual, &[Value::Date(other, rest, _)]) => Value::Boolean((millis, nanos) == (other, rest)),
         (M::plusDays, [by]) => shifted(by, DAY)?,
         (M::plusHours, [by]) => shifted(by, HOUR)?,
         (M::plusMinutes, [by]) => shifted(by, MINUTE)?,

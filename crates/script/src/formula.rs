@@ -8,7 +8,7 @@ use crate::Program;
 use crate::heap::{Heap, Value};
 use crate::numbers::arithmetic;
 use crate::runner::{DocValues, decode};
-use crate::statics::{math, of_scores};
+use crate::statics::{cost_of_an_angle, math, of_scores};
 use crate::tree::{Expression, GLOBALS, Kind, Method, Op, Statement, Type};
 use epochal_model::{FieldId, FieldKind, ScriptField};
 
@@ -117,6 +117,7 @@ impl Translator<'_> {
             Kind::Variable(PARAMS) => Node::Constant(self.params),
             Kind::Variable(SCORE) => Node::Score,
             Kind::Variable(slot) => Node::Local(local(*slot)?),
+            Kind::Binary(Op::Same | Op::NotSame, ..) => return None,
             Kind::Binary(op, a, b) => {
                 self.charge(if *op == Op::Remainder { COST_OF_A_REMAINDER } else { 0 })?;
                 Node::Binary(*op, [self.expression(a)?, self.expression(b)?].into())
@@ -131,7 +132,7 @@ impl Translator<'_> {
             Kind::Static(class @ (Type::Math | Type::def), method, all)
                 if *method != Method::round && all.len() <= MAX_ARGUMENTS =>
             {
-                self.charge(COST_OF_A_FUNCTION)?;
+                self.charge(COST_OF_A_FUNCTION + cost_of_an_angle(*method) as u64)?;
                 let arguments = all.iter().map(|it| self.expression(it)).collect::<Option<_>>()?;
                 Node::Function(if *class == Type::Math { math } else { of_scores }, *method, arguments)
             }
@@ -220,10 +221,7 @@ impl Calculation<'_> {
                 }
                 function(*method, &numbers[..arguments.len()]).map(Value::double)
             }
-            Node::OfDate(method, date) => {
-                let Value::Date(millis) = self.of(date)? else { return None };
-                crate::dates::of_date(millis, *method, &[]).ok()?
-            }
+            Node::OfDate(method, date) => crate::dates::of_date(self.of(date)?, *method, &[]).ok()?,
             Node::Assign(local, ty, value) => {
                 self.locals[*local] = self.of(value)?.assigned_to(*ty).ok()?;
                 Some(Value::Void)

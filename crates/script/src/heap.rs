@@ -4,8 +4,12 @@
 //! itself does no harm, and the cost of a run bounds its memory.
 
 use crate::Fault;
+use crate::dates::Class;
+use crate::lists::List;
+use crate::streams::Stream;
 use crate::tree::Type;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub type Outcome<T> = Result<T, Box<Fault>>;
@@ -13,10 +17,14 @@ pub type Outcome<T> = Result<T, Box<Fault>>;
 /// Of lists and maps inside each other, wherever they are compared, printed or read. It is that of a document.
 pub const MAX_NESTING: u32 = 100;
 /// The cost of a place in a list, which may double as it grows.
-const ELEMENT: usize = 2 * size_of::<Value>();
+pub const ELEMENT: usize = 2 * size_of::<Value>();
+const _: () = assert!(size_of::<Value>() == 16, "prices depend on it, and they are rules of an epoch");
 const ENTRY: usize = 160;
 /// A map of more entries has an index.
 const MAX_SCANNED: usize = 32;
+/// The room that each of a heap's six arrays keeps for the next run.
+const SPARE_BYTES: usize = 1 << 10;
+pub const MAX_IDLE_BYTES: usize = 6 * SPARE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Span {
@@ -45,17 +53,23 @@ pub enum Value {
     Float(f32),
     Double(f64, u32),
     Text(Span, u32),
-    /// Each of these four names a list.
+    /// A string with half of a surrogate pair, in [`Heap::units`].
+    Halves(Span, u32),
+    /// The digits of a whole number that no `long` can hold.
+    BigInteger(Span),
+    /// Each of these four names a list. Only [version 8](crate::version_8) has such a stream.
     List(u32),
     Stream(u32),
-    Optional(u32),
+    Optional(u32, Type),
     Builder(u32),
+    /// One of [`Heap::streams`].
+    LazyStream(u32),
     Map(u32),
     /// A set, or a part of a map's entries.
     View(u32, Part),
     Entry(u32, u32),
-    /// In milliseconds since 1970.
-    Date(i64),
+    /// The milliseconds since 1970, and the nanoseconds beyond those.
+    Date(i64, u32, Class),
     /// A `ChronoUnit`, in milliseconds.
     Unit(i64),
     Weekday(i8),
@@ -98,7 +112,8 @@ impl Value {
     pub fn type_name(self) -> String {
         match self {
             Value::Void | Value::Null => "null".into(),
-            Value::Text(..) => "String".into(),
+            Value::Text(..) | Value::Halves(..) => "String".into(),
+            Value::LazyStream(_) => "Stream".into(),
             Value::View(..) => "Set".into(),
             other => format!("{other:?}").split('(').next().unwrap_or_default().into(),
         }
@@ -112,16 +127,38 @@ pub struct Map {
     pub entries: Vec<(u64, Value, Value)>,
     pub len: usize,
     index: BTreeSet<(u64, u32)>,
+    /// By place. A script may still hold the entry.
+    removed_keys: BTreeMap<u32, Value>,
+}
+
+impl Map {
+    /// The key and the value of an entry, which may have been removed.
+    pub fn entry(&self, place: u32) -> [Value; 2] {
+        let (_, key, value) = self.entries[place as usize];
+        [self.removed_keys.get(&place).copied().unwrap_or(key), value]
+    }
+
+    /// How many entries have been added or removed.
+    pub fn changes(&self) -> usize {
+        2 * self.entries.len() - self.len
+    }
 }
 
 #[derive(Default)]
 pub struct Heap {
     pub text: String,
-    pub lists: Vec<Vec<Value>>,
+    pub units: Vec<u16>,
+    pub lists: Vec<List>,
+    /// Each can be used once.
+    pub streams: Vec<Option<Stream>>,
     pub maps: Vec<Map>,
     pub doc_values: Vec<Value>,
-    /// How much of the text, the lists and the maps is kept from one run to the next, and so cannot be changed.
-    kept: (usize, usize, usize),
+    /// How much of the text, the lists, the maps and the units is kept from one run to the next, and so cannot be changed.
+    kept: (usize, usize, usize, usize),
+    /// Whether the run goes by the rules of [version 8](crate::version_8).
+    pub is_version_8: bool,
+    /// Set by reading a `subList` whose list has since been changed. That fails the run once it ends.
+    pub has_read_stale_list: AtomicBool,
     pub spent: u64,
     pub limit: u64,
 }
@@ -135,15 +172,36 @@ impl Heap {
     }
 
     pub fn keep(&mut self) {
-        self.kept = (self.text.len(), self.lists.len(), self.maps.len());
+        self.kept = (self.text.len(), self.lists.len(), self.maps.len(), self.units.len());
     }
 
     pub fn begin(&mut self, limit: u64) {
-        self.text.truncate(self.kept.0);
-        self.lists.truncate(self.kept.1);
-        self.maps.truncate(self.kept.2);
-        self.doc_values.clear();
         (self.spent, self.limit) = (0, limit);
+    }
+
+    /// Frees what a run has made, but for [`MAX_IDLE_BYTES`].
+    pub fn release(&mut self) {
+        fn cut<T>(array: &mut Vec<T>, kept: usize) {
+            array.truncate(kept);
+            array.shrink_to(kept + SPARE_BYTES / size_of::<T>());
+        }
+        self.text.truncate(self.kept.0);
+        self.text.shrink_to(self.kept.0 + SPARE_BYTES);
+        cut(&mut self.lists, self.kept.1);
+        cut(&mut self.maps, self.kept.2);
+        cut(&mut self.units, self.kept.3);
+        cut(&mut self.streams, 0);
+        cut(&mut self.doc_values, 0);
+    }
+
+    /// Does all of a run, from reading its input to writing its result.
+    #[inline]
+    pub fn run<T>(&mut self, work: impl FnOnce(&mut Heap) -> Outcome<T>) -> Outcome<T> {
+        let outcome = crate::guarded(|| work(self));
+        if std::mem::take(self.has_read_stale_list.get_mut()) {
+            return Err(Fault::new("a [subList] was used after its list had changed; copy it with [new ArrayList]"));
+        }
+        outcome
     }
 
     #[inline]
@@ -170,22 +228,14 @@ impl Heap {
         self.span(text).map(|span| Value::Text(span, 0))
     }
 
-    pub fn new_list(&mut self, values: Vec<Value>) -> Outcome<u32> {
-        self.charge(ELEMENT * (4 + values.len()))?;
-        self.lists.push(values);
-        Ok(self.lists.len() as u32 - 1)
-    }
-
     pub fn new_map(&mut self) -> Outcome<u32> {
         self.charge(2 * ENTRY)?;
         self.maps.push(Map::default());
         Ok(self.maps.len() as u32 - 1)
     }
 
-    /// For adding so many values.
-    pub fn list_mut(&mut self, list: u32, added: usize) -> Outcome<&mut Vec<Value>> {
-        self.charge(ELEMENT * added)?;
-        if (list as usize) < self.kept.1 { Err(read_only()) } else { Ok(&mut self.lists[list as usize]) }
+    pub fn check_writable(&self, list: u32) -> Outcome<()> {
+        if (list as usize) < self.kept.1 { Err(read_only()) } else { Ok(()) }
     }
 
     pub fn map_mut(&mut self, map: u32) -> Outcome<&mut Map> {
@@ -200,7 +250,7 @@ impl Heap {
                 let add = |heap: &mut Heap, sum: u64, it| Ok(sum.wrapping_mul(31) ^ heap.hash(it, depth + 1)?);
                 self.items(key)?.into_iter().try_fold(1, |sum, it| -> Outcome<u64> { add(self, sum, it) })?
             }
-            Value::Date(millis) => millis as u64,
+            Value::Date(millis, ..) => millis as u64,
             Value::Float(_) | Value::Double(..) => key.as_double().filter(|it| !it.is_nan()).map_or(0, f64::to_bits),
             _ => key.as_long().unwrap_or(0) as u64,
         })
@@ -235,7 +285,7 @@ impl Heap {
         }
         self.charge(ENTRY)?;
         let hash = self.hash(key, 0)?;
-        let Map { entries, index, len } = self.map_mut(map)?;
+        let Map { entries, index, len, .. } = self.map_mut(map)?;
         entries.push((hash, key, value));
         *len += 1;
         if entries.len() > MAX_SCANNED {
@@ -246,8 +296,13 @@ impl Heap {
     }
 
     pub fn remove_entry(&mut self, map: u32, place: usize) -> Outcome<Value> {
-        let Map { entries, index, len } = self.map_mut(map)?;
+        let keeps_key = !self.is_version_8;
+        if keeps_key {
+            self.charge(ENTRY)?;
+        }
+        let Map { entries, index, len, removed_keys } = self.map_mut(map)?;
         let (hash, key, value) = &mut entries[place];
+        removed_keys.extend(keeps_key.then_some((place as u32, *key)));
         *len -= usize::from(std::mem::replace(key, Value::Void) != Value::Void);
         index.remove(&(*hash, place as u32));
         Ok(*value)
@@ -256,7 +311,7 @@ impl Heap {
     /// The elements of a list or of a document's field.
     pub fn slice(&self, of: Value) -> Option<&[Value]> {
         match of {
-            Value::List(list) | Value::Stream(list) => Some(&self.lists[list as usize]),
+            Value::List(list) | Value::Stream(list) => Some(self.elements(list)),
             Value::Field(span) => Some(&self.doc_values[span.range()]),
             _ => None,
         }
@@ -288,13 +343,16 @@ impl Heap {
             return self.slice(of).map(<[Value]>::to_vec).ok_or_else(|| Fault::cast(of, "Collection"));
         };
         let places = self.places(map)?.into_iter();
+        Ok(places.map(|place| self.part_of_entry(map, place, part)).collect())
+    }
+
+    pub fn part_of_entry(&self, map: u32, place: usize, part: Part) -> Value {
         let entries = &self.maps[map as usize].entries;
-        let item = |place: usize| match part {
+        match part {
             Part::Set | Part::Keys => entries[place].1,
             Part::Values => entries[place].2,
             Part::Entries => Value::Entry(map, place as u32),
-        };
-        Ok(places.map(item).collect())
+        }
     }
 
     /// Java's `equals`, by which an `Integer` is no `Long`.
@@ -309,8 +367,31 @@ impl Heap {
                 (Some(a), Some(b)) => self.str(a) == self.str(b),
                 _ => x.to_bits() == y.to_bits() || x.is_nan() && y.is_nan(),
             },
+            (Value::Float(x), Value::Float(y)) if !self.is_version_8 => {
+                x.to_bits() == y.to_bits() || x.is_nan() && y.is_nan()
+            }
             _ if a == b => true,
+            (_, Value::Null) => false,
+            (Value::BigInteger(a), Value::BigInteger(b)) => self.equals(Value::Text(a, 0), Value::Text(b, 0), depth)?,
+            (Value::Halves(..), Value::Halves(..)) => self.units_of(a)? == self.units_of(b)?,
+            (Value::Entry(x, i), Value::Entry(y, j)) if !self.is_version_8 => {
+                let (a, b) = (self.maps[x as usize].entry(i), self.maps[y as usize].entry(j));
+                self.equals(a[0], b[0], depth + 1)? && self.equals(a[1], b[1], depth + 1)?
+            }
+            (Value::Optional(x, _), Value::Optional(y, _)) if !self.is_version_8 => {
+                self.equals(Value::List(x), Value::List(y), depth + 1)?
+            }
+            _ if self.is_array(a) || self.is_array(b) => false,
             _ if self.len(a).is_none() || self.len(a) != self.len(b) => false,
+            (Value::View(x, Part::Entries), Value::View(y, Part::Entries)) if !self.is_version_8 => {
+                self.equals(Value::Map(x), Value::Map(y), depth + 1)?
+            }
+            (Value::View(_, Part::Entries), Value::View(_, Part::Set))
+            | (Value::View(_, Part::Set), Value::View(_, Part::Entries))
+                if !self.is_version_8 =>
+            {
+                return Err(Fault::new("a set cannot be compared with an [entrySet]; compare the maps"));
+            }
             (Value::Map(x), Value::Map(y))
             | (Value::View(x, Part::Set | Part::Keys), Value::View(y, Part::Set | Part::Keys)) => {
                 for (key, value) in self.pairs(x)? {
@@ -335,18 +416,10 @@ impl Heap {
 
     /// A key that is a collection could lead back to its map without end.
     fn get_flat(&mut self, map: u32, key: Value) -> Outcome<Option<Value>> {
-        if self.len(key).is_some() {
+        if self.len(key).is_some() || !self.is_version_8 && matches!(key, Value::Entry(..) | Value::Optional(..)) {
             return Err(Fault::new("maps and sets whose keys are collections cannot be compared"));
         }
         self.get(map, key)
-    }
-
-    /// The digits of a whole number that no `long` can hold.
-    pub fn big_integer(&mut self, value: Value) -> Option<Span> {
-        let Value::Double(number, start @ 1..) = value else { return None };
-        let span = (number.abs() > 9e18).then(|| self.spelling(start))?;
-        self.spent += u64::from(span.len);
-        (!self.str(span).contains(['.', 'e', 'E'])).then_some(span)
     }
 }
 

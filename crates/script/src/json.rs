@@ -2,6 +2,8 @@
 
 use crate::Fault;
 use crate::heap::{Heap, Outcome, Span, Value, check_nesting};
+use crate::numbers::cost_of_rounding;
+use crate::tree::Type;
 
 impl Heap {
     pub fn read_json(&mut self, json: &[u8]) -> Outcome<Value> {
@@ -26,7 +28,7 @@ impl Heap {
             while next == b',' {
                 let item = self.read_value(rest, depth + 1)?;
                 if first == b'[' {
-                    self.list_mut(id, 1)?.push(item);
+                    self.push(id, item)?;
                 } else {
                     self.next_byte(rest)?;
                     let value = self.read_value(rest, depth + 1)?;
@@ -40,18 +42,26 @@ impl Heap {
         let span = self.spelling(start);
         rest.start = span.range().end;
         self.charge(30)?;
+        if first != b'"' && !self.is_version_8 {
+            self.charge(self.text.get(span.range()).map_or(0, cost_of_rounding::<f64>))?;
+        }
         Ok(match self.text.get(span.range()).ok_or_else(malformed)? {
             "null" => Value::Null,
             text @ ("true" | "false") => Value::Boolean(text == "true"),
             text if first == b'"' && text.contains('\\') => {
-                let Lossy(decoded) = Lossy::of(text).ok_or_else(malformed)?;
-                Value::Text(self.span(&decoded)?, start)
+                let Unescaped(bytes) = Unescaped::of(text).ok_or_else(malformed)?;
+                if self.is_version_8 || str::from_utf8(&bytes).is_ok() {
+                    return Ok(Value::Text(self.span(&String::from_utf8_lossy(&bytes))?, start));
+                }
+                let Value::Halves(units, _) = self.string_with_halves(&bytes)? else { return Err(malformed()) };
+                Value::Halves(units, start)
             }
             text if first == b'"' && text.len() > 1 && text.ends_with('"') => {
                 Value::Text(Span { start: start + 1, len: span.len - 2 }, start)
             }
             text => match text.parse::<i64>() {
                 Ok(long) => i32::try_from(long).map_or(Value::Long(long), Value::Int),
+                Err(_) if !self.is_version_8 && is_whole_number(text) => Value::BigInteger(span),
                 Err(_) => Value::Double(text.parse().map_err(|_| malformed())?, start),
             },
         })
@@ -76,14 +86,36 @@ impl Heap {
         check_nesting(depth)?;
         let before = out.len();
         match value {
-            Value::Text(_, start @ 1..) | Value::Double(_, start @ 1..) => {
+            Value::Text(_, start @ 1..) | Value::Halves(_, start @ 1..) | Value::Double(_, start @ 1..) => {
                 out.extend(self.str(self.spelling(start)).bytes())
+            }
+            Value::BigInteger(digits) => out.extend(self.str(digits).bytes()),
+            Value::Halves(span, _) => {
+                self.charge(100 * span.len as usize)?;
+                out.push(b'"');
+                for letter in char::decode_utf16(self.units[span.range()].iter().copied()) {
+                    match letter.map_err(|it| it.unpaired_surrogate()) {
+                        Ok(it) if it >= ' ' && it != '"' && it != '\\' => {
+                            out.extend(it.encode_utf8(&mut [0; 4]).bytes())
+                        }
+                        other => out.extend(format!("\\u{:04x}", other.map_or_else(u32::from, u32::from)).bytes()),
+                    }
+                }
+                out.push(b'"');
+            }
+            Value::Date(millis, nanos, class) if !self.is_version_8 => {
+                self.charge(300)?;
+                serde_json::to_writer(&mut *out, &crate::dates::stored(millis, nanos, class)?)
+                    .map_err(|_| malformed())?;
+            }
+            Value::Char(_) | Value::Builder(_) if !self.is_version_8 => {
+                return Err(Fault::new("JSON has no [char] or [StringBuilder]; call [toString]"));
             }
             Value::Map(map) => {
                 out.push(b'{');
                 for (place, (key, value)) in self.pairs(map)?.into_iter().enumerate() {
                     out.extend((place > 0).then_some(b','));
-                    let key = if let Value::Text(..) = key { key } else { return Err(Fault::cast(key, "String")) };
+                    let key = if key.is(Type::String) { key } else { return Err(Fault::cast(key, "String")) };
                     self.write_json(key, out, depth)?;
                     out.push(b':');
                     self.write_json(value, out, depth + 1)?;
@@ -103,7 +135,7 @@ impl Heap {
             _ if value.as_double().is_some_and(|it| !it.is_finite()) => {
                 return Err(Fault::new("JSON has no infinite or undefined numbers"));
             }
-            Value::Text(..) | Value::Char(_) | Value::Date(_) | Value::Builder(_) | Value::Weekday(_) => {
+            Value::Text(..) | Value::Char(_) | Value::Date(..) | Value::Builder(_) | Value::Weekday(_) => {
                 let text = self.printed(value)?;
                 serde_json::to_writer(&mut *out, &text).map_err(|_| malformed())?;
             }
@@ -117,24 +149,29 @@ impl Heap {
 }
 
 /// A JSON string, which may have half of a surrogate pair.
-struct Lossy(String);
+struct Unescaped(Vec<u8>);
 
-impl Lossy {
-    fn of(json: &str) -> Option<Lossy> {
+impl Unescaped {
+    fn of(json: &str) -> Option<Unescaped> {
         struct Bytes;
         impl serde::de::Visitor<'_> for Bytes {
-            type Value = Lossy;
+            type Value = Unescaped;
 
             fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
                 f.write_str("a string")
             }
 
-            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Lossy, E> {
-                Ok(Lossy(String::from_utf8_lossy(bytes).into()))
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Unescaped, E> {
+                Ok(Unescaped(bytes.into()))
             }
         }
         serde::Deserializer::deserialize_bytes(&mut serde_json::Deserializer::from_str(json), Bytes).ok()
     }
+}
+
+fn is_whole_number(text: &str) -> bool {
+    let digits = text.strip_prefix('-').unwrap_or(text);
+    !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit())
 }
 
 fn malformed() -> Box<Fault> {

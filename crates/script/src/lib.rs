@@ -20,19 +20,24 @@
 mod collections;
 mod dates;
 mod formula;
+mod halves;
 mod heap;
+mod iteration;
 mod json;
 mod lexer;
+mod lists;
 mod machine;
 mod numbers;
 mod parser;
 mod runner;
 mod statics;
+mod streams;
 mod strings;
 #[cfg(test)]
 mod tests;
 mod tree;
 mod update;
+mod version_8;
 
 pub use runner::{DocValues, Runner, bind};
 pub use update::{Context, Edit, Edited, run_update, update};
@@ -66,6 +71,8 @@ pub struct Program {
     has_computed_names: bool,
     mentions_id: bool,
     mentions_source: bool,
+    /// The first thing in it that Painless does not compile, and where. Only an epoch of version 8 runs it all the same.
+    flaw: Option<(u32, &'static str)>,
 }
 
 /// Compiles a script, or finds it in the cache.
@@ -92,6 +99,10 @@ impl Program {
     /// The members of `ctx._source`, or the fields of `doc`, that it can reach. `None` if it may reach any.
     pub fn names(&self) -> Option<&[String]> {
         (!self.has_computed_names).then_some(&self.names)
+    }
+
+    fn check_flaws(&self) -> Result<(), Error> {
+        self.flaw.map_or(Ok(()), |(at, reason)| Err(Fault::new(reason).at(at).into_error("compile", &self.source)))
     }
 
     /// Refuses it if it uses one of `ctx`, `doc`, `_score` and `_value` that is not among these.

@@ -1,11 +1,15 @@
 //! Walks a program's tree.
 
+use crate::dates::{self, Class};
 use crate::heap::{Heap, Outcome, Part, Value};
+use crate::iteration::Iteration;
+use crate::lists::Form;
 use crate::numbers::arithmetic;
 use crate::runner::Document;
 use crate::tree::{Expression, Function, Kind, Lambda, Method, Op, Statement, Type};
 use crate::{Fault, Program};
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 /// The cost of a node of the tree.
 const STEP: u64 = 8;
@@ -27,7 +31,13 @@ pub struct Machine<'a> {
     iterations: u32,
 }
 
-enum Flow {
+/// A lambda that runs later, with the slots that its function had when it was made.
+pub struct Closure {
+    lambda: Arc<Lambda>,
+    slots: u32,
+}
+
+pub enum Flow {
     Next,
     Break,
     Continue,
@@ -48,16 +58,36 @@ impl<'a> Machine<'a> {
     /// The arguments are in the slots from `frame` on.
     fn enter(&mut self, function: &Function, frame: usize) -> Outcome<Value> {
         self.heap.charge(20 + 2 * size_of::<Value>() * function.slots)?;
-        self.height += function.height;
-        if self.height > MAX_HEIGHT {
-            return Err(Fault::new("the script's functions call each other too deeply"));
-        }
+        self.descend(function.height)?;
         self.slots.resize(frame + function.slots, Value::Null);
         let outer = std::mem::replace(&mut self.frame, frame);
         let result = if let Flow::Return(value) = self.execute(&function.body)? { value } else { Value::Void };
         self.slots.truncate(frame);
         (self.frame, self.height) = (outer, self.height - function.height);
         result.assigned_to(function.result)
+    }
+
+    fn descend(&mut self, height: u32) -> Outcome<()> {
+        self.height += height;
+        if self.height > MAX_HEIGHT {
+            return Err(Fault::new("the script's functions call each other too deeply"));
+        }
+        Ok(())
+    }
+
+    pub fn capture(&mut self, lambda: &Arc<Lambda>) -> Outcome<Closure> {
+        Ok(Closure { lambda: lambda.clone(), slots: self.heap.new_list(self.slots[self.frame..].to_vec())? })
+    }
+
+    pub fn call_closure(&mut self, Closure { lambda, slots }: &Closure, arguments: &[Value]) -> Outcome<Value> {
+        self.descend(lambda.height)?;
+        let outer = std::mem::replace(&mut self.frame, self.slots.len());
+        self.slots.extend_from_slice(self.heap.elements(*slots));
+        self.heap.charge(20 + self.slots.len() - self.frame)?;
+        let result = self.apply(lambda, arguments)?;
+        self.slots.truncate(self.frame);
+        (self.frame, self.height) = (outer, self.height - lambda.height);
+        Ok(result)
     }
 
     pub fn apply(&mut self, lambda: &Lambda, arguments: &[Value]) -> Outcome<Value> {
@@ -136,18 +166,16 @@ impl<'a> Machine<'a> {
     #[inline(never)]
     fn each(&mut self, slot: usize, ty: Type, over: &Expression, body: &Statement) -> Outcome<Flow> {
         let collection = self.evaluate(over)?;
-        let copied = if self.heap.slice(collection).is_some() { Vec::new() } else { self.heap.items(collection)? };
-        let len = self.heap.len(collection).unwrap_or(0);
-        for place in 0.. {
-            // As in Java, a change goes unnoticed if it leaves nothing more to visit.
-            match self.heap.len(collection) {
-                _ if place == len && !copied.is_empty() => break,
-                Some(now) if now == place && (copied.is_empty()) => break,
-                Some(now) if now == len => {}
-                _ => return Err(Fault::new("the collection was changed inside the loop; use [removeIf]")),
-            }
-            self.slots[self.frame + slot] = self.heap.slice(collection).unwrap_or(&copied)[place].assigned_to(ty)?;
-            if let Some(flow) = self.iterate(over.at, body)? {
+        let visit = |this: &mut Self, item: Value| {
+            this.slots[this.frame + slot] = item.assigned_to(ty)?;
+            this.iterate(over.at, body)
+        };
+        if self.heap.is_version_8 {
+            return self.each_of_a_copy(collection, visit);
+        }
+        let mut all = Iteration::new(self.heap, collection)?;
+        while let Some(item) = all.next(self.heap)? {
+            if let Some(flow) = visit(self, item)? {
                 return Ok(flow);
             }
         }
@@ -170,6 +198,17 @@ impl<'a> Machine<'a> {
 
     fn compute(&mut self, kind: &Kind) -> Outcome<Value> {
         match kind {
+            Kind::BigInteger(rounded, start) if self.heap.is_version_8 => Ok(Value::Double(*rounded, *start)),
+            Kind::BigInteger(_, start) => {
+                let digits = self.heap.spelling(*start);
+                self.heap.charge(digits.len as usize).map(|()| Value::BigInteger(digits))
+            }
+            Kind::Binary(op @ (Op::Same | Op::NotSame), a, b)
+                if a.ty.promoted_with(b.ty) == Type::def && !self.heap.is_version_8 =>
+            {
+                let (a, b) = (self.evaluate(a)?, self.evaluate(b)?);
+                self.are_one_object(a, b).map(|it| Value::Boolean(it == (*op == Op::Same)))
+            }
             Kind::Binary(op, a, b) => {
                 let (a, b) = (self.evaluate(a)?, self.evaluate(b)?);
                 self.operate(*op, a, b)
@@ -183,7 +222,9 @@ impl<'a> Machine<'a> {
             }
             Kind::Elvis(a, b) => self.evaluate(a).and_then(|a| if a == Value::Null { self.evaluate(b) } else { Ok(a) }),
             Kind::Cast(ty, inner) => self.evaluate(inner).and_then(|value| self.cast(value, *ty)),
-            Kind::InstanceOf(ty, inner) => self.evaluate(inner).map(|it| Value::Boolean(it.is(*ty))),
+            Kind::InstanceOf(ty, inner) => {
+                self.evaluate(inner).and_then(|it| self.is_instance(it, *ty)).map(Value::Boolean)
+            }
             Kind::Member { owner, key, getter, is_null_safe } => match self.evaluate(owner)? {
                 Value::Null if *is_null_safe => Ok(Value::Null),
                 owner => self.member(owner, *key, *getter),
@@ -259,6 +300,10 @@ impl<'a> Machine<'a> {
         if let Some(op) = op {
             // A compound assignment keeps the type of the old value, even in a `def`.
             new = self.operate(op, old, new)?;
+            let loses_type = new.is(Type::String) && !old.is(Type::String) && old != Value::Null;
+            if (loses_type || matches!(old, Value::BigInteger(_))) && !self.heap.is_version_8 {
+                return Err(Fault::cast(new, &old.type_name()));
+            }
             new = if new.as_double().is_some() { new.cast(old.primitive_type())? } else { new };
         }
         new = new.assigned_to(ty)?;
@@ -267,7 +312,7 @@ impl<'a> Machine<'a> {
             (_, Value::Map(map)) => _ = self.heap.put(map, key, new)?,
             (_, Value::List(list)) => {
                 let place = self.place(owner, key)?;
-                self.heap.list_mut(list, 0)?[place] = new;
+                self.heap.elements_mut(list)?[place] = new;
             }
             _ => return Err(Fault::new(format!("cannot set a member of [{}]", owner.type_name()))),
         }
@@ -285,7 +330,13 @@ impl<'a> Machine<'a> {
             return Ok(result);
         }
         Ok(Value::Boolean(match (op, a, b) {
-            (Op::Add, Value::Text(..), _) | (Op::Add, _, Value::Text(..)) => return self.heap.concat(a, b),
+            (Op::Add, ..) if a.is(Type::String) || b.is(Type::String) => return self.heap.concat(a, b),
+            (_, Value::BigInteger(digits), Value::Double(..)) => {
+                return self.heap.parse_number(Type::double, digits).and_then(|a| self.operate(op, a, b));
+            }
+            (_, Value::Double(..), Value::BigInteger(digits)) => {
+                return self.heap.parse_number(Type::double, digits).and_then(|b| self.operate(op, a, b));
+            }
             (Op::Same | Op::NotSame, ..) if self.heap.len(a).is_some() => (a == b) == (op == Op::Same),
             _ if is_equality => self.heap.equals(a, b, 0)? == matches!(op, Op::Equal | Op::Same),
             (Op::And, Value::Boolean(a), Value::Boolean(b)) => a & b,
@@ -300,6 +351,42 @@ impl<'a> Machine<'a> {
                 )));
             }
         }))
+    }
+
+    /// `===`, unless both sides are primitive. Strings, numbers and dates have no identity here, so it fails where only
+    /// that would tell.
+    #[inline(never)]
+    fn are_one_object(&mut self, a: Value, b: Value) -> Outcome<bool> {
+        if !(a.is(Type::String) || a.is(Type::Number) || a.is(Type::Date)) {
+            return Ok(a == b);
+        }
+        // Java has one object for each small whole number.
+        let is_unique = a.as_long().is_some_and(|it| (-128..128).contains(&it))
+            || matches!(a, Value::Text(span, _) if span.len > 0);
+        if a == b && is_unique {
+            Ok(true)
+        } else if self.operate(Op::Equal, a, b)?.to_boolean()? || self.heap.equals(a, b, 0)? {
+            Err(Fault::new("[===] and [!==] cannot tell whether two equal values are one object; use [==] or [!=]"))
+        } else {
+            Ok(false)
+        }
+    }
+
+    #[inline(never)]
+    fn is_instance(&self, value: Value, ty: Type) -> Outcome<bool> {
+        Ok(match (value, ty) {
+            _ if self.heap.is_version_8 => value.is(ty),
+            (Value::Char(_), Type::Number) => false,
+            (Value::Date(.., class), Type::Date) => class == Class::Date,
+            (Value::Date(.., class), Type::Instant) => class == Class::Instant,
+            (Value::Date(.., class), Type::ZonedDateTime) => class == Class::Zoned,
+            (Value::View(_, part), Type::HashSet) => part == Part::Set,
+            (Value::List(list), Type::ArrayList) => self.heap.form(list) == Form::Growable,
+            (_, Type::List | Type::Collection) if self.heap.is_array(value) => {
+                return Err(Fault::new("[instanceof] is not supported for an array"));
+            }
+            _ => value.is(ty),
+        })
     }
 
     #[inline(never)]
@@ -349,15 +436,22 @@ impl<'a> Machine<'a> {
     pub fn call(&mut self, owner: Value, method: Method, arguments: &[Value]) -> Outcome<Value> {
         let found = match (owner, method, arguments) {
             (Value::Null | Value::Void, ..) => return Err(Fault::new(format!("cannot call [{method:?}] on [null]"))),
-            (_, Method::toString, []) => Some(self.heap.printed(owner).and_then(|text| self.heap.string(&text))?),
+            (_, Method::toString, []) => Some(self.heap.string_of(owner)?),
             (_, Method::equals, &[other]) => Some(Value::Boolean(self.heap.equals(owner, other, 0)?)),
-            (_, Method::compareTo, &[other]) => Some(Value::Int(self.heap.compare(owner, other)?)),
+            (_, Method::compareTo, &[other]) => {
+                let other = if self.heap.is_version_8 { other } else { other.assigned_to(owner.primitive_type())? };
+                Some(Value::Int(self.heap.compare(owner, other)?))
+            }
+            (_, Method::stream, []) if owner.is(Type::Collection) && !self.heap.is_version_8 => {
+                Some(self.stream(owner)?)
+            }
+            (Value::LazyStream(stream), ..) => Some(self.of_stream(stream, method, arguments, None)?),
+            (Value::Halves(..), ..) => Some(self.heap.of_units(owner, method, arguments)?),
+            (Value::BigInteger(digits), Method::doubleValue, []) => Some(self.heap.parse_number(Type::double, digits)?),
             (Value::Field(_) | Value::Doc, ..) => self.of_document(owner, method, arguments)?,
             (Value::Text(span, _), ..) => self.heap.of_string(span, method, arguments)?,
-            (Value::Date(millis), ..) => crate::dates::of_date(millis, method, arguments)?,
-            (Value::Unit(unit), Method::between, &[Value::Date(from), Value::Date(to)]) => {
-                Some(Value::Long(to.saturating_sub(from) / unit))
-            }
+            (Value::Date(..), ..) => dates::of_date(owner, method, arguments)?,
+            (Value::Unit(unit), Method::between, &[from, to]) => dates::between(from, to, unit),
             (Value::Weekday(day), Method::getValue, []) => Some(Value::Int(day.into())),
             (Value::Point(point), Method::getLat, []) => {
                 Some(Value::double(epochal_model::GeoPoint::decode(point).lat))
@@ -385,8 +479,8 @@ impl<'a> Machine<'a> {
             (Type::StringBuilder, _) => (Value::Builder(self.heap.new_list(Vec::new())?), Method::append),
             (Type::HashSet, _) => (Value::View(self.heap.new_map()?, Part::Set), Method::addAll),
             (Type::HashMap | Type::LinkedHashMap, _) => (Value::Map(self.heap.new_map()?), Method::putAll),
-            (Type::Date, []) => return Ok(Value::Date(self.now)),
-            (Type::Date, [millis]) => return millis.to_long().map(Value::Date),
+            (Type::Date, []) => return Ok(self.heap.date(self.now, Class::Date)),
+            (Type::Date, [millis]) => return millis.to_long().map(|it| self.heap.date(it, Class::Date)),
             (
                 Type::Exception | Type::RuntimeException | Type::IllegalArgumentException | Type::IllegalStateException,
                 [] | [_],

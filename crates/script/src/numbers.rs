@@ -57,7 +57,8 @@ impl Value {
             | (T::Long, Value::Long(_))
             | (T::Float, Value::Float(_))
             | (T::Double, Value::Double(..))
-            | (T::String, Value::Text(..))
+            | (T::String, Value::Text(..) | Value::Halves(..))
+            | (T::Number, Value::BigInteger(_))
             | (T::StringBuilder, Value::Builder(_))
             | (T::Collection | T::List, Value::List(_) | Value::Field(_))
             | (T::ArrayList, Value::List(_))
@@ -65,7 +66,7 @@ impl Value {
             | (T::Set | T::HashSet, Value::View(_, Part::Set | Part::Keys | Part::Entries))
             | (T::Map | T::HashMap | T::LinkedHashMap, Value::Map(_) | Value::Doc)
             | (T::Entry, Value::Entry(..))
-            | (T::Date | T::Instant | T::ZonedDateTime, Value::Date(_))
+            | (T::Date | T::Instant | T::ZonedDateTime, Value::Date(..))
             | (T::Exception | T::RuntimeException, Value::Exception(_)) => true,
             (T::Number, _) => self.as_double().is_some(),
             _ => self.primitive_type() == ty,
@@ -170,6 +171,29 @@ pub fn arithmetic(op: Op, a: Value, b: Value) -> Option<Value> {
             fractional!(op, x, y, Value::Float, libm::fmodf)
         }
     })
+}
+
+/// What parsing a decimal number costs beyond reading it. The library needs tens of microseconds if the first 19 digits leave
+/// open which way it is rounded.
+pub fn cost_of_rounding<F: std::str::FromStr + PartialEq>(text: &str) -> usize {
+    const DIGITS: usize = 19;
+    if text.len() <= DIGITS {
+        return 0;
+    }
+    let (number, power) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let mut digits = number.bytes().filter(u8::is_ascii_digit).skip_while(|&digit| digit == b'0');
+    let first = digits.by_ref().take(DIGITS).fold(0, |sum, digit| 10 * sum + u64::from(digit - b'0'));
+    let (rest, decimals) = (digits.count() as i64, number.split_once('.').map_or(0, |(_, it)| it.len() as i64));
+    if rest == 0 {
+        return 0;
+    }
+    let rounded = |first: u64, power: i32| format!("{first}e{}", i64::from(power) + rest - decimals).parse::<F>().ok();
+    if power.parse().is_ok_and(|power| rounded(first, power) == rounded(first + 1, power)) { 500 } else { 100_000 }
+}
+
+/// What printing a fraction costs beyond a whole number. At worst the library calculates with all the digits of its power of two.
+pub fn cost_of_printing(number: f64) -> usize {
+    400 + 6 * libm::frexp(number).1.unsigned_abs() as usize
 }
 
 /// As Java prints a float or a double.

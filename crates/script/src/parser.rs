@@ -23,6 +23,8 @@ pub struct Parser<'a> {
     variables: Vec<(&'a str, Type)>,
     /// How many of them are [`GLOBALS`].
     globals: usize,
+    /// How many of them were declared outside of the lambda at hand.
+    captured: usize,
     /// Of the function at hand.
     slots: usize,
     height: u32,
@@ -39,6 +41,7 @@ pub fn parse(source: &str) -> Outcome<Program> {
         loops: 0,
         variables: Vec::new(),
         globals: 0,
+        captured: 0,
         slots: 0,
         height: 0,
         signatures: Vec::new(),

@@ -1,10 +1,11 @@
 //! Scripts that read one document after another, by way of `doc`.
 
+use crate::dates::Class;
 use crate::formula::Formula;
-use crate::heap::{Heap, Outcome, Span, Value};
+use crate::heap::{ELEMENT, Heap, MAX_IDLE_BYTES, Outcome, Span, Value};
 use crate::machine::Machine;
 use crate::tree::Method as M;
-use crate::{Fault, MAX_RUN_COST, Program, compile, guarded};
+use crate::{Fault, MAX_RUN_COST, Program, compile};
 use epochal_model::{
     Error, ErrorKind, FieldId, FieldKind, GeoPoint, Schema, ScriptField, ScriptResult, ScriptedValues, SearchScript,
     WallTime, number,
@@ -19,6 +20,8 @@ const MAX_CREDIT: u64 = 10_000_000;
 const MAX_SORT_BYTES: usize = 4096;
 /// For each byte of a source that a script reads.
 const CREDIT_FOR_A_BYTE: u64 = 100;
+/// Each byte of a script may be a node.
+const TREE_BYTES_FOR_A_BYTE: usize = 64;
 
 /// One document, as a script reads it.
 pub trait DocValues {
@@ -51,6 +54,7 @@ pub fn bind(
 ) -> Result<SearchScript, Error> {
     let program = compile(source)?;
     program.check_variables(variables)?;
+    program.check_flaws()?;
     let names = program.names().map(std::collections::BTreeSet::from_iter);
     let reachable = schema.iter().filter(|(_, field)| names.as_ref().is_none_or(|names| names.contains(&field.name)));
     let mut fields = Vec::from_iter(reachable.map(|(id, field)| ScriptField {
@@ -81,6 +85,7 @@ pub struct Runner {
     params: Value,
     formula: Option<Formula>,
     credit: u64,
+    patience: u64,
     is_exhausted: bool,
     /// The `_value` of the next run, as a field of this kind has it.
     value: Option<(FieldKind, epochal_model::Value)>,
@@ -105,6 +110,38 @@ pub struct Document<'a> {
 }
 
 impl Runner {
+    /// The most that a [brief](Runner::briefly) run costs.
+    pub const BRIEF: u64 = 2 * COST_OF_A_DOCUMENT;
+
+    /// The most that one holds between its runs, with its script's tree and its parameters.
+    pub fn idle_bytes(source: &str, params: &str) -> usize {
+        let expansion = |byte| match byte {
+            b'[' | b'{' | b':' => 200,
+            b',' => ELEMENT,
+            _ => 4,
+        };
+        MAX_IDLE_BYTES + TREE_BYTES_FOR_A_BYTE * source.len() + params.bytes().map(expansion).sum::<usize>()
+    }
+
+    /// The most that a run may cost, on a document whose source has so many bytes.
+    pub fn max_cost(&self, source_bytes: usize) -> u64 {
+        MAX_RUN_COST
+            .min(MAX_CREDIT + if self.script.reads_source { CREDIT_FOR_A_BYTE * source_bytes as u64 } else { 0 })
+    }
+
+    /// Makes one run if that is brief. Otherwise it is as if none had been tried.
+    pub fn briefly<T>(&mut self, run: impl FnOnce(&mut Runner) -> T) -> Option<T> {
+        let credit = self.credit;
+        self.patience = Runner::BRIEF;
+        let outcome = run(self);
+        self.patience = MAX_RUN_COST;
+        if self.is_exhausted {
+            self.credit = credit;
+            return None;
+        }
+        Some(outcome)
+    }
+
     /// Reads the parameters.
     pub fn new(script: Arc<SearchScript>) -> Result<Runner, Error> {
         let program = compile(&script.source)?;
@@ -120,13 +157,14 @@ impl Runner {
             params,
             formula,
             credit: MAX_CREDIT,
+            patience: MAX_RUN_COST,
             is_exhausted: false,
             value: None,
             metrics: Vec::new(),
         })
     }
 
-    /// What the last run has cost, or else reading the parameters. It holds no more bytes than that.
+    /// What the last run has cost, or else reading the parameters.
     pub fn cost(&self) -> u64 {
         self.heap.spent
     }
@@ -195,7 +233,7 @@ impl Runner {
             for &item in items.iter().filter(|item| !matches!(item, Value::Null | Value::Void)) {
                 out.push(match (wanted.kind, item) {
                     (FieldKind::Keyword, _) => Keyword(heap.printed(item)?),
-                    (FieldKind::Long, Value::Long(whole) | Value::Date(whole)) => Number(whole),
+                    (FieldKind::Long, Value::Long(whole) | Value::Date(whole, ..)) => Number(whole),
                     (FieldKind::Long, _) => Number(as_metric(item)? as i64),
                     _ => Number(number::from_f64(as_metric(item)?)),
                 });
@@ -247,29 +285,36 @@ impl Runner {
         {
             heap.begin(COST_OF_A_DOCUMENT);
             (heap.spent, self.is_exhausted) = (formula.cost, false);
-            return finish(heap, result).map_err(|fault| fault.into_error("runtime", &program.source));
+            let result = finish(heap, result);
+            if heap.spent > formula.cost {
+                heap.release();
+            }
+            return result.map_err(|fault| fault.into_error("runtime", &program.source));
         }
         let source = values.stored().map(|(_, source)| source).filter(|_| script.reads_source);
         *credit = MAX_CREDIT.min(*credit + COST_OF_A_DOCUMENT);
-        heap.begin(MAX_RUN_COST.min(*credit + CREDIT_FOR_A_BYTE * source.map_or(0, |it| it.len() as u64)));
+        *credit += CREDIT_FOR_A_BYTE * source.map_or(0, |it| it.len() as u64);
+        heap.begin(self.patience.min(*credit));
         let params = source.map_or(Ok(self.params), |source| {
             let (params, key, source) = (heap.new_map()?, heap.string("_source")?, heap.read_json(source)?);
             heap.of_collection(Value::Map(params), M::putAll, &[self.params])?;
             heap.put(params, key, source).map(|_| Value::Map(params))
         });
-        let document = Document { fields: &script.fields, values, last: None };
-        let value = params.and_then(|params| {
+        let result = heap.run(|heap| {
+            let params = params?;
             let params = if metrics.is_empty() { params } else { with_metrics(heap, params, std::mem::take(metrics))? };
             let value = match value.take() {
                 None => Value::Null,
                 Some((_, epochal_model::Value::Keyword(keyword))) => heap.string(&keyword)?,
                 Some((kind, epochal_model::Value::Number(encoded))) => Value::double(number::decode(kind, encoded)),
             };
+            let document = Document { fields: &script.fields, values, last: None };
             let globals = [params, value, Value::Doc, Value::double(score)];
-            guarded(|| Machine::new(program, heap, Some(document), script.now.0).run(globals))
+            let value = Machine::new(program, heap, Some(document), script.now.0).run(globals)?;
+            finish(heap, value)
         });
-        let result = value.and_then(|value| guarded(|| finish(heap, value)));
-        *credit = heap.limit.saturating_sub(heap.spent);
+        heap.release();
+        *credit = credit.saturating_sub(heap.spent);
         self.is_exhausted = heap.spent > heap.limit;
         result.map_err(|fault| fault.into_error("runtime", &program.source))
     }
@@ -366,7 +411,7 @@ fn with_metrics(heap: &mut Heap, params: Value, metrics: Vec<(String, Option<f64
 /// Sums are exact, which they can be only of finite numbers.
 fn as_metric(value: Value) -> Outcome<f64> {
     let number = match value {
-        Value::Date(millis) => millis as f64,
+        Value::Date(millis, ..) => millis as f64,
         Value::Boolean(flag) => f64::from(flag),
         _ => value.to_double()?,
     };
@@ -389,7 +434,7 @@ pub fn decode(kind: FieldKind, encoded: i64) -> Value {
         FieldKind::UnsignedLong => {
             i64::try_from(number::to_u64(encoded)).map_or(Value::double(number::decode(kind, encoded)), Value::Long)
         }
-        FieldKind::Date => Value::Date(encoded),
+        FieldKind::Date => Value::Date(encoded, 0, Class::Zoned),
         FieldKind::Boolean => Value::Boolean(encoded != 0),
         FieldKind::GeoPoint => Value::Point(encoded),
         _ => Value::Long(encoded),

@@ -1,7 +1,10 @@
 //! Static methods and constants. `Math` comes from `libm`, which gives the same on every processor.
 
-use crate::heap::{Outcome, Value};
+use crate::dates::Class;
+use crate::heap::{Heap, Outcome, Span, Value};
+use crate::lists::Form;
 use crate::machine::Machine;
+use crate::numbers::cost_of_rounding;
 use crate::tree::{Method as M, Type as T};
 use crate::{Fault, dates};
 
@@ -68,6 +71,7 @@ impl Machine<'_> {
                 Value::Long(if x - floor >= 0.5 { floor + 1.0 } else { floor } as i64)
             }
             (T::Math | T::def, ..) if arguments.len() <= 5 => {
+                self.heap.charge(if self.heap.is_version_8 { 0 } else { cost_of_an_angle(method) })?;
                 let mut numbers = [0.0; 5];
                 numbers.iter_mut().zip(arguments).try_for_each(|(to, from)| from.to_double().map(|it| *to = it))?;
                 let numbers = &numbers[..arguments.len()];
@@ -80,17 +84,13 @@ impl Machine<'_> {
             | (T::Long, M::parseLong | M::valueOf, &[Value::Text(text, _)])
             | (T::Float, M::parseFloat | M::valueOf, &[Value::Text(text, _)])
             | (T::Double, M::parseDouble | M::valueOf, &[Value::Text(text, _)]) => {
-                self.heap.charge(8 * text.len as usize)?;
-                let text = self.heap.str(text);
-                parse(primitive, text)
-                    .ok_or_else(|| Fault::new(format!("[{text}] is not a number of the type [{primitive:?}]")))?
+                self.heap.parse_number(primitive, text)?
             }
             (T::Boolean, M::parseBoolean, &[Value::Text(text, _)]) => {
                 Value::Boolean(self.heap.str(text).eq_ignore_ascii_case("true"))
             }
             (T::String, M::valueOf, [value]) | (_, M::toString, [value]) => {
-                let text = self.heap.printed(value.assigned_to(primitive)?)?;
-                self.heap.string(&text)?
+                self.heap.string_of(value.assigned_to(primitive)?)?
             }
             (_, M::valueOf, [value]) if primitive != T::def => value.assigned_to(primitive)?,
             (T::Double | T::Float, M::isNaN, [value]) => Value::Boolean(value.to_double()?.is_nan()),
@@ -108,11 +108,19 @@ impl Machine<'_> {
                     b
                 }
             }
-            (T::String, M::join, &[separator, parts]) => self.heap.join(separator, parts)?,
+            (T::String, M::join, &[separator, parts]) => {
+                let is_text = |it: &Value| it.is(T::String) || matches!(it, Value::Builder(_) | Value::Null);
+                if !self.heap.is_version_8
+                    && let Some(other) = self.heap.items(parts)?.into_iter().find(|it| !is_text(it))
+                {
+                    return Err(Fault::cast(other, "String"));
+                }
+                self.heap.join(separator, parts)?
+            }
             (T::Objects, M::equals, &[a, b]) => Value::Boolean(self.heap.equals(a, b, 0)?),
             (T::Objects, M::isNull | M::nonNull, [it]) => Value::Boolean((*it == Value::Null) == (method == M::isNull)),
             (T::Collections, M::emptyList, []) | (T::Collections, M::singletonList, [_]) => {
-                Value::List(self.heap.new_list(arguments.into())?)
+                Value::List(self.heap.new_list_as(Form::Immutable, arguments.into())?)
             }
             (T::Collections, M::sort | M::reverse, &[list]) => self.call(list, method, &[])?,
             (T::Collections, M::min | M::max, &[all]) => {
@@ -120,24 +128,50 @@ impl Machine<'_> {
                 let first = *items.first().ok_or_else(|| Fault::new("the collection is empty"))?;
                 let sign = if method == M::max { 1 } else { -1 };
                 items.into_iter().try_fold(first, |best, it| {
-                    self.heap.compare(it, best).map(|order| if order * sign > 0 { it } else { best })
+                    self.heap.natural_order(it, best).map(|order| if order * sign > 0 { it } else { best })
                 })?
             }
             (T::System, M::currentTimeMillis, []) => Value::Long(self.now),
-            (T::Instant, M::ofEpochMilli, [millis]) => Value::Date(millis.to_long()?),
-            (T::Instant, M::ofEpochSecond, [_]) => self.call(Value::Date(0), M::plusSeconds, arguments)?,
+            (T::Instant, M::ofEpochMilli, [millis]) => self.heap.date(millis.to_long()?, Class::Instant),
+            (T::Instant, M::ofEpochSecond, [_]) => {
+                self.call(self.heap.date(0, Class::Instant), M::plusSeconds, arguments)?
+            }
             (T::Instant | T::ZonedDateTime, M::parse, &[Value::Text(text, _)]) => {
                 self.heap.charge(200 + text.len as usize)?;
-                dates::parse(self.heap.str(text))?
+                self.heap
+                    .parse_date(self.heap.str(text), if class == T::Instant { Class::Instant } else { Class::Zoned })?
             }
             _ => return Err(missing()),
         })
     }
 }
 
-fn parse(ty: T, text: &str) -> Option<Value> {
+impl Heap {
+    pub fn parse_number(&mut self, ty: T, text: Span) -> Outcome<Value> {
+        self.charge(8 * text.len as usize)?;
+        match ty {
+            _ if self.is_version_8 => {}
+            T::float => self.charge(cost_of_rounding::<f32>(bare_decimal(self.str(text))))?,
+            T::double => self.charge(cost_of_rounding::<f64>(bare_decimal(self.str(text))))?,
+            _ => {}
+        }
+        let text = self.str(text);
+        parse(ty, text).ok_or_else(|| Fault::new(format!("[{text}] is not a number of the type [{ty:?}]")))
+    }
+}
+
+/// What it may take to reduce a large one to less than a turn, if the method does that.
+pub fn cost_of_an_angle(method: M) -> usize {
+    if matches!(method, M::sin | M::cos | M::tan) { 250 } else { 0 }
+}
+
+fn bare_decimal(text: &str) -> &str {
     let decimal = text.trim_matches(|it| it <= ' ');
-    let decimal = decimal.strip_suffix(['d', 'D', 'f', 'F']).unwrap_or(decimal);
+    decimal.strip_suffix(['d', 'D', 'f', 'F']).unwrap_or(decimal)
+}
+
+fn parse(ty: T, text: &str) -> Option<Value> {
+    let decimal = bare_decimal(text);
     let is_decimal =
         !decimal.contains(['n', 'N']) || matches!(decimal.trim_start_matches(['+', '-']), "NaN" | "Infinity");
     match ty {

@@ -1,74 +1,97 @@
 //! Printing and ordering values, and the methods of strings. Positions count UTF-16 units, as in Java.
 
 use crate::Fault;
+use crate::halves::Printed;
 use crate::heap::{Heap, Outcome, Span, Value, check_nesting};
+use crate::lists::Form;
 use crate::machine::within;
-use crate::numbers::decimal;
+use crate::numbers::{cost_of_printing, decimal};
 use crate::tree::Method;
 
 const WEEKDAYS: [&str; 7] = ["MONDAY", "TUESDAY", "WEDNESDAY", "THURSDAY", "FRIDAY", "SATURDAY", "SUNDAY"];
 
 impl Heap {
+    /// Half of a surrogate pair becomes U+FFFD, as it does in a key of OpenSearch's sorts and buckets.
     pub fn printed(&mut self, value: Value) -> Outcome<String> {
-        let mut out = String::new();
-        self.print(value, &mut out, 0).map(|()| out)
+        let mut out = Printed::default();
+        self.print(value, &mut out, 0).map(|()| out.text)
     }
 
-    fn print(&mut self, value: Value, out: &mut String, depth: u32) -> Outcome<()> {
+    /// Java's `String.valueOf`.
+    pub fn string_of(&mut self, value: Value) -> Outcome<Value> {
+        let mut out = Printed::default();
+        self.print(value, &mut out, 0)?;
+        self.finish(out)
+    }
+
+    fn print(&mut self, value: Value, out: &mut Printed, depth: u32) -> Outcome<()> {
         check_nesting(depth)?;
         let (items, [open, between, close]) = match value {
             Value::Map(map) => (self.items(Value::View(map, crate::heap::Part::Entries))?, ["{", ", ", "}"]),
-            Value::Entry(map, place) => {
-                let (_, key, value) = self.maps[map as usize].entries[place as usize];
-                (vec![key, value], ["", "=", ""])
-            }
+            Value::Entry(map, place) => (self.maps[map as usize].entry(place).into(), ["", "=", ""]),
+            // Java would print its address.
+            _ if self.is_array(value) => return Err(Fault::new("an array cannot be printed; use [String.join]")),
             Value::Builder(list) => (self.items(Value::List(list))?, [""; 3]),
             Value::List(_) | Value::View(..) | Value::Field(_) => (self.items(value)?, ["[", ", ", "]"]),
             _ => return self.print_scalar(value, out),
         };
         self.charge(60)?;
-        out.push_str(open);
+        out.text.push_str(open);
         for (place, item) in items.into_iter().enumerate() {
-            out.push_str(if place > 0 { between } else { "" });
+            out.text.push_str(if place > 0 { between } else { "" });
             self.print(item, out, depth + 1)?;
         }
-        out.push_str(close);
+        out.text.push_str(close);
         Ok(())
     }
 
     #[inline(never)]
-    fn print_scalar(&mut self, value: Value, out: &mut String) -> Outcome<()> {
+    fn print_scalar(&mut self, value: Value, out: &mut Printed) -> Outcome<()> {
+        if matches!(value, Value::Float(_) | Value::Double(..)) && !self.is_version_8 {
+            self.charge(cost_of_printing(value.to_double()?))?;
+        }
         let text = match (self.big_integer(value), value) {
-            (Some(span), _) | (_, Value::Text(span, _) | Value::Exception(span)) => {
-                return self.charge(30 + 2 * span.len as usize).map(|()| out.push_str(self.str(span)));
+            (Some(span), _) | (_, Value::Text(span, _) | Value::BigInteger(span) | Value::Exception(span)) => {
+                return self.charge(30 + 2 * span.len as usize).map(|()| out.text.push_str(self.str(span)));
             }
             (_, Value::Null | Value::Void) => "null".into(),
             (_, Value::Boolean(it)) => it.to_string(),
+            (_, Value::Halves(..)) => return self.units_of(value).and_then(|units| self.print_units(&units, out)),
+            (_, Value::Char(it)) if !self.is_version_8 => return self.print_units(&[it], out),
             (_, Value::Char(it)) => String::from_utf16_lossy(&[it]),
             (_, Value::Float(it)) => decimal(it),
             (_, Value::Double(it, _)) => decimal(it),
-            (_, Value::Date(millis)) => crate::dates::printed(millis)?,
+            (_, Value::Date(millis, nanos, class)) => crate::dates::printed(millis, nanos, class)?,
             (_, Value::Weekday(day)) => WEEKDAYS[day as usize - 1].into(),
             _ => value.as_long().ok_or_else(|| Fault::cast(value, "String"))?.to_string(),
         };
-        self.charge(200).map(|()| out.push_str(&text))
+        self.charge(200).map(|()| out.text.push_str(&text))
     }
 
     pub fn concat(&mut self, a: Value, b: Value) -> Outcome<Value> {
-        let mut text = self.printed(a)?;
+        let mut text = Printed::default();
+        self.print(a, &mut text, 0)?;
         self.print(b, &mut text, 0)?;
-        self.string(&text)
+        self.finish(text)
     }
 
     pub fn join(&mut self, separator: Value, parts: Value) -> Outcome<Value> {
-        let mut text = String::new();
+        let mut text = Printed::default();
         for (place, part) in self.items(parts)?.into_iter().enumerate() {
             if place > 0 {
                 self.print(separator, &mut text, 0)?;
             }
             self.print(part, &mut text, 0)?;
         }
-        self.string(&text)
+        self.finish(text)
+    }
+
+    /// That of a collection's elements. Java has none for numbers of two types.
+    pub fn natural_order(&mut self, a: Value, b: Value) -> Outcome<i32> {
+        if a.primitive_type() != b.primitive_type() && !self.is_version_8 {
+            return Err(Fault::cast(b, &a.type_name()));
+        }
+        self.compare(a, b)
     }
 
     /// Java's `compareTo`.
@@ -81,7 +104,14 @@ impl Heap {
                 let difference = a.clone().zip(b.clone()).map(|(a, b)| i32::from(a) - i32::from(b)).find(|&it| it != 0);
                 difference.unwrap_or_else(|| a.count() as i32 - b.count() as i32)
             }
-            (Value::Date(a), Value::Date(b)) => a.cmp(&b) as i32,
+            (Value::Date(a, x, class), Value::Date(b, y, _)) => crate::dates::compare((a, x), (b, y), class),
+            (Value::BigInteger(a), Value::BigInteger(b)) => {
+                self.charge(a.len as usize / 8)?;
+                let key = |digits: Span| (!self.str(digits).starts_with('-'), digits.len, self.str(digits));
+                let (a, b) = (key(a), key(b));
+                (if a.0 || b.0 { a.cmp(&b) } else { b.cmp(&a) }) as i32
+            }
+            (Value::Byte(_) | Value::Short(_) | Value::Char(_), _) if !self.is_version_8 => a.to_int()? - b.to_int()?,
             (Value::Boolean(a), Value::Boolean(b)) => a.cmp(&b) as i32,
             _ => match (a.as_long().zip(b.as_long()), a.to_double()?, b.to_double()?) {
                 (Some((a, b)), ..) => a.cmp(&b) as i32,
@@ -107,6 +137,17 @@ impl Heap {
             let mut each = own.char_indices().flat_map(|(at, it)| std::iter::repeat_n(at, it.len_utf16()));
             each.nth(unit).unwrap_or(own.len())
         };
+        let cuts_a_pair = |at: &Value| {
+            at.as_long().is_some_and(|at| matches!(own.encode_utf16().nth(at as usize), Some(0xdc00..0xe000)))
+        };
+        let makes_halves = || match (method, arguments) {
+            (M::substring | M::indexOf, _) => !own.is_ascii() && arguments.iter().any(cuts_a_pair),
+            (M::replace, [Text(old, _), _]) => old.len == 0 && own.chars().any(|it| it.len_utf16() == 2),
+            _ => false,
+        };
+        if !self.is_version_8 && (makes_halves() || arguments.iter().any(|it| matches!(it, Value::Halves(..)))) {
+            return self.of_units(Text(span, 0), method, arguments).map(Some);
+        }
         let made = match (method, arguments) {
             (M::toLowerCase, []) => own.to_lowercase(),
             (M::toUpperCase, []) => own.to_uppercase(),
@@ -131,6 +172,9 @@ impl Heap {
                     (M::contains, &[Text(other, _)]) => Boolean(own.contains(self.str(other))),
                     (M::startsWith, &[Text(other, _)]) => Boolean(own.starts_with(self.str(other))),
                     (M::endsWith, &[Text(other, _)]) => Boolean(own.ends_with(self.str(other))),
+                    (M::equalsIgnoreCase, &[Text(other, _)]) if !self.is_version_8 => {
+                        Boolean(own.chars().map(without_case).eq(self.str(other).chars().map(without_case)))
+                    }
                     (M::equalsIgnoreCase, &[Text(other, _)]) => {
                         Boolean(own.to_lowercase() == self.str(other).to_lowercase())
                     }
@@ -157,6 +201,13 @@ impl Heap {
             *start += span.len + token.len;
             Some(Value::Text(span, 0))
         });
-        self.new_list(parts.collect()).map(Value::List)
+        self.new_list_as(Form::Array, parts.collect()).map(Value::List)
     }
+}
+
+/// Java compares character by character, so `ß` is not `SS`.
+fn without_case(letter: char) -> char {
+    let mut upper = letter.to_uppercase();
+    let upper = if upper.len() == 1 { upper.next() } else { None };
+    upper.unwrap_or(letter).to_lowercase().next().unwrap_or(letter)
 }

@@ -1,12 +1,20 @@
 //! `testing/differential/scripts.py` holds the meaning of scripts to OpenSearch's. These hold them to their bounds.
 
-use crate::{Context, Edit, MAX_RUN_COST, compile, update};
+use crate::update::update_by_rules_of;
+use crate::{Context, Edit, MAX_RUN_COST, Runner, bind, compile, run_update};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Error, ErrorKind};
+use epochal_model::{Error, ErrorKind, Schema, ScriptedUpdate, WallTime};
+use serde_json::{Value as Json, json};
 
 fn edit(script: &str, source: &str, meter: &CostMeter) -> Result<String, Error> {
+    edit_at(ClusterVersion::NEWEST, script, source, meter)
+}
+
+fn edit_at(rules: ClusterVersion, script: &str, source: &str, meter: &CostMeter) -> Result<String, Error> {
     let context = Context { source: source.as_bytes(), id: "1", version: Some(1), ..Context::default() };
-    match update(script, br#"{"big":9400111899223197428490,"half":"\ud83d"}"#, context, meter)?.edit {
+    match update_by_rules_of(rules, script, br#"{"big":9400111899223197428490,"half":"\ud83d"}"#, context, meter)?.edit
+    {
         Edit::Store(source) => Ok(String::from_utf8(source).unwrap()),
         other => Ok(format!("{other:?}")),
     }
@@ -39,6 +47,7 @@ fn a_script_that_loops_grows_or_recurses_fails_within_a_small_stack() {
         ("int f(int n) { f(n + 1) } f(0)".into(), "too deeply"),
         ("void f(def l) { l.forEach(x -> l.sort((a, b) -> { f(l); 0 })) } f([1, 2])".into(), "too deeply"),
         (format!("def f() {{ f(){} }} f()", ".trim()".repeat(290)), "too deeply"),
+        ("def s = [1].stream(); for (int i = 0; i < 9000; i++) { def p = s; s = [1].stream().filter(x -> p.count() > 0) } s.count()".into(), "too deeply"),
         ("ctx._source.a = ctx._source".into(), "holds itself"),
         ("def a = [], b = []; a.add(b); b.add(a); a == b".into(), "holds itself"),
         ("def a = [:]; a[a] = 1; def b = [:]; b[b] = 1; a == b".into(), "cannot be compared"),
@@ -76,15 +85,17 @@ fn an_error_says_where_and_why() {
 /// Replicas must agree on it, whatever their caches hold, and whichever release they run.
 #[test]
 fn the_cost_of_a_run_is_on_record() {
-    const COST: u64 = 12_030;
     let script = "ctx._source.stock--; ctx._source.tags.sort((a, b) -> b.compareTo(a))";
-    let cost = |limit| {
+    let cost = |rules, limit| {
         let meter = CostMeter::new(limit);
-        let is_done = edit(script, r#"{"stock":3,"tags":["a","b"]}"#, &meter).is_ok();
+        let is_done = edit_at(rules, script, r#"{"stock":3,"tags":["a","b"]}"#, &meter).is_ok();
         assert_eq!(is_done, !meter.is_over());
         is_done.then(|| meter.spent())
     };
-    assert_eq!([cost(u64::MAX), cost(COST), cost(COST - 1)], [Some(COST), Some(COST), None]);
+    for (rules, recorded) in [(ClusterVersion::V8, 12_030), (ClusterVersion::V9, 12_584)] {
+        let costs = [u64::MAX, recorded, recorded - 1].map(|limit| cost(rules, limit));
+        assert_eq!(costs, [Some(recorded), Some(recorded), None]);
+    }
 }
 
 #[test]
@@ -111,4 +122,75 @@ fn no_mutation_of_a_script_panics() {
         assert!(!outcome.is_err_and(|error| error.reason.contains("met a bug")), "{script}");
     }
     assert!(compiled > 10_000, "{compiled}");
+}
+
+/// What a script stores in `x`, unless it fails, and its cost.
+fn stored_by(rules: ClusterVersion, script: &str) -> (Option<Json>, u64) {
+    let source =
+        r#"{"l":[3,1,2],"t":["new","oak"],"m":{"a":1,"b":2},"big":10000000000000000500,"e":"a🎁b"}"#.as_bytes();
+    let (script, meter) = (format!("def s = ctx._source; {script}"), CostMeter::unlimited());
+    let update = ScriptedUpdate { script, params: "{}".into(), upsert: None, runs_on_upsert: false, now: WallTime(0) };
+    let stored = match run_update(rules, &update, Context { source, version: Some(1), ..Context::default() }, &meter) {
+        Ok(Edit::Store(source)) => Some(serde_json::from_slice::<Json>(&source).unwrap()["x"].take()),
+        _ => None,
+    };
+    (stored, meter.spent())
+}
+
+/// Version 8 gets each of these wrong, and must go on doing so.
+#[test]
+fn a_script_stores_what_opensearch_does_or_fails() {
+    let cases = [
+        (
+            "for (e in new ArrayList(s.m.entrySet())) { s.m.remove(e.key); s.m.put('old_' + e.key, e.value) } for (k in s.m.keySet()) { s.x = s.m }",
+            Some(json!({"old_a": 1, "old_b": 2})),
+        ),
+        ("s.t += 'x'", None),
+        ("s.big -= 1", None),
+        ("s.x = ''; for (int i = 0; i < s.e.length(); i++) { s.x += s.e.charAt(i) }", Some(json!("a🎁b"))),
+        (
+            "def o = new StringBuilder(); for (int i = 0; i < 3; i++) { o.append(s.e.charAt(i)) } s.x = o.toString()",
+            Some(json!("a🎁")),
+        ),
+        (
+            "s.x = Instant.parse('2030-01-01T10:00:00.000900Z').isAfter(Instant.parse('2030-01-01T10:00:00.000100Z'))",
+            Some(json!(true)),
+        ),
+        ("s.x = '' + Instant.parse('2030-01-01T10:00:00Z')", Some(json!("2030-01-01T10:00:00Z"))),
+        ("s.x = ZonedDateTime.parse('2030-01-01T10:00:00.123456Z')", Some(json!("2030-01-01T10:00:00.123456Z"))),
+        ("s.x = [].stream().mapToDouble(i -> i).sum(); s.x += 4.99", Some(json!(4.99))),
+        (
+            "s.x = [0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1].stream().mapToDouble(i -> i).sum()",
+            Some(json!(1.0)),
+        ),
+        ("s.l.subList(0, 2).clear(); s.x = s.l", Some(json!([2]))),
+        ("s.x = s.l.subList(0, 2); s.l.add(7)", None),
+        ("s.x = []; s.l.stream().map(i -> s.x.add(i)).findFirst()", Some(json!([3]))),
+        ("s.l.forEach(i -> s.l.add(1))", None),
+        ("int t = 0; s.l.forEach(i -> t += i); s.x = t", None),
+        // OpenSearch gives `false` for the first, and ignores the second.
+        ("s.x = s.t[1] === 'oak'", None),
+        ("ctx.op = 'create'; s.x = 1", None),
+    ];
+    for (script, expected) in cases {
+        assert_eq!(stored_by(ClusterVersion::V9, script).0, expected, "{script}");
+        assert_ne!(stored_by(ClusterVersion::V8, script).0, expected, "{script}");
+    }
+}
+
+#[test]
+fn a_number_that_is_hard_to_round_costs_its_time() {
+    let surcharge = |rules| {
+        let cost = |number| stored_by(rules, &format!("Double.parseDouble('{number}')")).1;
+        cost("2.4703282292062327208828e-324") - cost("2.5000000000000000000000e-300")
+    };
+    assert_eq!([ClusterVersion::V8, ClusterVersion::V9].map(surcharge), [0, 99_500]);
+}
+
+#[test]
+fn a_run_that_is_not_brief_leaves_its_credit_for_the_next_try() {
+    let script = bind("int n = 0; while (n < 100000) { n++ } n", "{}".into(), &[], &Schema::default(), WallTime(0));
+    let mut runner = Runner::new(script.unwrap().into()).unwrap();
+    assert!((0..200).all(|_| runner.briefly(|it| it.number_of_bucket(Vec::new())).is_none()));
+    assert_eq!(runner.number_of_bucket(Vec::new()), Ok(Some(100_000.0)));
 }

@@ -1,6 +1,7 @@
 //! What a script is compiled to: a tree in which variables are slots, and methods are numbers.
 
 use crate::heap::Value;
+use std::sync::Arc;
 
 macro_rules! names {
     ($(#[$doc:meta])* $kind:ident: $($name:ident)*) => {
@@ -81,6 +82,8 @@ type Child = Box<Expression>;
 
 pub enum Kind {
     Constant(Value),
+    /// A whole number that no `long` can hold, with the place of its digits.
+    BigInteger(f64, u32),
     Variable(usize),
     List(Vec<Expression>),
     /// Keys and values, by turns.
@@ -104,7 +107,7 @@ pub enum Kind {
         owner: Child,
         method: Method,
         arguments: Vec<Expression>,
-        lambda: Option<Box<Lambda>>,
+        lambda: Option<Arc<Lambda>>,
         is_null_safe: bool,
     },
     Static(Type, Method, Vec<Expression>),
@@ -119,8 +122,10 @@ pub enum Kind {
     },
 }
 
-/// It can only be an argument, so it never outlives the frame whose slots it uses.
+/// It uses the slots of the function around it. Those before its first parameter are the ones that it captures.
 pub struct Lambda {
+    /// No less than that of its tree.
+    pub height: u32,
     pub parameters: Vec<(usize, Type)>,
     pub body: Statement,
 }

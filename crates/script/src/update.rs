@@ -2,7 +2,8 @@
 
 use crate::heap::{Heap, Outcome, Value};
 use crate::machine::Machine;
-use crate::{Fault, MAX_RUN_COST, Program, compile, guarded};
+use crate::{Fault, MAX_RUN_COST, Program, compile};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, ErrorKind, ScriptedUpdate};
 
@@ -48,17 +49,36 @@ pub struct Edited {
 
 /// Runs a script on a document. If the meter is over its limit afterwards, the outcome says nothing of the script.
 pub fn update(script: &str, params: &[u8], context: Context, meter: &CostMeter) -> Result<Edited, Error> {
+    update_by_rules_of(ClusterVersion::NEWEST, script, params, context, meter)
+}
+
+pub(crate) fn update_by_rules_of(
+    rules: ClusterVersion,
+    script: &str,
+    params: &[u8],
+    context: Context,
+    meter: &CostMeter,
+) -> Result<Edited, Error> {
     meter.charge(COMPILING * script.len().min(crate::MAX_SCRIPT_BYTES))?;
     let program = compile(script)?;
     program.check_variables(&["ctx"])?;
     let mut heap = Heap::new(&program.text, params.len() + context.source.len() + 256, MAX_RUN_COST.min(meter.left()));
-    let edited = guarded(|| edit(&program, &mut heap, params, context));
+    heap.is_version_8 = rules < ClusterVersion::V9;
+    if !heap.is_version_8 {
+        program.check_flaws()?;
+    }
+    let edited = heap.run(|heap| edit(&program, heap, params, context));
     meter.charge(heap.spent.min(MAX_RUN_COST + 1) as usize)?;
     edited.map_err(|fault| fault.into_error("runtime", script))
 }
 
 /// Does the script of an `_update`, to the source in `context` if that has a version, and otherwise to the `upsert`.
-pub fn run_update(of: &ScriptedUpdate<impl AsRef<[u8]>>, context: Context, meter: &CostMeter) -> Result<Edit, Error> {
+pub fn run_update(
+    rules: ClusterVersion,
+    of: &ScriptedUpdate<impl AsRef<[u8]>>,
+    context: Context,
+    meter: &CostMeter,
+) -> Result<Edit, Error> {
     let source = match (context.version, &of.upsert) {
         (Some(_), _) => context.source,
         (None, Some(upsert)) if of.runs_on_upsert => upsert.as_ref(),
@@ -66,7 +86,7 @@ pub fn run_update(of: &ScriptedUpdate<impl AsRef<[u8]>>, context: Context, meter
         (None, None) => return Err(ErrorKind::DocumentMissing.because(format!("[{}]: document missing", context.id))),
     };
     let script = String::from_utf8_lossy(of.script.as_ref());
-    match update(&script, of.params.as_ref(), Context { source, now: of.now.0, ..context }, meter)? {
+    match update_by_rules_of(rules, &script, of.params.as_ref(), Context { source, now: of.now.0, ..context }, meter)? {
         Edited { address: Some(_), .. } => {
             Err(ErrorKind::Script.because("an update cannot change [_index], [_id] or [_routing]"))
         }
@@ -84,8 +104,9 @@ fn edit(program: &Program, heap: &mut Heap, params: &[u8], context: Context) -> 
         heap.string(context.id)?,
         context.routing.map_or(Ok(Value::Null), |it| heap.string(it))?,
     ];
+    let first_op = if context.version.is_some() { "index" } else { "create" };
     let members = [
-        ("op", heap.string(if context.version.is_some() { "index" } else { "create" })?),
+        ("op", heap.string(first_op)?),
         ("_source", source),
         ("_index", address[0]),
         ("_id", address[1]),
@@ -109,6 +130,10 @@ fn edit(program: &Program, heap: &mut Heap, params: &[u8], context: Context) -> 
     let edit = match (heap.printed(after[0])?.as_str(), after[1]) {
         ("none" | "noop", _) => Edit::Leave,
         ("delete", _) => Edit::Delete,
+        // OpenSearch would pass over the write in silence.
+        (op @ ("index" | "create"), _) if op != first_op && !heap.is_version_8 => {
+            return Err(Fault::new(format!("[ctx.op] is [{first_op}] for this document, and cannot become [{op}]")));
+        }
         ("index" | "create", source @ Value::Map(_)) => {
             let mut out = Vec::with_capacity(context.source.len() + 32);
             heap.write_json(source, &mut out, 0).map(|()| Edit::Store(out))?

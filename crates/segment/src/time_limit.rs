@@ -1,8 +1,9 @@
 //! Cuts short a read that takes too long.
 //!
 //! A reader works on some rows at a time, and can pause between those. But one row may have a million values, and a search
-//! may read them once for each of its clauses. So the values of arrays are counted here, and once time is up the read is
-//! abandoned as one that meets damage is: by unwinding. It leaves the store as it was, since it only reads.
+//! may read them once for each of its clauses. So the values of arrays and the steps of scripts are counted here, and once
+//! time is up the read is abandoned as one that meets damage is: by unwinding.
+//! It leaves the store as it was, since it only reads.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -54,7 +55,7 @@ fn look_at_the_clock() {
     VALUES_SINCE_LOOK.set(0);
     match LIMIT.get() {
         Limit::After(time) => LIMIT.set(Limit::At(Instant::now() + time)),
-        Limit::At(end) if Instant::now() > end => resume_unwind(Box::new(OutOfTime)),
+        Limit::At(end) if Instant::now() >= end => resume_unwind(Box::new(OutOfTime)),
         Limit::At(_) | Limit::None => {}
     }
 }

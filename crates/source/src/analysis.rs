@@ -372,6 +372,7 @@ impl Findings {
         structured::read(schema, field, json, meter, &mut |part| {
             match part {
                 Part::Term(term) => check_length(term).map(|()| *self.terms.frequency(id, term) = 1)?,
+                Part::Repeat => {}
                 Part::Number(number) => self.cells.push((id, Cell::Number(number))),
                 Part::Code(name, code) => {
                     meter.charge(3 * TERM_COST)?;

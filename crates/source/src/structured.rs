@@ -2,13 +2,16 @@
 //!
 //! An input is analyzed into *keys*, one for each way to read it. Every beginning of a key is a term, so the inputs that
 //! complete a text are one posting list, which is ranked by the column of their weights.
+
+mod tree;
+
 use crate::mapping::invalid;
-use crate::{Analyzer, excerpt, parse_keyword};
+use crate::{Analyzer, excerpt};
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, Field, FieldOption, Schema, Variety, feature};
-use serde_json::Value as Json;
+use tree::Tree;
 
-/// A tree of JSON takes this much for a byte of its text.
+/// A [`Tree`] takes at most this much for a byte of its text.
 const TREE_BYTE_COST: usize = 40;
 const KEY_BYTE_COST: usize = 8;
 const USUAL_INPUT_LENGTH: u32 = 50;
@@ -20,18 +23,22 @@ const SEPARATOR: char = '\u{1f}';
 const GAP: char = '\u{1e}';
 
 /// One text that a `completion` field can suggest.
-pub struct Completion {
+pub struct Completion<'a> {
     /// As it was given.
-    pub input: String,
+    pub input: &'a str,
     /// The higher, the sooner.
     pub weight: u32,
     /// The name and the value of each.
-    pub contexts: Vec<(String, String)>,
+    pub contexts: &'a [(&'a str, &'a str)],
+    /// Whether it shares those with the one before it.
+    pub repeats_contexts: bool,
 }
 
 /// What a structured value adds to its document.
 pub(crate) enum Part<'a> {
     Term(&'a str),
+    /// A term that it has had already, which only costs.
+    Repeat,
     Number(i64),
     /// A feature's name and code.
     Code(&'a str, u16),
@@ -47,103 +54,126 @@ pub(crate) fn read(
 ) -> Result<(), Error> {
     meter.charge(TREE_BYTE_COST * json.len())?;
     if field.variety() != Some(Variety::Completion) {
-        return features(field, &tree(json)?, each);
+        return features(field, &Tree::parse(json)?, each);
     }
     let analyzer = Analyzer::of_documents(schema, field);
-    for Completion { input, weight, contexts } in completions(field, json)? {
+    completions(field, json, |Completion { input, weight, contexts, repeats_contexts }| {
         each(Part::Number(weight.into()))?;
-        contexts.iter().try_for_each(|(name, value)| each(Part::Term(&context_term(name, value))))?;
-        for key in completion_keys(field, analyzer, &input, meter)? {
+        for (name, value) in contexts {
+            if repeats_contexts { each(Part::Repeat) } else { each(Part::Term(&context_term(name, value))) }?;
+        }
+        for key in completion_keys(field, analyzer, input, meter)? {
             key.char_indices().try_for_each(|(at, last)| each(Part::Term(&key[..at + last.len_utf8()])))?;
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
-fn tree(json: &str) -> Result<Json, Error> {
-    serde_json::from_slice(&crate::without_lone_surrogates(json.as_bytes())).map_err(|error| invalid(error.to_string()))
-}
-
-fn items(json: &Json) -> impl Iterator<Item = &Json> + Clone {
-    json.as_array().map_or(std::slice::from_ref(json), Vec::as_slice).iter().filter(|item| !item.is_null())
-}
-
-fn features(field: &Field, json: &Json, each: &mut dyn FnMut(Part) -> Result<(), Error>) -> Result<(), Error> {
-    let mut add = |name: &str, given: &Json| {
-        let value = parse_keyword(given).ok().and_then(|text| text.parse::<f32>().ok());
+fn features(field: &Field, tree: &Tree, each: &mut dyn FnMut(Part) -> Result<(), Error>) -> Result<(), Error> {
+    let mut add = |name: &str, given: &Tree| {
+        let value = given.text().ok().and_then(|text| text.parse::<f32>().ok());
         let value = value.map(|value| if field.has(&FieldOption::NegativeImpact) { 1.0 / value } else { value });
         let Some(value) = value.filter(|value| value.is_normal() && *value > 0.0 && name.len() <= MAX_NAME_BYTES)
         else {
             return Err(invalid(format!(
                 "a feature needs a short name and a positive number, not [{}]",
-                excerpt(&given.to_string())
+                excerpt(&given.sample().to_string())
             )));
         };
         each(Part::Code(name, feature::code(value)))?;
         each(Part::Term(name))?;
         each(Part::Number(feature::base(name) + i64::from(feature::code(value))))
     };
-    items(json).try_for_each(|item| match item {
+    tree.items().try_for_each(|item| match item {
         _ if field.variety() == Some(Variety::RankFeature) => add("", item),
-        Json::Object(members) => {
-            members.iter().filter(|(_, it)| !it.is_null()).try_for_each(|(name, it)| add(name, it))
+        Tree::Object(members) => {
+            members.iter().filter(|(_, it)| !matches!(it, Tree::Null)).try_for_each(|(name, it)| add(name, it))
         }
         _ => Err(invalid("it must be an object of names and numbers".into())),
     })
 }
 
-/// Reads a value of a `completion` field.
-pub fn completions(field: &Field, json: &str) -> Result<Vec<Completion>, Error> {
-    let names = Vec::from_iter(contexts_of(field));
-    let text = |json: &Json| parse_keyword(json).map(String::from);
-    let mut all = Vec::new();
-    for item in items(&tree(json)?) {
-        let (mut inputs, mut weight, mut contexts) = (item, 1, Vec::new());
-        if let Json::Object(members) = item {
-            if let Some(key) = members.keys().find(|key| !["input", "weight", "contexts"].contains(&key.as_str())) {
-                return Err(invalid(format!(
-                    "unknown field name [{}], must be one of [input, weight, contexts]",
-                    excerpt(key)
-                )));
-            }
-            inputs = &item["input"];
-            if let Some(given) = members.get("weight") {
-                let number = text(given)?.parse::<i32>().ok().and_then(|number| u32::try_from(number).ok());
-                weight =
-                    number.ok_or_else(|| invalid("[weight] must be a whole number from 0 to 2147483647".into()))?;
-            }
-            for (name, values) in members
-                .get("contexts")
-                .map(|it| crate::mapping::as_object(it, "contexts"))
-                .transpose()?
-                .into_iter()
-                .flatten()
-            {
-                if !names.iter().any(|(known, _)| known == name) {
-                    return Err(invalid(format!("unknown context name [{}]", excerpt(name))));
-                }
-                items(values).try_for_each(|value| text(value).map(|value| contexts.push((name.clone(), value))))?;
-            }
+/// Visits the inputs in a value of a `completion` field, once all of it is known to be sound.
+pub fn completions<E: From<Error>>(
+    field: &Field,
+    json: &str,
+    each: impl FnMut(Completion) -> Result<(), E>,
+) -> Result<(), E> {
+    let (tree, max_context_bytes) = (Tree::parse(json)?, 16 * json.len() + (64 << 10));
+    visit_inputs::<Error>(field, &tree, max_context_bytes, |_| Ok(()))?;
+    visit_inputs(field, &tree, max_context_bytes, each)
+}
+
+fn visit_inputs<E: From<Error>>(
+    field: &Field,
+    tree: &Tree,
+    max_context_bytes: usize,
+    mut each: impl FnMut(Completion) -> Result<(), E>,
+) -> Result<(), E> {
+    let needs_contexts = contexts_of(field).next().is_some() && contexts_of(field).all(|(_, path)| path.is_none());
+    let max_chars = max_input_length(field) as usize;
+    for item in tree.items() {
+        let Entry { inputs, weight, contexts } = Entry::of(field, item)?;
+        if contexts.is_empty() && needs_contexts {
+            return Err(invalid("contexts are mandatory in a completion field that has them".into()).into());
         }
-        if contexts.is_empty() && !names.is_empty() && names.iter().all(|(_, path)| path.is_none()) {
-            return Err(invalid("contexts are mandatory in a completion field that has them".into()));
+        let context_bytes: usize = contexts.iter().map(|(name, value)| name.len() + value.len()).sum();
+        if inputs.items().count() * context_bytes > max_context_bytes {
+            return Err(invalid("it has too many inputs for its contexts".into()).into());
         }
-        // Each input has a copy of the contexts.
-        if items(inputs).count() * contexts.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
-            > 16 * json.len() + (64 << 10)
-        {
-            return Err(invalid("it has too many inputs for its contexts".into()));
-        }
-        for input in items(inputs) {
-            let input = text(input)?;
+        let mut repeats_contexts = false;
+        for input in inputs.items() {
+            let input = input.text()?;
             if input.contains(['\0', SEPARATOR, GAP]) {
-                return Err(invalid("an input may not have the characters 0x00, 0x1e or 0x1f".into()));
+                return Err(invalid("an input may not have the characters 0x00, 0x1e or 0x1f".into()).into());
             }
-            let input = String::from_iter(input.chars().take(max_input_length(field) as usize));
-            all.extend((!input.trim().is_empty()).then(|| Completion { input, weight, contexts: contexts.clone() }));
+            let input = &input[..input.char_indices().nth(max_chars).map_or(input.len(), |(end, _)| end)];
+            if !input.trim().is_empty() {
+                each(Completion { input, weight, contexts: &contexts, repeats_contexts })?;
+                repeats_contexts = true;
+            }
         }
     }
-    Ok(all)
+    Ok(())
+}
+
+/// Some inputs, with what they share.
+struct Entry<'a> {
+    inputs: &'a Tree,
+    weight: u32,
+    contexts: Vec<(&'a str, &'a str)>,
+}
+
+impl<'a> Entry<'a> {
+    fn of(field: &Field, item: &'a Tree) -> Result<Entry<'a>, Error> {
+        let mut entry = Entry { inputs: item, weight: 1, contexts: Vec::new() };
+        let Tree::Object(members) = item else { return Ok(entry) };
+        if let Some((key, _)) = members.iter().find(|(key, _)| !["input", "weight", "contexts"].contains(&&**key)) {
+            return Err(invalid(format!(
+                "unknown field name [{}], must be one of [input, weight, contexts]",
+                excerpt(key)
+            )));
+        }
+        entry.inputs = item.get("input").unwrap_or(&Tree::Null);
+        if let Some(given) = item.get("weight") {
+            let number = given.text()?.parse::<i32>().ok().and_then(|number| u32::try_from(number).ok());
+            entry.weight =
+                number.ok_or_else(|| invalid("[weight] must be a whole number from 0 to 2147483647".into()))?;
+        }
+        let contexts = match item.get("contexts") {
+            Some(Tree::Object(contexts)) => contexts,
+            Some(other) => return crate::mapping::as_object(&other.sample(), "contexts").map(|_| entry),
+            None => return Ok(entry),
+        };
+        entry.contexts.reserve_exact(contexts.iter().map(|(_, values)| values.items().count()).sum());
+        for (name, values) in contexts {
+            if !contexts_of(field).any(|(known, _)| known == &**name) {
+                return Err(invalid(format!("unknown context name [{}]", excerpt(name))));
+            }
+            values.items().try_for_each(|value| value.text().map(|value| entry.contexts.push((name, value))))?;
+        }
+        Ok(entry)
+    }
 }
 
 /// The names of a completion's contexts, each with the path that it is taken from.

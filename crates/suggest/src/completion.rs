@@ -17,6 +17,7 @@ use epochal_source::{
 };
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 const MAX_SIZE: usize = 1000;
 const MAX_CONTEXTS: usize = 64;
@@ -25,6 +26,7 @@ const FIRST_PAGE: usize = 24;
 const LAST_PAGE: usize = 1024;
 /// Finding a source's inputs and analyzing them is like scanning it so many times, and takes as much memory.
 const WORK_FOR_A_BYTE: usize = 40;
+const BYTES_FOR_A_CONTEXT: usize = 64;
 
 struct Suggester<'a> {
     corpus: Corpus<'a>,
@@ -49,7 +51,16 @@ struct Found {
     hit: Hit,
     text: String,
     score: f32,
-    contexts: BTreeMap<String, BTreeSet<String>>,
+    /// Its own, and those of the whole document. Many inputs may share each.
+    contexts: [Arc<Met>; 2],
+}
+
+/// Some contexts that were asked for, with the highest of their boosts.
+#[derive(Default)]
+struct Met {
+    values: BTreeMap<String, BTreeSet<String>>,
+    boost: f32,
+    bytes: usize,
 }
 
 pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source: &SourceFilter) -> Result<Vec<u8>> {
@@ -76,6 +87,7 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source
     let mut documents = reader.fetch(index, &Vec::from_iter(best.iter().map(|it| it.hit.clone())), source).await?;
     documents.iter_mut().for_each(|document| epochal_source::hide_source(&index.schema, document));
     meter.spend(best.iter().zip(&documents).map(|(it, document)| room_for(&it.text) + 4 * document.bytes()).sum())?;
+    meter.spend(best.iter().flat_map(|it| &it.contexts).map(|met| 4 * met.bytes).sum())?;
     let mut out = Vec::new();
     emit!(
         &mut out,
@@ -91,8 +103,12 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source
         if let Some(source) = &document.source {
             emit!(out, r#","_source":"#, &source[..]);
         }
-        if !found.contexts.is_empty() {
-            emit!(out, r#","contexts":"#, Quoted(&found.contexts));
+        let mut contexts = BTreeMap::<_, BTreeSet<&str>>::new();
+        for (name, values) in found.contexts.iter().flat_map(|met| &met.values) {
+            contexts.entry(name).or_default().extend(values.iter().map(String::as_str));
+        }
+        if !contexts.is_empty() {
+            emit!(out, r#","contexts":"#, Quoted(&contexts));
         }
         out.push(b'}');
     });
@@ -268,40 +284,62 @@ impl Suggester<'_> {
         };
         let mut shared = Vec::new();
         for (name, (id, _)) in contexts_of(self.field).filter_map(|(name, path)| Some((name, schema.find(path?)?))) {
-            shared.extend(values_of(id)?.into_iter().map(|value| (name.to_owned(), value)));
+            shared.extend(values_of(id)?.into_iter().map(|value| (name, value)));
         }
+        let (shared, mut own_contexts) =
+            (self.met(shared.iter().map(|(name, value)| (*name, &value[..])))?, Arc::default());
         let (analyzer, mut found) = (Analyzer::of_documents(schema, self.field), Vec::new());
         for value in values_of(self.id)? {
-            for Completion { input, weight, contexts } in completions(self.field, &value)? {
-                self.corpus.meter.check_time()?;
-                let keys = completion_keys(self.field, analyzer, &input, &CostMeter::unlimited())?;
-                let beginning = |key: &String| {
-                    self.beginnings.range::<String, _>(..=key).next_back().filter(|it| key.starts_with(it.0))
-                };
-                let Some(own) = keys.iter().filter_map(beginning).map(|(_, boost)| *boost).max() else { continue };
-                let (mut boost, mut met) = (0.0_f32, BTreeMap::<String, BTreeSet<String>>::new());
-                for (name, value) in contexts.iter().chain(&shared) {
-                    let fits = |it: &&Context| {
-                        it.name == *name && (it.value == *value || it.is_prefix && value.starts_with(&it.value))
-                    };
-                    if let Some(highest) = self.contexts.iter().filter(fits).map(|it| it.boost).reduce(f32::max) {
-                        boost = boost.max(highest);
-                        met.entry(name.clone()).or_default().insert(value.clone());
+            completions(
+                self.field,
+                &value,
+                |Completion { input, weight, contexts, repeats_contexts }| -> Result<()> {
+                    if !repeats_contexts {
+                        own_contexts = self.met(contexts.iter().copied())?;
                     }
+                    self.corpus.meter.check_time()?;
+                    let keys = completion_keys(self.field, analyzer, input, &CostMeter::unlimited())?;
+                    let beginning = |key: &String| {
+                        self.beginnings.range::<String, _>(..=key).next_back().filter(|it| key.starts_with(it.0))
+                    };
+                    let Some(own) = keys.iter().filter_map(beginning).map(|(_, boost)| *boost).max() else {
+                        return Ok(());
+                    };
+                    if self.contexts.is_empty() || !own_contexts.values.is_empty() || !shared.values.is_empty() {
+                        let score = score(weight as f32, own as f32 + own_contexts.boost.max(shared.boost));
+                        let contexts = [own_contexts.clone(), shared.clone()];
+                        found.push(Found { hit: hit.clone(), text: input.into(), score, contexts });
+                    }
+                    if found.len() == 2 * MAX_SIZE {
+                        self.keep_best(&mut found);
+                    }
+                    Ok(())
+                },
+            )?;
+        }
+        self.keep_best(&mut found);
+        Ok(found)
+    }
+
+    fn met<'c>(&self, contexts: impl Iterator<Item = (&'c str, &'c str)>) -> Result<Arc<Met>> {
+        let mut met = Met::default();
+        for (name, value) in contexts {
+            let fits =
+                |it: &&Context| it.name == name && (it.value == value || it.is_prefix && value.starts_with(&it.value));
+            if let Some(highest) = self.contexts.iter().filter(fits).map(|it| it.boost).reduce(f32::max) {
+                met.boost = met.boost.max(highest);
+                if met.values.entry(name.into()).or_default().insert(value.into()) {
+                    met.bytes += BYTES_FOR_A_CONTEXT + name.len() + value.len();
                 }
-                let score = score(weight as f32, own as f32 + boost);
-                found.extend((self.contexts.is_empty() || !met.is_empty()).then(|| Found {
-                    hit: hit.clone(),
-                    text: input,
-                    score,
-                    contexts: met,
-                }));
             }
         }
+        self.corpus.meter.spend(met.bytes).map(|()| met.into())
+    }
+
+    fn keep_best(&self, found: &mut Vec<Found>) {
         found.sort_by(|a, b| {
             b.score.total_cmp(&a.score).then_with(|| a.text.to_lowercase().cmp(&b.text.to_lowercase()))
         });
         found.truncate(if self.skips_duplicates { self.size } else { 1 });
-        Ok(found)
     }
 }

@@ -26,6 +26,34 @@ const MAX_PAGE: usize = 32 << 10;
 const DOCUMENTS_AT_ONCE: usize = 2 << 10;
 /// What a document is reckoned to take, in bytes scanned.
 const WORK_FOR_A_DOCUMENT: usize = 4 << 10;
+/// Likewise finding the doc values in a byte of its source.
+const WORK_FOR_A_BYTE: usize = 16;
+/// A task gives way to others after 128 steps, which then is about a millisecond of scripts.
+const COST_OF_A_STEP: u64 = 8 << 10;
+const MAX_STEPS: u64 = 128;
+
+/// Makes one run of a script, on a document of so many bytes. Unless it is brief, it is begun again
+/// off the workers, with the most memory that it may take charged. The inner error is the script's own.
+pub fn run_once<T>(
+    runner: &mut Runner,
+    source_bytes: usize,
+    meter: Meter,
+    mut run: impl FnMut(&mut Runner) -> std::result::Result<T, Error>,
+) -> Result<std::result::Result<T, Error>> {
+    meter.check_time()?;
+    if let Some(outcome) = runner.briefly(&mut run) {
+        return Ok(outcome);
+    }
+    let (scratch, max_cost) = (meter.account.part(), runner.max_cost(source_bytes) as usize);
+    meter.in_turn(max_cost, || meter.on(&scratch).spend(max_cost).map(|()| run(runner)))?
+}
+
+/// Lets other tasks run if this one has worked for long, counting scripts that have cost so much.
+pub async fn give_way_after(cost: u64) {
+    for _ in 0..=MAX_STEPS.min(cost / COST_OF_A_STEP) {
+        tokio::task::consume_budget().await;
+    }
+}
 
 /// One script, with what it takes to find the doc values in a source.
 struct Reading {
@@ -46,16 +74,19 @@ impl Reading {
         Ok(Reading { runner: Runner::new(script)?, schema, analysis: Analysis::default() })
     }
 
-    fn open<'a>(&'a mut self, document: &'a Document) -> std::result::Result<(&'a mut Runner, Fetched<'a>), Error> {
+    /// The inner error is the script's own.
+    fn run<T>(
+        &mut self,
+        document: &Document,
+        meter: Meter,
+        run: impl Fn(&mut Runner, &mut Fetched) -> std::result::Result<T, Error>,
+    ) -> Result<std::result::Result<T, Error>> {
         if let (Some(schema), Some(source)) = (&self.schema, &document.source) {
-            self.analysis.read_again(
-                schema,
-                schema.extent_at(document.epoch).unwrap_or(schema.extent()),
-                source,
-                None,
-            )?;
+            let extent = schema.extent_at(document.epoch).unwrap_or(schema.extent());
+            meter
+                .in_turn(WORK_FOR_A_BYTE * source.len(), || self.analysis.read_again(schema, extent, source, None))??;
         }
-        Ok((&mut self.runner, Fetched(document, &self.analysis)))
+        run_once(&mut self.runner, document.bytes(), meter, |it| run(it, &mut Fetched(document, &self.analysis)))
     }
 }
 
@@ -106,10 +137,9 @@ pub async fn add_fields(
         options.finish()?;
         let mut reading = Reading::new(script, schema, meter)?;
         for (document, shown) in documents.iter().zip(&mut *shown) {
-            tokio::task::consume_budget().await;
-            let (runner, mut fetched) = reading.open(document)?;
-            let values = match runner.json(&mut fetched) {
-                Err(_) if ignores_failure && !runner.is_exhausted() => continue,
+            give_way_after(reading.runner.cost() + (WORK_FOR_A_BYTE * document.bytes()) as u64).await;
+            let values = match reading.run(document, meter, |runner, of| runner.json(of))? {
+                Err(_) if ignores_failure && !reading.runner.is_exhausted() => continue,
                 values => values?,
             };
             meter.spend(2 * (name.len() + values.len()))?;
@@ -177,16 +207,19 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
                 let (mut values, mut carried) = (hit.sort[..leading].to_vec(), hit.sort[leading + 1..].iter());
                 for reading in &mut readings {
                     values.push(match reading {
-                        Some((reading, result)) => Some(
-                            reading.open(document).and_then(|(it, mut of)| it.sort_value(&mut of, score, *result))?,
-                        ),
+                        Some((reading, result)) => {
+                            let value =
+                                reading.run(document, meter, |runner, of| runner.sort_value(of, score, *result));
+                            Some(value.map_err(Failure::into_error)??)
+                        }
                         None => carried.next().cloned().flatten(),
                     });
                 }
+                held.charge(values.iter().flatten().map(Value::bytes).sum())?;
                 Ok(Hit { sort: values.into_iter().collect(), ..*hit })
             };
             let work = || hits.iter().zip(&documents).map(complete).collect::<std::result::Result<Vec<_>, Error>>();
-            let hits = in_proportion_to(WORK_FOR_A_DOCUMENT * hits.len(), work)?;
+            let hits = in_proportion_to(WORK_FOR_A_DOCUMENT * hits.len() * (sort.len() - leading), work)?;
             top.add(
                 hits.into_iter()
                     .filter(|hit| search.after.as_ref().is_none_or(|it| compare_values(sort, &hit.sort, it).is_gt())),

@@ -137,3 +137,24 @@ fn a_script_fails_a_search_only_for_a_document_that_reaches_it() {
     let answer = client.post("/goods/_search", json!({"query": scored, "script_fields": fields, "size": 1})).ok();
     assert_eq!((&hits(&answer)[0]["_score"], &hits(&answer)[0]["fields"]), (&json!(0.5), &json!({"twice": [3]})));
 }
+
+#[test]
+fn a_boost_does_not_hide_that_a_score_script_fails() {
+    let (_server, client) = shop();
+    load(&client);
+    let search = |boost: u32| {
+        let scored = json!({"script_score": {"script": "2 - _score"}, "boost_mode": "replace", "boost": boost});
+        client.post("/goods/_search", json!({"query": {"function_score": scored}})).status
+    };
+    assert_eq!([search(2), search(3)], [200, 400]);
+}
+
+#[test]
+fn a_search_script_reads_the_last_day_of_9999() {
+    let (_server, client) = shop();
+    client.put("/goods/_doc/1", json!({"until": "9999-12-31"})).expect(201);
+    let query = json!({"script": {"script": "doc['until'].value.year == 9999"}});
+    let search = json!({"query": query, "script_fields": {"until": {"script": "doc['until'].value"}}});
+    let answer = client.post("/goods/_search", search).ok();
+    assert_eq!(answer["hits"]["hits"][0]["fields"]["until"], json!(["9999-12-31T00:00:00.000Z"]));
+}

@@ -9,6 +9,7 @@ mod lost_disks;
 mod observe;
 mod proxy;
 mod recordings;
+mod request_memory;
 mod restorable;
 mod salvage;
 mod snapshots;

@@ -8,6 +8,7 @@ use crate::Shared;
 use crate::watermark::View;
 use crate::write::targets::{Targets, blocked, out_of_time};
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::Intent;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Account, Action, Error, ErrorKind, Index, SourceFilter, Write, WriteOutcome};
@@ -84,7 +85,9 @@ impl Shared {
             leave(BRIEF as usize)?;
             let attempt = |limit| {
                 let meter = CostMeter::new(limit);
-                let after = in_proportion_to(limit as usize / 32, || rehearse(write, index, document.as_ref(), &meter));
+                let after = in_proportion_to(limit as usize / 32, || {
+                    rehearse(version, write, index, document.as_ref(), &meter)
+                });
                 (!meter.is_over()).then_some(after)
             };
             let mut after = attempt(BRIEF);
@@ -111,7 +114,13 @@ impl Shared {
 }
 
 /// What a write would leave of a document, which has a source and a version. `None` if it would change nothing.
-fn rehearse(write: &Write, index: &Index, old: Option<&(Bytes, u64)>, meter: &CostMeter) -> Option<Option<Bytes>> {
+fn rehearse(
+    rules: ClusterVersion,
+    write: &Write,
+    index: &Index,
+    old: Option<&(Bytes, u64)>,
+    meter: &CostMeter,
+) -> Option<Option<Bytes>> {
     match (&write.action, old) {
         (Action::Index(source), _) | (Action::Create(source), None) => Some(Some(source.clone())),
         (Action::Update(update), None) => Some(update.upsert.clone()),
@@ -129,7 +138,7 @@ fn rehearse(write: &Write, index: &Index, old: Option<&(Bytes, u64)>, meter: &Co
                 version: old.map(|&(_, version)| version),
                 now: 0,
             };
-            match run_update(update, context, meter).ok()? {
+            match run_update(rules, update, context, meter).ok()? {
                 Edit::Store(source) => Some(Some(source.into())),
                 Edit::Delete => Some(None),
                 Edit::Leave => None,

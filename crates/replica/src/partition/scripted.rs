@@ -19,7 +19,7 @@ pub(super) fn run(
     head: &EpochHead,
     meter: &CostMeter,
 ) -> Result<Edit, Error> {
-    let edit = run_update(update, Context { index: &index.name, ..context }, meter)?;
+    let edit = run_update(head.cluster_version.0, update, Context { index: &index.name, ..context }, meter)?;
     let lacks_rules = head.being_filled.0.get(&index.id).is_some_and(|filling| filling.suspends_rules);
     let schema = &index.schema;
     if let Edit::Store(source) = &edit

@@ -5,6 +5,7 @@ use crate::heap::{Outcome, Span, Value};
 use crate::lexer::{Token, number};
 use crate::tree::{Expression, Kind, Lambda, Method, Op, Statement, Type};
 use crate::{Fault, statics};
+use std::sync::Arc;
 
 /// A sum of many terms is as high as it is long.
 const MAX_HEIGHT: u32 = 300;
@@ -80,7 +81,15 @@ impl Parser<'_> {
             Kind::Member { is_null_safe: false, .. } | Kind::Index(..) => (target.at, Type::def),
             _ => return Err(Fault::new("this cannot be assigned to").at(target.at)),
         };
-        if let (Kind::Constant(Value::Int(_)), Type::byte | Type::short | Type::char, None) = (&value.kind, ty, op) {
+        if matches!(target.kind, Kind::Variable(slot) if slot < self.captured) {
+            self.program.flaw.get_or_insert((at, "a lambda cannot assign to a variable outside it; use a loop"));
+        }
+        if let (&Kind::Constant(given @ Value::Int(_)), Type::byte | Type::short | Type::char, None) =
+            (&value.kind, ty, op)
+        {
+            if given.cast(ty)?.as_long() != given.as_long() {
+                self.program.flaw.get_or_insert((value.at, "the number does not fit the variable's type"));
+            }
             value = self.node(at, ty, Kind::Cast(ty, value.into()))?;
         }
         self.node(at, target.ty, Kind::Assign { target: target.into(), ty, op, value: value.into(), gives_old })
@@ -190,7 +199,7 @@ impl Parser<'_> {
     }
 
     /// A lambda can only be the last.
-    fn arguments(&mut self) -> Outcome<(Vec<Expression>, Option<Box<Lambda>>)> {
+    fn arguments(&mut self) -> Outcome<(Vec<Expression>, Option<Arc<Lambda>>)> {
         self.expect("(")?;
         let mut arguments = Vec::new();
         while !self.eat(")") {
@@ -214,8 +223,9 @@ impl Parser<'_> {
         }
     }
 
-    fn lambda(&mut self) -> Outcome<Box<Lambda>> {
+    fn lambda(&mut self) -> Outcome<Arc<Lambda>> {
         let (scope, loops) = (self.variables.len(), std::mem::take(&mut self.loops));
+        let captured = std::mem::replace(&mut self.captured, scope);
         let (is_enclosed, mut parameters) = (self.eat("("), Vec::new());
         while parameters.is_empty() || is_enclosed && self.eat(",") {
             let ty = if matches!(self.word(1), "," | ")" | "->") { Type::def } else { self.ty()? };
@@ -227,8 +237,8 @@ impl Parser<'_> {
         self.expect("->")?;
         let body = if self.eat("{") { self.block()? } else { Statement::Evaluate(self.expression()?) };
         self.variables.truncate(scope);
-        self.loops = loops;
-        Ok(Lambda { parameters, body: returning(body) }.into())
+        (self.loops, self.captured) = (loops, captured);
+        Ok(Lambda { height: self.height, parameters, body: returning(body) }.into())
     }
 
     fn primary(&mut self) -> Outcome<Expression> {
@@ -242,7 +252,13 @@ impl Parser<'_> {
                     value => value,
                 };
                 let value = value.ok_or_else(|| fault(format!("invalid number [{text}]")))?;
-                return Ok(self.constant(at, value));
+                let kind = match value {
+                    Value::Double(huge, start @ 1..) if !text.contains(['.', 'e', 'E']) => {
+                        Kind::BigInteger(huge, start)
+                    }
+                    _ => Kind::Constant(value),
+                };
+                return Ok(Expression { kind, ..self.constant(at, value) });
             }
             Token::Text(text) => {
                 let mut chars = text.chars();
@@ -376,7 +392,7 @@ impl Parser<'_> {
     pub(super) fn node(&mut self, at: u32, ty: Type, kind: Kind) -> Outcome<Expression> {
         let highest = |all: &[Expression]| all.iter().map(|it| it.height).max().unwrap_or(0);
         let height = 1 + match &kind {
-            Kind::Constant(_) | Kind::Variable(_) => 0,
+            Kind::Constant(_) | Kind::BigInteger(..) | Kind::Variable(_) => 0,
             Kind::List(all) | Kind::Map(all) | Kind::Static(.., all) | Kind::New(_, all) | Kind::Function(_, all) => {
                 highest(all)
             }

@@ -53,7 +53,7 @@ async fn answer(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result
     };
     let mut suspects = Vec::new();
     let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
-    find_failing(&search.query, is_scored, &mut Vec::new(), &mut suspects);
+    find_failing(&search.query, is_scored, 1.0, &mut Vec::new(), &mut suspects);
     for key in search.sort.iter().filter(|_| search.size > 0) {
         if let SortBy::Script(script) = &key.by {
             suspects.push(all_of(vec![search.query.clone(), Query::Script(script.again(OnFailure::Match))]));
@@ -104,44 +104,56 @@ fn afresh(query: &Query, on_failure: OnFailure) -> Query {
 }
 
 /// Adds, for each script, a query of the documents that it fails for, among those that match the `context`.
-fn find_failing(query: &Query, is_scored: bool, context: &mut Vec<Query>, out: &mut Vec<Query>) {
+/// The `boost` is the product of those around the query. It is part of the scores that a script and a `min_score` see.
+fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Query>, out: &mut Vec<Query>) {
+    let boosted =
+        |query: &Query, boost| if boost == 1.0 { query.clone() } else { Query::Boost(query.clone().into(), boost) };
     let depth = context.len();
     match query {
         _ if !are_in(query) => {}
         Query::Script(script) => {
             out.push(all_of([context, &[Query::Script(script.again(OnFailure::Match))][..]].concat()))
         }
-        Query::Constant(inner) => find_failing(inner, false, context, out),
-        Query::Boost(inner, _) => find_failing(inner, is_scored, context, out),
-        Query::Best(options, _) => options.iter().for_each(|option| find_failing(option, is_scored, context, out)),
+        Query::Constant(inner) => find_failing(inner, false, 1.0, context, out),
+        Query::Boost(inner, factor) => {
+            find_failing(inner, is_scored, (boost * factor.abs()).min(f32::MAX), context, out)
+        }
+        Query::Best(options, _) => {
+            options.iter().for_each(|option| find_failing(option, is_scored, boost, context, out))
+        }
         Query::Bool(Bool { must, filter, should, must_not, minimum_should_match }) => {
             let without = |query: &Query| Query::Bool(Bool { must_not: vec![query.clone()], ..Bool::default() });
             let any = Bool { should: should.clone(), minimum_should_match: *minimum_should_match, ..Bool::default() };
-            let required = must.iter().chain(filter).cloned().chain(must_not.iter().map(without));
-            context.extend(required.chain([Query::Bool(any)]).filter(|clause| !are_in(clause)));
+            let required = must
+                .iter()
+                .map(|it| boosted(it, boost))
+                .chain(filter.iter().cloned())
+                .chain(must_not.iter().map(without));
+            context.extend(required.chain([boosted(&Query::Bool(any), boost)]).filter(|clause| !are_in(clause)));
             // A script guards only the later ones, or two that fail for the same documents would excuse each other.
-            let scored = must.iter().map(|clause| (clause, is_scored));
-            for (clause, is_scored) in
-                filter.iter().map(|clause| (clause, false)).chain(scored).filter(|it| are_in(it.0))
+            let scored = must.iter().map(|clause| (clause, is_scored, boost));
+            for (clause, is_scored, boost) in
+                filter.iter().map(|clause| (clause, false, 1.0)).chain(scored).filter(|it| are_in(it.0))
             {
-                find_failing(clause, is_scored, context, out);
-                context.push(clause.clone());
+                find_failing(clause, is_scored, boost, context, out);
+                context.push(boosted(clause, boost));
             }
             for clause in must_not.iter().filter(|clause| are_in(clause)) {
-                find_failing(clause, false, context, out);
+                find_failing(clause, false, 1.0, context, out);
                 context.push(without(clause));
             }
             should
                 .iter()
                 .filter(|_| is_scored || *minimum_should_match > 0)
-                .for_each(|it| find_failing(it, is_scored, context, out));
+                .for_each(|it| find_failing(it, is_scored, boost, context, out));
         }
         Query::FunctionScore(scored) => {
             let is_scored = is_scored || scored.min_score.is_some();
-            find_failing(&scored.query, is_scored, context, out);
-            context.push(scored.query.clone());
+            let boost = if scored.is_boosted_whole { 1.0 } else { boost };
+            find_failing(&scored.query, is_scored, boost, context, out);
+            context.push(boosted(&scored.query, boost));
             for WeightedFunction { filter, function, .. } in scored.functions.iter().filter(|_| is_scored) {
-                find_failing(filter, false, context, out);
+                find_failing(filter, false, 1.0, context, out);
                 let Function::Script(script) = function else { continue };
                 let function = Function::Script(script.again(OnFailure::Match));
                 let failing = FunctionScore {
@@ -149,7 +161,7 @@ fn find_failing(query: &Query, is_scored: bool, context: &mut Vec<Query>, out: &
                     score_mode: ScoreMode::First,
                     boost_mode: BoostMode::Replace,
                     min_score: Some(1.0),
-                    ..FunctionScore::of(scored.query.clone())
+                    ..FunctionScore::of(boosted(&scored.query, boost))
                 };
                 out.push(all_of([context, &[filter.clone(), failing.into()][..]].concat()));
             }

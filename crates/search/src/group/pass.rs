@@ -51,6 +51,8 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
         return Ok(Reply::Declined(statistics));
     }
 
+    let interpreters = peers.account().part();
+    interpreters.charge(super::scripts::idle_bytes(pass))?;
     let reader = ListReader::new(snapshot, &pass.lists[driver]);
     let known_count = count_from_statistics(pass, &pass.lists[driver], &reader, own);
     let tally_key = tallies::key(pass, reader.len()).filter(|_| known_count.is_none());

@@ -6,7 +6,7 @@
 use super::candidates::{Candidates, Values};
 use crate::functions::usable;
 use crate::step::Pass;
-use epochal_model::{Error, FieldId, OnFailure, ScriptResult, ScriptUse, ScriptedValues, Value};
+use epochal_model::{Error, FieldId, OnFailure, ScriptResult, ScriptUse, ScriptedValues, SearchScript, Value};
 use epochal_script::{DocValues, Runner};
 use std::cell::Cell;
 
@@ -21,6 +21,25 @@ thread_local!(static SPENT: Cell<u64> = const { Cell::new(0) });
 #[inline]
 pub fn take_work() -> u64 {
     SPENT.take() / COST_OF_A_ROW
+}
+
+/// Counts the cost of a run, and abandons the step if its time is up.
+#[inline]
+fn spend(cost: u64) {
+    SPENT.set(SPENT.get() + cost);
+    epochal_store::count_values((cost / COST_OF_A_ROW) as usize);
+}
+
+/// The most that the interpreters of a pass hold between their runs.
+pub fn idle_bytes(pass: &Pass) -> usize {
+    let of = |script: &SearchScript| Runner::idle_bytes(&script.source, &script.params);
+    let scripted = pass.goal.aggregations.iter().filter_map(|it| it.script.0.as_ref());
+    let mut bytes = scripted.map(|it| of(&it.script)).sum();
+    crate::scripts::any(&pass.condition, &pass.score, &pass.goal.sort, &mut |it| {
+        bytes += of(&it.script);
+        false
+    });
+    bytes
 }
 
 /// Fails if a script of the pass has.
@@ -75,9 +94,7 @@ pub fn each_values(
     for place in 0..matches.len() {
         row.place = place;
         values.clear();
-        let cost = runner.values(&mut row, wanted, &mut values)?;
-        SPENT.set(SPENT.get() + cost);
-        epochal_store::count_values((cost / COST_OF_A_ROW) as usize);
+        spend(runner.values(&mut row, wanted, &mut values)?);
         if !each(&mut values) {
             break;
         }
@@ -92,19 +109,19 @@ fn map<T>(
     mut run: impl FnMut(&mut Runner, &mut Row, usize) -> Result<T, Error>,
 ) -> Vec<Option<T>> {
     let idle = script.idle.lock().ok().and_then(|mut idle| idle.pop()?.downcast::<Runner>().ok());
-    let runner = idle.map_or_else(|| Runner::new(script.script.clone()).map(Box::new), Ok);
+    let runner =
+        idle.map_or_else(|| Runner::new(script.script.clone()).inspect(|it| spend(it.cost())).map(Box::new), Ok);
     let mut runner = runner.map_err(|error| script.failure.set(error)).ok();
-    let (mut row, mut spent) = (Row::new(of), 0);
+    let mut row = Row::new(of);
     let results = (0..of.len()).map(|place| {
         let runner = runner.as_mut().filter(|_| script.failure.get().is_none())?;
         row.place = place;
         let result = run(runner, &mut row, place);
-        spent += runner.cost();
+        spend(runner.cost());
         let ends_pass = script.on_failure == OnFailure::Stop || runner.is_exhausted();
         result.map_err(|error| ends_pass.then(|| script.failure.set(error))).ok()
     });
     let results = results.collect();
-    SPENT.set(SPENT.get() + spent);
     if let (Ok(mut idle), Some(runner)) = (script.idle.lock(), runner) {
         idle.push(runner);
     }

@@ -7,11 +7,14 @@ use crate::Limits;
 use crate::condition::Condition;
 use crate::{Step, search};
 use epochal_model::{
-    Aggregation, Bool, BucketOrder, ErrorKind, FieldId, Pool, Query, Search, SortBy, SortKey, SortMode,
-    TermsAggregation, Value,
+    Aggregation, Bool, BucketOrder, ErrorKind, FieldId, OnFailure, Pool, Query, ScriptResult, ScriptUse, Search,
+    SortBy, SortKey, SortMode, TermsAggregation, Value, WallTime,
 };
 use epochal_platform::sim::World;
+use epochal_store::{OutOfTime, read_within};
 use proptest::prelude::*;
+use std::task::{Context, Poll};
+use std::time::Duration;
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 10, max_shrink_iters: 0, ..ProptestConfig::default() })]
@@ -119,5 +122,24 @@ fn impossible_searches_are_refused_and_the_deepest_possible_one_is_answered() {
             let (result, _) = cluster.search(Limits::NORMAL, cluster.latest(), &search).await;
             assert_eq!(result.unwrap_err().kind, ErrorKind::IllegalArgument);
         }
+    });
+}
+
+#[test]
+fn a_pass_that_runs_scripts_is_abandoned_once_its_time_is_up() {
+    World::run(1, async |world| {
+        let mut random = Random::new(1, 1);
+        let mut cluster = Cluster::start(&world, random.schema.clone(), 1, 16, 1 << 30).await;
+        cluster.write(Vec::from_iter((0..300).map(|id| (id.to_string(), Some(random.document())))), false).await;
+        let source = "int n = 0; while (n < 300) { n++ } n < 0";
+        let script = epochal_script::bind(source, "{}".into(), &[], &random.schema, WallTime(0)).unwrap();
+        let query = Query::Script(ScriptUse::new(script.into(), ScriptResult::Match, OnFailure::Stop));
+        let search = Search { query, size: 1, after: None, aggregations: Vec::new(), ..random.search() };
+        let mut answer = Box::pin(cluster.search(Limits::NORMAL, cluster.latest(), &search));
+        let stretch = |cx: &mut Context| match read_within(Duration::ZERO, || answer.as_mut().poll(cx)) {
+            Ok(progress) => progress.map(|_| Ok(())),
+            Err(late) => Poll::Ready(Err(late)),
+        };
+        assert_eq!(std::future::poll_fn(stretch).await, Err(OutOfTime));
     });
 }

@@ -1,6 +1,7 @@
 //! `bucket_script`, `bucket_selector` and `bucket_sort`, which work on the finished buckets of the aggregation around them.
 
 use super::{Aggregation, Kind, Outcome, count};
+use crate::search::scripts::{give_way_after, run_once};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
@@ -151,6 +152,7 @@ impl Pipelines {
             heads.into_iter().zip(outcome.inner.drain(..)).map(|((key, count), inner)| Bucket { key, count, inner });
         let mut buckets = Vec::from_iter(all.filter(|bucket| bucket.count >= min_count));
         for (place, targets) in &self.0 {
+            give_way_after(Runner::BRIEF * buckets.len() as u64).await;
             meter.in_turn(WORK_FOR_A_BUCKET * buckets.len(), || {
                 run(&parent.inner, *place, targets, &mut buckets, meter)
             })??;
@@ -184,11 +186,15 @@ fn run(level: &[Aggregation], place: usize, targets: &[Target], buckets: &mut Ve
         match step {
             Step::Script(runner) => {
                 if *fills_gaps || metrics.iter().all(|(_, value)| value.is_some_and(|it| !it.is_nan())) {
-                    bucket.inner[place].value = runner.lock().number_of_bucket(metrics)?;
+                    bucket.inner[place].value =
+                        run_once(&mut runner.lock(), 0, meter, |it| it.number_of_bucket(metrics.clone()))??;
                 }
                 buckets.push(bucket);
             }
-            Step::Selector(runner) => buckets.extend(runner.lock().test_bucket(metrics)?.then_some(bucket)),
+            Step::Selector(runner) => {
+                let is_kept = run_once(&mut runner.lock(), 0, meter, |it| it.test_bucket(metrics.clone()))??;
+                buckets.extend(is_kept.then_some(bucket));
+            }
             Step::Sort { .. } => {
                 let rank = |(target, (_, value)): (&Target, (String, Option<f64>))| match target {
                     Target::Key => Some(bucket.key.clone()),
