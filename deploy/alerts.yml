@@ -76,3 +76,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A snapshot, a restore or a continuous backup has failed, or has found damage. The gateway's log says why.
+
+      - alert: EpochalContinuousBackupLags
+        expr: min(epochal_continuous_backup_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A continuous backup cannot restore the latest writes, and after ten minutes it has a gap. See its _continuous.

@@ -36,6 +36,7 @@ names are resolved, because regrouping must still find the index and reissue its
 A segment is written each second, with a conditional put under the epoch that it follows. A gateway that takes the job over finds what its predecessor wrote, and goes on from that. In the test, a cluster that was killed under load lost its last 0.36 s.
 
 The feed has no changes of the catalog, so definitions are known only at the ends of segments. Mappings only grow, so the later one serves. For any other difference the restore refuses, and names both ends.
+That guess about mappings was wrong, and led to [a history of the definitions](history-for-backups.md).
 
 ## The client
 

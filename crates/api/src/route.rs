@@ -28,6 +28,11 @@ pub trait MoreEndpoints: Sync {
     fn snapshot_failures(&self) -> u64 {
         0
     }
+
+    /// How far behind the continuous backup is that lags the most.
+    fn continuous_backup_lag(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
 }
 
 /// None.

@@ -383,6 +383,11 @@ impl Client {
         self.read_from_any(&ReadJobRequest(id, epoch)).await
     }
 
+    /// Likewise, what has happened after an earlier epoch, at least up to a version of the catalog.
+    pub async fn history_after(&self, after: Epoch, epoch: Epoch, catalog_version: u64) -> crate::RecentHistory {
+        self.read_from_any(&crate::messages::ReadHistory { after, epoch, catalog_version }).await
+    }
+
     async fn read_from_any<T: Default, R: Request<Reply = Option<T>>>(&self, request: &R) -> T {
         // The leader has enough to do.
         let first = self.responsive_from(self.leader.load(Relaxed) + 1);

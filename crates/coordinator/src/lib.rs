@@ -15,6 +15,7 @@ mod client;
 mod job;
 mod messages;
 mod proposal;
+mod revision;
 mod roster;
 mod salvage;
 mod server;
@@ -34,6 +35,7 @@ pub use proposal::{
     MAX_LEAD_OF_TICK, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share,
     Stride, Transfer, Verdict,
 };
+pub use revision::{FormerIndex, RecentHistory, Revision};
 pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;
 pub use server::{Coordinator, MAX_EPOCHS_UNDER_WAY};

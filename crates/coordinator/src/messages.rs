@@ -26,6 +26,7 @@ requests! {
     232 => ReadAttachment -> Option<Option<Arc<str>>>,
     240 => ReadJobs -> Option<Vec<JobInfo>>,
     241 => ReadJobRequest -> Option<Option<(Arc<JobRequest>, IdempotencyKey)>>,
+    247 => ReadHistory -> Option<crate::RecentHistory>,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -199,6 +200,15 @@ pub(crate) struct ReadJobs(pub Option<JobId>, pub Epoch);
 /// Likewise, for what it takes to resume a job.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadJobRequest(pub JobId, pub Epoch);
+
+/// Likewise, for what has happened after an earlier epoch. It is sent from version 9 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadHistory {
+    pub after: Epoch,
+    pub epoch: Epoch,
+    /// The member must have got this far too.
+    pub catalog_version: u64,
+}
 
 /// Asks one member for its watermark. The answer is `None` if it cannot give one soon.
 #[derive(Clone, Copy, Serialize, Deserialize)]

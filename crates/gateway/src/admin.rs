@@ -28,6 +28,8 @@ pub struct Terms {
 pub(crate) struct Due {
     by: Instant,
     patience: Option<Arc<Patience>>,
+    /// See [`Gateway::fenced_by`].
+    fence: Option<Arc<IdempotencyKey>>,
 }
 
 /// Of the changes that one proposal makes to several mappings. A catalog has no room for more.
@@ -249,11 +251,23 @@ impl Gateway {
 
     pub(crate) fn due_of_step(&self, step: u64, key: IdempotencyKey, timeout: Duration) -> Due {
         let patience = if step == 0 { Patience::begin(self, key, timeout) } else { Patience::endless(key) };
-        Due { by: deadline(timeout), patience: Some(patience) }
+        Due { by: deadline(timeout), patience: Some(patience), fence: None }
     }
 
     fn due(&self, key: Option<IdempotencyKey>, timeout: Duration) -> Due {
-        Due { by: deadline(timeout), patience: key.map(|key| Patience::begin(self, key, timeout)) }
+        Due {
+            by: deadline(timeout),
+            patience: key.map(|key| Patience::begin(self, key, timeout)),
+            fence: self.3.clone(),
+        }
+    }
+
+    /// One whose changes to the catalog are refused once a job's step has ended, given an unused key of that step. This
+    /// does not hold for a change that has a key of its own.
+    pub fn fenced_by(&self, key: Option<IdempotencyKey>) -> Gateway {
+        let mut fenced = self.clone();
+        fenced.3 = key.map(Arc::new);
+        fenced
     }
 
     /// The index templates, with every change that has been acknowledged, and none that is not confirmed.
@@ -483,7 +497,8 @@ impl Shared {
                 if key.is_some() && due.patience.as_ref().is_some_and(|it| !it.lasts(self, time)) {
                     return Err(too_late());
                 }
-                self.propose_at(time, intent, limits, key.map(|key| KeyUse::Claim(self.as_known(key))), by)
+                let fence = due.fence.as_deref().map(|&key| KeyUse::UnlessClaimed(self.as_known(key)));
+                self.propose_at(time, intent, limits, key.map(|key| KeyUse::Claim(self.as_known(key))).or(fence), by)
                     .await?
                     .outcome
             }

@@ -31,6 +31,7 @@ pub use epochal_coordinator::{
     Followed, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
     Switch,
 };
+pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
 pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{
     Frequency, Profile, Speller, Spelling, is_decided_by_rows, matches_object, occurrences, rank_objects, windows,
@@ -60,7 +61,12 @@ use watermark::Watermarks;
 
 /// A node's gateway. Clones share it. One that is [for a request](Gateway::for_request) knows when that arrived.
 #[derive(Clone)]
-pub struct Gateway(Arc<Shared>, Option<Duration>, Option<read::sight::Sight>);
+pub struct Gateway(
+    Arc<Shared>,
+    Option<Duration>,
+    Option<read::sight::Sight>,
+    Option<Arc<epochal_model::IdempotencyKey>>,
+);
 
 struct Shared {
     host: Host,
@@ -124,7 +130,7 @@ impl Gateway {
             name: host.random(),
             ids_made: AtomicU64::new(0),
         });
-        let gateway = Gateway(shared, None, None);
+        let gateway = Gateway(shared, None, None, None);
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(write::form_batches(gateway.0.clone())).detach();
@@ -133,7 +139,7 @@ impl Gateway {
 
     /// For a request that reached this machine so long ago. A key is judged as of then, and otherwise as of the call.
     pub fn for_request(&self, age: Duration) -> Gateway {
-        Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)), self.2.clone())
+        Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)), self.2.clone(), self.3.clone())
     }
 
     /// Refuses a request if the cluster is overloaded. It is cheap, and meant to be asked before anything else is done.

@@ -19,6 +19,11 @@ impl Gateway {
         self.change(Intent::SetRepository(name, definition), key, timeout).await
     }
 
+    /// Whether the last catalog that it has seen has any.
+    pub fn has_repositories(&self) -> bool {
+        self.0.watermarks.last_view().is_some_and(|view| !view.catalog.repositories.0.is_empty())
+    }
+
     /// The definitions by name, with every change that has been acknowledged, and none that is not confirmed.
     pub async fn repositories(&self, timeout: Duration) -> Result<Arc<BTreeMap<String, Arc<str>>>, Error> {
         let deadline = deadline(timeout);

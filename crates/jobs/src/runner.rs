@@ -40,6 +40,11 @@ impl Jobs {
         jobs
     }
 
+    /// The one that it runs on.
+    pub fn gateway(&self) -> &Gateway {
+        &self.gateway
+    }
+
     /// Has this gateway resume jobs of a kind.
     pub fn add_kind<J: Job>(&self, context: Arc<J::Context>) {
         let resume = move |gateway, job| resume::<J>(context.clone(), gateway, job).boxed();

@@ -16,6 +16,9 @@ const NODE: &str = "epochal";
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
 
+/// The one kind that cannot be cancelled, since its repository's definition says whether it runs.
+pub const CONTINUOUS_BACKUP: &str = "cluster:admin/snapshot/continuous";
+
 pub fn name_of(id: JobId) -> String {
     format!("{NODE}:{}", id.0)
 }
@@ -86,8 +89,16 @@ pub async fn list(mut request: Request<'_>) -> Result<Reply> {
 pub async fn cancel(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let waits = take_wait(&mut request)?;
     let ids = match name {
-        Some(name) => request.finish_without_body().and_then(|()| id_of(name)).map(|id| vec![id])?,
-        None => select(&mut request).await?.iter().map(|job| job.id).collect(),
+        Some(name) => {
+            request.finish_without_body()?;
+            let job = look_up(&request, id_of(name)?, false).await?;
+            if !is_cancellable(&job) {
+                let advice = "to stop a continuous backup, define its repository without [continuous]";
+                return Err(Failure::illegal(format!("task [{name}] doesn't support cancellation; {advice}")));
+            }
+            vec![job.id]
+        }
+        None => select(&mut request).await?.into_iter().filter(is_cancellable).map(|job| job.id).collect(),
     };
     let mut jobs = Vec::new();
     for id in ids {
@@ -97,6 +108,10 @@ pub async fn cancel(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
         *job = look_up(&request, job.id, true).await?;
     }
     Ok(Reply::ok(&by_node(&jobs, false)))
+}
+
+fn is_cancellable(job: &JobInfo) -> bool {
+    job.kind != CONTINUOUS_BACKUP
 }
 
 /// The job's kind must begin with `kind`.
@@ -179,7 +194,7 @@ fn render(job: &JobInfo, is_detailed: bool) -> Json {
         "action": job.kind,
         "start_time_in_millis": job.started.0,
         "running_time_in_nanos": job.age.as_nanos() as u64,
-        "cancellable": true,
+        "cancellable": is_cancellable(job),
         "cancelled": job.is_cancelled,
         "headers": {},
     });

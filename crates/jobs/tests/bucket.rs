@@ -7,10 +7,22 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::sync::oneshot;
+
+type HeldCall = oneshot::Sender<Result<()>>;
+
+#[derive(Debug)]
+struct Trap {
+    beginning: String,
+    skipped: usize,
+    sprung: Option<oneshot::Sender<HeldCall>>,
+}
 
 #[derive(Clone, Debug)]
 pub struct Bucket {
-    files: Arc<InMemory>,
+    files: Arc<Mutex<Arc<InMemory>>>,
+    trap: Arc<Mutex<Option<Trap>>>,
+    lost_listings: Arc<Mutex<Vec<String>>>,
     dice: Arc<Mutex<fastrand::Rng>>,
     failures_in_1000: Arc<AtomicU32>,
     delay: Arc<Mutex<Duration>>,
@@ -21,7 +33,8 @@ impl Bucket {
 
     pub fn new(seed: u64) -> Bucket {
         let dice = Arc::new(fastrand::Rng::with_seed(seed).into());
-        Bucket { files: Arc::default(), dice, failures_in_1000: Arc::default(), delay: Arc::default() }
+        let (files, trap, lost_listings, failures_in_1000, delay) = Default::default();
+        Bucket { files, trap, lost_listings, dice, failures_in_1000, delay }
     }
 
     /// Has so many of each thousand requests lost, and as many of the replies.
@@ -36,14 +49,49 @@ impl Bucket {
 
     /// Loses every other object.
     pub async fn damage(&self) {
-        let objects: Vec<_> = self.files.list(Some(&"objects".into())).try_collect().await.unwrap();
-        for object in objects.iter().step_by(2) {
-            self.files.delete(&object.location).await.unwrap();
+        for object in self.paths("objects").await.iter().step_by(2) {
+            self.files().delete(object).await.unwrap();
         }
     }
 
+    /// What it holds, with no delay and no failure.
+    pub fn files(&self) -> Arc<InMemory> {
+        self.files.lock().clone()
+    }
+
+    pub async fn paths(&self, folder: &str) -> Vec<Path> {
+        self.files().list(Some(&folder.into())).map_ok(|it| it.location).try_collect().await.unwrap()
+    }
+
+    /// The one that was written first.
+    pub async fn first_object(&self) -> Path {
+        let all: Vec<_> = self.files().list(Some(&"objects".into())).try_collect().await.unwrap();
+        all.into_iter().min_by_key(|it| it.e_tag.clone().map(|number| (number.len(), number))).unwrap().location
+    }
+
+    /// Puts other files in the place of all, and gives those.
+    pub fn swap(&self, files: Arc<InMemory>) -> Arc<InMemory> {
+        std::mem::replace(&mut self.files.lock(), files)
+    }
+
+    /// Holds up a call whose method and path begin so, once so many have passed, until it is told to go on or to fail.
+    pub fn trap(&self, beginning: &str, skipped: usize) -> oneshot::Receiver<HeldCall> {
+        let (sprung, receiver) = oneshot::channel();
+        *self.trap.lock() = Some(Trap { beginning: beginning.into(), skipped, sprung: Some(sprung) });
+        receiver
+    }
+
+    pub fn disarm(&self) {
+        *self.trap.lock() = None;
+    }
+
+    /// Has the listings of these folders get a 404.
+    pub fn lose_listings(&self, folders: &[&str]) {
+        *self.lost_listings.lock() = folders.iter().map(|it| format!("LIST {it}")).collect();
+    }
+
     pub fn is_failing(&self) -> bool {
-        self.failures_in_1000.load(Relaxed) > 0
+        self.failures_in_1000.load(Relaxed) > 0 || self.trap.lock().is_some() || !self.lost_listings.lock().is_empty()
     }
 
     async fn travel(&self) -> Result<()> {
@@ -56,7 +104,20 @@ impl Bucket {
         }
     }
 
-    async fn call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+    async fn call<T>(&self, line: String, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let spring = |trap: &mut Trap| match trap.skipped.checked_sub(1) {
+            Some(left) => (trap.skipped = left, None).1,
+            None => trap.sprung.take(),
+        };
+        let sprung = self.trap.lock().as_mut().filter(|trap| line.starts_with(&trap.beginning)).and_then(spring);
+        if let Some(sprung) = sprung {
+            let (held, verdict) = oneshot::channel();
+            sprung.send(held).unwrap();
+            verdict.await.unwrap_or(Ok(()))?;
+        }
+        if self.lost_listings.lock().contains(&line) {
+            return Err(Error::NotFound { path: line, source: "there is no such bucket".into() });
+        }
         self.travel().await?;
         let outcome = call.await;
         self.travel().await.and(outcome)
@@ -72,22 +133,25 @@ impl std::fmt::Display for Bucket {
 #[async_trait]
 impl ObjectStore for Bucket {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        self.call(self.files.put_opts(path, payload, options)).await
+        self.call(format!("PUT {path}"), async { self.files().put_opts(path, payload, options).await }).await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.call(self.files.get_opts(path, options)).await
+        self.call(format!("GET {path}"), async { self.files().get_opts(path, options).await }).await
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        let delete = async |this: Bucket, path: Path| this.call(this.files.delete(&path)).await.map(|()| path.clone());
+        let delete = async |this: Bucket, path: Path| {
+            this.call(format!("DELETE {path}"), async { this.files().delete(&path).await }).await.map(|()| path.clone())
+        };
         let this = self.clone();
         paths.and_then(move |path| delete(this.clone(), path)).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (this, prefix) = (self.clone(), prefix.cloned());
-        let all = async move { this.call(async { Ok(this.files.list(prefix.as_ref())) }).await };
+        let line = format!("LIST {}", prefix.clone().unwrap_or_default());
+        let all = async move { this.call(line, async { Ok(this.files().list(prefix.as_ref())) }).await };
         stream::once(all).try_flatten().boxed()
     }
 

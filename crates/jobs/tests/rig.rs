@@ -29,6 +29,8 @@ const LIMIT: Duration = Duration::from_secs(900);
 pub struct Rig<'a> {
     pub cluster: &'a Cluster,
     pub bucket: Bucket,
+    /// A gateway that clients do not choose, as it would not answer.
+    pub shunned: Cell<Option<usize>>,
     /// Each with a channel that closes when its process dies.
     runners: RefCell<BTreeMap<usize, (Snapshots, Receiver<()>)>>,
     dice: RefCell<fastrand::Rng>,
@@ -42,7 +44,14 @@ pub fn for_seeds(usual: u64, shape: impl Fn() -> Shape, story: impl AsyncFn(&Rig
             let offset: u64 = std::env::var("SEED_OFFSET").map_or(0, |offset| offset.parse().unwrap());
             let dice = fastrand::Rng::with_seed(seed + offset).into();
             let (cluster, bucket) = (&simulation.cluster, Bucket::new(seed + offset));
-            let rig = Rig { cluster, bucket, runners: Default::default(), dice, keys_made: Cell::new(0) };
+            let rig = Rig {
+                cluster,
+                bucket,
+                shunned: Cell::new(None),
+                runners: Default::default(),
+                dice,
+                keys_made: Cell::new(0),
+            };
             tokio::select! {
                 biased;
                 never = rig.start_runners() => match never {},
@@ -58,7 +67,8 @@ impl Rig<'_> {
     }
 
     pub fn any_gateway(&self) -> usize {
-        let gateways = self.cluster.shape.gateways();
+        let mut gateways = self.cluster.shape.gateways();
+        gateways.retain(|&it| Some(it) != self.shunned.get());
         gateways[self.below(gateways.len())]
     }
 

@@ -1,10 +1,14 @@
 //! Snapshots, a continuous backup and restores, while sellers edit, nodes and the store fail, and the cluster changes.
 
+mod history;
+mod stores;
+
 use crate::bucket::Bucket;
 use crate::changes::shape;
 use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Contents, Sellers, reshape};
 use futures::future::{join, join3};
+use object_store::ObjectStoreExt;
 use serde_json::{Value as Json, json};
 use std::cell::Cell;
 use tokio::time::{Instant, sleep};
@@ -15,6 +19,22 @@ async fn add_vault(rig: &Rig<'_>) {
     let settings = json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "30s"});
     rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
     await_coverage(rig, 0).await;
+}
+
+/// With no second snapshot before the story's end.
+async fn add_hourly_vault(rig: &Rig<'_>) {
+    let settings = json!({"bucket": Bucket::NAME, "continuous": true});
+    rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+    await_coverage(rig, 0).await;
+}
+
+async fn is_listed(rig: &Rig<'_>, epoch: u64) -> bool {
+    let covered = rig.get("/_snapshot/vault/_continuous").await["covered"].take();
+    covered
+        .as_array()
+        .unwrap()
+        .iter()
+        .any(|it| (it["from_epoch"].as_u64()..=it["to_epoch"].as_u64()).contains(&Some(epoch)))
 }
 
 /// Nobody resumes a task once the story has ended.
@@ -222,9 +242,7 @@ fn a_snapshot_keeps_its_pin_while_a_slow_store_lets_it_begin() {
 #[test]
 fn a_replay_keeps_to_its_rate() {
     for_seeds(1, shape, async |rig| {
-        let settings = json!({"bucket": Bucket::NAME, "continuous": true});
-        rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
-        await_coverage(rig, 0).await;
+        add_hourly_vault(rig).await;
         rig.load("shop", DOCUMENTS).await;
         let (epoch, contents) = rig.contents("shop").await;
         await_coverage(rig, epoch).await;

@@ -28,6 +28,8 @@ pub async fn scrape(request: Request<'_>, traffic: &Traffic, more: &dyn MoreEndp
     let help =
         "Failures of the snapshots, restores and continuous backups that it has run, and damage that they have found.";
     gauges.counters("snapshot_failures_total", help, [])([], more.snapshot_failures() as f64);
+    let help = "The age of what the continuous backup that lags the most can restore, or 0 if there is none.";
+    gauges.one("continuous_backup_lag_seconds", help, more.continuous_backup_lag().as_secs_f64());
     if scope == Scope::Cluster {
         let (status, usage) =
             request.deadline.hear_nodes(join(request.gateway.shared_status(), request.gateway.shared_usage())).await?;

@@ -1,35 +1,35 @@
 //! A continuous backup: a job that follows every index, and saves the changes once a second as a [`Segment`].
 //!
 //! It also starts a snapshot at each interval, for the log to go on from, and a `_cleanup`, which applies the retention.
-//! No failure ends it. If it has been unable to save changes until the cluster has dropped them, it begins a new stream,
-//! with a new snapshot.
+//! Only its repository's definition ends it. If its stream cannot go on, as when the cluster has dropped changes that it
+//! was unable to save, it begins a new one, with a new snapshot.
 
+use crate::coverage::Coverage;
 use crate::endpoints::{call, running_tasks, segment};
 use crate::format::*;
 use crate::repository::{Repository, names_in};
-use crate::store::{Store, sha256};
+use crate::segments::{self, End, Last, Outcome};
+use crate::store::Store;
 use crate::{Snapshots, alarm, create, delete};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{ChangePage, Followed, JobEffect, ReadOptions, Reader, WantedChanges};
+use epochal_gateway::{Followed, JobEffect, JobInfo};
 use epochal_jobs::{Job, Stage, Step};
-use epochal_model::{ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, ErrorKind, Index};
-use epochal_platform::in_proportion_to;
+use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
 const BETWEEN_SEGMENTS: Duration = Duration::from_secs(1);
-/// While nothing changes, a segment says so this often, in milliseconds.
-const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
 /// After a snapshot that has failed, the next begins no sooner.
 const BETWEEN_TRIES: Time = 30_000;
 /// The cluster is told this often which changes are saved, so that it need not keep them.
 const BETWEEN_RELEASES: Duration = Duration::from_secs(10);
-const PAGE_BYTES: usize = 8 << 20;
+/// It looks this often whether it still has a snapshot to go on from.
+const BETWEEN_CHECKS: Duration = Duration::from_secs(5);
 
 pub struct Continuous {
     snapshots: Snapshots,
@@ -39,6 +39,7 @@ pub struct Continuous {
     store: Option<Store>,
     next_turn: Instant,
     next_release: Instant,
+    next_check: Instant,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,10 +57,18 @@ pub struct Progress {
     /// What is wrong with the log, and with the snapshots.
     error: Option<String>,
     snapshot_error: Option<String>,
+    #[serde(default)]
+    last: Last,
+    /// A snapshot that the stream goes on from.
+    #[serde(default)]
+    base: Option<String>,
+    /// All that was acknowledged by then can be restored.
+    #[serde(default)]
+    covered_until: Time,
 }
 
 impl Job for Continuous {
-    const KIND: &'static str = "cluster:admin/snapshot/continuous";
+    const KIND: &'static str = epochal_jobs::CONTINUOUS_BACKUP;
 
     type Context = Snapshots;
     type Cursor = Progress;
@@ -67,8 +76,16 @@ impl Job for Continuous {
     fn parse(snapshots: &Snapshots, request: &mut Request<'_>) -> Result<Continuous> {
         let run = request.params.number("run")?.unwrap_or_default();
         let (repository, _) = names_in(&snapshots.settings, request)?;
-        let (next_turn, next_release) = (Instant::now(), Instant::now());
-        Ok(Continuous { snapshots: snapshots.clone(), repository, run, store: None, next_turn, next_release })
+        let [next_turn, next_release, next_check] = [Instant::now(); 3];
+        Ok(Continuous {
+            snapshots: snapshots.clone(),
+            repository,
+            run,
+            store: None,
+            next_turn,
+            next_release,
+            next_check,
+        })
     }
 
     fn description(&self) -> String {
@@ -85,18 +102,30 @@ impl Job for Continuous {
         self.next_turn = Instant::now() + BETWEEN_SEGMENTS;
         let all = Repository::all(step.gateway(), step.time_left()).await?;
         let Some(repository) = all.into_iter().find(|it| it.name == self.repository && it.run == self.run) else {
-            return Ok(self.cancel(step, progress));
+            return Ok(Some(Stage::ended(Reply::ok(&json!({"saved_epoch": progress.epoch})))));
         };
-        if progress.stream.is_none() {
+        let Some(stream) = progress.stream.clone() else {
             // The stream's name is kept before anything is written under it.
             progress.begin_stream(step, step.effect()?)?;
             return Ok(None);
-        }
+        };
         let store = match self.store.take() {
             Some(store) => store,
             None => repository.open(&self.snapshots.settings, step.gateway()).await?,
         };
-        save_segment(step, &store, progress).await?;
+        let Progress { epoch, time, last, .. } = *progress;
+        let end = End { epoch, time, definitions: progress.definitions.clone(), last };
+        match segments::save(step, &store, &stream, end).await? {
+            Outcome::EndsAt(End { epoch, time, definitions, last }) => {
+                let covered_until = if progress.base.is_some() { last.looked } else { progress.covered_until };
+                *progress = Progress { epoch, time, definitions, last, covered_until, ..progress.clone() };
+            }
+            Outcome::Broken(reason, epoch) => {
+                alarm::raise(format_args!("the continuous backup [{}] {reason}", store.name));
+                progress.begin_stream(step, epoch)?;
+                progress.snapshot_error = Some(format!("it {reason}, and needs a new snapshot"));
+            }
+        }
         progress.error = None;
         if Instant::now() >= self.next_release {
             step.ask_for(JobEffect::Release(progress.epoch));
@@ -110,8 +139,8 @@ impl Job for Continuous {
         Ok(None)
     }
 
-    fn cancel(&self, _: &Step, progress: &Progress) -> Option<Stage<Progress>> {
-        Some(Stage::ended(Reply::ok(&json!({"saved_epoch": progress.epoch}))))
+    fn cancel(&self, _: &Step, _: &Progress) -> Option<Stage<Progress>> {
+        None
     }
 
     fn fail(&self, _: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
@@ -125,7 +154,13 @@ impl Job for Continuous {
 
     fn progress(&self, progress: &Progress) -> Json {
         let error = progress.error.as_ref().or(progress.snapshot_error.as_ref());
-        json!({"saved_epoch": progress.epoch, "saved_time_in_millis": progress.time, "error": error})
+        json!({
+            "saved_epoch": progress.epoch,
+            "saved_time_in_millis": progress.time,
+            "covered_time_in_millis": progress.covered_until,
+            "stream": progress.stream,
+            "error": error,
+        })
     }
 }
 
@@ -133,35 +168,83 @@ pub fn description(repository: &str, run: u64) -> String {
     format!("continuous backup [{repository}] {run:x}")
 }
 
+/// A part of what [`Job::progress`] has given.
+pub fn status(task: &JobInfo, key: &str) -> Json {
+    task.progress.parse::<Json>().ok().and_then(|mut it| it.get_mut(key).map(Json::take)).unwrap_or_default()
+}
+
+/// Those that some tasks are writing.
+pub fn running_streams(tasks: &BTreeMap<String, JobInfo>) -> BTreeSet<String> {
+    let own = tasks.values().filter(|task| task.kind == Continuous::KIND);
+    own.filter_map(|task| status(task, "stream").as_str().map(String::from)).collect()
+}
+
+/// The time from which a task's lag counts. A gateway of the last release tells only that of its last segment.
+pub fn covered_until(task: &JobInfo) -> Time {
+    let time = status(task, "covered_time_in_millis").as_i64().or(status(task, "saved_time_in_millis").as_i64());
+    time.unwrap_or_default().max(task.started.0)
+}
+
 impl Progress {
     fn begin_stream(&mut self, step: &Step, epoch: Epoch) -> Result<()> {
         let stream = Some(stream_name(step.gateway().cluster().ok_or_else(Failure::panic)?, epoch));
-        *self = Progress { stream, epoch, time: self.time, ..Progress::default() };
+        *self = Progress { stream, epoch, time: self.time, covered_until: self.covered_until, ..Progress::default() };
+        Ok(())
+    }
+
+    /// Has a snapshot taken soon, unless the stream has one to go on from.
+    async fn check_base(&mut self, store: &Store) -> Result<()> {
+        let stream = self.stream.as_deref().unwrap_or_default();
+        if let Some(name) = &self.base
+            && let Ok(Some(manifest)) = store.manifest(name).await
+            && manifest.head.is_base_of(stream)
+        {
+            return Ok(());
+        }
+        let all = Coverage::all(store, &store.roots().await?.manifests).await?;
+        let own = all.into_iter().find(|it| it.stream == stream && it.last.epoch >= self.epoch);
+        let former = std::mem::replace(&mut self.base, own.and_then(|mut it| it.bases.pop()).map(|it| it.head.name));
+        match (former, &self.base) {
+            (_, Some(_)) => {}
+            (None, None) => self.next_snapshot = self.next_snapshot.min(store.now() + BETWEEN_TRIES),
+            (Some(name), None) => {
+                self.next_snapshot = 0;
+                return Err(Failure::illegal(format!("the snapshot [{name}] is gone, and another will be taken")));
+            }
+        }
         Ok(())
     }
 }
 
 impl Continuous {
     async fn see_to_snapshots(
-        &self,
+        &mut self,
         step: &Step,
         store: &Store,
         repository: &Repository,
         progress: &mut Progress,
     ) -> Result<()> {
         let path = format!("/_snapshot/{}", segment(&repository.name));
-        let interval = repository.interval.as_millis() as Time;
+        let interval = repository.interval.as_millis().try_into().unwrap_or(Time::MAX);
         progress.next_snapshot = progress.next_snapshot.min(store.now().saturating_add(interval));
+        if progress.awaited.is_none() && Instant::now() >= self.next_check {
+            self.next_check = Instant::now() + BETWEEN_CHECKS;
+            match progress.check_base(store).await {
+                // The log tells of a store that is failing, and stops doing so once that is over.
+                Err(failure) if !failure.is_final() => progress.error = Some(failure.reason),
+                checked => checked?,
+            }
+        }
         if let Some(name) = progress.awaited.clone() {
-            let tasks = running_tasks(&step.request()).await?;
+            let tasks = running_tasks(step.gateway(), step.time_left()).await?;
             if tasks.contains_key(&create::description(&repository.name, &name)) {
                 return Ok(());
             }
-            let manifest = store.root::<Manifest>(&manifest_path(&name)).await?;
+            let manifest = store.manifest(&name).await?;
             progress.awaited = None;
             let failed = || Failure::illegal(format!("the snapshot [{name}] has failed, and another will be tried"));
             progress.next_snapshot = manifest.ok_or_else(failed)?.head.started.saturating_add(interval);
-            progress.snapshot_error = None;
+            (progress.base, progress.snapshot_error) = (Some(name), None);
             if !tasks.contains_key(&delete::description(&repository.name, None)) {
                 let path = format!("{path}/_cleanup?wait_for_completion=false");
                 call(step.request(), &self.snapshots, "POST", &path, &json!({})).await?;
@@ -174,111 +257,4 @@ impl Continuous {
         }
         Ok(())
     }
-}
-
-fn fresh(step: &Step) -> ReadOptions {
-    ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() }
-}
-
-/// Saves all changes up to a fresh epoch.
-async fn save_segment(step: &Step, store: &Store, progress: &mut Progress) -> Result<()> {
-    let (stream, after, copies) =
-        (progress.stream.clone().unwrap_or_default(), progress.epoch, step.gateway().copies());
-    let survey = |reader: Reader| async move {
-        let indexes = reader.indexes();
-        let is_lost = indexes.iter().any(|index| reader.floor_of_changes(index.id) > Some(after));
-        Ok((Definitions::read(&reader, &indexes, copies, true), indexes, is_lost))
-    };
-    let read = step.gateway().read_for(&step.request().account.part(), fresh(step), survey).await?;
-    let ((definitions, indexes, is_lost), epoch, time) = (read.value, read.epoch, store.now().max(progress.time));
-    if is_lost && let Some(saved) = store.root::<Segment>(&segment_path(&stream, after)).await? {
-        // This run was held up, and another has saved and released them meanwhile.
-        (progress.epoch, progress.time, progress.definitions) = (saved.epoch, saved.time, None);
-        return Ok(());
-    } else if is_lost {
-        alarm::raise(format_args!(
-            "the continuous backup [{}] lacks the changes of epochs {after} to {epoch}",
-            store.name
-        ));
-        return progress.begin_stream(step, epoch);
-    } else if epoch <= after {
-        return Ok(());
-    }
-
-    let mut changes = Vec::new();
-    for index in &indexes {
-        save_changes(step, store, &format!("changes/{stream}/{:020}", after.0), index, (after, epoch), &mut changes)
-            .await?;
-    }
-    let text = serde_json::to_vec(&definitions).expect("they serialize");
-    let hash = sha256(&text);
-    let definitions = match &progress.definitions {
-        Some((known, _)) if *known == hash && changes.is_empty() && time < progress.time + BETWEEN_EMPTY_SEGMENTS => {
-            return Ok(());
-        }
-        Some((known, object)) if *known == hash => object.clone(),
-        _ => store.put_text(&format!("changes/{stream}/definitions"), text).await?.0,
-    };
-    // A folder that is no longer mounted would take the segment as well.
-    store.check_format().await?;
-    let (segment, path) = (Segment { after, epoch, time, definitions, changes }, segment_path(&stream, after));
-    progress.definitions = Some((hash, segment.definitions.clone()));
-    // An earlier try may have written it, with an earlier end.
-    let segment = if store.create_root(&path, &segment).await? { segment } else { store.required(&path).await? };
-    progress.definitions.take_if(|(_, object)| *object != segment.definitions);
-    (progress.epoch, progress.time) = (segment.epoch, segment.time);
-    Ok(())
-}
-
-async fn save_changes(
-    step: &Step,
-    store: &Store,
-    folder: &str,
-    index: &Arc<Index>,
-    (after, through): (Epoch, Epoch),
-    saved: &mut Vec<Changes>,
-) -> Result<()> {
-    let mut from = ChangePosition::after(after);
-    let max_bytes = PAGE_BYTES.min(step.gateway().memory() / 256);
-    while from.epoch < through {
-        let wanted =
-            WantedChanges { index: index.id, from, slice: ChangeSlice::WHOLE, max_count: usize::MAX, max_bytes };
-        let account = step.request().account.part();
-        let read = |reader: Reader| async move { reader.changes(wanted).await };
-        let ChangePage { mut changes, next, .. } = match step.gateway().read_for(&account, fresh(step), read).await {
-            // The next try no longer finds the index, or else finds that changes are lost.
-            Err(error) if error.kind == ErrorKind::ChangesGone => {
-                return Err(ErrorKind::Unavailable.because(error.reason).into());
-            }
-            read => read?.value,
-        };
-        from = next;
-        changes.retain(|change| change.epoch <= through);
-        if !changes.is_empty() {
-            let (text, mappings) = in_proportion_to(account.charged(), || render_changes(index, changes))?;
-            saved.push(Changes { index: index.id, object: store.put_text(folder, text).await?.0, mappings });
-        }
-    }
-    Ok(())
-}
-
-fn render_changes(index: &Index, changes: Vec<DocumentChange>) -> Result<(Vec<u8>, Mappings)> {
-    let as_document = |DocumentChange { id, epoch, seq, version, routing, source, .. }| Document {
-        id,
-        version,
-        seq,
-        epoch,
-        routing,
-        source,
-        original_epoch: Default::default(),
-    };
-    let documents = Vec::from_iter(changes.into_iter().map(as_document));
-    let (plain, mappings) = render(index, &documents)?;
-    let mut text = Vec::with_capacity(plain.len() + 24 * documents.len());
-    for (document, line) in documents.iter().zip(lines(&plain)) {
-        text.extend(format!(r#"{{"_epoch":{},"#, document.epoch).bytes());
-        text.extend(&line[1..line.len() - "}\n".len()]);
-        text.extend(if document.source.is_some() { "}\n" } else { "null}\n" }.bytes());
-    }
-    Ok((text, mappings))
 }

@@ -5,15 +5,17 @@
 //! with its gaps. Nothing is taken on trust: a line counts only if the scan has found the very same, and a damaged object is
 //! written anew. A document that has left its span without being edited is [looked up](crate::moved).
 
+use crate::endpoints::running_tasks;
 use crate::format::*;
 use crate::moved::{self, Balance};
 use crate::repository::{Repository, check_name, names_in};
 use crate::store::{Store, fault, is_damage};
-use crate::{Settings, alarm};
+use crate::{Settings, alarm, continuous};
 use bytes::Bytes;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::{Selection, count_documents};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_gateway::{Pin, PinUse, ReadOptions, Reader};
@@ -46,6 +48,8 @@ pub struct Create {
     selection: Selection,
     has_global_state: bool,
     metadata: Option<Json>,
+    /// Whether a continuous backup has asked for it.
+    is_automatic: bool,
     /// What has been read of the repository.
     opened: Option<(Store, Begun)>,
 }
@@ -112,6 +116,7 @@ impl Job for Create {
             selection: Selection::default().overridden_by(&mut body)?,
             has_global_state: body.read("include_global_state", json::flag)?.unwrap_or(true),
             metadata: body.read("metadata", json::members)?.map(Json::from),
+            is_automatic: request.is_restoring(),
             settings: settings.clone(),
             repository,
             name,
@@ -131,9 +136,11 @@ impl Job for Create {
         let gateway = step.gateway().clone();
         let repository = Repository::find(&step.request(), &self.repository).await?.writable()?;
         let store = repository.open(&self.settings, &gateway).await?;
-        if store.has(&manifest_path(&self.name)).await? {
+        if self.is_name_taken(&store).await? {
             return Err(self.name_is_taken());
         }
+        let streams = continuous::running_streams(&running_tasks(step.gateway(), step.time_left()).await?);
+        let is_anchored = gateway.is_at(ClusterVersion::V9, step.time_left()).await?;
         let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
         step.note_pin(pin);
         let (started, this, copies) = (store.now(), &*self, gateway.copies());
@@ -151,6 +158,10 @@ impl Job for Create {
             has_global_state: self.has_global_state,
             is_base: self.indexes.is_none(),
             metadata: self.metadata.clone(),
+            is_anchored,
+            is_clients: !self.is_automatic,
+            // Until then, a gateway that runs a continuous backup may not tell its stream.
+            streams: is_anchored.then_some(streams),
         };
         let write = async {
             let begun = announce(&store, head, &indexes).await?;
@@ -202,6 +213,7 @@ impl Job for Create {
             if let Ok(end) = self.find_manifest(&store, progress).await {
                 return Ok(Some(end));
             }
+            store.delete(&anchor_path(&self.name, &progress.uuid)).await?;
             store.replace_root(&path, &Begun { parent: None, failure: Some(reason.clone()), ..begun }).await?;
             return Ok(Some(self.failed(progress)));
         }
@@ -214,10 +226,10 @@ impl Job for Create {
         }
         let manifest = gather(&store, begun.head, progress).await?;
         if store.has(&path).await? {
-            store.create_root(&manifest_path(&self.name), &manifest).await?;
+            store.claim_name(&manifest).await?;
         }
         let end = self.find_manifest(&store, progress).await;
-        if end.is_ok() || store.has(&manifest_path(&self.name)).await? {
+        if end.as_ref().err().is_none_or(Failure::is_final) {
             // If this fails, the next sweep sees to it.
             let _ = store.delete(&path).await;
         }
@@ -264,21 +276,27 @@ impl Create {
         Ok((definitions, counts, reader.partitions()?.ids().collect()))
     }
 
-    /// It has succeeded exactly if the repository has its manifest.
-    async fn find_manifest(&self, store: &Store, progress: &Progress) -> Result<Stage<Progress>> {
-        match store.root::<Manifest>(&manifest_path(&self.name)).await? {
-            Some(manifest) if manifest.head.uuid != progress.uuid => Err(self.name_is_taken()),
-            Some(manifest) if store.has(&manifest.definitions).await? => {
-                Ok(Stage::ended(Reply::ok(&json!({"snapshot": describe(&manifest.head, Ok(&manifest))}))))
-            }
-            found => {
-                // This run was held up until another had ended the job, and the snapshot had been deleted.
-                if found.is_some() {
-                    store.delete(&manifest_path(&self.name)).await?;
-                }
-                Err(fault(&self.repository, "the snapshot has been deleted meanwhile"))
-            }
+    async fn is_name_taken(&self, store: &Store) -> Result<bool> {
+        match store.manifest(&self.name).await {
+            Err(failure) if is_damage(&failure) => Ok(true),
+            found => Ok(found?.is_some()),
         }
+    }
+
+    /// It has succeeded exactly if the repository has its manifest, and the copy of that.
+    async fn find_manifest(&self, store: &Store, progress: &Progress) -> Result<Stage<Progress>> {
+        let deleted = || fault(&self.repository, "the snapshot has been deleted meanwhile");
+        let manifest = store.manifest(&self.name).await?.ok_or_else(deleted)?;
+        if manifest.head.uuid != progress.uuid {
+            return Err(self.name_is_taken());
+        } else if manifest.head.is_anchored {
+            store.create_root(&copy_path(&self.name, &progress.uuid), &manifest).await?;
+        }
+        if !(store.is_kept(&manifest.head).await? && store.has(&manifest.definitions).await?) {
+            store.delete_snapshot(&self.name, Some(&progress.uuid)).await?;
+            return Err(deleted());
+        }
+        Ok(Stage::ended(Reply::ok(&json!({"snapshot": describe(&manifest.head, Ok(&manifest))}))))
     }
 
     fn name_is_taken(&self) -> Failure {
@@ -356,11 +374,15 @@ async fn announce(store: &Store, head: Head, indexes: &[(IndexId, Option<u64>)])
     let shared = |it: &Manifest| indexes.iter().filter(|(id, _)| it.indexes.contains_key(id)).count();
     let manifests = store.roots().await?.manifests.into_iter();
     let parent = manifests.filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
+    let anchor = head.is_anchored.then(|| anchor_path(&head.name, &head.uuid));
     let (path, mut begun) = (begun_path(&head.name, &head.uuid), Begun { head, parent, failure: None });
     store.replace_root(&path, &begun).await?;
+    if let Some(anchor) = anchor {
+        store.replace_root(&anchor, &json!({})).await?;
+    }
     // Only a parent that is still there now is sure to have been spared by every sweep.
     if let Some(Manifest { head, .. }) = &begun.parent
-        && store.root::<Manifest>(&manifest_path(&head.name)).await?.is_none_or(|it| it.head.uuid != head.uuid)
+        && store.manifest(&head.name).await?.is_none_or(|it| it.head.uuid != head.uuid)
     {
         begun.parent = None;
         store.replace_root(&path, &begun).await?;

@@ -7,9 +7,8 @@
 use crate::endpoints::{choose_snapshots, running_tasks};
 use crate::format::*;
 use crate::repository::{Repository, names_in};
-use crate::restore::moment::Coverage;
-use crate::store::{AT_ONCE, Roots, Store, is_damage};
-use crate::{Settings, alarm};
+use crate::store::{AT_ONCE, Store};
+use crate::{Settings, alarm, retention};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
@@ -63,9 +62,9 @@ impl Job for Delete {
         if let Some(names) = &self.names {
             let roots = store.roots().await?;
             let chosen = choose_snapshots(&store, &roots, names, false)?;
-            snapshots.extend(
-                roots.heads().filter(|it| chosen.contains(&it.name)).map(|it| (it.name.clone(), Some(it.uuid.clone()))),
-            );
+            let all = &roots.anchors | &roots.heads().map(|it| (it.name.clone(), it.uuid.clone())).collect();
+            snapshots
+                .extend(all.into_iter().filter(|it| chosen.contains(&it.0)).map(|(name, uuid)| (name, Some(uuid))));
             snapshots.extend(roots.damaged_names().filter(|it| chosen.contains(*it)).map(|name| (name.into(), None)));
         }
         Ok(Stage::Running(Doomed { repository, snapshots }))
@@ -74,10 +73,11 @@ impl Job for Delete {
     async fn advance(&mut self, step: &mut Step, doomed: &mut Doomed) -> Result<Option<Stage<Doomed>>> {
         let store = doomed.repository.open(&self.settings, step.gateway()).await?;
         for (name, uuid) in &doomed.snapshots {
-            delete_snapshot(&store, name, uuid.as_deref()).await?;
+            store.delete_snapshot(name, uuid.as_deref()).await?;
         }
+        store.check_identity().await?;
         if self.names.is_none() && doomed.repository.is_continuous {
-            expire(&store, store.now().saturating_sub(doomed.repository.retention.as_millis() as Time)).await?;
+            retention::expire(step, &store, &doomed.repository).await?;
         }
         let answer = match (sweep(step, &store).await, &self.names) {
             (Ok((blobs, bytes)), None) => json!({"results": {"deleted_bytes": bytes, "deleted_blobs": blobs}}),
@@ -106,65 +106,23 @@ pub fn description(repository: &str, names: Option<&str>) -> String {
     names.map_or(format!("clean up [{repository}]"), |names| format!("delete [{repository}:{names}]"))
 }
 
-/// One that is running stops when it finds that.
-async fn delete_snapshot(store: &Store, name: &str, uuid: Option<&str>) -> Result<()> {
-    if let Some(uuid) = uuid {
-        store.delete(&begun_path(name, uuid)).await?;
-    }
-    match store.root::<Manifest>(&manifest_path(name)).await {
-        Ok(manifest) if manifest.as_ref().is_none_or(|it| Some(it.head.uuid.as_str()) != uuid) => Ok(()),
-        Err(failure) if !is_damage(&failure) => Err(failure),
-        _ => store.delete(&manifest_path(name)).await,
-    }
-}
-
-/// Keeps what it takes to restore every moment from some time on. It deletes no snapshot that a client has made.
-async fn expire(store: &Store, cutoff: Time) -> Result<()> {
-    let Roots { mut manifests, begun, .. } = store.roots().await?;
-    manifests.retain(|it| it.head.name.starts_with(AUTOMATIC));
-    let coverages = Coverage::all(store, &manifests).await?;
-    let bases = coverages.iter().flat_map(|it| it.bases.iter().map(move |base| (&base.head, &it.stream)));
-    let Some((kept, its_stream)) = bases.filter(|it| it.0.started <= cutoff).max_by_key(|it| it.0.started) else {
-        return Ok(());
-    };
-    let heads = manifests.iter().map(|it| &it.head).chain(begun.iter().map(|it| &it.head));
-    for head in heads.filter(|it| it.name.starts_with(AUTOMATIC) && it.started < kept.started) {
-        delete_snapshot(store, &head.name, Some(&head.uuid)).await?;
-    }
-    for (stream, afters) in store.streams().await? {
-        let last: Segment = store.required(&segment_path(&stream, afters[afters.len() - 1])).await?;
-        let count = match stream == *its_stream {
-            true => afters.partition_point(|&after| after <= kept.epoch).saturating_sub(1),
-            false if last.time < kept.started => afters.len(),
-            false => continue,
-        };
-        // One at a time from the oldest, so that what is left has no gap.
-        for &after in &afters[..count] {
-            store.delete(&segment_path(&stream, after)).await?;
-        }
-        let first_kept = afters.get(count).map(|after| format!("changes/{stream}/{:020}", after.0));
-        let files = store.list(&format!("changes/{stream}")).await?.into_iter().map(|it| it.location.to_string());
-        store.delete_all(files.filter(|path| first_kept.as_ref().is_none_or(|first| path < first)).collect()).await?;
-    }
-    Ok(())
-}
-
 /// Gives how many objects it has deleted, and their bytes.
 async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
-    let objects = store.list("objects").await?;
-    let writer = |path: &str| path.split('/').nth(1).unwrap_or_default().to_owned();
+    let mut objects = store.list("objects").await?;
+    objects.retain(|it| writer_of(&it.path).is_some());
+    let writer = |path: &str| writer_of(path).unwrap_or_default().to_owned();
     let mut last_written = BTreeMap::<_, Time>::new();
     for object in &objects {
-        let last = last_written.entry(writer(object.location.as_ref())).or_default();
-        *last = object.last_modified.timestamp_millis().max(*last);
+        let last = last_written.entry(writer(&object.path)).or_default();
+        *last = object.written.max(*last);
     }
     let mut roots = store.roots().await?;
-    let tasks = running_tasks(&step.request()).await?;
+    let tasks = running_tasks(step.gateway(), step.time_left()).await?;
     let is_dead = |Begun { head, failure, .. }: &Begun| {
         let last = last_written.get(&head.uuid).map_or(head.started, |&last| last.max(head.started));
         let has_ended = roots.manifests.iter().any(|it| it.head.uuid == head.uuid);
         let is_running = tasks.contains_key(&crate::create::description(&store.name, &head.name));
-        has_ended || failure.is_none() && !is_running && store.now() - last > MAX_SILENCE
+        !is_running && (has_ended || failure.is_none() && store.now() - last > MAX_SILENCE)
     };
     let dead =
         Vec::from_iter(roots.begun.iter().filter(|it| is_dead(it)).map(|it| begun_path(&it.head.name, &it.head.uuid)));
@@ -176,9 +134,13 @@ async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
         roots = store.roots().await?;
     }
     // There is no telling what a damaged manifest names.
-    if let Some(failure) = roots.damaged.into_values().next() {
+    if let Some(failure) = roots.damaged.pop_first().map(|it| it.1) {
         return Err(failure);
     }
+    let uuids = BTreeSet::from_iter(roots.heads().map(|it| &it.uuid));
+    let loose = roots.anchors.iter().filter(|it| !uuids.contains(&it.1)).map(|(name, uuid)| anchor_path(name, uuid));
+    let remains = Vec::from_iter(loose.chain(roots.remains.iter().cloned()));
+    store.delete_all(remains).await?;
 
     let running = Vec::from_iter(roots.begun.iter().filter(|it| it.failure.is_none()));
     let manifests = Vec::from_iter(roots.manifests.iter().chain(running.iter().filter_map(|it| it.parent.as_ref())));
@@ -191,7 +153,7 @@ async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
         named.extend(list?.spans.into_iter().flat_map(|span| span.pieces).map(|piece| piece.object));
     }
     let is_needed = |path: &str| named.contains(path) || running.iter().any(|it| it.head.uuid == writer(path));
-    let garbage = Vec::from_iter(objects.iter().filter(|it| !is_needed(it.location.as_ref())));
-    store.delete_all(Vec::from_iter(garbage.iter().map(|it| it.location.to_string()))).await?;
-    Ok((garbage.len(), garbage.iter().map(|it| it.size).sum()))
+    let garbage = Vec::from_iter(objects.iter().filter(|it| !is_needed(&it.path)));
+    store.delete_all(Vec::from_iter(garbage.iter().map(|it| it.path.clone()))).await?;
+    Ok((garbage.len(), garbage.iter().map(|it| it.bytes).sum()))
 }

@@ -2,24 +2,27 @@
 
 use crate::Settings;
 use crate::continuous::{self, Continuous};
+use crate::coverage::{Coverage, Range};
 use crate::create::{self, Create};
 use crate::delete::Delete;
-use crate::format::{Manifest, iso, manifest_path};
+use crate::format::{Manifest, Time, manifest_path};
 use crate::repository::{self, Repository, TIMEOUTS};
-use crate::restore::{Restore, moment::Coverage};
-use crate::store::{Roots, Store};
+use crate::restore::Restore;
+use crate::roots::Roots;
+use crate::store::{IF_ABSENT, Store};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{MoreEndpoints, Route, route};
 use epochal_api::shared::{Cell, Table};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
-use epochal_gateway::JobInfo;
+use epochal_gateway::{Gateway, JobInfo};
 use epochal_jobs::{Job, Jobs};
 use epochal_model::Pattern;
 use futures::future::{BoxFuture, FutureExt};
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Uri};
+use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,13 +34,20 @@ const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// One gateway's endpoints for snapshots, and behind them those of its other jobs. Clones share it.
 #[derive(Clone)]
 pub struct Snapshots {
-    jobs: Jobs,
+    pub(crate) jobs: Jobs,
+    pub(crate) gateway: Gateway,
+    /// The earliest time that a continuous backup was last seen to have reached.
+    pub(crate) covered_until: Arc<Mutex<Option<Time>>>,
     pub(crate) settings: Arc<Settings>,
 }
 
 impl MoreEndpoints for Snapshots {
     fn snapshot_failures(&self) -> u64 {
         crate::alarm::count()
+    }
+
+    fn continuous_backup_lag(&self) -> Duration {
+        self.lag()
     }
 
     fn route<'a>(&'a self, route: Route<'a>, request: Request<'a>) -> Option<BoxFuture<'a, Result<Reply>>> {
@@ -71,12 +81,14 @@ impl MoreEndpoints for Snapshots {
 impl Snapshots {
     /// Has a runner resume this crate's jobs too.
     pub fn start(jobs: Jobs, settings: Settings) -> Snapshots {
-        let snapshots = Snapshots { jobs: jobs.clone(), settings: Arc::new(settings) };
+        let (gateway, covered_until) = (jobs.gateway().clone(), Arc::default());
+        let snapshots = Snapshots { jobs: jobs.clone(), gateway, covered_until, settings: Arc::new(settings) };
         let context = Arc::new(snapshots.settings.clone());
         jobs.add_kind::<Create>(context.clone());
         jobs.add_kind::<Restore>(context.clone());
         jobs.add_kind::<Delete>(context);
         jobs.add_kind::<Continuous>(Arc::new(snapshots.clone()));
+        jobs.gateway().host().spawn(snapshots.clone().supervise()).detach();
         snapshots
     }
 
@@ -94,11 +106,11 @@ impl Snapshots {
         let mut repository = Repository::parse(name, request.object("repository")?)?;
         let Request { gateway, deadline, .. } = request;
         gateway.require_version_8("[_snapshot]", deadline.left()).await?;
-        self.check(&request, &repository).await?;
-
         let old = Repository::all(gateway, deadline.left()).await?;
-        let old = old.into_iter().find(|it| it.name == name && it.is_continuous && it.place == repository.place);
-        let tasks = running_tasks(&request).await?;
+        let old = old.into_iter().find(|it| it.name == name && it.place == repository.place);
+        repository.identity = Some(self.check(&request, &repository, old.as_ref()).await?);
+
+        let tasks = running_tasks(gateway, deadline.left()).await?;
         let running = old.map(|it| it.run).filter(|&run| tasks.contains_key(&continuous::description(name, run)));
         if repository.is_continuous {
             repository.run = running.unwrap_or(gateway.host().random() >> 1 | 1);
@@ -106,19 +118,35 @@ impl Snapshots {
         let definition = serde_json::to_string(&repository).expect("it serializes").into();
         gateway.set_repository(name.into(), Some(definition), None, deadline.left()).await?;
         if repository.is_continuous && running.is_none() {
-            let (query, headers) = (format!("run={}", repository.run), HeaderMap::new());
-            let start = Request { headers: &headers, params: Params::parse(&query)?, ..request };
-            self.jobs.run::<Continuous>(self, start, false).await?;
+            // The definition stands, so if this fails, the supervisors start it.
+            let _ = self.start_backup(&repository).await;
         }
         Ok(Reply::ok(&json!({"acknowledged": true})))
     }
 
-    async fn check(&self, request: &Request<'_>, repository: &Repository) -> Result<()> {
+    /// Gives the store's identity. One that is registered is never set up again, since it may only be unmounted.
+    async fn check(
+        &self,
+        request: &Request<'_>,
+        repository: &Repository,
+        registered: Option<&Repository>,
+    ) -> Result<u64> {
         let refused = |reason| Failure::bad_request("repository_exception", format!("[{}] {reason}", repository.name));
+        let is_new = registered.is_none() && !repository.is_read_only;
+        let store = repository.connect(&self.settings, request.gateway, is_new).await;
         let store =
-            repository.connect(&self.settings, request.gateway, !repository.is_read_only).await.map_err(refused)?;
-        let checked = if repository.is_read_only { store.check_format().await } else { store.set_up().await };
-        checked.map_err(|failure| Failure::new(500, "repository_verification_exception", failure.reason))
+            store.map_err(|it| refused(if registered.is_some() { format!("{it}; {IF_ABSENT}") } else { it }))?;
+        let check = async {
+            if is_new {
+                store.set_up().await?;
+            }
+            let store = store.identify(registered.and_then(|it| it.identity)).await?;
+            if !repository.is_read_only {
+                store.probe().await?;
+            }
+            Result::Ok(store.identity)
+        };
+        check.await.map_err(|failure| Failure::new(500, "repository_verification_exception", failure.reason))
     }
 
     async fn verify(&self, mut request: Request<'_>, name: &str) -> Result<Reply> {
@@ -126,7 +154,7 @@ impl Snapshots {
         request.finish_without_body()?;
         let repository = Repository::find(&request, name).await?;
         repository.open(&self.settings, request.gateway).await?;
-        self.check(&request, &repository).await?;
+        self.check(&request, &repository, Some(&repository)).await?;
         Ok(Reply::ok(&json!({"nodes": {"epochal": {"name": "this gateway"}}})))
     }
 
@@ -141,7 +169,7 @@ impl Snapshots {
         request.finish_without_body()?;
         let store = Repository::find(&request, name).await?.open(&self.settings, request.gateway).await?;
         // In this order, so that a snapshot that ends meanwhile is not taken for dead.
-        let tasks = running_tasks(&request).await?;
+        let tasks = running_tasks(request.gateway, request.deadline.left()).await?;
         let roots = store.roots().await?;
         let wants_current = snapshots == "_current";
         let chosen = choose_snapshots(&store, &roots, if wants_current { "*" } else { snapshots }, ignores_missing)?;
@@ -216,14 +244,17 @@ impl Snapshots {
         request.finish_without_body()?;
         let repository = Repository::find(&request, name).await?;
         let store = repository.open(&self.settings, request.gateway).await?;
-        let task = running_tasks(&request).await?.remove(&continuous::description(name, repository.run));
-        let error = task.as_ref().and_then(|it| it.progress.parse::<Json>().ok()).map(|mut it| it["error"].take());
-        let describe = |Coverage { bases, last, .. }: Coverage| {
-            let first = &bases[0].head;
-            json!({"from_epoch": first.epoch, "to_epoch": last.epoch, "from_time": iso(first.started), "to_time": iso(last.time)})
+        let task = running_tasks(request.gateway, request.deadline.left())
+            .await?
+            .remove(&continuous::description(name, repository.run));
+        let error = match &task {
+            Some(task) => continuous::status(task, "error"),
+            None => {
+                repository.is_continuous.then_some("it has no task, and the gateways are trying to start one").into()
+            }
         };
-        let covered =
-            Vec::from_iter(Coverage::all(&store, &store.roots().await?.manifests).await?.into_iter().map(describe));
+        let all = Coverage::all(&store, &store.roots().await?.manifests).await?;
+        let covered = Vec::from_iter(all.iter().flat_map(|it| &it.ranges).map(Range::to_json));
         Ok(Reply::ok(&json!({"running": task.is_some(), "error": error, "covered": covered})))
     }
 }
@@ -285,8 +316,8 @@ pub fn no_such_snapshot(repository: &str, name: &str) -> Failure {
 }
 
 /// By their descriptions.
-pub async fn running_tasks(request: &Request<'_>) -> Result<BTreeMap<String, JobInfo>> {
-    let jobs = request.gateway.jobs(None, request.deadline.left()).await?;
+pub async fn running_tasks(gateway: &Gateway, timeout: Duration) -> Result<BTreeMap<String, JobInfo>> {
+    let jobs = gateway.jobs(None, timeout).await?;
     Ok(jobs.into_iter().map(|job| (job.description.clone(), job)).collect())
 }
 

@@ -2,12 +2,14 @@
 //!
 //! | Path | Contents |
 //! | --- | --- |
-//! | `repository.json` | The format's number |
+//! | `repository.json` | The format's number, and the store's identity |
 //! | `snapshots/NAME.json` | A [`Manifest`]. It is written last, and only if there is none |
 //! | `snapshots/NAME.UUID.begun` | A [`Begun`], until that snapshot has its manifest |
+//! | `anchors/NAME.UUID` | A snapshot's [anchor](crate::roots), from its beginning to its deletion |
+//! | `anchors/NAME.UUID.json` | A copy of its manifest |
 //! | `objects/UUID/SHA256` | What the snapshot of that UUID has added: documents, [`List`]s and its [`Definitions`] |
 //! | `log/STREAM/EPOCH` | The [`Segment`] of a continuous backup that follows this epoch. It too is written last |
-//! | `changes/STREAM/EPOCH/SHA256` | Its changes |
+//! | `changes/STREAM/EPOCH/SHA256` | Its changes, and its [`Replaced`] definitions |
 //! | `changes/STREAM/definitions/SHA256` | [`Definitions`] that segments share |
 //!
 //! An *object* is Zstandard, and is named by the hash of its bytes. The other files are *roots*: JSON in an envelope with the
@@ -28,6 +30,8 @@ use std::sync::Arc;
 pub const FORMAT: u32 = 1;
 /// How the names of the snapshots that a continuous backup takes begin.
 pub const AUTOMATIC: &str = "continuous-";
+pub const UUID_DIGITS: usize = 32;
+const HASH_DIGITS: usize = 64;
 
 /// The path of an object.
 pub type Object = String;
@@ -50,6 +54,29 @@ pub struct Head {
     /// Whether it has the documents of every index, and so a log can go on from it.
     pub is_base: bool,
     pub metadata: Option<Json>,
+    /// Whether it exists only for as long as its anchor does.
+    #[serde(default)]
+    pub is_anchored: bool,
+    /// Whether a client is known to have asked for it.
+    #[serde(default)]
+    pub is_clients: bool,
+    /// The streams that its cluster was writing, if that is known. Any other may be that of a copy of the cluster.
+    #[serde(default)]
+    pub streams: Option<BTreeSet<String>>,
+}
+
+impl Head {
+    /// Whether a continuous backup has taken it.
+    pub fn is_automatic(&self) -> bool {
+        const HOUR: u64 = 60 * 60 * 1000;
+        let named = self.name.strip_prefix(AUTOMATIC).and_then(|time| time.parse::<Time>().ok());
+        !self.is_clients && named.is_some_and(|named| named.abs_diff(self.started) < HOUR)
+    }
+
+    /// Whether a stream can go on from it, if that has its epoch.
+    pub fn is_base_of(&self, stream: &str) -> bool {
+        self.is_base && is_stream_of(stream, self.cluster) && self.streams.as_ref().is_none_or(|it| it.contains(stream))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -140,6 +167,40 @@ pub struct Segment {
     pub definitions: Object,
     /// In order, for each index.
     pub changes: Vec<Changes>,
+    /// Segments from before cluster version 9 may lack it.
+    #[serde(default)]
+    pub interior: Option<Interior>,
+}
+
+/// What is known of the epochs between a segment's ends.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Interior {
+    /// The epoch that its *series* follows, and its place in that. Only the first segment of a series may be inexact or
+    /// untimed, so two segments tell whether all between them are there, and have no such flaw.
+    pub series: (Epoch, usize),
+    /// Whether it has the changes and the definitions of each of its epochs.
+    pub is_exact: bool,
+    /// Whether it may lack the changes of an index that was deleted before its end.
+    pub lacks_changes: bool,
+    /// Lines of [`Replaced`], the newest first.
+    pub replaced: Vec<Object>,
+    /// Some of its epochs, each with a time that is no earlier, if it spans more than a moment.
+    pub times: Vec<(Epoch, Time)>,
+    /// From this time to its own, it is not known which epoch was the last.
+    pub untimed: Option<Time>,
+}
+
+/// A definition as it was just before an epoch, or `None` if there was none.
+#[derive(Serialize, Deserialize)]
+pub struct Replaced(pub Epoch, pub Former);
+
+#[derive(Serialize, Deserialize)]
+pub enum Former {
+    /// With its name.
+    Index(IndexId, Option<(String, Definition)>),
+    /// By its API and its name.
+    Template(String, String, Option<String>),
+    Script(String, Option<Arc<str>>),
 }
 
 /// Lines like those of documents, which begin with their `_epoch`. A deletion's `_source` is `null`.
@@ -148,6 +209,9 @@ pub struct Changes {
     pub index: IndexId,
     pub object: Object,
     pub mappings: Mappings,
+    /// The sum of the changes' hashes, which depends neither on the pages nor on the mapping.
+    #[serde(default)]
+    pub digest: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -220,6 +284,33 @@ pub fn manifest_path(name: &str) -> String {
 
 pub fn begun_path(name: &str, uuid: &str) -> String {
     format!("snapshots/{name}.{uuid}.begun")
+}
+
+pub fn anchor_path(name: &str, uuid: &str) -> String {
+    format!("anchors/{name}.{uuid}")
+}
+
+pub fn copy_path(name: &str, uuid: &str) -> String {
+    format!("anchors/{name}.{uuid}.json")
+}
+
+/// The UUID in the path of a snapshot's object. Any other file has none.
+pub fn writer_of(path: &str) -> Option<&str> {
+    let (uuid, hash) = path.strip_prefix("objects/")?.split_once('/')?;
+    (is_hex(uuid, UUID_DIGITS) && is_hex(hash, HASH_DIGITS)).then_some(uuid)
+}
+
+pub fn is_hex(text: &str, digits: usize) -> bool {
+    text.len() == digits && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+/// Whether two objects have the same bytes, wherever they lie.
+pub fn are_alike(one: &Object, other: &Object) -> bool {
+    one.rsplit('/').next() == other.rsplit('/').next()
+}
+
+pub fn changes_folder(stream: &str, after: Epoch) -> String {
+    format!("changes/{stream}/{:020}", after.0)
 }
 
 pub fn segment_path(stream: &str, after: Epoch) -> String {

@@ -1,7 +1,8 @@
 //! Snapshots and continuous backups, in a folder or in S3-compatible storage, through OpenSearch's `_snapshot` API.
 //!
 //! `format` says what a repository holds, `settings` where one may lie, and `store` reads and writes it. The jobs are
-//! `create`, `restore`, `delete` and `continuous`, and `endpoints` has the rest of the API.
+//! `create`, `restore`, `delete` and `continuous`, and `endpoints` has the rest of the API. `roots` tells which snapshots
+//! there are, and `coverage` which epochs the `segments` of a log can restore.
 //!
 //! The gateway that runs a job does all of its reading and writing. The simulator runs all of this, on a bucket in memory.
 
@@ -10,16 +11,23 @@
 
 mod alarm;
 mod continuous;
+mod coverage;
 mod create;
 mod delete;
 mod endpoints;
 mod format;
+mod history;
 mod mappings;
 mod moved;
 mod repository;
 mod restore;
+mod retention;
+mod roots;
+mod s3;
+mod segments;
 mod settings;
 mod store;
+mod supervisor;
 
 pub use endpoints::Snapshots;
 pub use mappings::{restore_rules, suspend_limits, suspend_rules};

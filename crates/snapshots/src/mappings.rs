@@ -38,11 +38,14 @@ pub fn suspend_rules(mappings: &Json) -> (Json, FillPhase) {
     (lax, FillPhase::RulesSuspended)
 }
 
+const CHILDREN: [&str; 2] = ["properties", "fields"];
+
 /// The parameters of a field that can change, or that a mapping states only where they differ from the index's defaults.
 const UNSETTLED: [&str; 6] = ["search_analyzer", "similarity", "norms", "index_phrases", "ignore_malformed", "coerce"];
 
 /// An earlier mapping of an index, as it must be given under the settings that go with its last one. It keeps only what
-/// says how documents were indexed: which fields there were, and what went into them.
+/// says how documents were indexed: which fields there were, and what went into them. It has no field that the
+/// last one lacks.
 pub fn in_terms_of(last: &Json, earlier: &Json) -> Json {
     let mut mapping = last.as_object().cloned().unwrap_or_default();
     mapping.remove("properties");
@@ -53,7 +56,10 @@ pub fn in_terms_of(last: &Json, earlier: &Json) -> Json {
 }
 
 fn settle_children(parent: &mut Json, last: &Json) {
-    for key in ["properties", "fields"] {
+    for key in CHILDREN {
+        if let Some(children) = parent.get_mut(key).and_then(Json::as_object_mut) {
+            children.retain(|name, _| last[key].get(name).is_some());
+        }
         for (name, child) in parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flatten() {
             let (Some(definition), Some(last)) = (child.as_object_mut(), last[key].get(name)) else { continue };
             definition.retain(|parameter, _| !UNSETTLED.contains(&parameter.as_str()));
@@ -61,6 +67,19 @@ fn settle_children(parent: &mut Json, last: &Json) {
             settle_children(child, last);
         }
     }
+}
+
+/// Whether a mapping differs from an earlier one in nothing but that it has more fields.
+pub fn has_only_grown(earlier: &Json, later: &Json) -> bool {
+    let mut keys = [earlier, later].into_iter().filter_map(Json::as_object).flat_map(Map::keys);
+    keys.all(|key| match &earlier[key] {
+        children if CHILDREN.contains(&key.as_str()) => {
+            let mut children = children.as_object().into_iter().flatten();
+            children.all(|(name, child)| later[key].get(name).is_some_and(|later| has_only_grown(child, later)))
+        }
+        // An object names its type only while it has no fields.
+        value => *value == later[key] || key == "type" && value == "object",
+    })
 }
 
 /// The change of mapping that undoes [`suspend_rules`].

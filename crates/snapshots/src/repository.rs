@@ -31,6 +31,9 @@ pub struct Repository {
     pub run: u64,
     /// As it was given, with its settings as text.
     pub shown: Json,
+    /// That of the store which was there when it was registered. Definitions from before cluster version 9 may lack it.
+    #[serde(default)]
+    pub identity: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -72,6 +75,7 @@ impl Repository {
             interval: settings.read("snapshot_interval", duration)?.unwrap_or(DEFAULT_INTERVAL),
             run: 0,
             shown,
+            identity: None,
         };
         // Everything is compressed, and no object is large.
         settings.ignore(&["compress", "chunk_size"]);
@@ -104,7 +108,7 @@ impl Repository {
     /// Reaches a repository that has been set up.
     pub async fn open(&self, settings: &Arc<Settings>, gateway: &Gateway) -> Result<Store> {
         let store = self.connect(settings, gateway, false).await.map_err(|reason| fault(&self.name, reason))?;
-        store.check_format().await.map(|()| store)
+        store.identify(self.identity).await
     }
 
     pub async fn connect(
@@ -115,12 +119,13 @@ impl Repository {
     ) -> std::result::Result<Store, String> {
         let (settings, place) = (settings.clone(), self.place.clone());
         let connect = move || match place {
-            Place::Folder(location) => settings.folder(&location, may_create),
+            Place::Folder(location) => settings.folder(&location, may_create).map(|(files, path)| (files, Some(path))),
             Place::Bucket { client, bucket, base_path } => {
-                Ok(Arc::new(PrefixStore::new(settings.bucket(&client, &bucket)?, base_path)) as _)
+                Ok((Arc::new(PrefixStore::new(settings.bucket(&client, &bucket)?, base_path)) as _, None))
             }
         };
-        Ok(Store::new(&self.name, gateway.host().blocking(connect).await?, gateway.host()))
+        let (files, folder) = gateway.host().blocking(connect).await?;
+        Ok(Store::new(&self.name, files, folder, gateway.host()))
     }
 }
 

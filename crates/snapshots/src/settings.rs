@@ -3,7 +3,9 @@
 
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector};
-use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider, local::LocalFileSystem};
+use object_store::{
+    BackoffConfig, ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider, local::LocalFileSystem,
+};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
@@ -15,7 +17,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A call that has failed is made again for so long.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_RETRIES: usize = 7;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// A gateway's settings for snapshots.
 #[derive(Default)]
@@ -63,7 +65,7 @@ impl Settings {
     }
 
     /// A relative location is in the first folder. This waits for the disk.
-    pub(crate) fn folder(&self, location: &str, may_create: bool) -> Result<Arc<dyn ObjectStore>, String> {
+    pub(crate) fn folder(&self, location: &str, may_create: bool) -> Result<(Arc<dyn ObjectStore>, PathBuf), String> {
         let outside =
             || format!("the location [{location}] is in no folder that this gateway has as a --snapshot-folder");
         let path = self.folders.first().ok_or_else(outside)?.join(location);
@@ -84,7 +86,7 @@ impl Settings {
             path.ancestors().skip(1).take(missing).try_for_each(sync).map_err(|error| unusable(&error))?;
         }
         let store = LocalFileSystem::new_with_prefix(&path).map_err(|error| unusable(&error))?;
-        Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
+        Ok((Arc::new(store.with_fsync(true).with_automatic_cleanup(true)), path))
     }
 
     /// This makes no call.
@@ -122,6 +124,7 @@ impl S3Client {
         self.check()?;
         let (key_id, secret_key) = (self.access_key.clone(), self.secret_key.clone());
         let keys = AwsCredential { key_id, secret_key, token: self.session_token.clone() };
+        let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..Default::default() };
         // With a provider of its own, the library looks nowhere else for credentials.
         let builder = AmazonS3Builder::new()
             .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
@@ -129,7 +132,7 @@ impl S3Client {
             .with_endpoint(&self.endpoint)
             .with_region(self.region.as_deref().unwrap_or("us-east-1"))
             .with_bucket_name(bucket)
-            .with_retry(RetryConfig { max_retries: MAX_RETRIES, retry_timeout: RETRY_TIMEOUT, ..Default::default() });
+            .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRY_TIMEOUT });
         Ok(Arc::new(builder.build().map_err(|error| format!("cannot be set up: {error}"))?))
     }
 
@@ -143,6 +146,6 @@ impl S3Client {
         // Plain HTTP must work on a machine that has no certificates.
         let builder = if self.endpoint.starts_with("http:") { builder.tls_certs_only([]) } else { builder };
         let client = builder.build()?;
-        Ok(self.http.get_or_init(|| Connector(HttpClient::new(client))).clone())
+        Ok(self.http.get_or_init(|| Connector(HttpClient::new(crate::s3::CheckedClient(client)))).clone())
     }
 }

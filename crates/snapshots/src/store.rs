@@ -1,17 +1,21 @@
 //! Reads and writes a repository's files. Nothing is given out before its hash has been checked.
+//!
+//! A folder may be unmounted, or a bucket replaced, between any two calls. So a file counts as written or as missing, and a
+//! listing as whole, only if `repository.json` has the store's *identity* afterwards.
 
-use crate::format::{Begun, FORMAT, Head, Manifest, Object, Time};
+use crate::format::{FORMAT, Object, Time};
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_model::Epoch;
 use epochal_platform::Host;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::{json, value::RawValue};
+use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::time::{Duration, UNIX_EPOCH};
+use std::{fmt::Display, io, path::PathBuf, sync::Arc};
 
 /// However a store trickles or hangs, a call ends by then.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -19,12 +23,17 @@ const ZSTD_LEVEL: i32 = 3;
 const MARK: &str = "repository.json";
 /// How many small files are read at once.
 pub const AT_ONCE: usize = 16;
+pub const IF_ABSENT: &str = "all gateways must share its storage, and have it mounted. If its files are gone for good, \
+                             delete the repository and register it again";
 const DAMAGED: &str = "corrupt_repository_exception";
 
 #[derive(Clone)]
 pub struct Store {
     pub name: String,
+    pub identity: u64,
     files: Arc<dyn ObjectStore>,
+    /// Where they are, unless that is a bucket.
+    folder: Option<PathBuf>,
     host: Host,
 }
 
@@ -36,14 +45,19 @@ struct Envelope<'a> {
     body: &'a RawValue,
 }
 
-/// The snapshots of a repository at one moment.
-#[derive(Default)]
-pub struct Roots {
-    /// The oldest first.
-    pub manifests: Vec<Manifest>,
-    pub begun: Vec<Begun>,
-    /// By path.
-    pub damaged: BTreeMap<String, Failure>,
+/// What `repository.json` holds.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    /// Drawn at random, or 0 in a store that was set up by a build without it.
+    #[serde(default)]
+    identity: u64,
+}
+
+/// An entry of a listing.
+pub struct File {
+    pub path: String,
+    pub bytes: u64,
+    pub written: Time,
 }
 
 pub fn fault(repository: &str, reason: impl Display) -> Failure {
@@ -59,8 +73,8 @@ pub fn sha256(bytes: &[u8]) -> String {
 }
 
 impl Store {
-    pub fn new(name: &str, files: Arc<dyn ObjectStore>, host: &Host) -> Store {
-        Store { name: name.into(), files, host: host.clone() }
+    pub fn new(name: &str, files: Arc<dyn ObjectStore>, folder: Option<PathBuf>, host: &Host) -> Store {
+        Store { name: name.into(), identity: 0, files, folder, host: host.clone() }
     }
 
     /// By this gateway's wall clock.
@@ -72,24 +86,18 @@ impl Store {
         Failure::new(500, DAMAGED, format!("[{}] is damaged: [{path}] {how}", self.name))
     }
 
-    /// Gives `None` if the file is missing where it is wanted, or is there where it is not.
-    async fn call<T>(
-        &self,
-        doing: &str,
-        path: &str,
-        call: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<Option<T>> {
-        let failed = |cause: &dyn Display| fault(&self.name, format!("{doing} [{path}] has failed: {cause}"));
+    fn failed(&self, doing: &str, path: &str, error: &dyn std::error::Error) -> Failure {
+        let causes = std::iter::successors(Some(error), |it| it.source());
+        let (whole, root) = (error.to_string(), causes.last().map(|it| it.to_string()).unwrap_or_default());
+        let cause = if whole.contains(&root) { whole } else { format!("{whole}: {root}") };
+        fault(&self.name, format!("{doing} [{path}] has failed: {cause}"))
+    }
+
+    /// Any error is a failure. A call to which one is an answer must make it a value.
+    async fn call<T>(&self, doing: &str, path: &str, call: impl Future<Output = object_store::Result<T>>) -> Result<T> {
         match tokio::time::timeout(CALL_TIMEOUT, call).await {
-            Ok(Ok(value)) => Ok(Some(value)),
-            Ok(Err(Error::NotFound { .. })) if doing != "writing" => Ok(None),
-            Ok(Err(Error::AlreadyExists { .. })) => Ok(None),
-            Ok(Err(error)) => {
-                let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
-                let (whole, root) = (error.to_string(), causes.last().map(|it| it.to_string()).unwrap_or_default());
-                Err(if whole.contains(&root) { failed(&whole) } else { failed(&format!("{whole}: {root}")) })
-            }
-            Err(_) => Err(failed(&"the store has taken over two minutes")),
+            Ok(outcome) => outcome.map_err(|error| self.failed(doing, path, &error)),
+            Err(_) => Err(self.failed(doing, path, &io::Error::other("the store has taken over two minutes"))),
         }
     }
 
@@ -97,22 +105,55 @@ impl Store {
         Path::parse(path).map_err(|_| self.damaged(path, "is no path"))
     }
 
-    async fn get(&self, path: &str) -> Result<Option<Bytes>> {
+    async fn download(&self, path: &str) -> Result<Option<Bytes>> {
         let parsed = self.path(path)?;
-        self.call("reading", path, async { self.files.get(&parsed).await?.bytes().await }).await
+        let download = async {
+            match self.files.get(&parsed).await {
+                Err(Error::NotFound { .. }) => Ok(None),
+                file => file?.bytes().await.map(Some),
+            }
+        };
+        self.call("reading", path, download).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Option<Bytes>> {
+        match self.download(path).await? {
+            None => self.check_identity().await.map(|()| None),
+            found => Ok(found),
+        }
+    }
+
+    /// Gives false only if it may not replace a file, and there is one.
+    async fn upload(&self, path: &str, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
+        let (parsed, must_be_new) = (self.path(path)?, mode == PutMode::Create);
+        let upload = async {
+            match self.files.put_opts(&parsed, bytes.into(), mode.into()).await {
+                Err(Error::AlreadyExists { .. }) if must_be_new => Ok(false),
+                outcome => outcome.map(|_| true),
+            }
+        };
+        self.call("writing", path, upload).await
     }
 
     async fn put(&self, path: &str, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
-        let parsed = self.path(path)?;
-        Ok(self.call("writing", path, self.files.put_opts(&parsed, bytes.into(), mode.into())).await?.is_some())
+        let is_written = self.upload(path, bytes, mode).await?;
+        self.check_identity().await.map(|()| is_written)
     }
 
+    /// For small files. The answer to a `HEAD` would not tell a missing file from a missing bucket.
     pub async fn has(&self, path: &str) -> Result<bool> {
-        Ok(self.call("reading", path, self.files.head(&self.path(path)?)).await?.is_some())
+        Ok(self.get(path).await?.is_some())
     }
 
     pub async fn delete(&self, path: &str) -> Result<()> {
-        self.call("deleting", path, self.files.delete(&self.path(path)?)).await.map(drop)
+        let parsed = self.path(path)?;
+        let delete = async {
+            match self.files.delete(&parsed).await {
+                Err(Error::NotFound { .. }) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        self.call("deleting", path, delete).await
     }
 
     pub async fn delete_all(&self, paths: Vec<String>) -> Result<()> {
@@ -121,31 +162,61 @@ impl Store {
     }
 
     /// All files below a folder, in the order of their paths.
-    pub async fn list(&self, folder: &str) -> Result<Vec<ObjectMeta>> {
-        let (mut listing, mut all) = (self.files.list(Some(&self.path(folder)?)), Vec::new());
-        while let Some(file) = self.call("listing", folder, listing.try_next()).await?.flatten() {
-            all.push(file);
+    pub async fn list(&self, folder: &str) -> Result<Vec<File>> {
+        let mut all = Vec::new();
+        if let Some(root) = self.folder.clone() {
+            let name = folder.to_owned();
+            let listing = async { Ok(self.host.blocking(move || list_folder(&root, &name)).await) };
+            all =
+                self.call("listing", folder, listing).await?.map_err(|error| self.failed("listing", folder, &error))?;
+        } else {
+            let mut listing = self.files.list(Some(&self.path(folder)?));
+            while let Some(it) = self.call("listing", folder, listing.try_next()).await? {
+                all.push(File {
+                    path: it.location.into(),
+                    bytes: it.size,
+                    written: it.last_modified.timestamp_millis(),
+                });
+            }
+            // Some tools make an empty file that stands for the folder itself.
+            all.retain(|file| file.path != folder);
         }
-        all.sort_by(|a, b| a.location.cmp(&b.location));
-        Ok(all)
+        all.sort_by(|a, b| a.path.cmp(&b.path));
+        self.check_identity().await.map(|()| all)
     }
 
-    /// Makes it a repository unless it is one, and shows that it can be written to, and only where there is no file.
+    /// Makes it a repository unless it is one.
     pub async fn set_up(&self) -> Result<()> {
-        self.create_root(MARK, &json!({})).await?;
-        self.check_format().await?;
+        self.upload(MARK, seal(&Mark { identity: self.host.random() | 1 }), PutMode::Create).await.map(drop)
+    }
+
+    /// Shows that it can be written to, and only where there is no file.
+    pub async fn probe(&self) -> Result<()> {
         let probe = format!("probes/{:x}", self.host.random());
-        let is_sound = self.create_root(&probe, &1).await? && !self.create_root(&probe, &2).await?;
-        let is_sound = is_sound && self.root(&probe).await? == Some(1);
+        // A write that is tried again may find itself.
+        self.create_root(&probe, &1).await?;
+        let is_sound = !self.create_root(&probe, &2).await? && self.root(&probe).await? == Some(1);
         self.delete(&probe).await?;
         is_sound.then_some(()).ok_or_else(|| fault(&self.name, "the store does not honour conditional writes"))
     }
 
-    /// This also shows up a folder that the gateways do not share, or that is not mounted.
-    pub async fn check_format(&self) -> Result<()> {
-        let absent =
-            || fault(&self.name, format!("has no [{MARK}], as this gateway sees it; all must share its storage"));
-        self.root::<serde_json::Value>(MARK).await?.map(drop).ok_or_else(absent)
+    /// Binds it to the store that is there now, which must be the expected one.
+    pub async fn identify(self, expected: Option<u64>) -> Result<Store> {
+        Ok(Store { identity: self.read_identity(expected).await?, ..self })
+    }
+
+    pub async fn check_identity(&self) -> Result<()> {
+        self.read_identity(Some(self.identity)).await.map(drop)
+    }
+
+    async fn read_identity(&self, expected: Option<u64>) -> Result<u64> {
+        let mark = self.download(MARK).await?.map(|bytes| self.unseal(MARK, &bytes)).transpose()?;
+        let what = match mark {
+            Some(Mark { identity }) if expected.is_none_or(|it| it == identity) => return Ok(identity),
+            Some(_) => "another repository's",
+            None => "no",
+        };
+        Err(fault(&self.name, format!("has {what} [{MARK}], as this gateway sees it; {IF_ABSENT}")))
     }
 
     /// Also gives the object's size.
@@ -184,8 +255,11 @@ impl Store {
     }
 
     pub async fn root<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
-        let Some(bytes) = self.get(path).await? else { return Ok(None) };
-        let envelope: Envelope = serde_json::from_slice(&bytes).map_err(|error| self.damaged(path, error))?;
+        self.get(path).await?.map(|bytes| self.unseal(path, &bytes)).transpose()
+    }
+
+    fn unseal<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Result<T> {
+        let envelope: Envelope = serde_json::from_slice(bytes).map_err(|error| self.damaged(path, error))?;
         if envelope.format != FORMAT {
             let reason = format!("[{path}] has format {}, and this build reads format {FORMAT}", envelope.format);
             return Err(fault(&self.name, reason));
@@ -195,40 +269,11 @@ impl Store {
         serde_json::from_str(envelope.body.get()).map_err(|error| self.damaged(path, error))
     }
 
-    /// It reads them again until no snapshot has begun, ended or been deleted meanwhile.
-    pub async fn roots(&self) -> Result<Roots> {
-        let list =
-            async || Ok::<_, Failure>(self.list("snapshots").await?.into_iter().map(|it| it.location.to_string()));
-        for _ in 0..20 {
-            let paths = Vec::from_iter(list().await?);
-            let read = |path: String| async move { (self.root::<Box<RawValue>>(&path).await, path) };
-            let mut files = stream::iter(paths.clone()).map(read).buffered(AT_ONCE);
-            let (mut roots, mut is_whole) = (Roots::default(), true);
-            while let Some((file, path)) = files.next().await {
-                let unreadable = |error| self.damaged(&path, error);
-                match file {
-                    Ok(Some(body)) if path.ends_with(".begun") => {
-                        roots.begun.push(serde_json::from_str(body.get()).map_err(unreadable)?);
-                    }
-                    Ok(Some(body)) => roots.manifests.push(serde_json::from_str(body.get()).map_err(unreadable)?),
-                    Ok(None) => is_whole = false,
-                    Err(failure) if is_damage(&failure) => _ = roots.damaged.insert(path, failure),
-                    Err(failure) => return Err(failure),
-                }
-            }
-            if is_whole && list().await?.eq(paths) {
-                roots.manifests.sort_by_key(|it| (it.head.started, it.head.epoch));
-                return Ok(roots);
-            }
-        }
-        Err(fault(&self.name, "its snapshots keep changing"))
-    }
-
     /// The streams of its log, each with the epochs that its segments follow, ascending.
     pub async fn streams(&self) -> Result<BTreeMap<String, Vec<Epoch>>> {
         let mut streams = BTreeMap::<_, Vec<_>>::new();
         for file in self.list("log").await? {
-            if let ["log", stream, after] = Vec::from_iter(file.location.as_ref().split('/'))[..] {
+            if let ["log", stream, after] = Vec::from_iter(file.path.split('/'))[..] {
                 streams.entry(stream.to_owned()).or_default().extend(after.parse().ok().map(Epoch));
             }
         }
@@ -248,13 +293,21 @@ fn seal(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(&envelope).expect("it serializes")
 }
 
-impl Roots {
-    pub fn heads(&self) -> impl Iterator<Item = &Head> {
-        self.manifests.iter().map(|it| &it.head).chain(self.begun.iter().map(|it| &it.head))
-    }
-
-    /// Of the snapshots whose manifests are damaged.
-    pub fn damaged_names(&self) -> impl Iterator<Item = &str> {
-        self.damaged.keys().filter_map(|path| path.strip_prefix("snapshots/")?.strip_suffix(".json"))
+/// `object_store` would leave out whatever it cannot look at.
+fn list_folder(root: &std::path::Path, folder: &str) -> io::Result<Vec<File>> {
+    let describe = |entry: walkdir::Result<walkdir::DirEntry>| {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        let written = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as Time;
+        let path = entry.path().strip_prefix(root).ok().and_then(|path| path.to_str()).filter(|_| metadata.is_file());
+        io::Result::Ok(path.map(|path| File { path: path.into(), bytes: metadata.len(), written }))
+    };
+    let is_deleted = |file: &io::Result<_>| file.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+    let files = walkdir::WalkDir::new(root.join(folder)).follow_links(true).into_iter().map(describe);
+    let mut files: Vec<File> =
+        files.filter(|it| !is_deleted(it)).filter_map(io::Result::transpose).collect::<io::Result<_>>()?;
+    match files.pop_if(|file| file.path == folder) {
+        Some(_) => Err(io::ErrorKind::NotADirectory.into()),
+        None => Ok(files),
     }
 }

@@ -34,7 +34,8 @@ fn only_adds(old: &str, new: &str, released: ClusterVersion) -> bool {
         let is_kept = |(old, new): (&&str, &&str)| variant_parts(old).eq(variant_parts(new).filter(is_released));
         return new_members.len() >= old_members.len() && old_members.iter().zip(&new_members).all(is_kept);
     }
-    if name.split(' ').next().is_some_and(|of_crate| JSON_CRATES.contains(&of_crate)) {
+    // A repository's files are JSON too, whose readers pass over the fields that they do not know.
+    if name.split(' ').next().is_some_and(|of_crate| JSON_CRATES.contains(&of_crate) || of_crate == "snapshots") {
         new_members.retain(|field| old_members.contains(field) || !field.contains("#[serde(default"));
     } else {
         new_members.retain(is_released);

@@ -21,6 +21,11 @@ pub struct ChangeLog {
 }
 
 impl Catalog {
+    /// Those whose logs have a volume.
+    pub fn indexes_with_changes(&self) -> impl Iterator<Item = IndexId> {
+        self.change_logs.0.iter().filter(|(_, log)| !log.volumes.is_empty()).map(|(&index, _)| index)
+    }
+
     /// That of an index which is followed. For a job it outlives the index, until its changes have expired.
     pub fn change_log(&self, index: IndexId) -> Option<&ChangeLog> {
         self.change_logs.0.get(&index)

@@ -128,6 +128,9 @@ impl Coordinator {
         rpc.serve_with(&this, Self::read_attachment);
         rpc.serve_with(&this, |this, ReadJobs(only, epoch)| this.read_at(epoch, move |state| state.jobs(only)));
         rpc.serve_with(&this, |this, ReadJobRequest(id, epoch)| this.read_at(epoch, move |it| it.request_of_job(id)));
+        rpc.serve_with(&this, |this, ReadHistory { after, epoch, catalog_version }| async move {
+            this.read_at(epoch, |it| it.history_after(after, catalog_version)).await?
+        });
         rpc.serve_with(&this, Self::hold_renewal);
         host.spawn(this.clone().keep_renewals()).detach();
         host.spawn(this.clone().detect_failures()).detach();

@@ -89,6 +89,7 @@ impl State {
                 self.outdate_targets([source, destination]);
             }
         }
+        old.values().for_each(|log| self.note_end_of_log(log.floor));
         let dropped = Vec::from_iter(old.into_values().flat_map(|log| log.volumes).map(|(table, _)| table));
         dropped.iter().for_each(|&table| self.forget_volume(table));
         dropped

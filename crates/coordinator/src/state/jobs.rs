@@ -183,6 +183,10 @@ impl State {
         self.followers(index).next().is_some()
     }
 
+    pub(super) fn has_follower_of_all(&self) -> bool {
+        self.jobs.0.running.values().any(|job| matches!(job.follows, Some(Followed::All)))
+    }
+
     pub(super) fn followers(&self, index: IndexId) -> impl Iterator<Item = JobId> {
         let follows = move |job: &&Job| match job.follows {
             Some(Followed::Copied(source, _)) => source == index,

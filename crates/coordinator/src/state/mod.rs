@@ -16,6 +16,7 @@ mod receipts;
 mod regrouping;
 mod repartitioning;
 mod repositories;
+mod revisions;
 mod scripts;
 mod switch;
 mod templates;
@@ -103,6 +104,7 @@ pub(crate) struct State {
     fill_deadlines: Since<8, BTreeMap<u64, LogTime>>,
     jobs: Since<8, Jobs>,
     volumes: Since<8, Volumes>,
+    revisions: Since<9, Option<revisions::Revisions>>,
 }
 
 /// The epoch being sealed.
@@ -233,6 +235,7 @@ impl State {
         }
         emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
 
+        let unrevised = self.catalog_to_revise();
         self.upgrade_mappings();
         self.upgrade_fills();
 
@@ -262,6 +265,7 @@ impl State {
             dropped.extend(self.follow_indexes());
         }
         let recorded = Since(self.record_changes(&mut draft));
+        self.record_revision(unrevised);
 
         // Only now is it known which epochs stay pinned, and so what no read can name any more.
         let pinned = self.pinned_epochs();

@@ -40,6 +40,19 @@ impl Reader {
         &self.catalog.scripts.0
     }
 
+    /// What has happened after an epoch, with all that this reader knows of. None of it is kept before cluster version 9.
+    pub async fn history_after(&self, after: Epoch) -> crate::RecentHistory {
+        if self.cluster_version() < epochal_compat::ClusterVersion::V9 {
+            return Default::default();
+        }
+        self.gateway.coordinator.history_after(after, self.epoch, self.catalog.version).await
+    }
+
+    /// The indexes whose logs may hold changes. Some may have been deleted.
+    pub fn indexes_with_changes(&self) -> impl Iterator<Item = epochal_model::IndexId> {
+        self.catalog.indexes_with_changes()
+    }
+
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
         self.scan_between(index, partition, (from, None), None).await

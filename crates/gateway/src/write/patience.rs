@@ -48,7 +48,7 @@ pub(crate) struct Patience {
 }
 
 impl Patience {
-    pub fn begin(Gateway(gateway, arrived, _): &Gateway, key: IdempotencyKey, timeout: Duration) -> Arc<Patience> {
+    pub fn begin(Gateway(gateway, arrived, ..): &Gateway, key: IdempotencyKey, timeout: Duration) -> Arc<Patience> {
         if matches!(key.life.0, KeyLife::OfStep { .. }) {
             return Patience::endless(key);
         }

@@ -4,21 +4,23 @@
 //! It reaches each index by the token of its [fill](epochal_model::Fill), so it can touch no other. Every write takes the
 //! place of whatever has its id, so a step bears repeating.
 
+mod global_state;
 mod load;
-pub mod moment;
+mod moment;
 mod replay;
 
 use crate::endpoints::{call, segment};
 use crate::format::*;
-use crate::mappings::{in_terms_of, restore_rules, suspend_limits, suspend_rules};
+use crate::mappings::{has_only_grown, in_terms_of, restore_rules, suspend_limits, suspend_rules};
 use crate::repository::{Repository, names_in};
+use crate::segments::fresh;
 use crate::store::{Store, fault};
 use crate::{Settings, alarm};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
-use epochal_gateway::{ReadOptions, Reader};
+use epochal_gateway::{Gateway, Reader};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::{Epoch, Error, ErrorKind, FillChange, FillPhase, FillToken, IndexId, Pattern, check_index_name};
 use moment::{Moment, Origin};
@@ -77,6 +79,11 @@ pub struct Progress {
     total: u64,
     documents: u64,
     changes: u64,
+    /// Where the replay goes on in its segment.
+    #[serde(default)]
+    offset: replay::Offset,
+    #[serde(default)]
+    next_global: Option<global_state::NextGlobal>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -126,15 +133,19 @@ impl Job for Restore {
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
         let repository = Repository::find(&step.request(), &self.repository).await?;
         let store = repository.open(&self.settings, step.gateway()).await?;
-        let origin = moment::find(&store, self.snapshot.as_deref(), self.moment).await?;
+        let cluster = step.gateway().cluster().ok_or_else(Failure::panic)?;
+        let origin = moment::find(&store, cluster, self.snapshot.as_deref(), self.moment).await?;
         let job = step.gateway().host().random();
-        let plan = self.plan(store, &origin, job).await?;
         if let Some((earlier, reason)) = &origin.doubt {
-            let earlier = self.choose(&plan.store.json(earlier).await?, true)?;
-            if outlines(&earlier)? != outlines(&plan.chosen)? {
+            let (earlier, later): (Definitions, Definitions) =
+                (store.json(earlier).await?, store.json(&origin.definitions).await?);
+            if !have_only_grown(&self.choose(&earlier, true)?, &self.choose(&later, true)?)?
+                || self.has_global_state && (earlier.templates, earlier.scripts) != (later.templates, later.scripts)
+            {
                 return Err(self.refusal(reason));
             }
         }
+        let plan = self.plan(store, &origin, job).await?;
         let chosen = &plan.chosen;
         let taken = |reader: Reader| async move {
             let aliases = BTreeSet::from_iter(reader.aliases().map(|(alias, _)| &alias.name));
@@ -149,7 +160,19 @@ impl Job for Restore {
         let total = chosen.iter().filter_map(|(_, it)| plan.manifest.indexes.get(&it.id)).map(|it| it.documents).sum();
         let (count, made, phase) = (chosen.len(), Vec::new(), Phase::Creating);
         self.plan = Some(plan);
-        Ok(Stage::Running(Progress { repository, origin, job, count, made, phase, total, documents: 0, changes: 0 }))
+        Ok(Stage::Running(Progress {
+            repository,
+            origin,
+            job,
+            count,
+            made,
+            phase,
+            total,
+            documents: 0,
+            changes: 0,
+            offset: Default::default(),
+            next_global: None,
+        }))
     }
 
     async fn advance(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
@@ -183,17 +206,21 @@ impl Job for Restore {
                 None => progress.origin.log.as_ref().map_or(Phase::Closing(0), |(_, after)| Phase::Replaying(*after)),
             },
             Phase::Replaying(after) => {
-                let next = replay::log(step, &mut plan, &progress.origin, after, &mut progress.changes).await?;
-                next.map_or(Phase::Closing(0), Phase::Replaying)
+                let next =
+                    replay::log(step, &mut plan, &progress.origin, (after, progress.offset), &mut progress.changes)
+                        .await?;
+                progress.offset = next.unwrap_or_default().1;
+                next.map_or(Phase::Closing(0), |(after, _)| Phase::Replaying(after))
             }
             Phase::Closing(place) if place < progress.count => {
                 close(step, &plan, place).await.map(|()| Phase::Closing(place + 1))?
             }
             Phase::Closing(_) => {
                 if self.has_global_state {
-                    put_global_state(step, &plan.definitions).await?;
+                    progress.next_global =
+                        global_state::put_next(step, &plan.definitions, progress.next_global.clone()).await?;
                 }
-                Phase::Revealing
+                if progress.next_global.is_some() { Phase::Closing(progress.count) } else { Phase::Revealing }
             }
             Phase::Revealing | Phase::Discarding(..) => return reveal(step, &plan, progress).await.map(Some),
         };
@@ -236,12 +263,17 @@ impl Job for Restore {
     }
 }
 
+/// Whether the task of some description is a restore from a repository.
+pub fn reads_from(description: &str, repository: &str) -> bool {
+    description.starts_with(&format!("restore from [{repository}:"))
+}
+
 impl Restore {
     async fn plan(&self, store: Store, origin: &Origin, job: u64) -> Result<Plan> {
-        let manifest = store.root::<Manifest>(&manifest_path(&origin.snapshot)).await?;
+        let manifest = store.manifest(&origin.snapshot).await?;
         let deleted = || fault(&store.name, format!("the snapshot [{}] has been deleted meanwhile", origin.snapshot));
         let manifest = manifest.filter(|it| it.head.uuid == origin.uuid).ok_or_else(deleted)?;
-        let definitions = store.json(&origin.definitions).await?;
+        let definitions = Definitions::at(&store, origin.epoch, &origin.definitions, &origin.replaced).await?;
         let chosen = self.choose(&definitions, self.ignores_missing)?;
         Ok(Plan { store, manifest, definitions, chosen, passing: None, mappings: BTreeMap::new(), job, renewed: None })
     }
@@ -282,7 +314,7 @@ impl Restore {
             Json::from_iter(saved.filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(name), it.clone()))));
         let fill = json!({"token": token, "phase": FillPhase::Hidden.name(), "aliases": aliases});
         let blank = json!({"settings": settings, "mappings": {"dynamic": false}, "fill": fill});
-        let created = call(step.request(), &(), "PUT", &format!("/{}?ignore_templates", segment(name)), &blank).await;
+        let created = send(step, &format!("/{}?ignore_templates", segment(name)), &blank).await;
         // An earlier try may have come first after all.
         look_up(step, &token).await?.ok_or_else(|| created.err().unwrap_or(Error::no_such_index(name).into()))
     }
@@ -327,7 +359,7 @@ impl Plan {
         if self.mappings.get(&place) != Some(mapping) {
             let path = format!("/{}/_mapping", self.token(place));
             let given = in_terms_of(&self.chosen[place].1.json()?["mappings"], mapping);
-            call(step.request(), &(), "PUT", &path, &suspend_rules(&given).0).await?;
+            send(step, &path, &suspend_rules(&given).0).await?;
             self.mappings.insert(place, mapping.clone());
         }
         Ok(())
@@ -349,15 +381,24 @@ fn last(token: FillToken) -> FillToken {
     FillToken { number: token.number + 1, ..token }
 }
 
-/// All but the mappings, which only grow.
-fn outlines(chosen: &[(String, Definition)]) -> Result<Vec<(IndexId, Json)>> {
-    let outline =
-        |(_, it): &(String, Definition)| it.json().map(|json| (it.id, json!([json["aliases"], json["settings"]])));
-    chosen.iter().map(outline).collect()
+/// Whether two choices are of the same indexes, which have changed in nothing but that they have more fields.
+fn have_only_grown(earlier: &[(String, Definition)], later: &[(String, Definition)]) -> Result<bool> {
+    let mut have = earlier.len() == later.len();
+    for ((_, earlier), (_, later)) in earlier.iter().zip(later) {
+        let (old, new) = (earlier.json()?, later.json()?);
+        have &= (earlier.id, &old["aliases"], &old["settings"]) == (later.id, &new["aliases"], &new["settings"])
+            && has_only_grown(&old["mappings"], &new["mappings"]);
+    }
+    Ok(have)
 }
 
-fn fresh(step: &Step) -> ReadOptions {
-    ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() }
+/// All changes to the catalog go through this, so that a run which was paused can make none once another has gone on.
+fn fenced(step: &Step) -> Gateway {
+    step.gateway().fenced_by(step.fresh_key())
+}
+
+async fn send(step: &Step, url: &str, body: &Json) -> Result<()> {
+    call(Request { gateway: &fenced(step), ..step.request() }, &(), "PUT", url, body).await
 }
 
 async fn look_up(step: &Step, name: &str) -> Result<Option<IndexId>> {
@@ -366,7 +407,7 @@ async fn look_up(step: &Step, name: &str) -> Result<Option<IndexId>> {
 }
 
 async fn change_fills(step: &Step, change: FillChange) -> Result<()> {
-    Ok(step.gateway().change_fills(change, None, step.time_left()).await?)
+    Ok(fenced(step).change_fills(change, None, step.time_left()).await?)
 }
 
 async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
@@ -377,21 +418,9 @@ async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
     let definition = saved.json()?;
     let mappings = &definition["mappings"];
     let mappings = if saved.is_unfinished { suspend_rules(mappings).0 } else { restore_rules(mappings) };
-    call(step.request(), &(), "PUT", &format!("/{token}/_mapping"), &mappings).await?;
+    send(step, &format!("/{token}/_mapping"), &mappings).await?;
     if let (_, Some(limits)) = suspend_limits(&definition) {
-        call(step.request(), &(), "PUT", &format!("/{token}/_settings"), &limits).await?;
-    }
-    Ok(())
-}
-
-async fn put_global_state(step: &Step, definitions: &Definitions) -> Result<()> {
-    for template in definitions.templates.as_array().into_iter().flatten() {
-        let [api, name] = ["api", "name"].map(|key| template[key].as_str().unwrap_or_default());
-        let api = if api == "_template" { api } else { "_index_template" };
-        call(step.request(), &(), "PUT", &format!("/{api}/{}", segment(name)), &template["definition"]).await?;
-    }
-    for (id, body) in definitions.scripts.as_object().into_iter().flatten() {
-        call(step.request(), &(), "PUT", &format!("/_scripts/{}", segment(id)), body).await?;
+        send(step, &format!("/{token}/_settings"), &limits).await?;
     }
     Ok(())
 }
@@ -427,7 +456,7 @@ async fn discard(step: &Step, progress: &Progress) -> Result<()> {
         Ok(Vec::from_iter(own))
     };
     for name in step.request().read(fresh(step), look).await?.value {
-        match step.gateway().delete_index(&name, None, step.time_left()).await {
+        match fenced(step).delete_index(&name, None, step.time_left()).await {
             Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error.into()),
             _ => {}
         }

@@ -1,5 +1,6 @@
 //! Finds the snapshot and the part of the log that give an epoch or a time.
 
+use crate::coverage::{Coverage, Range};
 use crate::format::*;
 use crate::store::Store;
 use epochal_dsl::failure::{Failure, Result};
@@ -24,18 +25,11 @@ pub struct Origin {
     pub definitions: Object,
     /// The stream, and the epoch that the first segment follows.
     pub log: Option<(String, Epoch)>,
-    /// If the definitions changed at about that epoch: the earlier ones, and what to say if the change matters.
+    /// If the log does not tell the definitions of that very epoch: earlier ones, and what to say if the change matters.
     pub doubt: Option<(Object, String)>,
-}
-
-/// What one stream can restore.
-pub struct Coverage {
-    pub stream: String,
-    /// The epochs that its segments follow.
-    pub afters: Vec<Epoch>,
-    /// At least one, the oldest first.
-    pub bases: Vec<Manifest>,
-    pub last: Segment,
+    /// What the epochs up to that of the definitions have replaced.
+    #[serde(default)]
+    pub replaced: Vec<Object>,
 }
 
 impl Moment {
@@ -53,36 +47,13 @@ impl Moment {
 }
 
 impl Coverage {
-    /// The oldest first.
-    pub async fn all(store: &Store, manifests: &[Manifest]) -> Result<Vec<Coverage>> {
-        let mut all = Vec::new();
-        for (stream, afters) in store.streams().await? {
-            let last: Segment = store.required(&segment_path(&stream, afters[afters.len() - 1])).await?;
-            let is_base = |it: &&Manifest| {
-                it.head.is_base
-                    && is_stream_of(&stream, it.head.cluster)
-                    && (afters[0]..=last.epoch).contains(&it.head.epoch)
-            };
-            let mut bases = Vec::from_iter(manifests.iter().filter(is_base).cloned());
-            bases.sort_by_key(|it| it.head.epoch);
-            if !bases.is_empty() {
-                all.push(Coverage { stream, afters, bases, last });
-            }
-        }
-        all.sort_by_key(|it| it.last.time);
-        Ok(all)
-    }
-
     fn covers(&self, moment: Moment) -> bool {
         match moment {
             Moment::Epoch(epoch) => (self.bases[0].head.epoch..=self.last.epoch).contains(&epoch),
-            Moment::Time(time) => (self.bases[0].head.started..=self.last.time).contains(&time),
+            Moment::Time(time) => {
+                (self.bases[0].head.started..=self.last.time.max(self.bases[0].head.started)).contains(&time)
+            }
         }
-    }
-
-    fn describe(&self) -> String {
-        let (first, last) = (&self.bases[0].head, &self.last);
-        format!("epochs {} to {} ({} to {})", first.epoch, last.epoch, iso(first.started), iso(last.time))
     }
 
     async fn segment(&self, store: &Store, place: usize) -> Result<Segment> {
@@ -92,56 +63,80 @@ impl Coverage {
     /// The last epoch that is known to be no later. A segment's time is never before that of the one before it.
     async fn epoch_at(&self, store: &Store, time: Time) -> Result<Epoch> {
         let bases = self.bases.iter().filter(|it| it.head.started <= time);
-        let mut epoch = bases.map(|it| it.head.epoch).max().unwrap_or_default();
+        let (mut epoch, mut known) = bases.map(|it| (it.head.epoch, it.head.started)).max().unwrap_or_default();
         let mut unknown = 0..self.afters.len();
         while !unknown.is_empty() {
             let middle = unknown.start.midpoint(unknown.end);
             match self.segment(store, middle).await? {
-                segment if segment.time <= time => (epoch, unknown.start) = (epoch.max(segment.epoch), middle + 1),
+                segment if segment.time <= time => {
+                    (epoch, known, unknown.start) = (epoch.max(segment.epoch), known.max(segment.time), middle + 1)
+                }
                 _ => unknown.end = middle,
             }
+        }
+        // A segment whose reading was slow has a time that is later than the first epochs of the next.
+        for place in (unknown.start..self.afters.len()).take(2) {
+            let segment = self.segment(store, place).await?;
+            if known != time && segment.untimed(known).is_some_and(|from| from < time) {
+                let last = segment.epoch;
+                let reason = format!("at that time it was at some epoch from {epoch} to {last}; give an [epoch]");
+                return Err(refusal(store, reason));
+            }
+            let times = segment.interior.iter().flat_map(|it| &it.times);
+            epoch = times.filter(|it| it.1 <= time).map(|it| it.0).fold(epoch, Epoch::max);
+            known = segment.time;
         }
         Ok(epoch)
     }
 
     async fn origin(&self, store: &Store, epoch: Epoch) -> Result<Origin> {
         let base = self.bases.iter().rfind(|it| it.head.epoch <= epoch).expect("the epoch is covered");
-        if base.head.epoch == epoch {
+        let Some(place) = self.afters.partition_point(|&after| after < epoch).checked_sub(1) else {
             return Ok(Origin::of(base));
-        }
+        };
         let first = self.afters.partition_point(|&after| after <= base.head.epoch) - 1;
-        let place = self.afters.partition_point(|&after| after < epoch) - 1;
         let last = self.segment(store, place).await?;
-        let (since, earlier) = match place == first {
+        let log = (base.head.epoch < epoch).then(|| (self.stream.clone(), self.afters[first]));
+        let replaced = last.interior.as_ref().map(|it| it.replaced.clone()).unwrap_or_default();
+        let origin = Origin { epoch, definitions: last.definitions.clone(), log, replaced, ..Origin::of(base) };
+        if epoch == last.epoch || last.interior.as_ref().is_some_and(|it| it.is_exact) {
+            return Ok(origin);
+        }
+        let (since, earlier) = match place == 0 || place == first && base.head.has_global_state {
             true => (base.head.epoch, base.definitions.clone()),
             false => (last.after, self.segment(store, place - 1).await?.definitions),
         };
-        let reason = format!(
-            "an index was made or deleted, or its aliases or settings changed, between epochs {since} and {}; give one of \
-             those, or name other [indices]",
-            last.epoch
-        );
-        let doubt = (epoch < last.epoch && earlier != last.definitions).then_some((earlier, reason));
-        let log = Some((self.stream.clone(), self.afters[first]));
-        Ok(Origin { epoch, definitions: last.definitions, log, doubt, ..Origin::of(base) })
+        let nearest = format!("between epochs {since} and {}; give one of those", last.epoch);
+        if since == epoch {
+            Ok(Origin::of(base))
+        } else if last.interior.as_ref().is_some_and(|it| it.lacks_changes) {
+            Err(refusal(store, format!("the log lacks the changes of an index that was deleted {nearest}")))
+        } else {
+            let reason =
+                format!("some of what is to be restored was made, deleted or redefined {nearest}, or restore less");
+            Ok(Origin { doubt: (!last.is_exact(&earlier)).then_some((earlier, reason)), ..origin })
+        }
     }
+}
+
+fn refusal(store: &Store, reason: String) -> Failure {
+    Failure::bad_request("snapshot_restore_exception", format!("[{}] {reason}", store.name))
 }
 
 impl Origin {
     fn of(Manifest { head, definitions, .. }: &Manifest) -> Origin {
         let (snapshot, uuid, definitions) = (head.name.clone(), head.uuid.clone(), definitions.clone());
-        Origin { snapshot, uuid, epoch: head.epoch, definitions, log: None, doubt: None }
+        Origin { snapshot, uuid, epoch: head.epoch, definitions, log: None, doubt: None, replaced: Vec::new() }
     }
 }
 
-/// With neither a snapshot nor a moment, it is the last epoch that is covered.
-pub async fn find(store: &Store, snapshot: Option<&str>, moment: Option<Moment>) -> Result<Origin> {
-    let refusal =
-        |reason: String| Failure::bad_request("snapshot_restore_exception", format!("[{}] {reason}", store.name));
+/// With neither a snapshot nor a moment, it is the last epoch that is covered. `cluster` is the one that asks.
+pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: Option<Moment>) -> Result<Origin> {
+    let refusal = |reason| refusal(store, reason);
     let manifests = match snapshot {
         Some(name) => {
             let is_name = crate::repository::check_name("snapshot", name).is_ok();
-            let found = if is_name { store.root::<Manifest>(&manifest_path(name)).await? } else { None };
+            let found = if is_name { store.manifest(name).await? } else { None };
             let found = found.ok_or_else(|| crate::endpoints::no_such_snapshot(&store.name, name))?;
             if moment.is_none_or(|it| matches!(it, Moment::Epoch(epoch) if epoch == found.head.epoch)) {
                 return Ok(Origin::of(&found));
@@ -163,11 +158,13 @@ pub async fn find(store: &Store, snapshot: Option<&str>, moment: Option<Moment>)
         let covered = if all.is_empty() {
             "nothing".into()
         } else {
-            Vec::from_iter(all.iter().map(Coverage::describe)).join(", ")
+            Vec::from_iter(all.iter().flat_map(|it| &it.ranges).map(Range::describe)).join(", ")
         };
         return Err(refusal(format!("that moment cannot be restored: the continuous backup covers {covered}")));
     };
-    if BTreeSet::from_iter(fitting.iter().map(|it| it.bases[0].head.cluster)).len() > 1 {
+    // Whoever has a log of their own here may well mean an epoch of that.
+    let own = all.iter().filter(|it| it.bases[0].head.cluster == cluster);
+    if BTreeSet::from_iter(fitting.iter().copied().chain(own).map(|it| it.bases[0].head.cluster)).len() > 1 {
         return Err(refusal(
             "it has the logs of several clusters; name a snapshot to go on from, and an [epoch]".into(),
         ));

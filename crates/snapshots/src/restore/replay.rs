@@ -2,6 +2,8 @@
 //!
 //! Only the order of each document's own changes matters. So the documents are dealt out to *lanes*, which wait neither for
 //! each other nor for the store. Of a document's changes that are waiting together, only the last is written.
+//!
+//! A mapping cannot be taken back, and a step may be taken again. So a step ends before any index needs a second one.
 
 use super::load::{BATCHES_AT_ONCE, Line, write_all};
 use super::{Origin, Plan};
@@ -28,8 +30,13 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 /// A step begins no further segment after so long, or once it has read a second's worth of `requests_per_second`.
 const STEP: Duration = Duration::from_secs(4);
 
+/// The place of a page in its segment, and of a stretch in that page.
+pub type Offset = (usize, usize);
+
 /// Changes of one index, in order, that are written under one mapping.
 struct Stretch {
+    /// With the epoch that its segment follows.
+    at: (Epoch, Offset),
     place: usize,
     mapping: Mapping,
     by_lane: [Vec<Write>; LANES],
@@ -39,6 +46,8 @@ struct Stretch {
 enum Mapping {
     Earlier(Json),
     AsIn(Object),
+    /// That of the epoch which is restored.
+    Last,
 }
 
 /// What is wanted of a stream.
@@ -50,28 +59,29 @@ struct Log<'a> {
     epochs: (Epoch, Epoch),
     places: BTreeMap<IndexId, (usize, FillToken)>,
     changes_read: AtomicUsize,
+    /// The first stretch of the step.
+    from: (Epoch, Offset),
 }
 
-/// Replays the next segments, and counts their changes. Gives the epoch that the next follows, unless all are replayed.
+/// Replays the next stretches, and counts their changes. Gives where to go on, unless all are replayed.
 pub async fn log(
     step: &mut Step,
     plan: &mut Plan,
     origin: &Origin,
-    mut after: Epoch,
+    from: (Epoch, Offset),
     count: &mut u64,
-) -> Result<Option<Epoch>> {
+) -> Result<Option<(Epoch, Offset)>> {
     let (stream, _) = origin.log.as_ref().ok_or_else(Failure::panic)?;
     let places = plan.chosen.iter().enumerate().map(|(place, (_, it))| (it.id, (place, plan.token(place)))).collect();
     let epochs = (plan.manifest.head.epoch, origin.epoch);
-    let log = Log { step, store: plan.store.clone(), stream, epochs, places, changes_read: 0.into() };
+    let log = Log { step, store: plan.store.clone(), stream, epochs, places, changes_read: 0.into(), from };
+    let (mut after, counted) = (from.0, *count);
     let mut stretches = log.stretches(&mut after);
-    let mut next = stretches.try_next().await?;
-    while next.is_some() {
-        next = write_until_remapped(step, plan, next, &mut stretches, count).await?;
-    }
+    let first = stretches.try_next().await?;
+    let next = write_until_remapped(step, plan, first, &mut stretches, count).await?;
     drop(stretches);
-    step.count(log.changes_read.into_inner());
-    Ok(Some(after).filter(|&after| after < origin.epoch))
+    step.count((*count - counted) as usize);
+    Ok(next.map(|next| next.at).or((after < origin.epoch).then_some((after, Offset::default()))))
 }
 
 /// Gives the first stretch that needs another mapping, once all before it are written.
@@ -87,13 +97,14 @@ async fn write_until_remapped(
     let (lanes, ends): (Vec<_>, Vec<_>) = (0..LANES).map(|_| unbounded_channel()).unzip();
     let deal = async move {
         let mut given = BTreeMap::new();
-        while let Some(Stretch { place, mapping, by_lane }) =
+        while let Some(Stretch { place, mapping, by_lane, .. }) =
             next.take_if(|next| given.get(&next.place).is_none_or(|given| *given == next.mapping))
         {
             match &mapping {
                 _ if given.contains_key(&place) => {}
                 Mapping::Earlier(mapping) => plan.map(step, place, mapping).await?,
                 Mapping::AsIn(definitions) => plan.map_as_in(step, place, definitions).await?,
+                Mapping::Last => plan.map(step, place, &plan.chosen[place].1.json()?["mappings"]).await?,
             }
             given.insert(place, mapping);
             for (lane, writes) in lanes.iter().zip(by_lane) {
@@ -154,8 +165,9 @@ impl Log<'_> {
     }
 
     async fn read_page(&self, segment: Arc<Segment>, number: usize) -> Result<Vec<Stretch>> {
-        let Changes { index, object, mappings } = &segment.changes[number];
-        let Some(&(place, token)) = self.places.get(index) else { return Ok(Vec::new()) };
+        let Changes { index, object, mappings, .. } = &segment.changes[number];
+        let is_due = (segment.after, (number, usize::MAX)) >= self.from;
+        let Some(&(place, token)) = self.places.get(index).filter(|_| is_due) else { return Ok(Vec::new()) };
         let (text, (since, through)) = (self.store.text(object).await?, self.epochs);
         let parse = move || {
             let mut changes = lines(&text).map(serde_json::from_slice).collect::<serde_json::Result<Vec<Line>>>()?;
@@ -178,10 +190,14 @@ impl Log<'_> {
         // No mapping may be given before the changes that need an earlier one.
         let later = segment.changes[number + 1..].iter().filter(|it| it.index == *index);
         let awaited = later.flat_map(|it| it.mappings.values()).next();
-        let stretch = |(number, by_lane)| {
-            let earlier = mappings.get(&number).or(awaited).cloned().map(Mapping::Earlier);
-            Stretch { place, mapping: earlier.unwrap_or_else(|| Mapping::AsIn(segment.definitions.clone())), by_lane }
+        let stretch = |(ordinal, (mapping, by_lane))| {
+            let mapping = match mappings.get(&mapping).or(awaited) {
+                Some(earlier) => Mapping::Earlier(earlier.clone()),
+                None if segment.epoch >= through => Mapping::Last,
+                None => Mapping::AsIn(segment.definitions.clone()),
+            };
+            Stretch { at: (segment.after, (number, ordinal)), place, mapping, by_lane }
         };
-        Ok(by_mapping.into_iter().map(stretch).collect())
+        Ok(by_mapping.into_iter().enumerate().map(stretch).filter(|it| it.at >= self.from).collect())
     }
 }

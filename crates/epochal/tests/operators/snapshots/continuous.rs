@@ -184,3 +184,47 @@ fn a_log_is_replayed_across_changes_of_what_a_mapping_rests_on() {
     assert_eq!(mapping("copy"), mapping("shop"));
     assert_eq!(client.get("/copy/_count?q=part.n.n:7").ok()["count"], 1);
 }
+
+#[test]
+fn the_retention_spares_the_backup_of_another_cluster_and_the_snapshots_of_clients() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({"continuous": true}));
+    wait_until_covered(client, 1);
+    let (epoch, expected) = (write(client, 0..10), contents(client, "shop"));
+    wait_until_covered(client, epoch);
+    let names = || {
+        let all = client.get("/_snapshot/vault/_all").ok()["snapshots"].take();
+        Vec::from_iter(all.as_array().unwrap().iter().map(|it| it["snapshot"].as_str().unwrap().to_owned()))
+    };
+    let Single { client: other, .. } = &Single::with_vault(folder.path(), json!({}));
+    take(other, "continuous-by-hand");
+    let kept = names();
+    add_vault(other, json!({"continuous": true}));
+    wait_until("the other cluster has a snapshot", || names().len() == 3);
+    let doomed = names().remove(2);
+    add_vault(other, json!({"continuous": true, "retention": "1s", "snapshot_interval": "1s"}));
+    wait_until("that has expired", || !names().contains(&doomed));
+    assert_eq!(names().get(..2), Some(&kept[..]));
+    let mut body = renamed("copy");
+    body["epoch"] = epoch.into();
+    client.post(&format!("/_snapshot/vault/{}/_restore?{WAIT}", kept[0]), body).ok();
+    assert_eq!(contents(client, "copy"), expected);
+}
+
+#[test]
+fn the_lag_grows_while_the_store_is_away_and_is_zero_without_a_backup() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({"continuous": true}));
+    let lag = || -> f64 {
+        let text = client.get("/metrics/gateway").text;
+        text.lines().find_map(|it| it.strip_prefix("epochal_continuous_backup_lag_seconds ")).unwrap().parse().unwrap()
+    };
+    wait_until_covered(client, 1);
+    let (mark, moved) = (folder.path().join("vault/repository.json"), folder.path().join("moved"));
+    std::fs::rename(&mark, &moved).unwrap();
+    wait_until("it lags", || lag() > 7.0);
+    std::fs::rename(moved, mark).unwrap();
+    wait_until("it has caught up", || lag() < 7.0);
+    add_vault(client, json!({}));
+    wait_until("there is no lag", || lag() == 0.0);
+}

@@ -1,0 +1,138 @@
+//! Each epoch and each time that a continuous backup lists is restored as it was, even if the backup was held up.
+
+use super::*;
+use epochal_sim::Condition;
+
+/// All that a restore must bring back, with an epoch that has it.
+async fn everything(rig: &Rig<'_>) -> (u64, Json) {
+    let mut indexes = rig.get("/shop,old*,brief*").await;
+    for (name, index) in indexes.as_object_mut().unwrap() {
+        index["settings"] = index["settings"]["index"]["max_result_window"].take();
+        index["documents"] = json!(rig.contents(name).await.1);
+        index["sized"] = rig.get(&format!("/{name}/_count?q=size:7")).await["count"].take();
+    }
+    let (templates, script) = (rig.get("/_index_template").await, rig.insist("GET /_scripts/price", "").await.1);
+    (rig.contents("shop").await.0, json!([indexes, templates, script]))
+}
+
+#[test]
+fn each_epoch_of_an_outage_is_restored_with_its_own_indexes_and_definitions() {
+    let script = |source: &str| json!({"script": {"lang": "painless", "source": source}});
+    let title = |name: &str| json!({"title": {"type": "text", "analyzer": "standard", "search_analyzer": name}});
+    let changes = [
+        ("PUT /old/_doc/new", json!({"n": 1})),
+        ("PUT /brief", json!({"mappings": {"dynamic": false, "properties": title("simple")}})),
+        ("PUT /brief/_doc/1", json!({"size": 7})),
+        ("PUT /_scripts/price", script("1")),
+        ("PUT /brief/_mapping", json!({"properties": {"size": {"type": "long"}}})),
+        ("PUT /brief/_doc/2", json!({"size": 7})),
+        ("PUT /_index_template/logs", json!({"index_patterns": ["logs-*"]})),
+        ("PUT /brief/_mapping", json!({"dynamic": "strict", "properties": title("keyword")})),
+        ("PUT /shop/_alias/live", json!({})),
+        ("PUT /shop/_doc/wider", json!({"part": {"colour": "red"}})),
+        ("PUT /shop/_settings", json!({"max_result_window": 20_000})),
+        ("PUT /_scripts/price", script("2")),
+        ("DELETE /old", Json::Null),
+        ("DELETE /brief", Json::Null),
+        ("PUT /old/_doc/again", json!({"size": 7})),
+        ("DELETE /_index_template/logs", Json::Null),
+    ];
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        rig.load("old", 1).await;
+        add_hourly_vault(rig).await;
+        rig.bucket.fail(1000);
+        let mut states = Vec::new();
+        for (line, body) in &changes {
+            rig.must(line, body).await;
+            states.push(everything(rig).await);
+        }
+        sleep(40 * SECOND).await;
+        rig.bucket.fail(0);
+        await_coverage(rig, rig.contents("shop").await.0).await;
+        for ((epoch, state), (line, _)) in states.into_iter().zip(&changes) {
+            for path in ["/shop", "/old", "/brief", "/_scripts/price", "/_index_template/logs"] {
+                rig.insist(&format!("DELETE {path}"), "").await;
+            }
+            let body = json!({"epoch": epoch, "indices": "shop,old*,brief*", "include_global_state": true});
+            run(rig, "POST /_snapshot/vault/_restore", body).await.unwrap();
+            assert_eq!(everything(rig).await.1, state, "after {line}");
+        }
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn epochs_whose_changes_went_with_a_deleted_index_are_neither_listed_nor_restored() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        add_hourly_vault(rig).await;
+        rig.bucket.fail(1000);
+        rig.must("PUT /brief", json!({"settings": {"changes": "after", "changes_retention": "5s"}})).await;
+        let epoch = rig.must("PUT /brief/_doc/1", json!({})).await["_epoch"].as_u64().unwrap();
+        rig.must("DELETE /brief", "").await;
+        sleep(40 * SECOND).await;
+        rig.bucket.fail(0);
+        sleep(10 * SECOND).await;
+        let last = rig.contents("shop").await.0;
+        rig.until("the backup goes on", async || is_listed(rig, last).await).await;
+        assert!(!is_listed(rig, epoch).await);
+        assert_eq!(
+            rig.insist("POST /_snapshot/vault/_restore", &json!({"epoch": epoch, "indices": "b*"}).to_string()).await.0,
+            400
+        );
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn a_time_in_an_outage_gives_the_writes_of_that_time() {
+    for_seeds(2, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let definition = json!({"type": "s3", "settings": {"bucket": Bucket::NAME, "continuous": true}});
+        rig.send(0, "PUT /_snapshot/vault", None, &definition.to_string()).await.unwrap();
+        await_coverage(rig, 0).await;
+        rig.bucket.fail(1000);
+        let mut moments = Vec::new();
+        for id in 0..4 {
+            rig.must(&format!("PUT /shop/_doc/{id}"), json!({})).await;
+            sleep(3 * SECOND).await;
+            let now = rig.cluster.run_on(0, |gateway| async move { gateway.host().wall_clock().as_millis() as u64 });
+            moments.push((now.unwrap().await.unwrap(), rig.contents("shop").await.1));
+            sleep(SECOND).await;
+        }
+        rig.bucket.fail(0);
+        await_coverage(rig, rig.contents("shop").await.0).await;
+        for (time, contents) in moments {
+            rig.must("DELETE /shop", "").await;
+            run(rig, "POST /_snapshot/vault/_restore", json!({"time": time, "indices": "shop"})).await.unwrap();
+            assert_eq!(rig.contents("shop").await.1, contents);
+        }
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn a_replay_that_is_taken_over_writes_each_change_under_its_own_mapping() {
+    for_seeds(2, shape, async |rig| {
+        rig.must("PUT /shop", json!({"mappings": {"dynamic": false}})).await;
+        add_hourly_vault(rig).await;
+        let mapping = json!({"properties": {"size": {"type": "long"}}});
+        let size = || json!({"size": 7});
+        for (path, body) in [("_doc/1", size()), ("_mapping", mapping), ("_doc/2", size()), ("_doc/3", size())] {
+            rig.must(&format!("PUT /shop/{path}"), body).await;
+            await_coverage(rig, rig.contents("shop").await.0).await;
+        }
+        add_plain_vault(rig).await;
+        let pages = rig.bucket.paths("changes").await;
+        let last = pages.iter().rfind(|path| !path.as_ref().contains("definitions")).unwrap();
+        let trap = rig.bucket.trap(&format!("GET {last}"), 0);
+        let body = json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"}).to_string();
+        let task = rig.send(0, "POST /_snapshot/vault/_restore", None, &body).await.unwrap().1;
+        let _held = trap.await.unwrap();
+        sleep(3 * SECOND).await;
+        rig.cluster.hold(&[0], &[Condition::Down], SECOND).await;
+        rig.wait_for(&task).await;
+        assert_eq!(rig.get("/copy/_count?q=size:7").await["count"], 2);
+    });
+}

@@ -1,0 +1,141 @@
+//! Finds what a repository's logs can restore, without reading all of their segments.
+
+use crate::format::*;
+use crate::store::{AT_ONCE, Store};
+use epochal_dsl::failure::Result;
+use epochal_model::Epoch;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value as Json, json};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Segments that have no series can only be checked one by one. That is done for so many at the end of a stream.
+const MAX_WITHOUT_SERIES: usize = 1000;
+/// Such a segment was held up if it came so many milliseconds after the last, which is longer than an idle log waits.
+const LONGEST_USUAL_SEGMENT: Time = 7000;
+
+/// A part of a stream that has no hole, and has a snapshot to go on from.
+pub struct Coverage {
+    pub stream: String,
+    /// The epochs that its segments follow.
+    pub afters: Vec<Epoch>,
+    /// At least one, the oldest first.
+    pub bases: Vec<Manifest>,
+    pub last: Segment,
+    /// What it restores exactly. There is at least one.
+    pub ranges: Vec<Range>,
+}
+
+pub struct Range {
+    from: (Epoch, Time),
+    to: (Epoch, Time),
+    /// Between these times, it is not known which epoch was the last.
+    untimed: Vec<(Time, Time)>,
+}
+
+impl Coverage {
+    /// The oldest first.
+    pub async fn all(store: &Store, manifests: &[Manifest]) -> Result<Vec<Coverage>> {
+        let mut all = Vec::new();
+        for (stream, afters) in store.streams().await? {
+            let is_base = |it: &&Manifest| it.head.is_base_of(&stream) && afters[0] <= it.head.epoch;
+            let mut bases = Vec::from_iter(manifests.iter().filter(is_base));
+            bases.sort_by_key(|it| it.head.epoch);
+            let Some(oldest) = bases.first() else { continue };
+            let afters = &afters[afters.partition_point(|&after| after < oldest.head.epoch).saturating_sub(1)..];
+            let samples = sample(store, &stream, afters).await?;
+            let is_unbroken = |(place, one): &(usize, Segment), (next, other): &(usize, Segment)| {
+                place + 1 < *next || one.epoch == other.after
+            };
+            for part in samples.chunk_by(is_unbroken) {
+                let ((first, _), (end, last)) = (&part[0], &part[part.len() - 1]);
+                let within = bases.iter().filter(|it| (afters[*first]..=last.epoch).contains(&it.head.epoch));
+                let bases = Vec::from_iter(within.copied().cloned());
+                if let Some(oldest) = bases.first() {
+                    let (afters, ranges) = (afters[*first..=*end].to_vec(), ranges(oldest, part));
+                    all.push(Coverage { stream: stream.clone(), afters, bases, last: last.clone(), ranges });
+                }
+            }
+        }
+        all.sort_by_key(|it| it.last.time);
+        Ok(all)
+    }
+}
+
+/// Reads the first segment and the last, and by halving, both neighbours wherever a series ends. Gives each with its place.
+async fn sample(store: &Store, stream: &str, afters: &[Epoch]) -> Result<Vec<(usize, Segment)>> {
+    let (mut known, mut wanted) = (BTreeMap::<usize, Segment>::new(), BTreeSet::from([0, afters.len() - 1]));
+    while !wanted.is_empty() {
+        let read = |place: usize| async move {
+            Result::Ok((place, store.root::<Segment>(&segment_path(stream, afters[place])).await?))
+        };
+        let read: Vec<_> = stream::iter(std::mem::take(&mut wanted)).map(read).buffered(AT_ONCE).try_collect().await?;
+        for (place, segment) in read {
+            match segment {
+                Some(segment) => _ = known.insert(place, segment),
+                // The retention has just deleted it, and all before it.
+                None => {
+                    known = known.split_off(&place);
+                    wanted = (place + 1..afters.len()).take(1).collect();
+                }
+            }
+        }
+        for ((&place, one), (&next, other)) in known.iter().zip(known.iter().skip(1)) {
+            let is_settled = match [one, other].map(|it| it.interior.as_ref().map(|it| it.series)) {
+                [Some((first, number)), Some(series)] => series == (first, number + next - place),
+                [None, None] => next + MAX_WITHOUT_SERIES < afters.len(),
+                _ => false,
+            };
+            wanted.extend((!is_settled && place + 1 < next).then_some(place.midpoint(next)));
+        }
+    }
+    Ok(known.into_iter().collect())
+}
+
+fn ranges(base: &Manifest, samples: &[(usize, Segment)]) -> Vec<Range> {
+    let beginning = |from| Range { from, to: from, untimed: Vec::new() };
+    let (mut all, mut open) = (Vec::new(), beginning((base.head.epoch, base.head.started)));
+    let mut definitions = &base.definitions;
+    for (_, segment) in samples.iter().filter(|(_, it)| it.epoch >= base.head.epoch) {
+        let end = (segment.epoch, segment.time.max(open.to.1));
+        // Only the one that begins a series can have a flaw, and what comes just before that one is known.
+        if segment.after <= open.to.0 {
+            let untimed = segment.untimed(open.to.1).filter(|_| open.to.1 < segment.time);
+            if !segment.is_exact(definitions) && open.to.0.next() < segment.epoch {
+                all.push(std::mem::replace(&mut open, beginning(end)));
+            } else {
+                open.untimed.extend(untimed.map(|from| (from.max(open.from.1), segment.time)));
+            }
+        }
+        (open.to, definitions) = (end, &segment.definitions);
+    }
+    all.push(open);
+    all
+}
+
+impl Segment {
+    /// Whether each of its epochs can be restored exactly, given the definitions before it.
+    pub fn is_exact(&self, earlier: &Object) -> bool {
+        self.interior.as_ref().map_or_else(|| are_alike(earlier, &self.definitions), |it| it.is_exact)
+    }
+
+    /// See [`Interior::untimed`]. It takes the time of what comes before.
+    pub fn untimed(&self, earlier: Time) -> Option<Time> {
+        let was_held_up = self.time - earlier > LONGEST_USUAL_SEGMENT && !self.changes.is_empty();
+        self.interior.as_ref().map_or(was_held_up.then_some(earlier), |it| it.untimed)
+    }
+}
+
+impl Range {
+    pub fn to_json(&self) -> Json {
+        let Range { from, to, untimed } = self;
+        let mut json = json!({"from_epoch": from.0, "to_epoch": to.0, "from_time": iso(from.1), "to_time": iso(to.1)});
+        if !untimed.is_empty() {
+            json["except_times"] = untimed.iter().map(|it| json!({"after": iso(it.0), "before": iso(it.1)})).collect();
+        }
+        json
+    }
+
+    pub fn describe(&self) -> String {
+        format!("epochs {} to {} ({} to {})", self.from.0, self.to.0, iso(self.from.1), iso(self.to.1))
+    }
+}

@@ -1,0 +1,49 @@
+//! Restores the templates and the stored scripts, one in each step.
+//!
+//! They have no hidden phase, so clients may write them meanwhile. A step writes one only if it is still as the step before
+//! saw it. So a step that is taken again does not undo what a client has stored since its first try.
+
+use super::send;
+use crate::endpoints::segment;
+use crate::format::Definitions;
+use crate::segments::fresh;
+use crate::store::sha256;
+use epochal_dsl::failure::Result;
+use epochal_gateway::Reader;
+use epochal_jobs::Step;
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+/// The one that is to be written next.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NextGlobal {
+    place: usize,
+    /// The hash of what it replaces.
+    seen: Option<String>,
+}
+
+/// Gives where to go on, unless all are written.
+pub async fn put_next(step: &Step, saved: &Definitions, at: Option<NextGlobal>) -> Result<Option<NextGlobal>> {
+    let look = |reader: Reader| async move { Ok(Definitions::read(&reader, &[], 0, true)) };
+    let present = step.request().read(fresh(step), look).await?.value;
+    let hash_of = |path: &str| parts(&present).find(|it| it.0 == path).map(|it| sha256(it.1.to_string().as_bytes()));
+    let part = |place| parts(saved).nth(place);
+    if let Some(NextGlobal { place, seen }) = &at
+        && let Some((path, body)) = part(*place).filter(|(path, _)| hash_of(path) == *seen)
+    {
+        send(step, &path, body).await?;
+    }
+    let place = at.map_or(0, |at| at.place + 1);
+    Ok(part(place).map(|(path, _)| NextGlobal { place, seen: hash_of(&path) }))
+}
+
+/// The path and the body of the request that stores each.
+fn parts(definitions: &Definitions) -> impl Iterator<Item = (String, &Json)> {
+    let templates = definitions.templates.as_array().into_iter().flatten().map(|template| {
+        let [api, name] = ["api", "name"].map(|key| template[key].as_str().unwrap_or_default());
+        let api = if api == "_template" { api } else { "_index_template" };
+        (format!("/{api}/{}", segment(name)), &template["definition"])
+    });
+    let scripts = definitions.scripts.as_object().into_iter().flatten();
+    templates.chain(scripts.map(|(id, body)| (format!("/_scripts/{}", segment(id)), body)))
+}

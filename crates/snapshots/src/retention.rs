@@ -1,0 +1,70 @@
+//! Deletes what has outlived a continuous backup's retention. It spares whatever a client or another cluster has made.
+
+use crate::coverage::Coverage;
+use crate::endpoints::running_tasks;
+use crate::format::*;
+use crate::repository::Repository;
+use crate::roots::Roots;
+use crate::store::Store;
+use crate::{continuous, restore};
+use epochal_dsl::failure::{Failure, Result};
+use epochal_jobs::Step;
+use std::collections::BTreeSet;
+
+/// Keeps what it takes to restore every moment of the retention.
+pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Result<()> {
+    let cluster = step.gateway().cluster().ok_or_else(Failure::panic)?;
+    // One store may be registered under several names.
+    let mut sharers = Repository::all(step.gateway(), step.time_left()).await?;
+    sharers.retain(|it| it.place == repository.place || it.identity.is_some_and(|it| it != 0 && it == store.identity));
+    let Some(retention) = sharers.iter().filter(|it| it.is_continuous).map(|it| it.retention).max() else {
+        return Ok(());
+    };
+    let cutoff = store.now().saturating_sub(retention.as_millis().try_into().unwrap_or(Time::MAX));
+
+    let Roots { mut manifests, begun, damaged, .. } = store.roots().await?;
+    let is_own = |head: &Head| head.cluster == cluster && head.is_automatic();
+    manifests.retain(|it| is_own(&it.head));
+    let coverages = Coverage::all(store, &manifests).await?;
+    let bases = coverages.iter().flat_map(|it| &it.bases).map(|it| &it.head);
+    let Some(kept) = bases.filter(|it| it.started <= cutoff).max_by_key(|it| it.started) else {
+        return Ok(());
+    };
+    let tasks = running_tasks(step.gateway(), step.time_left()).await?;
+    let is_read = |it: &Repository| tasks.keys().any(|task| restore::reads_from(task, &it.name));
+    if !damaged.is_empty() || sharers.iter().any(is_read) {
+        return Ok(());
+    }
+
+    let running = continuous::running_streams(&tasks);
+    let (mut doomed, mut spared) = (Vec::new(), BTreeSet::new());
+    for (stream, afters) in store.streams().await?.into_iter().filter(|it| is_stream_of(&it.0, cluster)) {
+        let last: Segment = store.required(&segment_path(&stream, afters[afters.len() - 1])).await?;
+        let bases = coverages.iter().filter(|it| it.stream == stream).flat_map(|it| &it.bases);
+        let bases = Vec::from_iter(bases.map(|it| &it.head.uuid));
+        // A stream that no job here is writing may be that of a copy of this cluster, so it goes only as a whole.
+        let count = match (running.contains(&stream), bases.contains(&&kept.uuid)) {
+            (true, true) => afters.partition_point(|&after| after <= kept.epoch).saturating_sub(1),
+            (false, false) if last.time < kept.started => afters.len(),
+            _ => {
+                spared.extend(bases);
+                continue;
+            }
+        };
+        doomed.push((stream, afters, count));
+    }
+    let heads = manifests.iter().map(|it| &it.head).chain(begun.iter().map(|it| &it.head));
+    for head in heads.filter(|it| is_own(it) && it.started < kept.started && !spared.contains(&it.uuid)) {
+        store.delete_snapshot(&head.name, Some(&head.uuid)).await?;
+    }
+    for (stream, afters, count) in doomed {
+        // One at a time from the oldest, so that what is left has no gap.
+        for &after in &afters[..count] {
+            store.delete(&segment_path(&stream, after)).await?;
+        }
+        let first_kept = afters.get(count).map(|&after| changes_folder(&stream, after));
+        let files = store.list(&format!("changes/{stream}")).await?.into_iter().map(|it| it.path);
+        store.delete_all(files.filter(|path| first_kept.as_ref().is_none_or(|first| path < first)).collect()).await?;
+    }
+    Ok(())
+}

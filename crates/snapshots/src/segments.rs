@@ -1,0 +1,292 @@
+//! Saves the next [`Segment`] of a continuous backup's stream.
+
+use crate::format::*;
+use crate::history::Replacements;
+use crate::store::{Store, sha256};
+use epochal_compat::ClusterVersion;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
+use epochal_jobs::Step;
+use epochal_model::{
+    Account, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, ErrorKind, Index, IndexId, LogTime,
+};
+use epochal_platform::in_proportion_to;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use std::sync::Arc;
+
+/// While nothing changes, a segment says so this often, in milliseconds.
+const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
+/// A segment whose changes span more than this has the times of its epochs, if those are known to within as much.
+const TOLERANCE: Time = 2000;
+const PAGE_BYTES: usize = 8 << 20;
+
+/// Where a stream ends.
+pub struct End {
+    pub epoch: Epoch,
+    pub time: Time,
+    /// The last ones, with the hash of their JSON.
+    pub definitions: Option<(String, Object)>,
+    pub last: Last,
+}
+
+/// Of the last segment, and the last look for changes.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Last {
+    /// The epoch that the segment follows.
+    after: Option<Epoch>,
+    /// All that was acknowledged by this time is saved.
+    pub looked: Time,
+    /// How far the wall clock was then ahead of log time.
+    lead: Option<Time>,
+}
+
+pub enum Outcome {
+    EndsAt(End),
+    /// It cannot go on, for this reason. The next one follows this epoch.
+    Broken(String, Epoch),
+}
+
+/// The cluster at a fresh epoch.
+struct Survey {
+    epoch: Epoch,
+    definitions: Definitions,
+    /// Those that may have changes, with the deleted ones whose mappings are known.
+    changed: Vec<Arc<Index>>,
+    unchanged: Vec<IndexId>,
+    /// The other indexes that have logs.
+    unknown: Vec<IndexId>,
+    /// Whether changes have been dropped of an index that exists, and of one that does not.
+    is_lost: bool,
+    lacks_changes: bool,
+    /// `None` if the coordinator does not know them.
+    replacements: Option<Replacements>,
+    times: Option<Vec<(Epoch, LogTime)>>,
+    keeps_history: bool,
+}
+
+impl Survey {
+    async fn take(step: &Step, after: Epoch) -> Result<Survey> {
+        let copies = step.gateway().copies();
+        let survey = |reader: Reader| async move { Ok(Survey::by(&reader, after, copies).await) };
+        step.gateway().read_for(&step.request().account.part(), fresh(step), survey).await?.value
+    }
+
+    async fn by(reader: &Reader, after: Epoch, copies: usize) -> Result<Survey> {
+        let (epoch, history, indexes) = (reader.epoch(), reader.history_after(after).await, reader.indexes());
+        let mut definitions = Definitions::read(reader, &indexes, copies, true);
+        let revisions = history.revisions.as_deref();
+        definitions.rewind_to(epoch, revisions.unwrap_or_default(), copies).map_err(|_| Failure::panic())?;
+        let replacements = revisions.map(|revisions| Replacements::find(reader, &indexes, after, revisions));
+
+        let is_cut_short = |index| reader.floor_of_changes(index) > Some(after);
+        let is_lost = indexes.iter().any(|index| is_cut_short(index.id));
+        let lacks_changes = reader.indexes_with_changes().any(is_cut_short);
+        let mut logs = std::collections::BTreeSet::from_iter(reader.indexes_with_changes());
+        let unchanged = indexes.iter().map(|it| it.id).filter(|it| !logs.contains(it)).collect();
+        logs.retain(|&index| !is_cut_short(index));
+        let known = indexes.iter().chain(replacements.iter().flat_map(|it| it.deleted.values()));
+        Ok(Survey {
+            epoch,
+            definitions,
+            changed: known.filter(|index| logs.remove(&index.id)).cloned().collect(),
+            unchanged,
+            unknown: logs.into_iter().collect(),
+            is_lost,
+            lacks_changes,
+            replacements,
+            times: history.times,
+            keeps_history: reader.cluster_version() >= ClusterVersion::V9,
+        })
+    }
+}
+
+/// Saves all changes up to a fresh epoch.
+pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<Outcome> {
+    let (after, path, folder) = (end.epoch, segment_path(stream, end.epoch), changes_folder(stream, end.epoch));
+    let previous = match end.last.after {
+        Some(after) => store.root::<Segment>(&segment_path(stream, after)).await?,
+        None => None,
+    };
+    let looked = store.now();
+    let survey = Survey::take(step, after).await?;
+    let (epoch, now) = (survey.epoch, store.now());
+    if end.last.after.is_some() && previous.is_none() {
+        return Ok(Outcome::Broken("finds that its store has lost the end of its log".into(), epoch));
+    } else if survey.is_lost {
+        return Ok(match store.root::<Segment>(&path).await? {
+            // This run was held up, and another has saved and released them meanwhile.
+            Some(saved) if saved.epoch <= epoch => Outcome::EndsAt(end.of_another_run(&saved)),
+            _ => Outcome::Broken(format!("lacks the changes of epochs {after} to {epoch}"), epoch),
+        });
+    } else if epoch <= after {
+        return Ok(Outcome::EndsAt(end));
+    }
+
+    let mut changes = Vec::new();
+    for index in &survey.changed {
+        let mut pages = Pages::new(step, index.id, after, epoch);
+        while let Some((page, account)) = pages.next().await? {
+            let (digest, text) = in_proportion_to(account.charged(), || (digest(&page), render_changes(index, page)));
+            let (text, mappings) = text?;
+            let object = store.put_text(&folder, text).await?.0;
+            changes.push(Changes { index: index.id, object, mappings, digest: Some(digest) });
+        }
+    }
+    let (time, since) = (now.max(end.time), if end.last.looked > 0 { end.last.looked } else { end.time });
+    let is_long = time - since > TOLERANCE;
+    let mut lacks_changes = survey.lacks_changes;
+    if survey.replacements.is_none() {
+        lacks_changes |= survey.keeps_history && is_long;
+        for &index in &survey.unknown {
+            lacks_changes = lacks_changes || Pages::new(step, index, after, epoch).next().await?.is_some();
+        }
+    }
+
+    let text = serde_json::to_vec(&survey.definitions).expect("they serialize");
+    let hash = sha256(&text);
+    let known = end.definitions.as_ref().filter(|(known, _)| *known == hash).map(|(_, object)| object);
+    let is_quiet = known.is_some()
+        && changes.is_empty()
+        && !lacks_changes
+        && survey.replacements.as_ref().is_none_or(Replacements::is_empty);
+    // Log time never runs fast, so with this lead no epoch seems earlier than it was.
+    let lead = survey.times.iter().flatten().last().map(|(_, newest)| now - newest.0 as Time);
+    if is_quiet && time < end.time + BETWEEN_EMPTY_SEGMENTS {
+        return Ok(Outcome::EndsAt(End { last: Last { looked, lead, ..end.last }, ..end }));
+    }
+    let definitions = match known.filter(|_| previous.is_some()) {
+        Some(object) => object.clone(),
+        None => store.put_text(&format!("changes/{stream}/definitions"), text).await?.0,
+    };
+    let are_unchanged = known.is_some() || previous.as_ref().is_some_and(|it| it.definitions == definitions);
+    let is_exact = !lacks_changes && (survey.replacements.is_some() || are_unchanged);
+    let replaced = match &survey.replacements {
+        Some(replacements) if is_exact => replacements.save(store, &folder, step.gateway().copies()).await?,
+        _ => Vec::new(),
+    };
+
+    let (mut times, mut untimed) = (Vec::new(), None);
+    // Log time stands still while the coordinator has no leader, and nobody knows between which epochs that was.
+    match lead.filter(|lead| is_exact && end.last.lead.is_some_and(|former| (lead - former).abs() <= TOLERANCE)) {
+        _ if is_quiet || !is_long => {}
+        Some(lead) => {
+            let within = survey.times.iter().flatten().filter(|it| it.0 <= epoch);
+            times.extend(within.map(|&(epoch, time)| (epoch, time.0 as Time + lead)));
+        }
+        None => untimed = Some(since + TOLERANCE),
+    }
+    let series = match previous.and_then(|it| it.interior) {
+        Some(Interior { series: (first, place), .. }) if is_exact && untimed.is_none() => (first, place + 1),
+        _ => (after, 0),
+    };
+    let interior = Some(Interior { series, is_exact, lacks_changes, replaced, times, untimed });
+    let segment = Segment { after, epoch, time, definitions, changes, interior };
+    if store.create_root(&path, &segment).await? {
+        let last = Last { after: Some(after), looked, lead };
+        return Ok(Outcome::EndsAt(End { epoch, time, definitions: Some((hash, segment.definitions)), last }));
+    }
+    // An earlier try may have written it, with another end.
+    let (found, survey) = (store.required(&path).await?, Survey::take(step, after).await?);
+    Ok(match survey.is_lost || is_own(step, &survey, &found).await? {
+        true => Outcome::EndsAt(end.of_another_run(&found)),
+        false => Outcome::Broken("finds in its log the changes of a copy of this cluster".into(), survey.epoch),
+    })
+}
+
+impl End {
+    fn of_another_run(&self, segment: &Segment) -> End {
+        let last = Last { after: Some(segment.after), looked: segment.time, lead: self.last.lead };
+        let definitions = self.definitions.clone().filter(|(_, object)| *object == segment.definitions);
+        End { epoch: segment.epoch, time: segment.time, definitions, last }
+    }
+}
+
+/// Whether a segment has this cluster's changes. One that was started from images of its disks has the same stream.
+async fn is_own(step: &Step, survey: &Survey, segment: &Segment) -> Result<bool> {
+    if segment.epoch > survey.epoch || segment.changes.iter().any(|it| survey.unchanged.contains(&it.index)) {
+        return Ok(false);
+    }
+    for index in survey.changed.iter().filter(|it| survey.definitions.of(it.id).is_some()) {
+        let (mut pages, mut own) = (Pages::new(step, index.id, segment.after, segment.epoch), 0u64);
+        while let Some((page, account)) = pages.next().await? {
+            own = own.wrapping_add(in_proportion_to(account.charged(), || digest(&page)));
+        }
+        let mut saved = segment.changes.iter().filter(|it| it.index == index.id);
+        if saved.try_fold(0u64, |sum, it| Some(sum.wrapping_add(it.digest?))).is_some_and(|saved| saved != own) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn digest(changes: &[DocumentChange]) -> u64 {
+    let of_one = |DocumentChange { id, epoch, source, .. }: &DocumentChange| {
+        let hash = Sha256::new().chain_update(epoch.0.to_le_bytes()).chain_update(id);
+        let hash = hash.chain_update(source.as_deref().unwrap_or_default()).finalize();
+        u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes"))
+    };
+    changes.iter().map(of_one).fold(0, u64::wrapping_add)
+}
+
+pub fn fresh(step: &Step) -> ReadOptions {
+    ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() }
+}
+
+/// Reads an index's changes between two epochs.
+struct Pages<'a> {
+    step: &'a Step,
+    wanted: WantedChanges,
+    through: Epoch,
+}
+
+impl Pages<'_> {
+    fn new(step: &Step, index: IndexId, after: Epoch, through: Epoch) -> Pages<'_> {
+        let (from, max_bytes) = (ChangePosition::after(after), PAGE_BYTES.min(step.gateway().memory() / 256));
+        let wanted = WantedChanges { index, from, slice: ChangeSlice::WHOLE, max_count: usize::MAX, max_bytes };
+        Pages { step, wanted, through }
+    }
+
+    /// The next that is not empty, with the account that it is charged to.
+    async fn next(&mut self) -> Result<Option<(Vec<DocumentChange>, Account)>> {
+        while self.wanted.from.epoch < self.through {
+            let (step, wanted, account) = (self.step, self.wanted, self.step.request().account.part());
+            let read = |reader: Reader| async move { reader.changes(wanted).await };
+            let ChangePage { mut changes, next, .. } = match step.gateway().read_for(&account, fresh(step), read).await
+            {
+                // The next try finds that changes are lost.
+                Err(error) if error.kind == ErrorKind::ChangesGone => {
+                    return Err(ErrorKind::Unavailable.because(error.reason).into());
+                }
+                read => read?.value,
+            };
+            self.wanted.from = next;
+            changes.retain(|change| change.epoch <= self.through);
+            if !changes.is_empty() {
+                return Ok(Some((changes, account)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn render_changes(index: &Index, changes: Vec<DocumentChange>) -> Result<(Vec<u8>, Mappings)> {
+    let as_document = |DocumentChange { id, epoch, seq, version, routing, source, .. }| Document {
+        id,
+        version,
+        seq,
+        epoch,
+        routing,
+        source,
+        original_epoch: Default::default(),
+    };
+    let documents = Vec::from_iter(changes.into_iter().map(as_document));
+    let (plain, mappings) = render(index, &documents)?;
+    let mut text = Vec::with_capacity(plain.len() + 24 * documents.len());
+    for (document, line) in documents.iter().zip(lines(&plain)) {
+        text.extend(format!(r#"{{"_epoch":{},"#, document.epoch).bytes());
+        text.extend(&line[1..line.len() - "}\n".len()]);
+        text.extend(if document.source.is_some() { "}\n" } else { "null}\n" }.bytes());
+    }
+    Ok((text, mappings))
+}

@@ -1,0 +1,82 @@
+//! Compares the repositories' definitions with the jobs, on every gateway. It starts the continuous backup of one that has
+//! none, and measures their lag, so that no way of stopping is silent.
+
+use crate::continuous::{self, Continuous};
+use crate::endpoints::{running_tasks, segment};
+use crate::format::Time;
+use crate::repository::Repository;
+use crate::{Snapshots, alarm};
+use epochal_api::request::{Deadline, Request};
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::params::Params;
+use epochal_model::{Application, WallTime};
+use hyper::header::{HeaderMap, HeaderName, HeaderValue};
+use hyper::{Method, Uri};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const BETWEEN_LOOKS: Duration = Duration::from_secs(3);
+
+impl Snapshots {
+    pub(crate) async fn supervise(self) {
+        let mut missing = BTreeMap::new();
+        loop {
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+            if !self.gateway.has_repositories() {
+                *self.covered_until.lock() = None;
+            } else if let Err(failure) = self.look_after_backups(&mut missing).await {
+                tracing::debug!("the continuous backups cannot be looked after: {}", failure.reason);
+            }
+        }
+    }
+
+    /// That of the continuous backup which is furthest behind.
+    pub(crate) fn lag(&self) -> Duration {
+        Duration::from_millis(self.covered_until.lock().map_or(0, |until| (self.now() - until).max(0) as u64))
+    }
+
+    fn now(&self) -> Time {
+        self.gateway.host().wall_clock().as_millis() as Time
+    }
+
+    /// `missing` has the runs that had no job at the last look, each with the time since when.
+    async fn look_after_backups(&self, missing: &mut BTreeMap<u64, Time>) -> Result<()> {
+        let mut wanted = Repository::all(&self.gateway, BETWEEN_LOOKS).await?;
+        wanted.retain(|it| it.is_continuous);
+        let tasks = running_tasks(&self.gateway, BETWEEN_LOOKS).await?;
+        let (were_missing, mut times) = (std::mem::take(missing), Vec::new());
+        for Repository { name, run, .. } in &wanted {
+            times.push(match tasks.get(&continuous::description(name, *run)) {
+                Some(task) => continuous::covered_until(task),
+                None => *missing.entry(*run).or_insert(were_missing.get(run).copied().unwrap_or(self.now())),
+            });
+        }
+        *self.covered_until.lock() = times.into_iter().min();
+        // The first time, the request that has defined it may be about to start it.
+        wanted.retain(|it| missing.contains_key(&it.run) && were_missing.contains_key(&it.run));
+        for repository in &wanted {
+            alarm::raise(format_args!("the continuous backup [{}] has no task, and is started anew", repository.name));
+            self.start_backup(repository).await?;
+        }
+        Ok(())
+    }
+
+    /// Every gateway sends the same key, so they start only one job between them.
+    pub(crate) async fn start_backup(&self, Repository { name, run, .. }: &Repository) -> Result<()> {
+        let uri: Uri = format!("/_snapshot/{}?run={run}", segment(name)).parse().map_err(|_| Failure::panic())?;
+        let request = Request {
+            gateway: &self.gateway,
+            headers: &HeaderMap::from_iter([(HeaderName::from_static("idempotency-key"), HeaderValue::from(*run))]),
+            line: (&Method::PUT, &uri),
+            owner: 0,
+            application: Application::UNKNOWN,
+            params: Params::parse(uri.query().unwrap_or_default())?,
+            body: Default::default(),
+            account: &self.gateway.pool().open(),
+            deadline: &Deadline::at(WallTime(self.now())),
+            warnings: &Default::default(),
+        };
+        request.deadline.set(4 * BETWEEN_LOOKS);
+        self.jobs.run::<Continuous>(self, request, false).await.map(drop)
+    }
+}
