@@ -77,6 +77,7 @@ fn epochs_whose_changes_went_with_a_deleted_index_are_neither_listed_nor_restore
         let last = rig.contents("shop").await.0;
         rig.until("the backup goes on", async || is_listed(rig, last).await).await;
         assert!(!is_listed(rig, epoch).await);
+        assert_eq!(restore(rig, Err(epoch)).await.unwrap().1, rig.contents("shop").await.1);
         assert_eq!(
             rig.insist("POST /_snapshot/vault/_restore", &json!({"epoch": epoch, "indices": "b*"}).to_string()).await.0,
             400

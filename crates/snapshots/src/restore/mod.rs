@@ -139,7 +139,10 @@ impl Job for Restore {
         if let Some((earlier, reason)) = &origin.doubt {
             let (earlier, later): (Definitions, Definitions) =
                 (store.json(earlier).await?, store.json(&origin.definitions).await?);
-            if !have_only_grown(&self.choose(&earlier, true)?, &self.choose(&later, true)?)?
+            let are_all_known =
+                !self.indexes.is_empty() && self.indexes.iter().all(|it| later.indexes.contains_key(it));
+            if origin.may_lack_an_index && !are_all_known
+                || !have_only_grown(&self.choose(&earlier, true)?, &self.choose(&later, true)?)?
                 || self.has_global_state && (earlier.templates, earlier.scripts) != (later.templates, later.scripts)
             {
                 return Err(self.refusal(reason));

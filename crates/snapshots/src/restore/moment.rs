@@ -30,6 +30,9 @@ pub struct Origin {
     /// What the epochs up to that of the definitions have replaced.
     #[serde(default)]
     pub replaced: Vec<Object>,
+    /// Whether the epoch may have had one that is in neither the earlier definitions nor the later.
+    #[serde(default)]
+    pub may_lack_an_index: bool,
 }
 
 impl Moment {
@@ -110,7 +113,8 @@ impl Coverage {
         if since == epoch {
             Ok(Origin::of(base))
         } else if last.interior.as_ref().is_some_and(|it| it.lacks_changes) {
-            Err(refusal(store, format!("the log lacks the changes of an index that was deleted {nearest}")))
+            let reason = format!("the log lacks an index that was deleted {nearest}, or name others in full");
+            Ok(Origin { doubt: Some((earlier, reason)), may_lack_an_index: true, ..origin })
         } else {
             let reason =
                 format!("some of what is to be restored was made, deleted or redefined {nearest}, or restore less");
@@ -126,7 +130,16 @@ fn refusal(store: &Store, reason: String) -> Failure {
 impl Origin {
     fn of(Manifest { head, definitions, .. }: &Manifest) -> Origin {
         let (snapshot, uuid, definitions) = (head.name.clone(), head.uuid.clone(), definitions.clone());
-        Origin { snapshot, uuid, epoch: head.epoch, definitions, log: None, doubt: None, replaced: Vec::new() }
+        Origin {
+            snapshot,
+            uuid,
+            epoch: head.epoch,
+            definitions,
+            log: None,
+            doubt: None,
+            replaced: Vec::new(),
+            may_lack_an_index: false,
+        }
     }
 }
 
