@@ -53,6 +53,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// The oldest version that has every field which is set in a value.
+pub fn version_of(value: &impl Serialize) -> ClusterVersion {
+    untag(&encode(value)).0
+}
+
 /// The length of a value in another notation, which `write` makes. It is run again whenever a field needs a newer version.
 pub fn measure<E>(mut write: impl FnMut() -> Result<Vec<u8>, E>) -> usize {
     let mut len = 0;

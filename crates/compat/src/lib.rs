@@ -21,6 +21,7 @@ mod version;
 
 pub use encoding::{
     DecodeError, decode, decode_with, encode, encode_from, encode_with, encoded_size, measure, take_newest_written,
+    version_of,
 };
 pub use since::Since;
 pub use version::{ClusterVersion, Supported};

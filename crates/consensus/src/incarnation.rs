@@ -14,7 +14,7 @@ use crate::disk::Disk;
 use crate::image::{Ballot, Image};
 use crate::inbox::Inbox;
 use crate::machine::StateMachine;
-use crate::recovery::recover;
+use crate::recovery::{Recovered, recover};
 use crate::remains::Remains;
 use crate::replica::Replica;
 
@@ -68,11 +68,12 @@ async fn live<S: StateMachine>(
     let mut admission = context.is_admitted.subscribe();
     let image = loop {
         let is_admitted = *admission.borrow_and_update();
-        let image = inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
+        let Recovered { image, peers_last } =
+            inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
         context.obstacle.send_replace(None);
         applier.check_within(&image)?;
         check_place::<S>(context, &image)?;
-        if is_admitted || !awaits_admission::<S>(context, own, &image) {
+        if is_admitted || !awaits_admission::<S>(context, own, &image, peers_last) {
             break image;
         }
         // The peers commit the change between them, so both their disks have it. Had we helped, one of them could lose
@@ -108,7 +109,7 @@ fn check_place<S: StateMachine>(context: &Context, image: &Image) -> io::Result<
 }
 
 /// Whether this replica is new at its address, and its peers can record that without it.
-fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &Image) -> bool {
+fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &Image, peers_last: u64) -> bool {
     let Context { config, rpc, .. } = context;
     let is_new_at = |place, address: &str| {
         // Our own disk has only what we took part in, which was after the peers had recorded the change.
@@ -117,7 +118,8 @@ fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &I
             && !(has_it(own) && has_it(adopted))
     };
     // Beside a vacant seat nothing is committed without us, so a change that our peer goes by was committed before.
-    let has_one_peer = adopted.seating().0.excluded().is_some_and(|seat| seat != config.me);
+    let has_one_peer_at = |index| adopted.seating_at(index).0.excluded().is_some_and(|seat| seat != config.me);
+    let has_one_peer = has_one_peer_at(adopted.last().index);
     if has_one_peer && S::is_held_at(config.me, rpc.address(), &adopted.snapshot().state, adopted.commands()) {
         return false;
     }
@@ -126,5 +128,7 @@ fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &I
         let has_moved = |peer: usize| is_new_at(peer, rpc.resolve(&config.peers[peer]).address());
         !context.is_alone() && config.absent.is_none() && !context.others().any(has_moved)
     };
-    is_new_at(config.me, rpc.address()) && (own.ballot.term == 0 || has_peers_in_place())
+    // A peer without a vote records nothing. The entry that gives the vote back may be on our disk alone.
+    let both_peers_vote = !has_one_peer && !has_one_peer_at(peers_last.min(adopted.last().index));
+    is_new_at(config.me, rpc.address()) && (own.ballot.term == 0 || both_peers_vote && has_peers_in_place())
 }

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use epochal_platform::rpc::{Address, Peer, Request};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
 use crate::context::{Context, Obstacle};
@@ -47,8 +47,16 @@ const PAUSE_WITHOUT_VACANCY: Duration = Duration::from_secs(5);
 /// Replicas that are started together hear from each other sooner than this.
 const SILENCE: Duration = Duration::from_secs(1);
 
-/// Returns the image to take part with, given the one on our disk. Waits for as long as there is an [`Obstacle`].
-pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged: bool) -> Image {
+/// What a replica has learnt from its peers.
+pub struct Recovered {
+    /// What it takes part with.
+    pub image: Image,
+    /// The last index of the better of the peers' own logs.
+    pub peers_last: u64,
+}
+
+/// Recovers, given the image on our disk. Waits for as long as there is an [`Obstacle`].
+pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged: bool) -> Recovered {
     let config = &context.config;
     // Whatever the operator says, an empty disk is known to have forgotten.
     let absent = config.absent.filter(|_| own.ballot.term > 0);
@@ -92,7 +100,8 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
             info!("no coordinator replica has any state: founding a cluster");
         }
         image.ballot = Ballot { term: highest_term.max(1), vote: raft_id(config.me) };
-        return image;
+        let peers_last = surveyed.keys().map(|peer| reports[peer].last).max().map_or(0, |last| last.index);
+        return Recovered { image, peers_last };
     }
 }
 
@@ -124,18 +133,40 @@ async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>
 
 /// Returns only if one peer has been found silent, and the other shows that its seat is vacant.
 async fn hear_all_but_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>) -> Heard {
-    // A peer that answers is heard in any case, since its disk may be the second that is empty.
-    let mut obstacles = context.obstacle.subscribe();
+    // The peer that is found silent first may be the other survivor, so neither attempt may wait for the other.
+    let attempts = context.others().map(|peer| hear_without_vacant(context, own, successors, peer));
+    match FuturesUnordered::from_iter(attempts).next().await {
+        Some(heard) => heard,
+        None => std::future::pending().await,
+    }
+}
+
+/// The same, if it is this peer.
+async fn hear_without_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, peer: usize) -> Heard {
     loop {
-        let _ = obstacles.changed().await;
-        let Some(Obstacle::Silent { peers, .. }) = obstacles.borrow_and_update().clone() else { continue };
-        let [silent] = peers[..] else { continue };
-        let heard = hear(context, own, successors, Some(silent)).await;
-        if heard.image.seating().0 == Seating::Vacant(silent) {
+        // A peer that answers is heard in any case, since its disk may be the second that is empty.
+        await_silence(context, peer).await;
+        let silent_at = Instant::now();
+        let heard = hear(context, own, successors, Some(peer)).await;
+        if heard.image.seating().0 == Seating::Vacant(peer) {
+            if silent_at.elapsed() > SILENCE {
+                await_silence(context, peer).await;
+            }
             return heard;
         }
         drop(heard);
         sleep(PAUSE_WITHOUT_VACANCY).await;
+    }
+}
+
+/// Returns when some round next finds that it waits for this peer alone.
+async fn await_silence(context: &Context, peer: usize) {
+    let mut obstacles = context.obstacle.subscribe();
+    loop {
+        let _ = obstacles.changed().await;
+        if matches!(&*obstacles.borrow_and_update(), Some(Obstacle::Silent { peers, .. }) if *peers == [peer]) {
+            return;
+        }
     }
 }
 

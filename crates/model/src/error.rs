@@ -89,7 +89,9 @@ impl ErrorKind {
             _ if version >= ClusterVersion::V8 => self,
             ErrorKind::NoRoom => ErrorKind::OverBudget,
             ErrorKind::Blocked | ErrorKind::Script | ErrorKind::ScriptMissing => ErrorKind::IllegalArgument,
-            ErrorKind::UnmappedForNow => ErrorKind::UnmappedField,
+            ErrorKind::ChangesGone | ErrorKind::WriteBlocked | ErrorKind::Forbidden => ErrorKind::IllegalArgument,
+            ErrorKind::UnmappedForNow | ErrorKind::Unforeseen => ErrorKind::UnmappedField,
+            ErrorKind::TimedOut => ErrorKind::Unavailable,
             _ => self,
         }
     }

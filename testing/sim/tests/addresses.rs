@@ -133,3 +133,15 @@ fn a_member_that_moves_with_its_disk_is_found_by_those_that_go_on_running() {
         }
     });
 }
+
+#[test]
+fn members_that_move_beside_a_vacant_seat_meet_at_their_new_addresses() {
+    play(async |members| {
+        for (port, moved) in (9301..).zip([&[0][..], &[1, 2], &[2], &[0, 1]]) {
+            members.world.machine(ZONES[2]).kill();
+            sleep(40 * SECOND).await;
+            moved.iter().for_each(|&seat| members.seeds[seat] = format!("{}:{port}", ZONES[seat]));
+            members.cut_power().await;
+        }
+    });
+}

@@ -135,3 +135,22 @@ fn a_survivor_that_was_only_down_misses_nothing_that_was_committed() {
         cluster.converge().await;
     });
 }
+
+#[test]
+fn the_survivors_go_on_however_long_the_vacant_seat_was_up_between_their_starts() {
+    for tenths in [1, 12, 30] {
+        check(3, async |cluster| {
+            let [first, second, absent] = vacate(&cluster).await;
+            cluster.commit(3).await;
+            cluster.machines.iter().for_each(|machine| machine.power_cut());
+            cluster.world.heal();
+            cluster.start(first).await;
+            cluster.start(absent).await;
+            sleep(tenths * SECOND / 10).await;
+            cluster.machines[absent].kill();
+            sleep(8 * SECOND).await;
+            cluster.start(second).await;
+            cluster.commit(3).await;
+        });
+    }
+}

@@ -24,6 +24,7 @@ mod sealer;
 mod standstill;
 mod stepping_down;
 mod time_of_day;
+mod version_gate;
 mod watchdog;
 
 pub use sealer::MAX_EPOCHS_UNDER_WAY;

@@ -19,8 +19,9 @@ impl Coordinator {
             );
             match *peers {
                 [seat] if has_state => format!(
-                    "{waiting}. Start that one, with its disk or with an empty one; or, if the disk at {me} is \
-                     certainly not an older copy, start {me} once with `--without-seed {}`",
+                    "{waiting}. Start that one with its disk. Any other way loses acknowledged writes if the disk of \
+                     either running member is an older copy. If that is certainly not so, start that one with an empty \
+                     disk, or start {me} once with `--without-seed {}`",
                     self.seeds[seat]
                 ),
                 [_] => format!("{waiting}. Start that one with its disk, since the disk at {me} is empty"),

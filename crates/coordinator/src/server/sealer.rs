@@ -173,7 +173,10 @@ impl Sealer {
             last_seal = now;
             expiry = *self.expiry.lock();
 
-            let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
+            // An upgrade may have been finished while these were gathered, and their senders may know of it.
+            let in_force = ledger.state.lock().roster.cluster_version;
+            let fitted = waiting.into_iter().map(|it| (super::version_gate::fit(it.proposal, in_force), it.answer));
+            let (proposals, answers): (Vec<_>, Vec<_>) = fitted.unzip();
             holds.observe(&proposals, now);
             let is_holding = !holds.is_empty();
             load.observe(elapsed, &proposals);
