@@ -136,6 +136,7 @@ pub fn templates(templates: &[Arc<IndexTemplate>]) -> Json {
     let describe = |template: &Arc<IndexTemplate>| {
         let api = if template.kind == TemplateKind::Legacy { "_template" } else { "_index_template" };
         let definition: Json = template.definition.parse().expect("a gateway wrote it as JSON");
+        let definition = super::templates::with_whole_aliases(template, definition);
         json!({"api": api, "name": template.name, "definition": definition})
     };
     templates.iter().map(describe).collect()

@@ -2,7 +2,7 @@
 
 use super::definition::{Definition, Draft};
 use super::selection::work_of_matching;
-use super::{indexes, settings};
+use super::{aliases, indexes, settings};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::warnings::Warnings;
@@ -58,7 +58,10 @@ pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Re
     }
     let definition = shown.to_string();
     let template = IndexTemplate { kind, name: name.into(), patterns, priority, definition, sharding, schema, aliases };
-    template.check_size()?;
+    // An earlier release did not count the filters of its aliases.
+    if !request.is_restoring() {
+        template.check_size()?;
+    }
     request.gateway.put_template(template, must_be_new, request.terms()?, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({"acknowledged": true})))
 }
@@ -91,8 +94,8 @@ fn describe(draft: &Draft) -> Map<String, Json> {
     if let Some(mappings) = &draft.mappings {
         parts["mappings"] = mappings.clone();
     }
-    for alias in &draft.aliases {
-        parts["aliases"][&alias.name] = alias.takes_writes.map_or(json!({}), |it| json!({"is_write_index": it}));
+    if !draft.aliases.is_empty() {
+        parts["aliases"] = aliases::describe(&Vec::from_iter(&draft.aliases)).into();
     }
     json::members("template", parts).expect("it is an object")
 }
@@ -166,5 +169,30 @@ async fn fitting(request: &Request<'_>, kind: TemplateKind, names: &str) -> Resu
 }
 
 fn definition_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Json> {
-    json::parse(template.definition.as_bytes(), request.meter())
+    json::parse(template.definition.as_bytes(), request.meter()).map(|stored| with_whole_aliases(template, stored))
+}
+
+/// Completes a template's stored definition. An earlier release left the filters of its aliases out of that text.
+pub fn with_whole_aliases(template: &IndexTemplate, mut stored: Json) -> Json {
+    if !template.aliases.is_empty() {
+        let parts = if template.kind == TemplateKind::Composable { &mut stored["template"] } else { &mut stored };
+        parts["aliases"] = aliases::describe(&Vec::from_iter(&template.aliases)).into();
+    }
+    stored
+}
+
+#[test]
+fn a_definition_that_was_stored_without_its_filters_gets_them_back() {
+    let whole = json!({"anns": {"filter": {"term": {"seller": "ann"}}}});
+    let template = IndexTemplate {
+        kind: TemplateKind::Composable,
+        name: "shops".into(),
+        patterns: Vec::new(),
+        priority: 0,
+        definition: json!({"template": {"aliases": {"anns": {}}}}).to_string(),
+        sharding: Default::default(),
+        schema: Default::default(),
+        aliases: aliases::parse_all("aliases", whole.clone()).unwrap(),
+    };
+    assert_eq!(super::backup::templates(&[template.into()])[0]["definition"]["template"]["aliases"], whole);
 }

@@ -114,3 +114,19 @@ fn an_index_that_cannot_be_created_fails_only_the_writes_to_it() {
         }
     });
 }
+
+#[test]
+fn the_alias_of_a_template_keeps_its_filter_in_a_new_index_and_in_a_backup() {
+    let server = Server::start();
+    let client = server.client();
+    let aliases = json!({"anns": {"filter": {"term": {"seller": "ann"}}}});
+    client.put("/_template/old", json!({"index_patterns": ["old-*"], "aliases": aliases})).ok();
+    client.put("/_index_template/new", json!({"index_patterns": ["new-*"], "template": {"aliases": aliases}})).ok();
+    for index in ["old-1", "new-1"] {
+        client.put(&format!("/{index}"), json!({})).ok();
+        assert_eq!(client.get(&format!("/{index}/_alias")).ok()[index]["aliases"], aliases);
+    }
+    let id = client.send("POST", "/_epochal/backup", "").ok()["id"].take();
+    let saved = client.get(&format!("/_epochal/backup/{}", id.as_str().unwrap())).ok()["templates"].take();
+    assert_eq!([&saved[0]["definition"]["aliases"], &saved[1]["definition"]["template"]["aliases"]], [&aliases; 2]);
+}
