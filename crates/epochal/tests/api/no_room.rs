@@ -158,3 +158,16 @@ fn no_item_passes_one_of_its_document_that_was_sent_to_a_reserved_alias() {
     assert_eq!(ship(&client, "rest", &items[..3]), [201, 201, 200]);
     assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": 2}));
 }
+
+#[test]
+fn a_failed_item_is_put_off_only_behind_an_item_of_its_own_index_by_whichever_name() {
+    let server = Server::start();
+    let client = server.client();
+    create_shop_of_pictures(&client, &["1"], 1_000_000);
+    client.put("/shop/_alias/live", json!({})).ok();
+    client.put("/other", json!({})).ok();
+    let mut items = Vec::from_iter((1..=100).map(|n| patch("1", json!({"n": n}))));
+    let bad_patch = |name| [json!({"update": {"_index": name, "_id": "1"}}), json!({"doc": {"unknown": 1}})];
+    items.extend([bad_patch("live"), bad_patch("other"), index("other", "1", json!({}))]);
+    assert_eq!(statuses(&send(&client, &items))[99..], [429, 429, 404, 201]);
+}

@@ -511,12 +511,10 @@ impl Request {
     }
 
     fn item(&self, write: &Write, position: u32, version: ClusterVersion) -> Item {
-        let (index, aliased, action) = match self.targets.refusals.get(&position) {
-            Some(error) => (RESULTS, None, Action::Refuse(error.clone().at(version))),
-            None => {
-                let (target, aliased) = &self.targets.by_name[&write.index];
-                (target.index, aliased.clone(), write.action.clone())
-            }
+        let aliased = self.targets.by_name.get(&write.index).and_then(|(_, aliased)| aliased.clone());
+        let (index, action) = match self.targets.refusals.get(&position) {
+            Some(error) => (RESULTS, Action::Refuse(error.clone().at(version))),
+            None => (self.targets.by_name[&write.index].0.index, write.action.clone()),
         };
         let action = match action {
             // However its id should come to be taken, a write that named none replaces nothing.

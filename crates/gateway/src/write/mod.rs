@@ -156,6 +156,7 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         let began = Instant::now();
         let first = writes.first().cloned();
+        let names = no_room::Names::of(&writes);
         let mut keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let mut outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
         *was_decided = true;
@@ -166,7 +167,7 @@ impl Gateway {
             let left = timeout.saturating_sub(began.elapsed());
             outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), false, left)).await?;
         }
-        no_room::withdraw_later_refusals(&mut outcomes);
+        no_room::withdraw_later_refusals(&names, &mut outcomes);
         // Its client would send the very same request again, and the reserve may never do for that.
         let Some(again) = first.and_then(|first| no_room::second_try(first, &outcomes)) else {
             return Ok(no_room::classify(outcomes, false));

@@ -32,15 +32,29 @@ impl Targets {
     }
 }
 
-/// Gives a failed item the error of an earlier one with its id that found no room. The gateway may have refused it in the
-/// belief that the earlier one would be applied.
-pub(super) fn withdraw_later_refusals(outcomes: &mut [WriteOutcome]) {
-    let mut held_back = BTreeMap::<&str, &Error>::new();
-    for WriteOutcome { id, result, .. } in outcomes {
+/// The names that a request's writes were sent to, in their order. Each has the number of writes in a row that give it.
+pub(super) struct Names(Vec<(String, usize)>);
+
+impl Names {
+    pub fn of(writes: &[Write]) -> Names {
+        Names(writes.chunk_by(|a, b| a.index == b.index).map(|run| (run[0].index.clone(), run.len())).collect())
+    }
+
+    fn each(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().flat_map(|(name, writes)| std::iter::repeat_n(name.as_str(), *writes))
+    }
+}
+
+/// Gives a failed item the error of an earlier one for its document that found no room. The gateway may have refused it
+/// in the belief that the earlier one would be applied.
+pub(super) fn withdraw_later_refusals(names: &Names, outcomes: &mut [WriteOutcome]) {
+    let mut held_back = BTreeMap::<(&str, &str), &Error>::new();
+    for (WriteOutcome { id, result, aliased, .. }, name) in outcomes.iter_mut().zip(names.each()) {
         let Err(error) = result else { continue };
+        let document = (aliased.as_deref().unwrap_or(name), id.as_str());
         if is_unpaid(error) {
-            held_back.insert(id, error);
-        } else if let Some(earlier) = held_back.get(id.as_str()) {
+            held_back.insert(document, error);
+        } else if let Some(earlier) = held_back.get(&document) {
             error.clone_from(earlier);
         }
     }
