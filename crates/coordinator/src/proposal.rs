@@ -192,7 +192,8 @@ pub enum Intent {
         now: WallTime,
     },
     /// Keeps a script under an id, or without a source forgets it. From cluster version 8 on.
-    StoreScript(String, Option<Arc<str>>),
+    /// If the flag is set, it is refused where it would replace another script.
+    StoreScript(String, Option<Arc<str>>, Since<9, bool>),
     /// Add or replace the API key of this name, or with `None` revoke it. From version 8.
     ChangeKey(String, Option<Arc<epochal_model::ApiKey>>),
     /// Keeps a repository's definition under a name, or without one forgets it. From cluster version 8 on.

@@ -659,3 +659,65 @@ fn a_key_with_a_filter_gets_the_same_answers_however_many_terms_are_hidden() {
     }
     assert_eq!(answers(), alone);
 }
+
+fn add_key(admin: &Client, name: &str, definition: serde_json::Value) -> String {
+    admin.put(&format!("/_epochal/keys/{name}"), definition).ok()["key"].as_str().unwrap().into()
+}
+
+#[test]
+fn an_added_key_shares_idempotency_keys_only_with_the_application_that_it_names() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let admin = secrets.client(&cluster, "admin");
+    let added = |name, definition| with_password(&secrets.stranger(&cluster), &add_key(&admin, name, definition));
+    let writer = |name| added(name, json!({"right": "write"}));
+    let order = |client: &Client, key| {
+        client.with_header("Idempotency-Key", key).post("/orders/_doc", json!({})).expect(201)["_id"].take()
+    };
+    // The names of their applications have the same hash.
+    let (one, other) = (writer("vendor-13134"), writer("vendor-13797"));
+    let first = [&one, &other, &admin].map(|client| order(client, "a"));
+    assert_eq!(admin.get("/orders/_count").ok()["count"], 3);
+    assert_ne!(order(&admin, "b"), order(&one, "b"));
+
+    let last = order(&one, "c");
+    admin.delete("/_epochal/keys/vendor-13134").ok();
+    assert_ne!(order(&admin, "c"), last);
+    added("own", json!({"right": "write", "application": "default"}));
+    assert_eq!(["vendor-13797", "own"].map(|name| order(&writer(name), "a")), first[1..]);
+}
+
+#[test]
+fn a_request_that_was_begun_before_its_key_was_revoked_can_neither_write_nor_read_what_came_later() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let admin = secrets.client(&cluster, "admin");
+    admin.put("/shop", json!({"settings": {"changes": "after"}})).ok();
+    let epoch = admin.put("/shop/_doc/1", json!({})).ok()["_epoch"].take();
+    let key = add_key(&admin, "feed", json!({"right": "write"}));
+    let status = |stream: &mut dyn Read| {
+        let mut start = [0; "HTTP/1.1 100 Continue\r\n\r\n".len()];
+        stream.read_exact(&mut start).unwrap();
+        String::from_utf8_lossy(&start[9..12]).into_owned()
+    };
+    let begin = |line: &str, headers: &str| {
+        let mut stream = connect_with_tls(&format!("127.0.0.1:{}", cluster.ports.first), &secrets, None);
+        let head = format!("{line}timeout=1h HTTP/1.1\r\nAuthorization: Bearer {key}\r\n{headers}\r\n");
+        stream.write_all(head.as_bytes()).unwrap();
+        stream
+    };
+    let mut waiting = begin(&format!("GET /shop/_changes?after={epoch}&wait=1m&"), "");
+    let unfinished = ["PUT /shop/_doc/2?", "POST /shop/_search?"].map(|line| {
+        let mut stream = begin(line, "Expect: 100-continue\r\nContent-Length: 2\r\n");
+        assert_eq!(status(&mut stream), "100");
+        stream
+    });
+    admin.delete("/_epochal/keys/feed").ok();
+    admin.put("/shop/_doc/later", json!({})).ok();
+    for mut stream in unfinished {
+        stream.write_all(b"{}").unwrap();
+        assert_eq!(status(&mut stream), "401");
+    }
+    assert_eq!(status(&mut waiting), "401");
+    admin.get("/shop/_doc/2").expect(404);
+}

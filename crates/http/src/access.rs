@@ -1,5 +1,6 @@
 //! Who may do what: API keys, and the right that each route needs.
 
+use crate::keys::AddedKey;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_api::route::{segments, split_index};
 use epochal_dsl::failure::{Failure, Result};
@@ -10,10 +11,7 @@ use hyper::{HeaderMap, Method};
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
 use std::collections::HashMap;
-use std::{sync::Arc, time::Duration};
-
-/// The application of the keys that name none, in a list where others do.
-const DEFAULT_APPLICATION: &str = "default";
+use std::time::Duration;
 
 /// What a key allows. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,7 +124,11 @@ impl Caller {
 }
 
 /// The keys that a gateway accepts. It holds only their digests, so neither its files nor its timing give one away.
-pub struct Keys(HashMap<[u8; 32], Caller>);
+pub struct Keys {
+    callers: HashMap<[u8; 32], Caller>,
+    /// The names of their applications.
+    applications: HashMap<Application, String>,
+}
 
 impl Keys {
     /// A key's line in the list that [`Keys::parse`] reads: its right, its SHA-256 in hexadecimal, and its application.
@@ -147,7 +149,7 @@ impl Keys {
             let form = "`read`, `write` or `admin`, a space and a SHA-256, and perhaps a space and an application";
             entries.push((number, Entry::parse(line).ok_or_else(|| format!("line {number} is not {form}"))?));
         }
-        let default = entries.iter().any(|(_, entry)| entry.application.is_some()).then_some(DEFAULT_APPLICATION);
+        let default = entries.iter().any(|(_, entry)| entry.application.is_some()).then_some(Application::DEFAULT_NAME);
         let mut keys = HashMap::new();
         let mut names = HashMap::new();
         for (number, Entry { right, digest, application }) in entries {
@@ -164,37 +166,52 @@ impl Keys {
             }
             caller.right = right;
         }
-        Ok(Keys(keys))
+        let applications = names.into_iter().filter_map(|(number, name)| Some((number, name?.into()))).collect();
+        Ok(Keys { callers: keys, applications })
+    }
+
+    /// Refuses an added key whose application would be taken for another one of this list.
+    pub(crate) fn check_apart(&self, added: &ApiKey) -> Result<()> {
+        match self.applications.get(&added.application_number()) {
+            Some(name) if *name != added.application => Err(crate::keys::same_hash(added)),
+            _ => Ok(()),
+        }
     }
 
     /// How many there are.
     pub(crate) fn count(&self) -> usize {
-        self.0.len()
+        self.callers.len()
     }
 
     fn find(&self, key: impl AsRef<[u8]>) -> Option<Caller> {
-        self.0.get::<[u8; 32]>(&Sha256::digest(key).into()).copied()
+        self.callers.get::<[u8; 32]>(&Sha256::digest(key).into()).copied()
     }
 
-    /// Whose key a request shows, with its limits if it is one of the catalog's.
+    /// Whose key a request shows, and the key itself if it is one of the catalog's.
     pub(crate) async fn identify(
         &self,
         headers: &HeaderMap,
         gateway: &Gateway,
         timeout: Duration,
-    ) -> Result<(Caller, Option<Arc<ApiKey>>)> {
-        let refusal = |reason| Failure::new(401, "security_exception", reason);
+    ) -> Result<(Caller, Option<AddedKey>)> {
         let missing = "this request needs an API key, as the password of Basic authentication or as a Bearer token";
-        let shown = headers.get(AUTHORIZATION).ok_or_else(|| refusal(missing))?;
-        let unknown = || refusal("the API key is not known");
+        let shown = headers.get(AUTHORIZATION).ok_or_else(|| Failure::new(401, "security_exception", missing))?;
         let shown = shown.to_str().ok().and_then(key_in).ok_or_else(unknown)?;
         if let Some(caller) = self.find(&shown) {
             return Ok((caller, None));
         }
         let (caller, key) =
             Box::pin(crate::keys::identify(gateway, &shown, self.count(), timeout)).await?.ok_or_else(unknown)?;
-        Ok((caller, Some(key).filter(|key| key.is_limited())))
+        if headers.contains_key("idempotency-key") {
+            // The list may have got that application after the key was added.
+            self.check_apart(&key.key)?;
+        }
+        Ok((caller, Some(key)))
     }
+}
+
+pub(crate) fn unknown() -> Failure {
+    Failure::new(401, "security_exception", "the API key is not known")
 }
 
 /// See [`Caller::owner`].
@@ -280,7 +297,7 @@ mod tests {
     fn keys_that_name_no_application_are_one_of_their_own_once_any_other_does() {
         let applications = |names: &[Option<&str>]| {
             let lines = names.iter().zip(0..).map(|(&name, key)| Keys::line(Right::Write, &format!("{key}"), name));
-            let mut callers = Vec::from_iter(Keys::parse(&lines.collect::<String>()).unwrap().0.into_values());
+            let mut callers = Vec::from_iter(Keys::parse(&lines.collect::<String>()).unwrap().callers.into_values());
             callers.sort_by_key(|caller| caller.key.0);
             Vec::from_iter(callers.iter().map(|caller| caller.application))
         };

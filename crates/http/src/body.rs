@@ -95,7 +95,7 @@ impl Upload {
         self.rest.as_ref().map_or(0, |rest| rest.size_hint().lower() as usize)
     }
 
-    /// The whole body, decompressed.
+    /// The whole body, decompressed. `note_end` is called as soon as its last byte has been read.
     pub async fn receive<'a>(
         mut self,
         headers: &HeaderMap,
@@ -103,12 +103,14 @@ impl Upload {
         key: KeyId,
         aside: &Aside,
         deadline: &Deadline,
+        note_end: impl FnOnce(),
     ) -> Result<(Bytes, Charge<'a>)> {
         let gzip = is_gzip(headers)?;
         let mut charge = budget.charge(key);
         let late = |_| ErrorKind::Unavailable.because("the request's body did not arrive within its [timeout]");
         let mut body =
             timeout(deadline.left_beside(self.declared_bytes()), self.collect(&mut charge)).await.map_err(late)??;
+        note_end();
         if gzip && !body.is_empty() {
             body = Box::pin(gunzip(&body, &mut charge, aside, deadline)).await?;
         }

@@ -6,14 +6,16 @@ use crate::access::{Caller, KeyId, Keys, Right};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{segments, split_index};
+use epochal_compat::{ClusterVersion, Since};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::Gateway;
-use epochal_model::{ApiKey, Application};
+use epochal_model::ApiKey;
 use hyper::Method;
 use serde_json::{Value as Json, json};
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +25,24 @@ const MAX_PATTERNS: usize = 32;
 const MAX_PATTERN_BYTES: usize = 255;
 /// These keys are dealt among so many shares of a gateway.
 pub const SHARES: usize = 64;
+
+/// One of these keys, as it was when a request showed it.
+pub struct AddedKey {
+    name: String,
+    pub key: Arc<ApiKey>,
+}
+
+impl AddedKey {
+    /// Fails if it has been revoked or replaced since.
+    pub fn check_among(&self, keys: &BTreeMap<String, Arc<ApiKey>>) -> Result<()> {
+        keys.get(&self.name).filter(|key| key.digest == self.key.digest).map(drop).ok_or_else(crate::access::unknown)
+    }
+
+    /// The key, if anything is hidden from it.
+    pub fn limits(&self) -> Option<Arc<ApiKey>> {
+        self.key.is_limited().then(|| self.key.clone())
+    }
+}
 
 /// The name in a key of this kind.
 fn name_in(shown: &[u8]) -> Option<&str> {
@@ -35,7 +55,7 @@ pub async fn identify(
     shown: &[u8],
     first_share: usize,
     timeout: Duration,
-) -> Result<Option<(Caller, Arc<ApiKey>)>> {
+) -> Result<Option<(Caller, AddedKey)>> {
     let Some(name) = name_in(shown) else { return Ok(None) };
     let digest: [u8; 32] = Sha256::digest(shown).into();
     let Some(key) = gateway.keys(timeout).await?.get(name).filter(|key| key.digest == digest).cloned() else {
@@ -44,7 +64,15 @@ pub async fn identify(
     let owner = crate::access::owner_of(digest);
     let right = if key.may_write { Right::Write } else { Right::Read };
     let share = KeyId(first_share + owner as usize % SHARES);
-    Ok(Some((Caller { key: share, right, owner, application: Application::named(&key.application) }, key)))
+    let caller = Caller { key: share, right, owner, application: key.application_number() };
+    Ok(Some((caller, AddedKey { name: name.into(), key })))
+}
+
+pub fn same_hash(key: &ApiKey) -> Failure {
+    let name = &key.application;
+    Failure::illegal(format!(
+        "the application [{name}] has the same hash as another; give the key another [application]"
+    ))
 }
 
 /// Refuses to a limited key every route that is not known to keep to its limits.
@@ -80,14 +108,15 @@ pub fn endpoint(path: &str) -> Option<&str> {
 }
 
 /// Only an admin gets this far.
-pub async fn answer(request: Request<'_>, name: &str, is_guarded: bool) -> Result<Reply> {
+pub async fn answer(request: Request<'_>, name: &str, of_file: Option<&Keys>) -> Result<Reply> {
     let Request { gateway, deadline, line: (method, _), .. } = request;
     request.params.finish()?;
-    if !is_guarded {
+    let Some(of_file) = of_file else {
         return Err(Failure::illegal(
             "this gateway asks for no keys, so one would limit nobody; start it with --secrets",
         ));
-    } else if !name.is_empty() && (!Keys::is_application_name(name) || name.len() > MAX_NAME_BYTES) {
+    };
+    if !name.is_empty() && (!Keys::is_application_name(name) || name.len() > MAX_NAME_BYTES) {
         return Err(Failure::illegal(format!("a key's name has up to {MAX_NAME_BYTES} letters, digits, [-] and [_]")));
     }
     match method.as_str() {
@@ -105,7 +134,18 @@ pub async fn answer(request: Request<'_>, name: &str, is_guarded: bool) -> Resul
             let mut secret = [0; 32];
             getrandom::fill(&mut secret).map_err(|_| Failure::panic())?;
             let text = format!("{PREFIX}{name}.{}", hex::encode(secret));
-            let key = parse(&request, name, Sha256::digest(&text).into())?;
+            let others = gateway.keys(deadline.left()).await?;
+            // A retry must survive the replacement of its key.
+            let application = others.get(name).map_or_else(|| format!("key-{name}"), |old| old.application.clone());
+            let key = parse(&request, application, Sha256::digest(&text).into())?;
+            of_file.check_apart(&key)?;
+            let collides = |other: &Arc<ApiKey>| {
+                other.application != key.application && other.application_number() == key.application_number()
+            };
+            // From version 9, the coordinator gives it another number.
+            if !gateway.is_at(ClusterVersion::V9, deadline.left()).await? && others.values().any(collides) {
+                return Err(same_hash(&key));
+            }
             gateway.change_key(name.into(), Some(key), deadline.left()).await?;
             Ok(Reply::ok(&json!({"name": name, "key": text})))
         }
@@ -117,14 +157,15 @@ pub async fn answer(request: Request<'_>, name: &str, is_guarded: bool) -> Resul
     }
 }
 
-fn parse(request: &Request, name: &str, digest: [u8; 32]) -> Result<ApiKey> {
+fn parse(request: &Request, usual_application: String, digest: [u8; 32]) -> Result<ApiKey> {
     let mut body = request.object("key")?;
     let key = ApiKey {
         digest,
         may_write: body.choice("right", &[("read", false), ("write", true)])?.unwrap_or(false),
         indexes: body.read("indexes", json::strings)?,
         filter: body.read("filter", epochal_api::sight::parse_filter)?,
-        application: body.read("application", json::string)?.unwrap_or_else(|| format!("key-{name}")),
+        application: body.read("application", json::string)?.unwrap_or(usual_application),
+        renumbered: Since(None),
     };
     body.finish()?;
     let is_fit =

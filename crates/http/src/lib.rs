@@ -10,6 +10,8 @@ mod aside;
 mod body;
 mod browser;
 mod connections;
+mod dating;
+mod fragments;
 mod keys;
 mod server;
 

@@ -5,7 +5,9 @@ use crate::aside::Aside;
 use crate::body::{Budget, Upload};
 use crate::browser;
 use crate::connections::{Connections, Visit};
-use crate::keys;
+use crate::dating::{Dated, Dates, Listener};
+use crate::fragments::FragmentWatch;
+use crate::keys::{self, AddedKey};
 use crate::{CLUSTER_HEADER, cluster_uuid};
 use epochal_api::filter_path::FilterPath;
 use epochal_api::reply::{Body, Reply, accepts_gzip, needs_bare_errors};
@@ -72,6 +74,21 @@ struct Server {
     holders: Vec<Holder>,
 }
 
+/// What the requests of one connection share.
+struct Line<'a> {
+    socket: RawFd,
+    was_jammed: AtomicBool,
+    dates: &'a Dates,
+}
+
+/// Marks a request whose URL hyper has cut short at a `#`.
+#[derive(Clone)]
+struct HadFragment;
+
+fn is_read(method: &Method, work: Option<Work>) -> bool {
+    work.map_or(method.is_safe(), |work| work == Work::Read)
+}
+
 /// Answers HTTP/1.1 clients for as long as it is polled.
 pub fn serve(
     listener: TcpListener,
@@ -85,6 +102,7 @@ pub fn serve(
 }
 
 async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: String, access: Access, stores: Settings) {
+    let mut listener = Listener::new(listener);
     let keys = match &access {
         Access::Guarded(guard) => guard.keys.count() + keys::SHARES,
         Access::Loopback | Access::Open => 1,
@@ -105,12 +123,12 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
     loop {
         let room = server.connections.room().await;
         match listener.accept().await {
-            Ok((stream, client)) => {
+            Ok((stream, client, dates)) => {
                 // This fails only if the client has already gone, which the first read will show.
                 let _ = stream.set_nodelay(true);
                 // Entered here and not in the task, so that a burst of strangers cannot outrun the lobby's bound.
                 let ticket = server.guard().map(|_| server.connections.enter_lobby(client.ip()));
-                tokio::spawn(server.clone().receive(stream, ticket).map(|()| drop(room)));
+                tokio::spawn(server.clone().receive(stream, dates, ticket).map(|()| drop(room)));
             }
             Err(error) => {
                 // Most likely out of file descriptors, which passes as other connections close.
@@ -147,23 +165,30 @@ impl Server {
         }
     }
 
-    async fn receive(self: Arc<Server>, stream: TcpStream, ticket: Option<Ticket>) {
-        let socket = stream.as_raw_fd();
+    async fn receive(self: Arc<Server>, mut stream: TcpStream, dates: Dates, ticket: Option<Ticket>) {
+        let line = &Line { socket: stream.as_raw_fd(), was_jammed: AtomicBool::new(false), dates: &dates };
+        let stream = Dated::around(&mut stream, &dates);
         let Some((guard, ticket)) = self.guard().zip(ticket) else {
-            return self.converse(stream, socket, &self.connections.visit_without_key()).await;
+            return self.converse(stream, line, &self.connections.visit_without_key()).await;
         };
         let conversation = async {
             match guard.tls.accept_client(stream).await {
-                Ok(stream) => self.converse(stream, socket, &self.connections.visit_with_ticket(&ticket)).await,
+                Ok(stream) => self.converse(stream, line, &self.connections.visit_with_ticket(&ticket)).await,
                 Err(error) => tracing::debug!(%error, "a client's handshake failed"),
             }
         };
         ticket.unless_turned_out(conversation).await;
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, socket: RawFd, visit: &Visit<'_>) {
-        let was_jammed = &AtomicBool::new(false);
-        let service = service_fn(|request| self.respond(request, socket, visit, was_jammed));
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, line: &Line<'_>, visit: &Visit<'_>) {
+        let has_fragment = &AtomicBool::new(false);
+        let stream = FragmentWatch::around(stream, has_fragment);
+        let service = service_fn(|mut request: hyper::Request<Incoming>| {
+            if has_fragment.load(Relaxed) {
+                request.extensions_mut().insert(HadFragment);
+            }
+            self.respond(request, line, visit)
+        });
         let mut http = http1::Builder::new();
         if self.guard().is_some() {
             http.max_buf_size(MAX_HEAD_BYTES);
@@ -178,10 +203,10 @@ impl Server {
     async fn respond(
         &self,
         request: hyper::Request<Incoming>,
-        socket: RawFd,
+        line: &Line<'_>,
         visit: &Visit<'_>,
-        was_jammed: &AtomicBool,
     ) -> io::Result<hyper::Response<Body>> {
+        let &Line { socket, ref was_jammed, dates } = line;
         let deadline = Deadline::start(since_arrival(socket));
         let passage = self.more_endpoints.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
@@ -192,11 +217,10 @@ impl Server {
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
         let work = work(request.method(), request.uri().path());
-        let is_read = work.map_or(request.method().is_safe(), |work| work == Work::Read);
-        let watch = watch_client(socket, is_read, was_jammed.swap(false, Relaxed));
+        let watch = watch_client(socket, is_read(request.method(), work), was_jammed.swap(false, Relaxed));
         let outcome = {
             // Pinned where it is made, since it is large to move.
-            let answer = pin!(self.answer((request, socket, work), &account, &deadline, &warnings, visit, &mut pretty));
+            let answer = pin!(self.answer((request, line, work), &account, &deadline, &warnings, visit, &mut pretty));
             tokio::select! {
                 biased;
                 outcome = AssertUnwindSafe(answer).catch_unwind() => outcome.unwrap_or_else(|_| Err(Failure::panic())),
@@ -219,7 +243,8 @@ impl Server {
         }
         warnings.write_to(response.headers_mut());
         opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert("x-opaque-id", id));
-        if !visit.may_stay_open() {
+        // On a new connection, its next request will not be taken for an old one.
+        if !visit.may_stay_open() || has_key && dates.is_behind() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         passage.end(response.status());
@@ -228,7 +253,7 @@ impl Server {
 
     async fn answer(
         &self,
-        (request, socket, work): (hyper::Request<Incoming>, RawFd, Option<Work>),
+        (request, line, work): (hyper::Request<Incoming>, &Line<'_>, Option<Work>),
         account: &Account,
         deadline: &Deadline,
         warnings: &Warnings,
@@ -237,8 +262,11 @@ impl Server {
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
         let upload = Upload::new(&head.headers, body);
-        let (Caller { key, owner, application, .. }, limits) =
+        let (Caller { key, owner, application, .. }, added) =
             self.let_in(&head, upload.is_empty(), visit, work, deadline).await?;
+        if head.extensions.get::<HadFragment>().is_some() {
+            return Err(Failure::illegal("a request's URL must not contain [#]; write it as [%23]"));
+        }
         self.check_cluster(&head)?;
         work.map_or(Ok(()), |work| self.gateway.admit(work))?;
         let mut params = Params::parse(head.uri.query().unwrap_or_default())?;
@@ -259,7 +287,16 @@ impl Server {
         }
         let is_restore = head.method == Method::POST && head.uri.path().starts_with("/_epochal/restore/");
         let (budget, payer) = if is_restore { (&self.restore_budget, KeyId::ANYONE) } else { (&self.budget, key) };
-        let (body, _charge) = upload.receive(&head.headers, budget, payer, &self.aside, deadline).await?;
+        let is_read = is_read(&head.method, work);
+        let has_body = !upload.is_empty();
+        // A retry has been sent in time if its last byte has, however long it has been held up since.
+        let mut sent = line.dates.of_last_read();
+        let note_end = || sent = line.dates.of_last_read();
+        let (body, _charge) = upload.receive(&head.headers, budget, payer, &self.aside, deadline, note_end).await?;
+        // The body may have been made up after the key was revoked. A read is checked once it has its answer.
+        if let Some(added) = added.as_ref().filter(|_| has_body && !is_read) {
+            added.check_among(&*Box::pin(self.gateway.keys(deadline.left())).await?)?;
+        }
         if let Some(holder) = self.holders.get(key.0) {
             account.assign_to(holder);
         }
@@ -267,10 +304,9 @@ impl Server {
         let unlimited = (body.len() > Quota::Body.of(self.gateway.memory())).then(Account::unlimited);
         let account = unlimited.as_ref().unwrap_or(account);
         account.charge(head.uri.query().map_or(0, str::len) * URL_EXPANSION + body.len())?;
-        // A retry has been sent in time if its last byte has, however long it has lain here since.
-        let keyed =
-            head.headers.contains_key("idempotency-key").then(|| self.gateway.for_request(since_arrival(socket)));
+        let keyed = head.headers.contains_key("idempotency-key").then(|| self.gateway.for_request(sent.elapsed()));
         let gateway = keyed.as_ref().unwrap_or(&self.gateway);
+        let limits = added.as_ref().and_then(AddedKey::limits);
         let limited = limits.map(|key| gateway.limited_to(key, epochal_api::sight::compile_filter_of_key));
         let request = Request {
             gateway: limited.as_ref().unwrap_or(gateway),
@@ -285,10 +321,15 @@ impl Server {
             warnings,
         };
         if let Some(name) = keys::endpoint(head.uri.path()) {
-            return Box::pin(keys::answer(request, name, self.guard().is_some())).await;
+            return Box::pin(keys::answer(request, name, self.guard().map(|guard| &guard.keys))).await;
         }
         let endpoint = pin!(Some(route(&head.method, head.uri.path(), request, &self.more_endpoints)));
-        let mut reply = self.aside.run(account, deadline, endpoint).await?;
+        let outcome = self.aside.run(account, deadline, endpoint).await;
+        // It may have waited for an epoch that came after the revocation.
+        if let Some(added) = added.as_ref().filter(|_| is_read) {
+            added.check_among(&self.gateway.last_known_keys())?;
+        }
+        let mut reply = outcome?;
         // It may have joined its cluster only meanwhile.
         self.check_cluster(&head)?;
         match filter.map(|filter| reply.filter(filter, self.meter_for(&reply, deadline, account))) {
@@ -331,12 +372,12 @@ impl Server {
         visit: &Visit<'_>,
         work: Option<Work>,
         deadline: &Deadline,
-    ) -> Result<(Caller, Option<Arc<epochal_model::ApiKey>>)> {
+    ) -> Result<(Caller, Option<AddedKey>)> {
         if matches!(self.access, Access::Loopback) {
             browser::check_host(&head.headers)?;
         }
         browser::check_origin(&head.method, &head.uri, &head.headers)?;
-        let (caller, limits) = match self.guard() {
+        let (caller, added) = match self.guard() {
             None => (Caller::ANYONE, None),
             Some(guard) => {
                 let needed = match Right::needed(&head.method, head.uri.path()) {
@@ -344,16 +385,19 @@ impl Server {
                     None if is_empty => return Ok((Caller::ANYONE, None)),
                     needed => needed.unwrap_or(Right::Read),
                 };
-                let (caller, limits) = guard.keys.identify(&head.headers, &self.gateway, deadline.left()).await?;
+                let (caller, added) = guard.keys.identify(&head.headers, &self.gateway, deadline.left()).await?;
                 caller.check(needed)?;
-                limits.as_ref().map_or(Ok(()), |_| keys::check_route(&head.method, head.uri.path()))?;
-                (caller, limits)
+                added
+                    .as_ref()
+                    .and_then(AddedKey::limits)
+                    .map_or(Ok(()), |_| keys::check_route(&head.method, head.uri.path()))?;
+                (caller, added)
             }
         };
         visit.seat(caller, work)?;
         if !is_empty {
             browser::check_content_type(&head.headers)?;
         }
-        Ok((caller, limits))
+        Ok((caller, added))
     }
 }

@@ -1,5 +1,6 @@
 //! The API keys that are kept in the catalog. Those of a gateway's own files are not known here.
-use crate::Pattern;
+use crate::{Application, Pattern};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 
 /// A key that reads, and perhaps writes, documents.
@@ -15,11 +16,18 @@ pub struct ApiKey {
     pub filter: Option<String>,
     /// Whose idempotency keys it uses.
     pub application: String,
+    /// What the coordinator has chosen to stand for that application, if the hash of its name stands for another.
+    pub renumbered: Since<9, Option<Application>>,
 }
 
 impl ApiKey {
     /// Of all of a cluster's keys. Every gateway has a copy of them.
     pub const MAX_WEIGHT_OF_ALL: usize = 8 << 20;
+
+    /// What stands for its application.
+    pub fn application_number(&self) -> Application {
+        self.renumbered.0.unwrap_or_else(|| Application::named(&self.application))
+    }
 
     /// Whether anything is hidden from it.
     pub fn is_limited(&self) -> bool {

@@ -257,6 +257,9 @@ impl Application {
     /// That of a request before version 8, or at a gateway whose API keys name no application.
     pub const UNKNOWN: Application = Application(0);
 
+    /// The name of the application that the keys of a gateway's file belong to, unless they name another.
+    pub const DEFAULT_NAME: &str = "default";
+
     /// It is the same at every gateway.
     pub fn named(name: &str) -> Application {
         Application((xxh3_128(name.as_bytes()) as u32).max(1))

@@ -27,11 +27,8 @@ pub fn since_arrival(_: RawFd) -> Duration {
 
 /// Whether the other end of a TCP socket has closed it, or its sending side, even if bytes are still to be read.
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
 pub fn has_hung_up(socket: RawFd) -> bool {
-    let mut watched = libc::pollfd { fd: socket, events: libc::POLLRDHUP, revents: 0 };
-    // SAFETY: the call is told of one entry, and writes only to that.
-    unsafe { libc::poll(&raw mut watched, 1, 0) > 0 }
+    poll(socket, libc::POLLRDHUP) > 0
 }
 
 /// Only Linux says.
@@ -61,4 +58,16 @@ pub fn is_backed_up(socket: RawFd) -> bool {
 #[cfg(not(target_os = "linux"))]
 pub fn is_backed_up(_: RawFd) -> bool {
     false
+}
+
+/// Whether a socket has no bytes to be read, or a listening one no connection to be accepted.
+pub fn is_drained(socket: RawFd) -> bool {
+    poll(socket, libc::POLLIN) == 0
+}
+
+#[allow(unsafe_code)]
+fn poll(socket: RawFd, events: libc::c_short) -> libc::c_int {
+    let mut watched = libc::pollfd { fd: socket, events, revents: 0 };
+    // SAFETY: the call is told of one entry, and writes only to that.
+    unsafe { libc::poll(&raw mut watched, 1, 0) }
 }

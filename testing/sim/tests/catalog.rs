@@ -468,7 +468,14 @@ fn a_limited_key_does_not_follow_an_alias_that_moves_during_its_write() {
             let write = Write { action: Action::Index("{}".into()), ..Write::reissue(&name, "1".into()) };
             let send = async move |it: Gateway| {
                 let indexes = Some(vec!["ours".into()]);
-                let key = ApiKey { digest: [0; 32], may_write: true, indexes, filter: None, application: "a".into() };
+                let key = ApiKey {
+                    digest: [0; 32],
+                    may_write: true,
+                    indexes,
+                    filter: None,
+                    application: "a".into(),
+                    renumbered: Default::default(),
+                };
                 sleep(Duration::from_millis(number)).await;
                 let limited = it.limited_to(key.into(), |_, _, _| unreachable!("it has no filter"));
                 limited.write(vec![write], None, 5 * SECOND).await

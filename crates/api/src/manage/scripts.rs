@@ -25,13 +25,12 @@ pub async fn put(mut request: Request<'_>, id: &str) -> Result<Reply> {
         return Err(Failure::invalid("a script's id has at most 255 bytes, and no '#'"));
     }
     epochal_script::compile(&source)?;
-    if must_be_new
-        && request.gateway.stored_scripts(request.deadline.left()).await?.get(id).is_some_and(|old| **old != *source)
-    {
-        return Err(Failure::illegal(format!("another script is already stored as [{id}]")));
-    }
     let key = request.idempotency_key(&[b"put script", id.as_bytes(), source.as_bytes()])?;
-    request.gateway.store_script(id.into(), Some(source.into()), key, request.deadline.left()).await?;
+    if must_be_new {
+        request.gateway.create_script(id.into(), source.into(), key, request.deadline.left()).await?;
+    } else {
+        request.gateway.store_script(id.into(), Some(source.into()), key, request.deadline.left()).await?;
+    }
     Ok(reply(200, json!({"acknowledged": true})))
 }
 

@@ -8,7 +8,7 @@ use crate::catalog::{Catalog, Entry, FormerRules, Limits, Link, OWN_WEIGHT, Targ
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
-    Alias, AliasChange, ApiKey, Epoch, Error, ErrorKind, Field, Index, IndexId, MappingChange, Placement, Schema, Seq,
+    Alias, AliasChange, Epoch, Error, ErrorKind, Field, Index, IndexId, MappingChange, Placement, Schema, Seq,
     SettingsChange, Sharding, Term, WordHash,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -142,21 +142,6 @@ impl State {
         }
         self.catalog.room().take(before, after)?;
         self.catalog.check_room_for_former()
-    }
-
-    pub(super) fn change_key(&mut self, name: String, key: Option<Arc<ApiKey>>) -> Result<Outcome, Error> {
-        let mut keys = std::collections::BTreeMap::clone(&self.catalog.keys.0);
-        match key {
-            Some(key) => _ = keys.insert(name, key),
-            None if keys.remove(&name).is_some() => {}
-            None => return Err(ErrorKind::DocumentMissing.because(format!("there is no API key [{name}]"))),
-        }
-        if keys.values().map(|key| key.weight()).sum::<usize>() > ApiKey::MAX_WEIGHT_OF_ALL {
-            let most = ApiKey::MAX_WEIGHT_OF_ALL >> 20;
-            return Err(ErrorKind::IllegalArgument.because(format!("all API keys together are limited to {most} MB")));
-        }
-        self.edit_catalog().keys = Since(Arc::new(keys));
-        Ok(Outcome::Done)
     }
 
     pub(super) fn change_settings(

@@ -3,6 +3,7 @@
 //! [`State::seal`] is the heart of it. It makes the next epoch, and hands each proposal to [`writes`], [`indexes`] or
 //! [`pins`].
 
+mod api_keys;
 mod change_logs;
 mod conversions;
 mod copies;
@@ -316,6 +317,9 @@ impl State {
         let previous = self.catalog.cluster_version_at(epoch);
         if previous < version {
             self.edit_catalog().first_epochs.0.push((epoch, version));
+            if version == ClusterVersion::V9 {
+                self.upgrade_keys();
+            }
             // An upgrade may pass over a version.
             if previous < ClusterVersion::V8 && version >= ClusterVersion::V8 {
                 self.begin_conversions();
@@ -391,7 +395,7 @@ impl State {
             Intent::RemapAll(changes) => self.remap_all(changes, limits, draft),
             Intent::ChangeAliases(changes) => self.change_aliases_beside_mirrors(changes),
             Intent::PutTemplate { template, must_be_new } => self.put_template(template, must_be_new, limits),
-            Intent::StoreScript(id, source) => self.store_script(id, source),
+            Intent::StoreScript(id, source, must_be_new) => self.store_script(id, source, must_be_new.0),
             Intent::SetRepository(name, definition) => self.set_repository(name, definition),
             Intent::DeleteTemplates(kind, names) => Ok(self.delete_templates(kind, &names)),
             Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, true, draft),

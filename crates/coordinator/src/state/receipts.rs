@@ -120,7 +120,8 @@ impl State {
     fn place_of(&self, request: u128, key: IdempotencyKey) -> Place {
         let own = key.application.0;
         let mut places = self.all_receipts().map(|(application, _)| Place { application, request });
-        let earlier = places.find(|&place| place.application.may_be(own) && self.receipt(place).is_some());
+        let earlier =
+            places.find(|&place| self.keys.added.0.may_be_one(place.application, own) && self.receipt(place).is_some());
         earlier.unwrap_or(Place { application: own, request })
     }
 

@@ -210,3 +210,22 @@ fn attempts_at_a_request_by_a_query_that_time_out_leave_no_point_in_time() {
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
 }
+
+#[test]
+fn only_one_of_several_creates_of_a_script_succeeds_and_so_does_its_retry() {
+    let server = Server::start();
+    let client = server.client();
+    let script = |number: usize| json!({"script": {"lang": "painless", "source": format!("ctx._source.n = {number}")}});
+    for id in 0..5 {
+        let create = &|number| {
+            let keyed = client.with_header("Idempotency-Key", &format!("{id}-{number}"));
+            keyed.put(&format!("/_scripts/{id}?create=true&timeout=60s"), script(number)).status
+        };
+        let statuses = std::thread::scope(|scope| {
+            [0, 1, 2, 3].map(|number| scope.spawn(move || create(number))).map(|it| it.join().unwrap())
+        });
+        assert_eq!(statuses.iter().filter(|&&status| status == 200).count(), 1, "{statuses:?}");
+        client.put(&format!("/_scripts/{id}"), script(9)).ok();
+        assert_eq!([0, 1, 2, 3].map(create), statuses);
+    }
+}

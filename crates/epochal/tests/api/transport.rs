@@ -224,3 +224,52 @@ fn megabytes_may_be_pipelined_behind_a_search_that_waits_for_all_of_the_usual_ti
     stream.read_to_string(&mut answers).unwrap();
     assert!(answers.starts_with("HTTP/1.1 503") && answers.contains("HTTP/1.1 201"), "{answers}");
 }
+
+/// The statuses of all the replies that come before the connection ends.
+fn statuses_on(mut stream: &TcpStream) -> Vec<u16> {
+    let mut replies = Vec::new();
+    let _ = stream.read_to_end(&mut replies);
+    String::from_utf8_lossy(&replies).split("HTTP/1.1 ").skip(1).map(|reply| reply[..3].parse().unwrap()).collect()
+}
+
+fn with_body(line: &str, headers: &str, body: &str) -> String {
+    format!("{line} HTTP/1.1\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len())
+}
+
+#[test]
+fn a_url_with_a_raw_hash_is_refused_and_its_neighbours_on_the_connection_are_not() {
+    let (_server, client) = shop();
+    let put = |rest: &str| with_body(&format!("PUT /shop/_doc/{rest}"), "", r#"{"title": "GET /a#b HTTP/1.1"}"#);
+    let last = with_body("DELETE /shop#old", "Connection: close\r\n", "");
+    let mut stream = connect(address(&client));
+    let requests = [put("a"), put("a#1"), put("b?refresh#&op_type=create"), put("a%231"), last];
+    stream.write_all(requests.concat().as_bytes()).unwrap();
+    assert_eq!(statuses_on(&stream), [201, 400, 400, 201, 400]);
+    assert_eq!(count(&client), 2);
+}
+
+#[test]
+fn a_keyed_write_that_was_held_up_in_its_senders_socket_for_longer_than_a_keys_slack_is_not_applied() {
+    let (_server, client) = shop();
+    let source = format!("{{{}}}", " ".repeat(4 << 20));
+    let write = |id| {
+        with_body(
+            &format!("PUT /shop/_doc/{id}?timeout=2m"),
+            &format!("Idempotency-Key: {id}\r\nConnection: close\r\n"),
+            &source,
+        )
+    };
+    let [mut held_up, mut idle, mut slow] = [(); 3].map(|()| connect(address(&client)));
+    let upload = write("slow");
+    let (beginning, end) = upload.as_bytes().split_at(upload.len() - 1);
+    slow.write_all(beginning).unwrap();
+    // A read gives way to what is pipelined behind it, and a refresh does not.
+    let waiting = with_body("POST /shop/_refresh?min_epoch=999999999&timeout=17s", "", "");
+    held_up.write_all((waiting + &write("held-up")).as_bytes()).unwrap();
+    assert_eq!(statuses_on(&held_up)[1..], [503]);
+
+    idle.write_all(write("idle").as_bytes()).unwrap();
+    slow.write_all(end).unwrap();
+    assert_eq!([statuses_on(&idle), statuses_on(&slow)], [[201]; 2]);
+    assert_eq!(count(&client), 2);
+}

@@ -33,6 +33,11 @@ impl Gateway {
         Ok(view.catalog.keys.0.clone())
     }
 
+    /// The same without asking. They are at least as new as any epoch that this gateway has read.
+    pub fn last_known_keys(&self) -> Arc<BTreeMap<String, Arc<ApiKey>>> {
+        self.0.watermarks.last_view().map(|view| view.catalog.keys.0.clone()).unwrap_or_default()
+    }
+
     /// Adds or replaces the API key of a name, or revokes it.
     pub async fn change_key(&self, name: String, key: Option<ApiKey>, timeout: Duration) -> Result<(), Error> {
         let by = deadline(timeout);

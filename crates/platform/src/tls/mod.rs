@@ -85,7 +85,10 @@ impl Tls {
     }
 
     /// The handshake with a client, which need show no certificate.
-    pub async fn accept_client(&self, stream: TcpStream) -> io::Result<impl AsyncRead + AsyncWrite + Unpin + use<>> {
+    pub async fn accept_client<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+    ) -> io::Result<impl AsyncRead + AsyncWrite + Unpin + use<S>> {
         self.from_clients.accept(stream).await
     }
 

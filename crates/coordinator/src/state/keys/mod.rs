@@ -7,6 +7,7 @@
 //!
 //! All applications' uses of one key are in the same chain, so that a request of an unknown application finds them.
 
+use super::api_keys::AddedApplications;
 use crate::proposal::Repeat;
 use bytes::{Bytes, BytesMut};
 use epochal_compat::{ClusterVersion, Since};
@@ -44,6 +45,7 @@ pub(super) struct Keys {
     /// How many keys each application holds, if it holds any.
     #[serde(skip)]
     held: BTreeMap<Application, u64>,
+    pub added: Since<9, AddedApplications>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -138,8 +140,9 @@ impl Keys {
     fn find_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {
         let key = prefix(&wanted.key.to_le_bytes());
         let body = prefix(&wanted.body.to_le_bytes());
-        let is_use =
-            |(record, _): &(Record, Epoch)| record.key == key && record.application.may_be(wanted.application.0);
+        let is_use = |(record, _): &(Record, Epoch)| {
+            record.key == key && self.added.0.may_be_one(record.application, wanted.application.0)
+        };
         let mut uses = self.chain(self.head(&key)).filter(is_use);
         let mut found = uses.next()?;
         // A request of an unknown application may be the retry of any of those that have used the key.

@@ -1,0 +1,88 @@
+//! The API keys that are added while the cluster runs, and how their applications are kept apart from all others.
+
+use super::{KEY_TTL, State};
+use crate::proposal::Outcome;
+use epochal_compat::{ClusterVersion, Since};
+use epochal_model::{ApiKey, Application, Error, ErrorKind, LogTime};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// For how long an application is remembered after its last API key. A request of that key may wait for an hour, and
+/// only then claim an idempotency key.
+const AFTERLIFE: Duration = KEY_TTL.saturating_add(Duration::from_secs(61 * 60));
+
+/// The applications of added keys, by their numbers. Before cluster version 9 it is empty.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct AddedApplications(BTreeMap<Application, AddedApplication>);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct AddedApplication {
+    name: String,
+    /// Set once it has no API key.
+    expires: Option<LogTime>,
+}
+
+impl AddedApplications {
+    /// Whether two requests share their idempotency keys. An added key always tells its application, so a request of
+    /// an unknown one is not its retry.
+    pub fn may_be_one(&self, one: Application, other: Application) -> bool {
+        one == other || one.may_be(other) && !self.0.contains_key(&one) && !self.0.contains_key(&other)
+    }
+
+    /// The hash of a name, or else the next number that stands for no other application.
+    fn free_number(&self, name: &str) -> Application {
+        let reserved = [Application::UNKNOWN, Application::named(Application::DEFAULT_NAME)];
+        let mut number = Application::named(name);
+        while reserved.contains(&number) || self.0.contains_key(&number) {
+            number.0 = number.0.wrapping_add(1);
+        }
+        number
+    }
+
+    /// Takes note of the keys that there are now, and gives each the number of its application.
+    fn follow(&mut self, keys: &mut BTreeMap<String, Arc<ApiKey>>, now: LogTime) {
+        self.0.retain(|_, known| now <= *known.expires.get_or_insert(now + AFTERLIFE));
+        let mut numbers = BTreeMap::from_iter(self.0.iter().map(|(&number, known)| (known.name.clone(), number)));
+        // A key that names the default application is meant to share with the keys of the gateways' files.
+        for key in keys.values_mut().filter(|key| key.application != Application::DEFAULT_NAME) {
+            let name = key.application.clone();
+            let number = *numbers.entry(name.clone()).or_insert_with(|| self.free_number(&name));
+            self.0.insert(number, AddedApplication { name, expires: None });
+            if key.application_number() != number {
+                Arc::make_mut(key).renumbered = Since(Some(number));
+            }
+        }
+    }
+}
+
+impl State {
+    pub(super) fn change_key(&mut self, name: String, key: Option<Arc<ApiKey>>) -> Result<Outcome, Error> {
+        let mut keys = BTreeMap::clone(&self.catalog.keys.0);
+        match key {
+            Some(key) => _ = keys.insert(name, key),
+            None if keys.remove(&name).is_some() => {}
+            None => return Err(ErrorKind::DocumentMissing.because(format!("there is no API key [{name}]"))),
+        }
+        if keys.values().map(|key| key.weight()).sum::<usize>() > ApiKey::MAX_WEIGHT_OF_ALL {
+            let most = ApiKey::MAX_WEIGHT_OF_ALL >> 20;
+            return Err(ErrorKind::IllegalArgument.because(format!("all API keys together are limited to {most} MB")));
+        }
+        self.set_keys(keys);
+        Ok(Outcome::Done)
+    }
+
+    /// In the first epoch of version 9, takes note of the keys that were added before.
+    pub(super) fn upgrade_keys(&mut self) {
+        if !self.catalog.keys.0.is_empty() {
+            self.set_keys(BTreeMap::clone(&self.catalog.keys.0));
+        }
+    }
+
+    fn set_keys(&mut self, mut keys: BTreeMap<String, Arc<ApiKey>>) {
+        if self.roster.cluster_version >= ClusterVersion::V9 {
+            let now = self.time();
+            self.keys.added.0.follow(&mut keys, now);
+        }
+        self.edit_catalog().keys = Since(Arc::new(keys));
+    }
+}

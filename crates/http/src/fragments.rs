@@ -1,0 +1,123 @@
+//! Notices a `#` in a request's URL. hyper drops it with all that follows, so `/shop#old` would name the index `shop`.
+//!
+//! This knows nothing of where requests begin. It looks at the word before each ` HTTP/1.`, and ends a read there if
+//! its verdict changes. hyper reads on only once it has handed over every whole head that it has. So whenever it hands
+//! one over, the verdict is of that request's own first line.
+
+use bytes::{Buf, Bytes};
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+const AFTER_URL: &[u8] = b" HTTP/1.";
+
+#[derive(Default)]
+struct Scanner {
+    /// Whether the last URL had a `#`.
+    verdict: bool,
+    is_in_this_word: bool,
+    is_in_last_word: bool,
+    /// How much of [`AFTER_URL`] has just been read.
+    matched: usize,
+}
+
+impl Scanner {
+    /// Reads until its verdict changes, and tells how many bytes that were.
+    fn scan(&mut self, bytes: &[u8]) -> usize {
+        let mut read = 0;
+        while read < bytes.len() {
+            if !(self.verdict || self.is_in_this_word || self.is_in_last_word && self.matched > 0) {
+                self.matched = 0;
+                let Some(skipped) = memchr::memchr(b'#', &bytes[read..]) else { break };
+                read += skipped;
+            }
+            match bytes[read] {
+                b' ' => (self.is_in_last_word, self.matched) = (std::mem::take(&mut self.is_in_this_word), 1),
+                b'#' => (self.is_in_this_word, self.matched) = (true, 0),
+                byte if AFTER_URL.get(self.matched) == Some(&byte) => self.matched += 1,
+                _ => self.matched = 0,
+            }
+            read += 1;
+            if self.matched == AFTER_URL.len() && self.verdict != self.is_in_last_word {
+                self.verdict = self.is_in_last_word;
+                return read;
+            }
+        }
+        bytes.len()
+    }
+}
+
+/// A connection whose URLs are watched.
+pub struct FragmentWatch<'a, S> {
+    stream: S,
+    scanner: Scanner,
+    /// What followed a change of the verdict in one read.
+    held_back: Bytes,
+    has_fragment: &'a AtomicBool,
+}
+
+impl<'a, S> FragmentWatch<'a, S> {
+    /// `has_fragment` holds for a request at the moment when hyper hands that over.
+    pub fn around(stream: S, has_fragment: &'a AtomicBool) -> Self {
+        FragmentWatch { stream, scanner: Scanner::default(), held_back: Bytes::new(), has_fragment }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for FragmentWatch<'_, S> {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let FragmentWatch { stream, scanner, held_back, has_fragment } = self.get_mut();
+        has_fragment.store(scanner.verdict, Relaxed);
+        if held_back.is_empty() {
+            let start = buffer.filled().len();
+            *held_back = Bytes::new();
+            ready!(Pin::new(stream).poll_read(cx, buffer))?;
+            let end = start + scanner.scan(&buffer.filled()[start..]);
+            *held_back = Bytes::copy_from_slice(&buffer.filled()[end..]);
+            buffer.set_filled(end);
+        } else {
+            let length = scanner.scan(&held_back[..held_back.len().min(buffer.remaining())]);
+            buffer.put_slice(&held_back[..length]);
+            held_back.advance(length);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for FragmentWatch<'_, S> {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(mut self: Pin<&mut Self>, cx: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[test]
+fn the_verdict_changes_at_the_same_bytes_however_they_are_cut_up() {
+    let text =
+        b"PUT /a HTTP/1.1\r\n\r\n{\"#\":1}GET /a HTTP/1.1\r\n\r\nGET /a#b HTTP/1.1\r\n\r\nGET /a HTTP/1.0\r\n\r\n";
+    for size in 1..=text.len() {
+        let (mut scanner, mut read, mut changes) = (Scanner::default(), 0, Vec::new());
+        while read < text.len() {
+            let before = scanner.verdict;
+            read += scanner.scan(&text[read..text.len().min(read + size)]);
+            changes.extend((scanner.verdict != before).then_some(text.len() - read));
+        }
+        assert_eq!(changes, [24, 5], "{size}");
+    }
+}
