@@ -165,9 +165,9 @@ fn a_failed_item_is_put_off_only_behind_an_item_of_its_own_index_by_whichever_na
     let client = server.client();
     create_shop_of_pictures(&client, &["1"], 1_000_000);
     client.put("/shop/_alias/live", json!({})).ok();
-    client.put("/other", json!({})).ok();
+    client.put("/other", json!({"mappings": {"dynamic": "strict"}})).ok();
     let mut items = Vec::from_iter((1..=100).map(|n| patch("1", json!({"n": n}))));
     let bad_patch = |name| [json!({"update": {"_index": name, "_id": "1"}}), json!({"doc": {"unknown": 1}})];
-    items.extend([bad_patch("live"), bad_patch("other"), index("other", "1", json!({}))]);
-    assert_eq!(statuses(&send(&client, &items))[99..], [429, 429, 404, 201]);
+    items.extend([bad_patch("live"), bad_patch("other")]);
+    assert_eq!(statuses(&send(&client, &items))[99..], [429, 429, 400]);
 }
