@@ -163,11 +163,12 @@ fn no_item_passes_one_of_its_document_that_was_sent_to_a_reserved_alias() {
 fn a_failed_item_is_put_off_only_behind_an_item_of_its_own_index_by_whichever_name() {
     let server = Server::start();
     let client = server.client();
+    // A partition comes to the older index first, while the request still has room.
+    client.put("/other", json!({})).ok();
     create_shop_of_pictures(&client, &["1"], 1_000_000);
     client.put("/shop/_alias/live", json!({})).ok();
-    client.put("/other", json!({"mappings": {"dynamic": "strict"}})).ok();
     let mut items = Vec::from_iter((1..=100).map(|n| patch("1", json!({"n": n}))));
     let bad_patch = |name| [json!({"update": {"_index": name, "_id": "1"}}), json!({"doc": {"unknown": 1}})];
-    items.extend([bad_patch("live"), bad_patch("other")]);
-    assert_eq!(statuses(&send(&client, &items))[99..], [429, 429, 400]);
+    items.extend([bad_patch("live"), bad_patch("other"), index("other", "1", json!({}))]);
+    assert_eq!(statuses(&send(&client, &items))[99..], [429, 429, 404, 201]);
 }
