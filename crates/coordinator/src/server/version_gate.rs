@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn an_intent_is_refused_before_its_version() {
-        let forget = || Intent::StoreScript("ranking".into(), None);
+        let forget = || Intent::StoreScript("ranking".into(), None, Default::default());
         assert_eq!(refusal(forget(), ClusterVersion::V7), Some(ErrorKind::IllegalArgument));
         assert_eq!(refusal(forget(), ClusterVersion::V8), None);
     }
