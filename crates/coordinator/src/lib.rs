@@ -22,7 +22,9 @@ mod server;
 mod state;
 mod tuning;
 
-pub use catalog::{Catalog, ChangeLog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target};
+pub use catalog::{
+    Catalog, ChangeLog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target, UnknownPath,
+};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::{Config as Seat, VACATE_AFTER};
 pub use job::{

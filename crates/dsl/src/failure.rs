@@ -214,7 +214,9 @@ impl From<Error> for Failure {
             ErrorKind::ScriptMissing => (404, "resource_not_found_exception"),
             ErrorKind::KeyReused => (422, "idempotency_key_reused_exception"),
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
-            ErrorKind::Overloaded | ErrorKind::TimedOut | ErrorKind::NoRoom => (429, "rejected_execution_exception"),
+            ErrorKind::Overloaded | ErrorKind::TimedOut | ErrorKind::NoRoom | ErrorKind::Overtaken => {
+                (429, "rejected_execution_exception")
+            }
             ErrorKind::DisksFull => (429, "cluster_block_exception"),
             ErrorKind::ChangesGone => (410, "changes_expired_exception"),
             ErrorKind::Unavailable => (503, "unavailable_exception"),

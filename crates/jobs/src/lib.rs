@@ -15,6 +15,7 @@
 
 mod by_query;
 mod changes;
+mod fractions;
 mod job;
 mod live;
 mod provenance;

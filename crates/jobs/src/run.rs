@@ -86,7 +86,7 @@ impl<J: Job> Run<J> {
         let must = self.new.as_ref().is_some_and(|new| new.must_be_recorded);
         match stage {
             Stage::New => false,
-            Stage::Running(cursor) => must || !J::may_start_over(cursor),
+            Stage::Running(cursor) => must || self.step.has_advanced || !J::may_start_over(cursor),
             Stage::Ended { .. } => must,
         }
     }
@@ -115,6 +115,7 @@ impl<J: Job> Run<J> {
             let mut cursor = standing.clone();
             let failure = match self.job.advance(&mut self.step, &mut cursor).await {
                 Ok(stage) => {
+                    self.step.has_advanced = stage.is_none();
                     // Only a batch's key can tell that an earlier try went otherwise. Without one, the coordinator must.
                     lacks_batch = J::REPLAYS && !self.step.has_counted();
                     if lacks_batch && refusals >= MAX_REFUSALS {

@@ -92,6 +92,8 @@ pub struct Step {
     pub(crate) bookmark: Bookmark,
     /// Set once it, or an earlier copy, may have written something.
     pub(crate) has_effect: bool,
+    /// Whether its last step has left more to do.
+    pub(crate) has_advanced: bool,
     /// The one that it has opened, unless a bookmark may name it.
     pub(crate) own_pin: Option<Pin>,
     /// What is to be done when the next cursor is kept.
@@ -118,6 +120,7 @@ impl Step {
             has_clients_key: key.is_some(),
             bookmark: Bookmark::default(),
             has_effect: false,
+            has_advanced: false,
             own_pin: None,
             wanted: None,
             effect: None,

@@ -70,6 +70,8 @@ pub enum ErrorKind {
     WriteBlocked,
     /// The request's API key does not allow it. No node sends this to another.
     Forbidden,
+    /// A write has met another version than its gateway had mapped its fields for. From cluster version 9 on.
+    Overtaken,
 }
 
 impl ErrorKind {
@@ -80,7 +82,7 @@ impl ErrorKind {
 
     /// Whether an item of a bulk that failed so is to be sent again.
     pub fn is_temporary(self) -> bool {
-        matches!(self, ErrorKind::NoRoom | ErrorKind::Blocked | ErrorKind::UnmappedForNow)
+        matches!(self, ErrorKind::NoRoom | ErrorKind::Blocked | ErrorKind::UnmappedForNow | ErrorKind::Overtaken)
     }
 
     /// As a cluster at this version knows it.

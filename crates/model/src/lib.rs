@@ -102,6 +102,6 @@ pub use term::Term;
 pub use variety::{MappingOptions, Variety, feature};
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
-    Action, Application, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, KeyLife, Original,
-    Provenance, Unmappable, Update, Write, WriteOutcome, Written,
+    Action, Application, Change, Document, Expect, ExternalVersion, Extras, Fractions, IdempotencyKey, KeyLife,
+    Original, Provenance, Unmappable, Update, Write, WriteOutcome, Written,
 };

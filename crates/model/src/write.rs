@@ -1,9 +1,11 @@
 //! Writes, their results, and the documents that they leave.
 
-use crate::{Epoch, Error, FieldId, IndexId, ScriptedUpdate, Seq};
+use crate::{Epoch, Error, FieldId, FieldKind, IndexId, ScriptedUpdate, Seq};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 /// One item of a write request.
@@ -57,12 +59,7 @@ pub enum Expect {
     /// An alias.
     Alias,
     /// The very index that it was when the write was decided on, and none that has been given the name since.
-    Same {
-        /// That index.
-        index: IndexId,
-        /// The one that the document was read from, which is another if it is being copied.
-        origin: IndexId,
-    },
+    Same(IndexId),
 }
 
 /// The rarer parts of a [`Write`].
@@ -82,7 +79,15 @@ pub struct Extras {
     pub mirrors: Since<8, bool>,
     /// Set if clients are not to tell it from the version that it mirrors.
     pub original: Since<8, Option<Original>>,
+    /// Set by the gateway if it has mapped only what it expects to be stored. The write fails if it comes to another new field.
+    pub is_guarded: Since<9, bool>,
+    /// Set for a copy, and only for its gateway.
+    #[serde(skip)]
+    pub fractions: Option<Arc<Fractions>>,
 }
+
+/// The paths that hold fractions in some document of a copy, each with the kind that is to hold them.
+pub type Fractions = BTreeMap<String, FieldKind>;
 
 /// What clients know a version by in the index that it is copied from. They go on knowing the copy by the same.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,6 +172,40 @@ impl<B: AsRef<[u8]>> Action<B> {
     /// Whether it changes a document that is there, by a patch or by a script.
     pub fn is_update(&self) -> bool {
         matches!(self, Action::Update(_) | Action::Script(_))
+    }
+
+    /// The documents, or parts of one, that it spells out.
+    pub fn sources(&self) -> impl Iterator<Item = &B> {
+        let sources = match self {
+            Action::Index(source) | Action::Create(source) => [Some(source), None],
+            Action::Update(update) => [update.upsert.as_ref(), Some(&update.patch)],
+            Action::Script(update) => [update.upsert.as_ref(), None],
+            Action::Delete | Action::Refuse(_) | Action::Reissue => [None, None],
+        };
+        sources.into_iter().flatten()
+    }
+
+    /// As a partition reads it.
+    pub fn borrowed(&self) -> Action<&[u8]> {
+        match self {
+            Action::Index(source) => Action::Index(source.as_ref()),
+            Action::Create(source) => Action::Create(source.as_ref()),
+            Action::Update(Update { patch, upsert, detect_noop }) => Action::Update(Update {
+                patch: patch.as_ref(),
+                upsert: upsert.as_ref().map(B::as_ref),
+                detect_noop: *detect_noop,
+            }),
+            Action::Script(update) => Action::Script(Box::new(ScriptedUpdate {
+                script: update.script.as_ref(),
+                params: update.params.as_ref(),
+                upsert: update.upsert.as_ref().map(B::as_ref),
+                runs_on_upsert: update.runs_on_upsert,
+                now: update.now,
+            })),
+            Action::Delete => Action::Delete,
+            Action::Refuse(error) => Action::Refuse(error.clone()),
+            Action::Reissue => Action::Reissue,
+        }
     }
 
     /// The size of its JSON.

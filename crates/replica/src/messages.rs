@@ -362,6 +362,9 @@ pub enum Wanted {
     Id(String),
     /// By its version.
     Seq(Seq),
+    /// By its id, or else the delete whose version is still remembered. Only that has no source: an empty object stands
+    /// for one that is filtered out. A fetch has either no others, or only those. From cluster version 9 on.
+    IdOrDelete(String),
 }
 
 /// Asks a group to take one step of a search.

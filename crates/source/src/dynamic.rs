@@ -10,7 +10,9 @@ use crate::templates::Templates;
 use crate::{Analysis, check_copies, date, excerpt};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
-use epochal_model::{Error, ErrorKind, Extent, Field, FieldKind, MappingChange, MappingOptions, Schema, UnknownFields};
+use epochal_model::{
+    Error, ErrorKind, Extent, Field, FieldKind, Fractions, MappingChange, MappingOptions, Schema, UnknownFields,
+};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +22,7 @@ const ITEMS_AT_A_STRETCH: u32 = 1024;
 const FIRST_COST: u64 = MAX_DOCUMENT_COST >> 12;
 /// Work is counted too, so the most that has been measured is a byte for 2.7 units.
 const COST_OF_A_BYTE: u64 = 2;
+const MAX_UNKNOWN_PATHS: usize = 1024;
 
 /// Allows work to go on with so many bytes of memory in all, or says why not.
 pub type Leave<'a> = &'a dyn Fn(usize) -> Result<(), Error>;
@@ -34,8 +37,8 @@ pub struct Discovery<'a> {
     lacks_rules: bool,
     /// See [`Discovery::barred`].
     is_barred: bool,
-    /// See [`Discovery::copying`].
-    original: Option<&'a Schema>,
+    /// See [`Discovery::keep_fractions`].
+    fractions: Option<&'a Fractions>,
     /// Made for the first document that needs more than a glance.
     grown: Option<Schema>,
     /// Of `grown`.
@@ -57,7 +60,7 @@ impl<'a> Discovery<'a> {
             has_precedents: false,
             lacks_rules: false,
             is_barred: false,
-            original: None,
+            fractions: None,
             grown: None,
             weight: 0,
             path: String::new(),
@@ -81,10 +84,18 @@ impl<'a> Discovery<'a> {
         Discovery { is_barred, ..self }
     }
 
-    /// Gives the mapping of the index that the sources are copied from. A field that holds fractions there is not given a
-    /// type for whole numbers here, whichever document happens to come first.
-    pub fn copying(self, original: Option<&'a Schema>) -> Discovery<'a> {
-        Discovery { original, ..self }
+    /// Fails if it is [barred](Self::barred).
+    pub fn check_unbarred(&self) -> Result<(), Error> {
+        if self.is_barred {
+            return Err(ErrorKind::Blocked
+                .because("the index is still being restored, and takes no documents until it has its last mapping"));
+        }
+        Ok(())
+    }
+
+    /// Names the fields that the next sources must not give a type for whole numbers.
+    pub fn keep_fractions(&mut self, fractions: Option<&'a Fractions>) {
+        self.fractions = fractions;
     }
 
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
@@ -101,48 +112,15 @@ impl<'a> Discovery<'a> {
         leave: Leave,
         take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        if self.is_barred {
-            return Err(ErrorKind::Blocked
-                .because("the index is still being restored, and takes no documents until it has its last mapping"));
-        }
-        let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
-        let start = start.by_rules_of(self.version);
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
-        let all_known = self.knows_all(&start, &mut yielder);
-        if yielder.is_refused {
-            return all_known.map(drop);
-        }
-        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(ClusterVersion::V7).check().is_err() {
-            return Ok(());
-        }
-        // This cannot be left to its partition, which may go by a newer version by then, and would ignore its new fields.
-        if self.version < ClusterVersion::V7 {
-            start.clone().by_rules_of(self.version).check()?;
-        }
-        if self.lacks_rules {
-            return Err(ErrorKind::UnmappedForNow.because(
-                "the index is still being restored or copied, and until then takes only fields that are in its mapping",
-            ));
-        }
-
-        let schema = self.grown.get_or_insert_with(|| {
-            self.weight = self.known.weight();
-            let mut schema = self.known.clone();
-            // The first epoch after an upgrade gives them, and this write may be what makes that epoch.
-            schema.fields.iter_mut().for_each(Field::give_present_rules);
-            if self.version < ClusterVersion::V8 {
-                schema.settings.remove(Schema::FIELDS_LIMIT);
-            }
-            schema
-        });
+        let Some(start) = self.start_if_unknown(source, &mut yielder)? else { return Ok(()) };
+        let schema = self.grown.as_mut().expect("it was made for this source");
         let before = schema.extent();
         let templates = Templates::of(schema)?;
-        let (whole, fractional) = Default::default();
-        let mut growth = Growth { schema, templates: &templates, yielder, whole, fractional };
+        let mut growth = Growth::new(schema, &templates, yielder);
         let mut outcome = growth.members("", &mut start.clone());
         for path in &growth.whole {
-            let kind = self.original.and_then(|original| original.find(path)).map(|(_, field)| field.kind);
-            if let Some(kind @ (FieldKind::Float | FieldKind::Double)) = kind {
+            if let Some(&kind) = self.fractions.and_then(|fractions| fractions.get(path)) {
                 growth.fractional.entry(path.clone()).or_insert(kind);
             }
         }
@@ -164,24 +142,73 @@ impl<'a> Discovery<'a> {
         outcome.map(|()| self.weight = weight).inspect_err(|_| schema.truncate(before))
     }
 
-    /// The same for a source that is not expected to be stored. It may have any fault for which its partition would
-    /// refuse it, were it stored after all.
-    pub fn read_spare(
-        &mut self,
-        source: &[u8],
-        leave: Leave,
-        take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        match self.read_with_leave(source, leave, take_room) {
-            Err(error) if error.kind == ErrorKind::BadDocument && self.can_never_fit(source, leave) => Ok(()),
-            outcome => outcome,
-        }
+    /// Whether a source would add anything. It stops at the first new field, and adds none.
+    pub fn would_grow_by(&mut self, source: &[u8], leave: Leave) -> Result<bool, Error> {
+        let mut yielder = Yielder { leave, items: 0, is_refused: false };
+        let Some(mut start) = self.start_if_unknown(source, &mut yielder)? else { return Ok(false) };
+        let schema = self.grown.as_mut().expect("it was made for this source");
+        let templates = Templates::of(schema)?;
+        let mut growth = Growth { may_add: false, ..Growth::new(schema, &templates, yielder) };
+        let outcome = growth.members("", &mut start);
+        if growth.has_met_one { Ok(true) } else { outcome.map(|()| false) }
     }
 
-    /// Whether a source is at fault in what is mapped already, which no new field can mend.
-    pub fn can_never_fit(&self, source: &[u8], leave: Leave) -> bool {
+    /// The start of a source, unless a glance tells that it adds nothing. Then there is also a schema to grow.
+    fn start_if_unknown<'s>(&mut self, source: &'s [u8], yielder: &mut Yielder) -> Result<Option<Cursor<'s>>, Error> {
+        self.check_unbarred()?;
+        let Ok(start) = Cursor::at_object(source) else { return Ok(None) };
+        let start = start.by_rules_of(self.version);
+        let all_known = self.knows_all(&start, yielder);
+        if yielder.is_refused {
+            return all_known.map(|_| None);
+        }
+        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(ClusterVersion::V7).check().is_err() {
+            return Ok(None);
+        }
+        // This cannot be left to its partition, which may go by a newer version by then, and would ignore its new fields.
+        if self.version < ClusterVersion::V7 {
+            start.clone().by_rules_of(self.version).check()?;
+        }
+        if self.lacks_rules {
+            return Err(ErrorKind::UnmappedForNow.because(
+                "the index is still being restored or copied, and until then takes only fields that are in its mapping",
+            ));
+        }
+
+        self.grown.get_or_insert_with(|| {
+            self.weight = self.known.weight();
+            let mut schema = self.known.clone();
+            // The first epoch after an upgrade gives them, and this write may be what makes that epoch.
+            schema.fields.iter_mut().for_each(Field::give_present_rules);
+            if self.version < ClusterVersion::V8 {
+                schema.settings.remove(Schema::FIELDS_LIMIT);
+            }
+            schema
+        });
+        Ok(Some(start))
+    }
+
+    /// Finds a source's fault in what is mapped already.
+    pub fn check_fit(&self, source: &[u8], leave: Leave) -> Result<(), Error> {
         let schema = self.grown.as_ref().unwrap_or(self.known);
-        check_fit(schema, schema.extent(), source, leave).is_err_and(|error| error.kind == ErrorKind::BadDocument)
+        check_fit(schema, schema.extent(), source, leave)
+    }
+
+    /// The outermost paths of a source that the index's mapping lacks, unless they are many. Until one of them is mapped,
+    /// no new field changes how the source is read.
+    pub fn unknown_paths(&self, source: &[u8], leave: Leave) -> Option<BTreeSet<String>> {
+        let mut paths = BTreeSet::new();
+        let mut note = |path: &str, _| {
+            let mut parents = path.match_indices('.').map(|(dot, _)| &path[..dot]);
+            if paths.len() <= MAX_UNKNOWN_PATHS {
+                let outermost = parents.find(|parent| self.known.objects.iter().all(|object| object != parent));
+                paths.insert(outermost.unwrap_or(path).to_owned());
+            }
+        };
+        let mut yielder = Yielder { leave, items: 0, is_refused: false };
+        let mut start = Cursor::at_object(source).ok()?.by_rules_of(self.version);
+        glance(self.known, false, &mut String::new(), &mut start, &mut note, &mut yielder).ok()?;
+        (paths.len() <= MAX_UNKNOWN_PATHS).then_some(paths)
     }
 
     /// Whether it takes more than a glance to tell that a source would add nothing.
@@ -195,7 +222,8 @@ impl<'a> Discovery<'a> {
         if self.known.may_add_fields() || self.lacks_rules {
             self.path.clear();
             let schema = self.grown.as_ref().unwrap_or(self.known);
-            glance(schema, self.lacks_rules, &mut self.path, &mut start.clone(), &mut all_known, yielder)?;
+            let mut note = |_: &str, may_be_added: bool| all_known &= !may_be_added;
+            glance(schema, self.lacks_rules, &mut self.path, &mut start.clone(), &mut note, yielder)?;
         }
         Ok(all_known)
     }
@@ -259,18 +287,19 @@ impl Yielder<'_> {
 }
 
 /// Reads an object, or the arrays and nulls that may stand for one. It does not check that the text is valid.
+/// `unknown` is given each path that the schema lacks, and whether it may be added.
 fn glance(
     schema: &Schema,
     lacks_rules: bool,
     path: &mut String,
     cursor: &mut Cursor,
-    all_known: &mut bool,
+    unknown: &mut impl FnMut(&str, bool),
     yielder: &mut Yielder,
 ) -> Result<(), Error> {
     let parent = path.len();
     match cursor.shape() {
         Shape::Scalar => cursor.skip().map(drop),
-        Shape::Array => cursor.array(|cursor| glance(schema, lacks_rules, path, cursor, all_known, yielder)),
+        Shape::Array => cursor.array(|cursor| glance(schema, lacks_rules, path, cursor, unknown, yielder)),
         Shape::Object => cursor.object(|cursor, key| {
             yielder.tick()?;
             path.push_str(cursor.field_name(&key.decode()));
@@ -278,20 +307,23 @@ fn glance(
                 let is_empty = matches!(cursor.skip()?, "null" | "[]");
                 for target in field.copy_targets().filter(|_| !is_empty) {
                     yielder.tick()?;
-                    *all_known &= schema.fields.iter().any(|other| other.path == target);
+                    if schema.fields.iter().all(|other| other.path != target) {
+                        unknown(target, true);
+                    }
                 }
             } else if schema.objects.contains(path) {
                 path.push('.');
-                glance(schema, lacks_rules, path, cursor, all_known, yielder)?;
+                glance(schema, lacks_rules, path, cursor, unknown, yielder)?;
             } else {
                 // Some clients send every optional field, and those that are always empty are never mapped.
                 let has_parent =
                     || path.rsplit_once('.').is_none_or(|(parent, _)| schema.objects.iter().any(|it| it == parent));
-                *all_known &= match cursor.skip()? {
+                let is_passed_over = match cursor.skip()? {
                     "null" => true,
                     "[]" if has_parent() => true,
                     _ => !lacks_rules && !may_add(schema.rule_for_unknown(path)),
                 };
+                unknown(path, !is_passed_over);
             }
             path.truncate(parent);
             Ok(())
@@ -308,9 +340,18 @@ struct Growth<'a> {
     whole: BTreeSet<String>,
     /// Those of them that have a fraction further on, with the kind that is to hold it.
     fractional: BTreeMap<String, FieldKind>,
+    /// If not, it stops with an error where it would add a field or an object.
+    may_add: bool,
+    /// Whether it has stopped so.
+    has_met_one: bool,
 }
 
-impl Growth<'_> {
+impl<'a> Growth<'a> {
+    fn new(schema: &'a mut Schema, templates: &'a Templates, yielder: Yielder<'a>) -> Growth<'a> {
+        let (whole, fractional) = Default::default();
+        Growth { schema, templates, yielder, whole, fractional, may_add: true, has_met_one: false }
+    }
+
     fn members(&mut self, prefix: &str, cursor: &mut Cursor) -> Result<(), Error> {
         cursor.object(|cursor, key| self.value(&format!("{prefix}{}", cursor.field_name(&key.decode())), cursor))
     }
@@ -319,7 +360,7 @@ impl Growth<'_> {
         if cursor.shape() == Shape::Array {
             // Unlike a null, an array brings the objects of its key even if it has no value.
             self.yielder.tick()?;
-            if path.contains('.') && self.may_map(path) {
+            if path.contains('.') && may_map(self.schema, path) {
                 check_path(&self.schema.fields, path)?;
                 self.map_parents(path)?;
             }
@@ -338,7 +379,7 @@ impl Growth<'_> {
 
     fn map_if_unknown(&mut self, path: &str, cursor: &Cursor) -> Result<(), Error> {
         self.yielder.tick()?;
-        if !self.may_map(path) {
+        if !may_map(self.schema, path) {
             if cursor.shape() == Shape::Scalar && self.whole.contains(path) && has_fraction(cursor.clone().scalar()?) {
                 self.fractional.insert(path.into(), FieldKind::Float);
             }
@@ -356,7 +397,9 @@ impl Growth<'_> {
         }
         let may_be_fractional =
             detected.name == "long" && self.choose(path, Detected::fraction(FieldKind::Float)).is_some();
-        let Some(definition) = self.choose(path, detected).filter(|_| self.may_map(path)) else { return Ok(()) };
+        let Some(definition) = self.choose(path, detected).filter(|_| may_map(self.schema, path)) else {
+            return Ok(());
+        };
         self.whole.extend((may_be_fractional && is_integer(&definition)).then(|| path.to_owned()));
         self.add(path, definition)
     }
@@ -367,7 +410,8 @@ impl Growth<'_> {
             if self.schema.objects.iter().any(|object| object == parent) {
                 continue;
             }
-            let Some(definition) = self.choose(parent, Detected::object()).filter(|_| self.may_map(parent)) else {
+            let Some(definition) = self.choose(parent, Detected::object()).filter(|_| may_map(self.schema, parent))
+            else {
                 return Ok(false);
             };
             if definition["type"] == "nested" {
@@ -377,7 +421,7 @@ impl Growth<'_> {
                 )));
             }
             self.add(parent, definition)?;
-            if !self.may_map(path) {
+            if !may_map(self.schema, path) {
                 return Ok(false);
             }
             check_path(&self.schema.fields, path)?;
@@ -386,18 +430,15 @@ impl Growth<'_> {
     }
 
     fn add(&mut self, path: &str, definition: Json) -> Result<(), Error> {
+        if !self.may_add {
+            self.has_met_one = true;
+            return Err(ErrorKind::UnmappedField.because(format!("[{}] is not mapped", excerpt(path))));
+        }
         let before = self.schema.fields.len();
         add_properties(self.schema, "", &json!({path: definition}))?;
         self.schema.fields[before..].iter_mut().for_each(|field| prefer_default_search(&self.schema.analyzers, field));
         self.schema.fields[before..].iter_mut().for_each(Field::give_present_rules);
         Ok(())
-    }
-
-    /// Whether it is unknown, and the rules let unknown fields in.
-    fn may_map(&self, path: &str) -> bool {
-        let is_field = self.schema.fields.iter().any(|field| field.path == path || field.swallows(path));
-        let is_known = is_field || self.schema.objects.iter().any(|object| object == path);
-        !is_known && may_add(self.schema.rule_for_unknown(path))
     }
 
     fn choose(&self, path: &str, detected: Detected) -> Option<Json> {
@@ -406,17 +447,28 @@ impl Growth<'_> {
     }
 }
 
+/// Whether a path is unknown, and the rules let unknown fields in.
+pub(crate) fn may_map(schema: &Schema, path: &str) -> bool {
+    let is_field = schema.fields.iter().any(|field| field.path == path || field.swallows(path));
+    let is_known = is_field || schema.objects.iter().any(|object| object == path);
+    !is_known && may_add(schema.rule_for_unknown(path))
+}
+
 fn is_integer(definition: &Json) -> bool {
     ["long", "integer", "short", "byte", "unsigned_long"].iter().any(|kind| definition["type"] == *kind)
 }
 
 fn has_fraction(value: Scalar) -> bool {
+    number_of(value).is_some_and(|number| number.fract() != 0.0)
+}
+
+pub(crate) fn number_of(value: Scalar) -> Option<f64> {
     let number = match value {
         Scalar::Number(digits) => digits.parse::<f64>(),
         Scalar::String(text) => text.decode().parse(),
-        Scalar::Null | Scalar::Boolean(_) => return false,
+        Scalar::Null | Scalar::Boolean(_) => return None,
     };
-    number.is_ok_and(|number| number.fract() != 0.0)
+    number.ok().filter(|number| number.is_finite())
 }
 
 struct Detected {

@@ -37,6 +37,7 @@ mod json;
 mod mapping;
 mod merge;
 mod nested;
+mod numbers;
 mod obstacles;
 mod projection;
 mod structured;
@@ -65,6 +66,7 @@ pub use mapping::{
 };
 pub use merge::{merge, merge_metered};
 pub use nested::{Location, NestedObject, NestedText, Objects, Values, locate_nested};
+pub use numbers::{Numbers, new_numbers};
 pub use obstacles::Obstacles;
 pub use projection::{Projection, hide_source};
 pub use structured::{Completion, completion_keys, completions, context_term, contexts_of};

@@ -492,3 +492,8 @@ fn a_limited_key_does_not_follow_an_alias_that_moves_during_its_write() {
         assert!(allowed.iter().all(|end| ends.contains(end)), "{ends:?}");
     });
 }
+
+#[test]
+fn a_document_at_fault_in_a_new_field_is_refused_though_its_mapping_keeps_growing() {
+    assert_is_refused_while_its_mapping_grows(r#"{"sizes": [38, "XL"]}"#, ErrorKind::BadDocument);
+}

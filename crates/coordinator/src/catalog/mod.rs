@@ -14,7 +14,7 @@ pub(crate) use abridged::Abridger;
 pub use abridged::Omitted;
 pub use change_logs::ChangeLog;
 pub(crate) use fills::FillSpan;
-pub use names::{Grounds, MAX_ALIASES, Target};
+pub use names::{Grounds, MAX_ALIASES, Target, UnknownPath};
 pub(crate) use names::{LATEST, Link, check_one_writer_each, is_readable};
 pub(crate) use room::OWN_WEIGHT;
 pub use room::{Limits, MappingRoom};

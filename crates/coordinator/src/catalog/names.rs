@@ -2,7 +2,7 @@
 
 use super::{Catalog, Entry};
 use crate::proposal::Intent;
-use epochal_compat::ClusterVersion;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, Pattern, check_alias_name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,6 +106,19 @@ pub struct Grounds {
     mappings: BTreeSet<IndexId>,
     /// Those in which a document passed a limit. The fields that other documents bring give it no more room.
     limits: BTreeSet<IndexId>,
+    /// The new fields of documents that are at fault in one of them. Their indexes are among the `limits`.
+    paths: Since<9, BTreeSet<UnknownPath>>,
+}
+
+/// A path that an index has not mapped, by its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UnknownPath(IndexId, u64);
+
+impl UnknownPath {
+    /// That of a field or of an object.
+    pub fn new(index: IndexId, path: &str) -> UnknownPath {
+        UnknownPath(index, xxh3_64(path.as_bytes()))
+    }
 }
 
 impl Grounds {
@@ -117,7 +130,13 @@ impl Grounds {
         limits: BTreeSet<IndexId>,
     ) -> Option<Grounds> {
         let names = BTreeSet::from_iter(names.map(|name| xxh3_64(name.as_bytes())));
-        (names.len() + mappings.len() + limits.len() > 0).then_some(Grounds { sealed, names, mappings, limits })
+        let paths = Since::default();
+        (names.len() + mappings.len() + limits.len() > 0).then_some(Grounds { sealed, names, mappings, limits, paths })
+    }
+
+    /// The same, and that these paths are still unknown.
+    pub fn lacking(self, paths: BTreeSet<UnknownPath>) -> Grounds {
+        Grounds { paths: Since(paths), ..self }
     }
 
     /// Those of two requests in one batch.
@@ -126,6 +145,7 @@ impl Grounds {
         self.names.extend(other.names);
         self.mappings.extend(other.mappings);
         self.limits.extend(other.limits);
+        self.paths.0.extend(other.paths.0);
         self
     }
 }
@@ -189,6 +209,17 @@ impl Catalog {
         !changed.any(|name| names.contains(&xxh3_64(name.as_bytes())))
             && !mappings.iter().any(|&index| self.has_changed_since(index, *sealed))
             && !self.may_have_made_room(grounds)
+            && !self.has_mapped_any(grounds)
+    }
+
+    fn has_mapped_any(&self, Grounds { sealed, limits, paths: Since(paths), .. }: &Grounds) -> bool {
+        limits.iter().filter(|_| !paths.is_empty()).filter_map(|&id| self.entry(id)).any(|entry| {
+            let Index { id, schema, .. } = &*entry.index;
+            let before = schema.extent_at(*sealed).unwrap_or(schema.extent());
+            let fields = schema.fields.iter().skip(before.fields).map(|field| &field.path);
+            let mut added = fields.chain(schema.objects.iter().skip(before.objects));
+            added.any(|path| paths.contains(&UnknownPath::new(*id, path)))
+        })
     }
 
     /// Whether a document that was refused for a limit might now fit.

@@ -363,3 +363,33 @@ fn an_unquoted_fraction_finds_the_keyword_that_opensearch_finds_but_chooses_no_w
     assert_eq!(send("/shop/_delete_by_query", exact).ok()["deleted"], 1);
     client.get("/shop/_doc/1.10").ok();
 }
+
+#[test]
+fn a_copy_keeps_the_fractions_that_no_mapping_tells_of() {
+    let (_server, client) = shop();
+    client.put("/unmapped", json!({"mappings": {"dynamic": false}})).ok();
+    client.put("/mapped", json!({"mappings": {"properties": {"price": {"type": "double"}}}})).ok();
+    for (id, price) in [json!(10), json!(10), json!(2.5), json!(10), json!(10)].into_iter().enumerate() {
+        for index in ["unmapped", "mapped", &format!("part{id}")] {
+            client.put(&format!("/{index}/_doc/{id}"), json!({"price": price, "stock": 1})).ok();
+        }
+    }
+    for size in [1, 100] {
+        for (copy, source, script, field) in [
+            ("several", "part*", None, "price"),
+            ("loose", "unmapped", None, "price"),
+            ("elsewhere", "mapped", Some(format!("ctx._index = 'elsewhere{size}'")), "price"),
+            ("renamed", "mapped", Some("ctx._source.cost = ctx._source.remove('price')".into()), "cost"),
+        ] {
+            let dest = if copy == "elsewhere" { "unused".into() } else { format!("{copy}{size}") };
+            let mut request = json!({"source": {"index": source, "size": size}, "dest": {"index": dest}});
+            script.into_iter().for_each(|script| request["script"] = script.into());
+            assert_eq!(client.post("/_reindex", request).ok()["created"], 5);
+            let sum = json!({"aggs": {"sum": {"sum": {"field": field}}}});
+            let answer = client.post(&format!("/{copy}{size}/_search"), sum).ok();
+            assert_eq!(answer["aggregations"]["sum"]["value"], 42.5, "{copy}{size}");
+            let kinds = client.get(&format!("/{copy}{size}/_field_caps?fields=stock")).ok();
+            assert!(kinds["fields"]["stock"]["long"].is_object(), "{kinds}");
+        }
+    }
+}

@@ -537,3 +537,79 @@ fn an_alias_that_must_exist_cannot_be_removed_twice() {
     client.post("/_aliases", json!({"actions": [remove, remove]})).expect(404);
     client.post("/_aliases", json!({"actions": [remove]})).ok();
 }
+
+/// Every pair of writes meets a missing, a present, a routed and a deleted document. Each source has a field of its own.
+#[test]
+fn a_field_is_mapped_just_if_a_stored_version_has_had_it() {
+    let server = Server::start();
+    let client = server.client();
+    let writes = |name: String| {
+        let (doc, upsert) = (json!({format!("{name}d"): 1}), json!({format!("{name}u"): 1}));
+        let script = format!("ctx._source.remove('{name}u'); ctx._source.{name}s = 1");
+        let stale = json!({"if_seq_no": 1_u64 << 50, "if_primary_term": 1});
+        [
+            ("index", json!({}), doc.clone()),
+            ("index", json!({}), json!({"price": "ask"})),
+            ("index", stale.clone(), doc.clone()),
+            ("index", json!({"version": 1, "version_type": "external"}), doc.clone()),
+            ("create", json!({}), doc.clone()),
+            ("update", json!({}), json!({"doc": doc})),
+            ("update", stale, json!({"doc": doc})),
+            ("update", json!({}), json!({"doc": doc, "upsert": upsert})),
+            ("update", json!({}), json!({"script": script, "upsert": upsert})),
+            ("update", json!({}), json!({"script": script, "upsert": upsert, "scripted_upsert": true})),
+        ]
+    };
+    for state in ["missing", "present", "routed", "deleted"] {
+        client.put(&format!("/{state}"), json!({"mappings": {"properties": {"price": {"type": "long"}}}})).ok();
+        let bulk = |lines: Vec<Value>| client.post_lines(&format!("/{state}/_bulk?timeout=30s"), lines).ok();
+        let (mut before, mut lines, mut bodies) = (vec![json!({"delete": {"_id": "none"}})], Vec::new(), Vec::new());
+        for id in 0..100 {
+            before.extend(match state {
+                "present" => vec![json!({"index": {"_id": id.to_string()}}), json!({})],
+                "routed" => vec![json!({"index": {"_id": id.to_string(), "routing": "ann"}}), json!({})],
+                "deleted" => vec![json!({"delete": {"_id": id.to_string(), "version": 5, "version_type": "external"}})],
+                _ => Vec::new(),
+            });
+            for (turn, which) in [("a", id / 10), ("b", id % 10)] {
+                let (verb, mut options, mut body) = writes(format!("{turn}{id}"))[which].clone();
+                options["_id"] = id.to_string().into();
+                if verb == "update" {
+                    body["_source"] = true.into();
+                }
+                lines.extend([json!({verb: options}), body.clone()]);
+                bodies.push((verb, body));
+            }
+        }
+        bulk(before);
+        let mut stored = std::collections::BTreeSet::from(["price".to_string()]);
+        for (item, (verb, body)) in bulk(lines)["items"].as_array().unwrap().iter().zip(bodies) {
+            let status = item[verb]["status"].as_u64().unwrap();
+            assert!([200, 201, 400, 404, 409].contains(&status) && !item.to_string().contains("not applied"), "{item}");
+            let source = if verb == "update" { &item[verb]["get"]["_source"] } else { &body };
+            if status < 300 {
+                stored.extend(source.as_object().unwrap().keys().cloned());
+            }
+        }
+        assert_eq!(stored, properties(&client, state).as_object().unwrap().keys().cloned().collect(), "{state}");
+    }
+}
+
+#[test]
+fn updates_that_race_for_a_document_have_all_that_they_store_indexed() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop", json!({})).ok();
+    for id in 0..20 {
+        std::thread::scope(|scope| {
+            for name in ["a", "b"] {
+                let update = json!({"doc": {format!("{name}{id}d"): 1}, "upsert": {format!("{name}{id}u"): 1}});
+                let client = server.client();
+                scope.spawn(move || client.post(&format!("/shop/_update/{id}"), update).ok());
+            }
+        });
+        let source = client.get(&format!("/shop/_source/{id}")).ok();
+        let found = |field| client.get(&format!("/shop/_count?q={field}:1")).ok()["count"].take();
+        assert_eq!(Vec::from_iter(source.as_object().unwrap().keys().map(found)), [1, 1], "{source}");
+    }
+}

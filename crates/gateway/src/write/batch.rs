@@ -526,6 +526,9 @@ impl Request {
         if let Some(unmappable) = self.targets.unmappable.get(&position) {
             extras.get_or_insert_default().unmappable = Since(Some(unmappable.clone()));
         }
+        if self.targets.guarded.contains(&position) {
+            extras.get_or_insert_default().is_guarded = Since(true);
+        }
         Item { position, index, id, action, if_seq: write.if_seq, extras, aliased }
     }
 }

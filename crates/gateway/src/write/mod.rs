@@ -9,10 +9,10 @@ mod claim;
 mod dry_run;
 mod line;
 mod no_room;
-mod patched;
 pub mod patience;
+mod present;
+mod rehearsal;
 mod retries;
-mod scripted;
 mod space;
 pub mod staging;
 mod targets;
@@ -51,7 +51,7 @@ use tokio::time::{Instant, sleep_until};
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
 const MEMORY_FOR_EACH_WRITE: usize = 512;
-/// How often a scripted update is tried again, after its document has changed so that it adds another field.
+/// How often a write is tried again, after its document has changed so that it adds another field.
 const TRIES_TO_FORESEE: usize = 3;
 /// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
 const TIME_AFTER_NO_ROOM: Duration = Duration::from_secs(2);
@@ -161,7 +161,7 @@ impl Gateway {
         let mut outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
         *was_decided = true;
         for _ in 0..TRIES_TO_FORESEE {
-            let Some(again) = first.as_ref().filter(|_| scripted::was_unforeseen(&outcomes)) else { break };
+            let Some(again) = first.as_ref().filter(|_| rehearsal::was_unforeseen(&outcomes)) else { break };
             // As below, the key has the failure for its result, which leads every retry to the next key.
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
             let left = timeout.saturating_sub(began.elapsed());

@@ -52,7 +52,7 @@ pub(super) fn withdraw_later_refusals(names: &Names, outcomes: &mut [WriteOutcom
     for (WriteOutcome { id, result, aliased, .. }, name) in outcomes.iter_mut().zip(names.each()) {
         let Err(error) = result else { continue };
         let document = (aliased.as_deref().unwrap_or(name), id.as_str());
-        if is_unpaid(error) {
+        if is_put_off(error) {
             held_back.insert(document, error);
         } else if let Some(earlier) = held_back.get(&document) {
             error.clone_from(earlier);
@@ -88,7 +88,7 @@ pub(super) fn classify(mut outcomes: Vec<WriteOutcome>, first_had_to_fit: bool) 
             Err(error) if is_unpaid(error) && first_had_to_fit && position == 0 => {
                 *error = ErrorKind::OverBudget.because("this write is more work than any one may be; make it smaller");
             }
-            Err(error) if is_unpaid(error) => error.kind = ErrorKind::NoRoom,
+            Err(error) if is_put_off(error) => error.kind = ErrorKind::NoRoom,
             _ => {}
         }
     }
@@ -97,4 +97,8 @@ pub(super) fn classify(mut outcomes: Vec<WriteOutcome>, first_had_to_fit: bool) 
 
 fn is_unpaid(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::NoRoom | ErrorKind::OverBudget)
+}
+
+fn is_put_off(error: &Error) -> bool {
+    is_unpaid(error) || error.kind == ErrorKind::Overtaken
 }

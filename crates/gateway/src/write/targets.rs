@@ -5,17 +5,16 @@
 //! will do to send writes on their way, as the coordinator checks each [`Target`].
 
 use crate::write::dry_run::{estimate, may_amplify};
-use crate::write::patched::Patched;
 use crate::write::patience::Keyed;
+use crate::write::rehearsal;
 use crate::write::retries::Stop;
-use crate::write::scripted;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
-use epochal_coordinator::{Catalog, Grounds, Intent, MappingRoom, Target};
+use epochal_coordinator::{Catalog, Grounds, Intent, Target, UnknownPath};
 use epochal_model::cost::Estimate;
 use epochal_model::{
     Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding,
-    Unmappable, Update, Write, check_index_name,
+    Unmappable, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -29,7 +28,7 @@ use tokio::time::{Instant, timeout_at};
 const WORK_AT_A_STRETCH: usize = 512 << 10;
 const WORK_FOR_EACH_WRITE: usize = 256;
 /// Each key of a source is compared with every field, and so many of them double the time that it takes.
-pub(super) const FIELDS_FOR_A_SCAN: usize = 16;
+const FIELDS_FOR_A_SCAN: usize = 16;
 /// Each may have to be created or remapped, and has its mapping in the epoch and a memtable in every store.
 const MAX_INDEXES: usize = 256;
 /// Of those that one request proposes at once. Each has all of its template, which every member of the coordinator
@@ -37,6 +36,8 @@ const MAX_INDEXES: usize = 256;
 const MAX_BYTES_OF_NEW_INDEXES: usize = 32 << 10;
 /// Of all that it proposes at once, beside the last. More would only wait at the leader, and be sent again meanwhile.
 const MAX_BYTES_IN_A_WAVE: usize = 128 << 10;
+/// Of the paths that a request's refusals rest on. Beyond them, a refusal rests on all of its mapping.
+const MAX_PATHS_AS_GROUNDS: usize = 4096;
 
 /// Where one request's writes go.
 #[derive(Default)]
@@ -54,10 +55,25 @@ pub(crate) struct Targets {
     /// What the coordinator must check of the refusals.
     pub grounds: Option<Grounds>,
     /// The refusals that hold however a mapping grows, and so need no grounds.
-    lasting: BTreeSet<u32>,
+    pub(super) lasting: BTreeSet<u32>,
+    /// Those that hold until one of `unknown_paths` is mapped.
+    of_new_fields: BTreeSet<u32>,
+    unknown_paths: BTreeSet<UnknownPath>,
+    /// The indexes to which a write may bring a new field.
+    pub(super) may_grow: BTreeSet<IndexId>,
+    /// The positions of the writes that are [guarded](rehearsal).
+    pub guarded: BTreeSet<u32>,
 }
 
 impl Targets {
+    /// Notes that a write's refusal holds for as long as its index lacks these paths.
+    pub(super) fn rest_on(&mut self, position: u32, index: IndexId, paths: Option<BTreeSet<String>>) {
+        if let Some(paths) = paths.filter(|_| self.unknown_paths.len() < MAX_PATHS_AS_GROUNDS) {
+            self.of_new_fields.insert(position);
+            self.unknown_paths.extend(paths.iter().map(|path| UnknownPath::new(index, path)));
+        }
+    }
+
     /// Notes what its refusals rest on, in a catalog that covers the epochs up to `sealed`.
     fn with_grounds(mut self, writes: &[Write], sealed: Epoch) -> Targets {
         let mut names = BTreeSet::new();
@@ -67,7 +83,9 @@ impl Targets {
             let write = &writes[position as usize];
             match (self.by_name.get(&write.index), error.kind) {
                 _ if matches!(write.action, Action::Refuse(_)) || self.lasting.contains(&position) => {}
-                (Some((target, _)), _) if is_for_a_limit(error) => _ = limits.insert(target.index),
+                (Some((target, _)), _) if is_for_a_limit(error) || self.of_new_fields.contains(&position) => {
+                    _ = limits.insert(target.index)
+                }
                 (Some((target, _)), ErrorKind::UnmappedField | ErrorKind::UnmappedForNow | ErrorKind::BadDocument) => {
                     _ = mappings.insert(target.index)
                 }
@@ -76,13 +94,14 @@ impl Targets {
                 (None, _) => _ = names.insert(write.index.as_str()),
             }
         }
-        self.grounds = Grounds::new(sealed, names.into_iter(), mappings, limits);
+        let paths = std::mem::take(&mut self.unknown_paths);
+        self.grounds = Grounds::new(sealed, names.into_iter(), mappings, limits).map(|it| it.lacking(paths));
         self
     }
 }
 
 /// Whether a document that reached its index was refused for too many fields or nested objects, or the like.
-fn is_for_a_limit(error: &Error) -> bool {
+pub(super) fn is_for_a_limit(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::IllegalArgument | ErrorKind::Blocked | ErrorKind::WriteBlocked)
         || (error.kind == ErrorKind::BadDocument && error.reason.contains(Schema::NESTED_OBJECTS_LIMIT))
 }
@@ -116,29 +135,13 @@ impl Shared {
                 }
             }
             let version = self.coordinator.roster().cluster_version;
-            let survey = async |patching: &BTreeMap<u32, bool>| {
-                let (scratch, deadline) = (account.part(), Deadline::at(deadline));
-                survey(&view.catalog, version, writes, patching, &uncreatable, &scratch, deadline).await
-            };
-            let (mut targets, mut needs) = survey(&BTreeMap::new()).await?;
-            let is_remapping = needs.iter().any(|need| matches!(need, Intent::Remap(..)));
-            if fresh && (is_remapping || targets.refusals.values().any(|error| error.kind == ErrorKind::BadDocument)) {
-                let patching = Box::pin(self.which_upserts_will_patch(writes, &targets, &view));
-                let patching = timeout_at(deadline, patching).await.map_err(|_| out_of_time())??;
-                if !patching.is_empty() {
-                    (targets, needs) = survey(&patching).await?;
-                }
-            }
-            let patched = if needs.is_empty() { Patched::among(writes, &targets, &view) } else { Patched::default() };
-            let scripts = if needs.is_empty() { scripted::suspects(writes, &targets, &view) } else { Vec::new() };
-            let is_settled = fresh || targets.refusals.is_empty() && patched.is_empty() && scripts.is_empty();
-            if fresh && !patched.is_empty() {
-                let read = self.survey_patched(patched, &view, &mut targets, account, Deadline::at(deadline));
-                needs = timeout_at(deadline, Box::pin(read)).await.map_err(|_| out_of_time())??;
-            }
-            if fresh && needs.is_empty() && !scripts.is_empty() {
-                let tried = self.try_scripts(writes, &scripts, &view, account, Deadline::at(deadline));
-                needs = timeout_at(deadline, Box::pin(tried)).await.map_err(|_| out_of_time())??;
+            let by = Deadline::at(deadline);
+            let (mut targets, mut needs) =
+                survey(&view.catalog, version, writes, &uncreatable, &account.part(), by).await?;
+            let is_settled = fresh || targets.refusals.is_empty() && targets.may_grow.is_empty();
+            if fresh && needs.is_empty() && !targets.may_grow.is_empty() {
+                let rehearsed = self.rehearse(writes, &view, &mut targets, account, by);
+                needs = timeout_at(deadline, Box::pin(rehearsed)).await.map_err(|_| out_of_time())??;
             }
             if needs.is_empty() && is_settled {
                 let mut targets = targets.with_grounds(writes, view.sealed);
@@ -199,13 +202,12 @@ fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(),
     Ok(())
 }
 
-/// Looks the writes up in a catalog. Gives their targets, and the proposals for the indexes and fields that are missing.
-/// The targets are complete only if there are none of those.
+/// Looks the writes up in a catalog. Gives their targets, and the proposals for the indexes that are missing.
+/// The targets are complete only if there are none of those, and no mapping may grow.
 async fn survey(
     catalog: &Catalog,
     version: ClusterVersion,
     writes: &[Write],
-    patching: &BTreeMap<u32, bool>,
     uncreatable: &BTreeMap<String, Error>,
     scratch: &Account,
     deadline: Deadline,
@@ -213,23 +215,15 @@ async fn survey(
     let mut found = BTreeMap::new();
     let mut missing = BTreeSet::new();
     let mut refusals = BTreeMap::new();
-    let mut lasting = BTreeSet::new();
+    let mut may_grow = BTreeSet::new();
     let mut blocks = BTreeMap::new();
     let mirrors = BTreeSet::from_iter(catalog.mirrors().map(|(_, destination)| destination));
-    let mut room = catalog.room();
-    let mut work_done = 0;
+    let mut stretch = Stretch::default();
     let is_refused = AtomicBool::new(false);
     // Gives leave to go on reading documents with so much memory in all. Its refusal fails the request, not one write.
-    let leave = |bytes: usize| {
-        let outcome = if deadline.has_passed() {
-            Err(out_of_time())
-        } else {
-            scratch.charge(bytes.saturating_sub(scratch.charged()))
-        };
-        outcome.inspect_err(|_| is_refused.store(true, Relaxed))
-    };
+    let leave = |bytes| rehearsal::leave(scratch, deadline, bytes).inspect_err(|_| is_refused.store(true, Relaxed));
     for (write, position) in writes.iter().zip(0..) {
-        work_done += WORK_FOR_EACH_WRITE;
+        let mut work = 0;
         let name = write.index.as_str();
         if found.len() >= MAX_INDEXES && !found.contains_key(name) {
             let reason = format!("not applied: a request writes to at most {MAX_INDEXES} indexes; send smaller bulks");
@@ -238,12 +232,7 @@ async fn survey(
         }
         let lookup = found.entry(name).or_insert_with(|| {
             let (target, index) = catalog.target(name)?;
-            let has_precedents = catalog.may_add_what_it_ignored(&target);
-            let discovery = Discovery::at(version, &index.schema).with_precedents(has_precedents);
-            let discovery = discovery.copying(original_mapping(catalog, write));
-            let lacks_rules = catalog.lacks_its_rules(&target);
-            let discovery =
-                discovery.without_rules(lacks_rules).barred(lacks_rules && catalog.bars_documents(index.id));
+            let discovery = rehearsal::discovery(catalog, version, &target, index);
             blocks.extend(index.schema.write_block().map(|setting| (index.id, setting)));
             Ok::<_, Error>((target, &**index, discovery))
         });
@@ -263,19 +252,13 @@ async fn survey(
                 let reason = format!("index [{}] blocked by: [FORBIDDEN/8/index.{}];", index.name, blocks[&index.id]);
                 Err(ErrorKind::WriteBlocked.because(reason))
             }
-            (_, Ok((_, index, discovery))) => {
-                let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
-                work_done += work;
-                in_proportion_to(work, || {
-                    admit(write, patching.get(&position).copied(), index, discovery, &mut room, &leave).inspect_err(
-                        |error| {
-                            let is_lasting = error.kind == ErrorKind::BadDocument
-                                && !is_for_a_limit(error)
-                                && only_source(&write.action)
-                                    .is_some_and(|source| discovery.can_never_fit(source, &leave));
-                            lasting.extend(is_lasting.then_some(position));
-                        },
-                    )
+            (_, Ok((target, index, discovery))) => {
+                work = work_to_read(write.action.bytes(), index);
+                let is_rehearsed = may_grow.contains(&index.id);
+                in_proportion_to(work, || admit(write, index, discovery, is_rehearsed, &leave)).map(|is_in_doubt| {
+                    if is_in_doubt || !is_rehearsed && rehearsal::depends_on_source(write, catalog, target, index) {
+                        may_grow.insert(index.id);
+                    }
                 })
             }
             (_, Err(error)) => match (error.kind, write.expect) {
@@ -288,7 +271,7 @@ async fn survey(
                     .and_then(|()| catalog.check_room_for_index(version, missing.len()).map_err(blocked))
                     .map(|()| _ = missing.insert(name)),
                 (ErrorKind::IndexNotFound, Expect::Alias) => Err(not_an_alias(name)),
-                (_, Expect::Same { .. }) => Err(deleted(name)),
+                (_, Expect::Same(_)) => Err(deleted(name)),
                 _ => Err(error.clone()),
             },
         };
@@ -297,9 +280,7 @@ async fn survey(
             Err(error) if is_refused.load(Relaxed) => return Err(error),
             Err(error) => drop(refusals.insert(position, error)),
         }
-        if work_done > WORK_AT_A_STRETCH {
-            work_done = 0;
-            tokio::task::yield_now().await;
+        if stretch.add(work).await {
             leave(0)?;
         }
     }
@@ -311,7 +292,7 @@ async fn survey(
         None => Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), Vec::new()),
     };
     // The next survey finds the rest still missing.
-    let mut needs = Vec::from_iter(missing.into_iter().map(create).take_while(until_full(MAX_BYTES_OF_NEW_INDEXES)));
+    let needs = Vec::from_iter(missing.into_iter().map(create).take_while(until_full(MAX_BYTES_OF_NEW_INDEXES)));
     let mut by_name = BTreeMap::new();
     let mut amplifying = BTreeMap::new();
     let mut reserved = BTreeMap::new();
@@ -319,26 +300,41 @@ async fn survey(
         if lookup.as_ref().is_err_and(|error| error.kind == ErrorKind::Blocked) {
             reserved.insert(name.into(), catalog.reserving(name).map(|index| index.id).collect());
         }
-        let Ok((target, index, discovery)) = lookup else { continue };
+        let Ok((target, index, _)) = lookup else { continue };
         amplifying.extend(may_amplify(&index.schema).then_some((name, &index.schema)));
-        needs.extend(discovery.finish().map(|change| Intent::Remap(target.clone(), change)));
         let aliased = (index.name != target.name).then(|| index.name.clone());
         by_name.insert(target.name.clone(), (target, aliased));
     }
     let estimate = if needs.is_empty() { estimate(writes, &amplifying, scratch) } else { Estimate::Usual };
-    Ok((Targets { by_name, reserved, refusals, estimate, lasting, ..Targets::default() }, needs))
+    Ok((Targets { by_name, reserved, refusals, estimate, may_grow, ..Targets::default() }, needs))
 }
 
 /// Whether it is one of a live reindex, or changes nothing that a client can see.
 fn may_go_to_a_mirror(write: &Write) -> bool {
     let mirrors = write.extras.as_ref().is_some_and(|extras| extras.mirrors.0);
-    write.action == Action::Reissue || mirrors && matches!(write.expect, Expect::Same { .. })
+    write.action == Action::Reissue || mirrors && matches!(write.expect, Expect::Same(_))
 }
 
-/// The mapping of the index that a write copies its document from, if it does.
-fn original_mapping<'a>(catalog: &'a Catalog, write: &Write) -> Option<&'a Schema> {
-    let Expect::Same { origin, .. } = write.expect else { return None };
-    catalog.current().find(|index| index.id == origin).map(|index| &index.schema)
+/// The work that a request has done since it last let other tasks run.
+#[derive(Default)]
+pub(super) struct Stretch(usize);
+
+impl Stretch {
+    /// Counts a write's work, and tells whether others have had a turn.
+    pub async fn add(&mut self, work: usize) -> bool {
+        self.0 += WORK_FOR_EACH_WRITE + work;
+        let is_over = self.0 > WORK_AT_A_STRETCH;
+        if is_over {
+            self.0 = 0;
+            tokio::task::yield_now().await;
+        }
+        is_over
+    }
+}
+
+/// What it takes to look for new fields in so many bytes of a source.
+pub(super) fn work_to_read(bytes: usize, index: &Index) -> usize {
+    bytes * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN)
 }
 
 /// The coordinator has refused to create an index. If the catalog has no room for it, that is no fault of the write.
@@ -366,41 +362,22 @@ fn until_full(max_bytes: usize) -> impl FnMut(&Intent) -> bool {
     }
 }
 
-/// Shows a write's documents to `discovery`, which collects the fields that the mapping lacks.
+/// Checks that a write may go to an index. Tells whether it gives a reason to rehearse the writes to that, unless an earlier
+/// one has. A fault in its new fields is one, since that counts only if they are stored.
 fn admit(
     write: &Write,
-    will_patch: Option<bool>,
     index: &Index,
     discovery: &mut Discovery,
-    room: &mut MappingRoom,
+    is_rehearsed: bool,
     leave: Leave,
-) -> Result<(), Error> {
-    let mut take_room = |before, after| room.take(before, after).map_err(blocked);
-    let mut read = |source: &[u8]| discovery.read_with_leave(source, leave, &mut take_room);
-    match &write.action {
-        _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
-        _ if matches!(write.expect, Expect::Same { index: id, .. } if id != index.id) => Err(deleted(&write.index)),
-        Action::Index(source) | Action::Create(source) => read(source),
-        // Only its partition knows for sure which of the two will be stored, so both are mapped.
-        Action::Update(Update { patch, upsert: Some(upsert), .. }) if will_patch.is_some() => {
-            let (stored, spare) = if will_patch == Some(true) { (patch, upsert) } else { (upsert, patch) };
-            read(stored)?;
-            discovery.read_spare(spare, leave, take_room)
-        }
-        Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| read(it)),
-        Action::Script(update) => {
-            update.upsert.as_ref().map_or(Ok(()), |it| discovery.read_spare(it, leave, take_room))
-        }
-        Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),
-    }
-}
-
-/// What a write stores or merges, unless that depends on whether there is a document.
-fn only_source(action: &Action) -> Option<&[u8]> {
-    match action {
-        Action::Index(source) | Action::Create(source) => Some(source),
-        Action::Update(Update { patch, upsert, .. }) if upsert.as_ref().is_none_or(|it| it == patch) => Some(patch),
-        _ => None,
+) -> Result<bool, Error> {
+    match write.expect {
+        Expect::Alias if index.name == write.index => Err(not_an_alias(&write.index)),
+        Expect::Same(id) if id != index.id => Err(deleted(&write.index)),
+        _ => write.action.sources().try_fold(false, |is_in_doubt, source| {
+            discovery.check_unbarred()?;
+            Ok(is_in_doubt || !is_rehearsed && discovery.would_grow_by(source, leave).unwrap_or(true))
+        }),
     }
 }
 

@@ -199,7 +199,7 @@ impl Task {
             };
             (document.id, document.routing, elsewhere) = (id, routing, Some(name).filter(|name| *name != read.name));
         }
-        let mut write = self.write(index, read.id, document);
+        let mut write = self.write(index, document);
         if let Some(name) = elsewhere {
             let needs_alias = matches!(self, Task::Copy(Destination { needs_alias: true, .. }));
             (write.index, write.expect) = (name, if needs_alias { Expect::Alias } else { Expect::Nothing });
@@ -207,7 +207,7 @@ impl Task {
         Ok(Some(if is_deletion { Write { action: Action::Delete, ..write } } else { write }))
     }
 
-    fn write(&self, (name, index): &(String, IndexId), origin: IndexId, document: Document) -> Write {
+    fn write(&self, (name, index): &(String, IndexId), document: Document) -> Write {
         let Document { id, version, seq, routing, source, .. } = document;
         let mut extras = Extras { routing, ..Extras::default() };
         let (action, if_seq) = match self {
@@ -220,7 +220,7 @@ impl Task {
             }
         };
         let extras = (extras != Extras::default()).then(|| Box::new(extras));
-        let expect = Expect::Same { index: *index, origin };
+        let expect = Expect::Same(*index);
         Write { index: name.clone(), expect, id: Some(id), action, if_seq, extras }
     }
 }

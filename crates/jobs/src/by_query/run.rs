@@ -4,6 +4,7 @@
 //! of any that have been applied.
 
 use super::{ByQuery, Destination, Plan, Task};
+use crate::fractions::{NewNumbers, Seen};
 use crate::provenance::vouch_for;
 use crate::{Job, Stage, Step};
 use epochal_api::reply::Reply;
@@ -45,6 +46,20 @@ pub struct Progress {
     /// It falls below what was asked for while the documents are too large for that.
     page_size: usize,
     counts: Counts,
+    #[serde(default)]
+    look_ahead: LookAhead,
+    #[serde(default)]
+    fractions: Seen,
+}
+
+/// A copy looks through the rest of its matches for [fractions](crate::fractions) once, when it first needs to.
+#[derive(Clone, Default, Serialize, Deserialize)]
+enum LookAhead {
+    #[default]
+    NotNeeded,
+    /// With the number of writes that it has seen.
+    At(Scroll, u64),
+    Done,
 }
 
 /// What has been done so far.
@@ -181,7 +196,18 @@ impl Run<'_> {
         }
         let counts = Counts { total: scroll.total().min(self.job.max_docs), ..Counts::default() };
         let (stored_script, page_size, made_at_ms) = (self.stored_script().await?, search.size(), 0);
-        let progress = Progress { scroll, sources, stored_script, made_at_ms, destination, page_size, counts };
+        let (look_ahead, fractions) = Default::default();
+        let progress = Progress {
+            scroll,
+            sources,
+            stored_script,
+            made_at_ms,
+            destination,
+            page_size,
+            counts,
+            look_ahead,
+            fractions,
+        };
         self.announce(&progress).await;
         Ok(Stage::Running(progress))
     }
@@ -269,11 +295,14 @@ impl Run<'_> {
         let (job, request) = (self.job, &self.step.request());
         let account = request.account.part();
         let search = job.search.with_size(progress.page_size);
-        let mut advanced = progress.scroll.clone();
+        let is_ahead = matches!(progress.look_ahead, LookAhead::At(..));
+        let mut advanced =
+            if let LookAhead::At(ahead, _) = &progress.look_ahead { ahead } else { &progress.scroll }.clone();
         let page = advanced.next(request, &account, &search, None).await?.value;
         progress.counts.total = page.total().0.min(job.max_docs);
         if page.documents.is_empty() {
-            return Ok(false);
+            progress.look_ahead = LookAhead::Done;
+            return Ok(is_ahead);
         }
         let index = progress.destination.clone().unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
         let meter = request.meter().on(&account);
@@ -286,8 +315,12 @@ impl Run<'_> {
         let writes = page.documents.into_iter().map(|document| {
             let written = document.epoch;
             let write = match &script {
-                Some(script) => job.task.write_edited(script, &index, &page.indexes[0], document, meter)?,
-                None => Some(job.task.write(&index, page.indexes[0].id, document)),
+                Some(script) => match job.task.write_edited(script, &index, &page.indexes[0], document, meter) {
+                    // The pages before this one are still to be written.
+                    Err(failure) if is_ahead && failure.is_final() && !failure.is_over_budget() => None,
+                    write => write?,
+                },
+                None => Some(job.task.write(&index, document)),
             };
             Ok(write.map(|write| (write, written)))
         });
@@ -298,6 +331,15 @@ impl Run<'_> {
         let size: usize = left.iter().map(|(write, _)| write.action.bytes() + write.option_bytes()).sum();
         if left.len() > 1 && size > Quota::Body.of(request.gateway.memory()) {
             return Err(ErrorKind::OverBudget.because("a batch may be no larger than a bulk").into());
+        }
+        if matches!(job.task, Task::Copy(_)) {
+            let writes = Vec::from_iter(left.iter().map(|(write, _)| write));
+            let (new, original) = (NewNumbers::of(self.step, &account, writes).await?, &page.indexes[0].schema);
+            let is_in_doubt = new.are_in_doubt((script.is_none() && progress.sources.len() == 1).then_some(original));
+            if job.looks_ahead(progress, (&advanced, left.len() as u64), &new, is_in_doubt) {
+                return Ok(true);
+            }
+            progress.fractions.tell(new, original, left.iter_mut().map(|(write, _)| write));
         }
 
         let first_batch = progress.counts.batches;
@@ -385,6 +427,25 @@ impl Run<'_> {
 }
 
 impl Plan {
+    /// Whether a page of a copy is only looked at for now. It is given by the scroll behind it and the number of its writes.
+    fn looks_ahead(
+        &self,
+        progress: &mut Progress,
+        (behind, writes): (&Scroll, u64),
+        new: &NewNumbers,
+        is_in_doubt: bool,
+    ) -> bool {
+        let (seen, is_first) = match progress.look_ahead {
+            LookAhead::NotNeeded if is_in_doubt => (progress.counts.written() + writes, true),
+            LookAhead::At(_, seen) => (seen + writes, false),
+            LookAhead::NotNeeded | LookAhead::Done => return false,
+        };
+        progress.fractions.note(new);
+        let is_last = behind.is_finished() || seen >= self.max_docs && !self.proceeds_on_conflicts;
+        progress.look_ahead = if is_last { LookAhead::Done } else { LookAhead::At(behind.clone(), seen) };
+        !(is_first && is_last)
+    }
+
     fn end(&self, step: &Step, counts: Counts, is_cancelled: bool) -> Stage<Progress> {
         let mut summary = json!({"took": step.took_ms(), "timed_out": false});
         let is_shown = |name: &str| match self.task {

@@ -1,6 +1,7 @@
 //! One step of a live reindex: reads one epoch of the source, and writes to the destination what that lacks.
 
 use crate::Step;
+use crate::fractions::{NewNumbers, Seen};
 use crate::provenance::vouch_for;
 use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
@@ -154,7 +155,10 @@ pub async fn step(
     let documents = scanned.as_mut().map(|it| std::mem::take(&mut it.documents)).unwrap_or_default();
     let documents_scanned = documents.len();
     let changes_read = changes.iter().filter(|change| change.change != Change::NotFound).count() as u64;
-    let batches = in_proportion_to(account.charged(), || batches(indexes, changes, documents));
+    let mut batches = in_proportion_to(account.charged(), || batches(indexes, changes, documents));
+    let writes = Vec::from_iter(batches.iter().flatten().map(|(write, _)| write));
+    let new = NewNumbers::of(step, &account, writes).await?;
+    Seen::default().tell(new, &source.schema, batches.iter_mut().flatten().map(|(write, _)| write));
     // The scan adds a batch for each partition to an epoch, and the changes go along as fast as they have come.
     let rounds = scanned.as_ref().map_or(1, |it| documents_scanned.div_ceil(BATCH_WRITES * it.width.max(1)).max(1));
     let at_once = batches.len().div_ceil(rounds).clamp(1, MAX_BATCHES_AT_ONCE);
@@ -196,7 +200,7 @@ fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Docum
         }
         let version = Some(ExternalVersion { number: version, may_repeat: true });
         let extras = Some(Box::new(Extras { version, routing, mirrors: Since(true), original, ..Extras::default() }));
-        let expect = Expect::Same { index: indexes.destination.1, origin: indexes.source.1 };
+        let expect = Expect::Same(indexes.destination.1);
         let action = source.map_or(Action::Delete, Action::Index);
         bytes += action.bytes();
         let write = Write { index: indexes.destination.0.clone(), expect, id: Some(id), action, if_seq: None, extras };

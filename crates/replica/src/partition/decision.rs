@@ -1,11 +1,10 @@
 //! What one write does to a document, given its old version: the conditions, the merge or the script, and the new number.
 
 use super::documents::{Stamp, Version};
-use super::scripted;
 use crate::messages::ItemRef;
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_SOURCE_BYTES};
-use epochal_model::{Action, Change, Epoch, EpochHead, Error, ErrorKind, ExternalVersion, Index, Update, Written};
+use epochal_model::{Action, Change, Epoch, Error, ErrorKind, ExternalVersion, ScriptedUpdate, Update, Written};
 use epochal_script::{Context, Edit as ScriptEdit};
 use epochal_source::merge_metered;
 use std::borrow::Cow;
@@ -16,17 +15,25 @@ pub(super) enum Effect<'a> {
     Leave(Written),
 }
 
-/// A copy may be about to replace the documents from before `copy_began`.
+type RunScript<'a> = &'a dyn Fn(&ScriptedUpdate<&[u8]>, Context) -> Result<ScriptEdit, Error>;
+
+/// What a decision goes by, beside the write and its document.
+#[derive(Clone, Copy)]
+pub(super) struct Rules<'a> {
+    pub version: ClusterVersion,
+    /// A copy may be about to replace the documents from before this epoch.
+    pub copy_began: Option<Epoch>,
+    pub run: RunScript<'a>,
+}
+
 pub(super) fn decide<'a>(
     item: &ItemRef<'a>,
     old: Option<&Version>,
     deletion: Option<Stamp>,
-    copy_began: Option<Epoch>,
-    index: &Index,
-    head: &EpochHead,
+    Rules { version: rules, copy_began, run }: Rules,
     meter: &CostMeter,
 ) -> Result<Effect<'a>, Error> {
-    let (id, rules) = (item.id, head.cluster_version.0);
+    let id = item.id;
     let conflict =
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
     let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
@@ -87,7 +94,7 @@ pub(super) fn decide<'a>(
                 version: live.map(|(old, _)| old.stamp.number),
                 ..Context::default()
             };
-            Ok(match (scripted::run(&update, context, index, head, meter)?, live) {
+            Ok(match (run(&update, context)?, live) {
                 (ScriptEdit::Store(source), _) => Effect::Store(source.into()),
                 (ScriptEdit::Delete, _) => Effect::Delete,
                 (ScriptEdit::Leave, Some((old, _))) => Effect::Leave(old.stamp.written(Change::Noop)),

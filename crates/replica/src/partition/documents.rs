@@ -212,22 +212,33 @@ pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
 }
 
 /// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`], or has done
-/// [`FULL_FETCH_WORK`].
-pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilter) -> Vec<Option<Document>> {
+/// [`FULL_FETCH_WORK`]. The time is given for [`Wanted::IdOrDelete`].
+pub(super) fn fetch(
+    snapshot: &Snapshot,
+    wanted: &[Wanted],
+    filter: &SourceFilter,
+    now: Option<LogTime>,
+) -> Vec<Option<Document>> {
     let work = Cell::new(0);
     let mut read = reader(filter, &work);
-    let ids = wanted.iter().filter_map(|it| if let Wanted::Id(id) = it { Some(id.as_bytes()) } else { None });
+    let ids = wanted
+        .iter()
+        .filter_map(|it| if let Wanted::Id(id) | Wanted::IdOrDelete(id) = it { Some(id.as_bytes()) } else { None });
     let seqs = wanted.iter().filter_map(|it| if let Wanted::Seq(seq) = it { Some(*seq) } else { None });
     let mut by_id = snapshot.find_all(ids).into_iter();
     let mut by_seq = snapshot.rows(seqs).into_iter();
     let mut find = |wanted: &Wanted| match wanted {
-        Wanted::Id(_) => by_id.next()?,
+        Wanted::Id(_) | Wanted::IdOrDelete(_) => by_id.next()?,
         Wanted::Seq(_) => by_seq.next()?,
     };
     let mut documents = Vec::with_capacity(wanted.len());
     let mut bytes = 0;
     for wanted in wanted {
-        let document = find(wanted).and_then(&mut read);
+        let document = find(wanted).and_then(|row| match (read(row), now) {
+            (document, None) => document,
+            (Some(live), Some(_)) => Some(Document { source: live.source.or(Some(Bytes::from_static(b"{}"))), ..live }),
+            (None, Some(now)) => delete_in(row, now),
+        });
         bytes += document.as_ref().map_or(0, Document::bytes);
         documents.push(document);
         if bytes >= FULL_FETCH_BYTES || work.get() >= FULL_FETCH_WORK {
@@ -259,15 +270,16 @@ pub(super) fn scan_where(
 pub(super) fn scan_with_deletes(snapshot: &Snapshot, seqs: Range<Seq>, max_bytes: usize, now: LogTime) -> Page {
     let work = Cell::new(0);
     let mut read = reader(&SourceFilter::All, &work);
-    page_of(snapshot, seqs, max_bytes, |row| {
-        read(row).or_else(|| {
-            let mut blob = Vec::new();
-            let Stamp { number: version, seq, epoch, .. } = Stored::of(row).version(now, &mut blob)?.stamp;
-            row.blob(&mut blob);
-            let id = String::from_utf8_lossy(&blob).into();
-            Some(Document { id, version, seq, epoch, routing: None, source: None, original_epoch: Since(None) })
-        })
-    })
+    page_of(snapshot, seqs, max_bytes, |row| read(row).or_else(|| delete_in(row, now)))
+}
+
+/// A tombstone as a document without a source, unless it has expired.
+fn delete_in(row: Row, now: LogTime) -> Option<Document> {
+    let mut blob = Vec::new();
+    let Stamp { number: version, seq, epoch, .. } = Stored::of(row).version(now, &mut blob)?.stamp;
+    row.blob(&mut blob);
+    let id = String::from_utf8_lossy(&blob).into();
+    Some(Document { id, version, seq, epoch, routing: None, source: None, original_epoch: Since(None) })
 }
 
 fn page_of(

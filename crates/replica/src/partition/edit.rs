@@ -6,12 +6,13 @@
 
 use super::budget::{Bill, Budget, Payer};
 use super::change_log::{LoggedChange, Recorder};
-use super::decision::{Effect, check_size, decide, mirrors, next_number, routing};
+use super::decision::{Effect, Rules, check_size, decide, mirrors, next_number, routing};
 use super::documents::{Stamp, Stored, Version, store};
 use super::dry_run::DRY_RUN_SEQ;
 use super::panics::{guarded, read_guarded};
 use super::prices::{self, GroupRows, Quote};
 use super::uncertain::Uncertainty;
+use super::{foresight, scripted};
 use crate::messages::ItemRef;
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
@@ -281,8 +282,12 @@ impl<'a> Edit<'a> {
         // What the document becomes, if anything changes.
         let effect = match item.action {
             _ if !buffers.uncertainty.is_borne_out(item) => {
-                let copy_began = filling.and_then(|filling| filling.replaces_before);
-                guarded(|| decide(item, old.as_ref(), deletion, copy_began, self.index, self.head, meter))?
+                let rules = Rules {
+                    version: self.head.cluster_version.0,
+                    copy_began: filling.and_then(|filling| filling.replaces_before),
+                    run: &|update, context| scripted::run(update, context, self.index, self.head, meter),
+                };
+                guarded(|| decide(item, old.as_ref(), deletion, rules, meter))?
             }
             Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
             _ => Effect::Delete,
@@ -300,6 +305,9 @@ impl<'a> Edit<'a> {
             let leave = |_| meter.charge(prices::KEYS_AT_A_GLANCE * (schema.fields.len() + schema.objects.len()));
             let mut discovery = Discovery::at(self.head.cluster_version.0, schema).without_rules(true);
             guarded(|| discovery.read_with_leave(merged, &leave, |_, _| Ok(())))?;
+        }
+        if let Some(source) = source.as_deref().filter(|_| extras.is_some_and(|extras| extras.is_guarded.0)) {
+            guarded(|| foresight::guard(id, source, self.index, self.head, meter))?;
         }
         let shown = show(source.as_deref())?;
 

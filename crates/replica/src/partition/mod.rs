@@ -17,6 +17,7 @@ mod documents;
 mod dry_run;
 mod edit;
 mod footprint;
+mod foresight;
 mod histories;
 mod kept;
 mod numbering;
@@ -39,6 +40,7 @@ mod witness;
 
 pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
+pub use foresight::foresee;
 pub use histories::read_remains;
 pub(crate) use records::{SealedEpochs, cluster_of, fingerprints_of};
 pub use salvage::Survivor;
@@ -492,7 +494,9 @@ impl Partition {
 
     pub async fn fetch(self: &Arc<Self>, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {
         let snapshot = self.snapshot(request.index, request.epoch).await?;
-        let fetch = move || documents::fetch(&snapshot, &request.wanted, &request.filter);
+        let has_deletes = matches!(request.wanted.first(), Some(Wanted::IdOrDelete(_)));
+        let now = has_deletes.then(|| self.replica.store.applied().1);
+        let fetch = move || documents::fetch(&snapshot, &request.wanted, &request.filter, now);
         if !epochal_platform::paging::are_misses_common() {
             return Ok(self.replica.store.read(fetch)?);
         }

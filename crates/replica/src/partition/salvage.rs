@@ -324,8 +324,9 @@ impl Survivor {
         let unseen = Vec::from_iter(unseen.map(|(_, id)| id.clone()));
         for other in others.iter().filter(|other| !other.is_last_resort && !other.is_outvoted) {
             let snapshot = other.snapshot(index)?;
-            let fetch =
-                |id: &String| documents::fetch(&snapshot, &[Wanted::Id(id.clone())], &SourceFilter::All).remove(0);
+            let fetch = |id: &String| {
+                documents::fetch(&snapshot, &[Wanted::Id(id.clone())], &SourceFilter::All, None).remove(0)
+            };
             let wanted = unseen.iter().filter(|id| !borrowed.contains_key(*id) && lacks(&snapshot, id) == Some(false));
             let found =
                 BTreeMap::from_iter(wanted.filter_map(|id| Some((id.clone(), Damage::catch(|| fetch(id)).ok()?))));

@@ -1,0 +1,323 @@
+//! The one place where writes choose the types of new fields: each comes from the first source that will be stored.
+//!
+//! Only a partition decides a write, and it cannot map a field. So a request that may bring a new field is rehearsed. Its
+//! writes are decided in their order, by the partitions' own rules, on the documents as they are now.
+//!
+//! Another client may change a document before the request's epoch. So a write that could then store an unmapped field is
+//! *guarded*: its partition fails it instead, and it is sent again. A script always is. Any other can be only from cluster
+//! version 9 on, and until then has all that it could store mapped.
+
+use crate::Shared;
+use crate::watermark::View;
+use crate::write::present::{Key, Present};
+use crate::write::targets::{Stretch, Targets, blocked, is_for_a_limit, out_of_time, work_to_read};
+use bytes::Bytes;
+use epochal_compat::ClusterVersion;
+use epochal_coordinator::{Catalog, Intent, MappingRoom, Target};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
+use epochal_model::{
+    Account, Action, Document, Error, ErrorKind, Index, IndexId, Unmappable, Update, Write, WriteOutcome,
+};
+use epochal_platform::{Deadline, in_proportion_to};
+use epochal_replica::foresee;
+use epochal_script::{MAX_RUN_COST, compile};
+use epochal_source::{Discovery, Leave};
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What a script is allowed, try after try. Only the first runs on the workers, and memory is charged for each.
+const SCRIPT_COSTS: [u64; 3] = [500_000, MAX_RUN_COST / 16, 2 * MAX_RUN_COST];
+
+/// Whether a write came alone, and is to be rehearsed and tried again.
+pub(super) fn was_unforeseen(outcomes: &[WriteOutcome]) -> bool {
+    let [WriteOutcome { result: Err(error), .. }] = outcomes else { return false };
+    matches!(error.kind, ErrorKind::Unforeseen | ErrorKind::Overtaken)
+}
+
+/// Whether a write may store an unmapped field that it does not spell out. A script may make one, and a document may hold
+/// one that its index passed over when it was written.
+pub(super) fn depends_on_source(write: &Write, catalog: &Catalog, target: &Target, index: &Index) -> bool {
+    match &write.action {
+        Action::Update(_) => catalog.may_add_what_it_ignored(target) || catalog.lacks_its_rules(target),
+        Action::Script(update) if index.schema.may_add_fields() => {
+            let is_mapped = |name: &String| {
+                index.schema.find(name).is_some_and(|(_, it)| it.path == *name && it.copy_targets().next().is_none())
+            };
+            let program = || compile(&String::from_utf8_lossy(&update.script)).ok();
+            catalog.may_add_what_it_ignored(target)
+                || !program().is_some_and(|program| program.names().is_some_and(|names| names.iter().all(is_mapped)))
+        }
+        _ => false,
+    }
+}
+
+/// Finds the fields that sources add to an index of a catalog.
+pub(super) fn discovery<'a>(
+    catalog: &Catalog,
+    version: ClusterVersion,
+    target: &Target,
+    index: &'a Index,
+) -> Discovery<'a> {
+    let lacks_rules = catalog.lacks_its_rules(target);
+    Discovery::at(version, &index.schema)
+        .with_precedents(catalog.may_add_what_it_ignored(target))
+        .without_rules(lacks_rules)
+        .barred(lacks_rules && catalog.bars_documents(index.id))
+}
+
+impl Shared {
+    /// Gives the proposals for the fields that are missing in [some indexes](Targets::may_grow), and notes which writes
+    /// are refused or guarded. The view must be fresh, and the one that gave the targets. The caller sets the time limit.
+    pub(super) async fn rehearse(
+        &self,
+        writes: &[Write],
+        view: &View,
+        targets: &mut Targets,
+        account: &Account,
+        deadline: Deadline,
+    ) -> Result<Vec<Intent>, Error> {
+        let (catalog, version) = (&*view.catalog, self.coordinator.roster().cluster_version);
+        let mut indexes = BTreeMap::<IndexId, _>::new();
+        for (target, _) in targets.by_name.values().filter(|(target, _)| targets.may_grow.contains(&target.index)) {
+            let (target, index) = catalog.target(&target.name)?;
+            indexes.insert(index.id, (discovery(catalog, version, &target, index), target, &**index));
+        }
+        let mut rehearsed = Vec::new();
+        let mut last_writes = BTreeMap::<Key, u32>::new();
+        let mut with_sources = BTreeSet::new();
+        for (write, position) in writes.iter().zip(0..).filter(|(_, it)| !targets.refusals.contains_key(it)) {
+            let Some((_, target, index)) = indexes.get(&targets.by_name[&write.index].0.index) else { continue };
+            // What a live reindex writes is stored, whatever it meets.
+            let mirrors = write.extras.as_ref().is_some_and(|extras| extras.mirrors.0);
+            let key = write.id.as_deref().filter(|_| !mirrors).map(|id| (index.id, id));
+            let reads_source = depends_on_source(write, catalog, target, index);
+            with_sources.extend(reads_source.then_some(index.id));
+            last_writes.extend(key.map(|key| (key, position)));
+            rehearsed.push((position, index.id, key, reads_source));
+            tokio::task::consume_budget().await;
+        }
+
+        let keys = Vec::from_iter(rehearsed.iter().filter_map(|&(_, _, key, _)| key));
+        let mut present = Present::new(self, view, keys, with_sources, account.part()).await;
+        // What the earlier writes make of the documents that are written again.
+        let mut changed = BTreeMap::<Key, (Document, Account)>::new();
+        let (mut room, mut stretch) = (catalog.room(), Stretch::default());
+        for (position, id, key, reads_source) in rehearsed {
+            let (write, scratch) = (&writes[position as usize], account.part());
+            let (discovery, _, index) = indexes.get_mut(&id).expect("its index is one of those that may grow");
+            stretch.add(work_to_read(write.action.bytes(), index)).await;
+            discovery.keep_fractions(write.extras.as_ref().and_then(|extras| extras.fractions.as_deref()));
+            let mut turn = Turn { write, position, index, version, discovery, room: &mut room, scratch, deadline };
+            let again = key.filter(|key| last_writes[key] > position);
+            if again.is_some() || reads_source || turn.spells_out_a_new_field()? {
+                let found = if let Some(key) = key { present.get(key).await? } else { None };
+                let of_script = if let Action::Script(_) = write.action { work_to_run(SCRIPT_COSTS[0]) } else { 0 };
+                stretch.add(work_to_read(found.map_or(0, Document::bytes), index) + of_script).await;
+                let earlier = key.and_then(|key| changed.get(&key)).map(|(document, _)| document);
+                if let Some((key, new)) = again.zip(turn.take(found, earlier, targets)?)
+                    && turn.fits(&new)?
+                {
+                    let held = account.part();
+                    held.charge(new.bytes())?;
+                    changed.insert(key, (new, held));
+                }
+            }
+            if let Some(key) = key.filter(|_| again.is_none()) {
+                present.forget(key);
+                changed.remove(&key);
+            }
+        }
+        let proposal = |(discovery, target, _): (Discovery, _, _)| Some(Intent::Remap(target, discovery.finish()?));
+        Ok(indexes.into_values().filter_map(proposal).collect())
+    }
+}
+
+/// One write of a rehearsal. An outer error of its methods is the whole request's.
+struct Turn<'a, 'b> {
+    write: &'a Write,
+    position: u32,
+    index: &'a Index,
+    version: ClusterVersion,
+    discovery: &'b mut Discovery<'a>,
+    room: &'b mut MappingRoom<'a>,
+    scratch: Account,
+    deadline: Deadline,
+}
+
+enum Foreseen {
+    /// It has no source if it is deleted.
+    Changed(Document),
+    /// The write fails, or changes nothing. Its partition says which.
+    Unchanged,
+    /// Its partition may be granted more.
+    TooCostly,
+}
+
+impl Turn<'_, '_> {
+    /// Maps what the write stores, and gives the version that it makes. It meets the one that an `earlier` write of its
+    /// request has made, or else the one that was `found`.
+    fn take(
+        &mut self,
+        found: Option<&Document>,
+        earlier: Option<&Document>,
+        targets: &mut Targets,
+    ) -> Result<Option<Document>, Error> {
+        let is_script = matches!(self.write.action, Action::Script(_));
+        let foreseen = self.foresee(earlier.or(found))?;
+        let may_guard = self.version >= ClusterVersion::V9 && !matches!(foreseen, Foreseen::TooCostly);
+        let mut new = if let Foreseen::Changed(new) = foreseen { Some(new) } else { None };
+        let mut refusal = None;
+        if let Some(source) = new.as_ref().and_then(|new| new.source.clone())
+            && let Err(error) = self.map(&source)?
+        {
+            (new, refusal) = (None, Some((error, source)));
+        }
+        if is_script {
+            return Ok(new);
+        }
+        // The version that was found, if a patch would carry unmapped fields along from it.
+        let mut carried = None;
+        if let (Action::Update(_), Some(found @ Document { source: Some(source), .. })) = (&self.write.action, found) {
+            carried = self.has_new_field(source)?.then_some(found);
+        }
+        match (refusal, carried.filter(|_| earlier.is_none())) {
+            (Some((error, source)), None) => return self.refuse(error, &source, targets).map(|()| None),
+            (Some((error, _)), Some(found)) => self.refuse_on(found, error, targets),
+            (None, _) => {}
+        }
+        if !may_guard {
+            self.map_alternatives(carried, earlier.is_some(), targets)?;
+        } else if carried.is_some() || self.spells_out_a_new_field()? {
+            targets.guarded.insert(self.position);
+        }
+        Ok(new.filter(|_| !targets.refusals.contains_key(&self.position)))
+    }
+
+    /// Maps whatever else a write that cannot be guarded might store.
+    fn map_alternatives(
+        &mut self,
+        carried: Option<&Document>,
+        is_replaced: bool,
+        targets: &mut Targets,
+    ) -> Result<(), Error> {
+        for source in self.write.action.sources() {
+            // It may have any fault for which its partition would refuse it.
+            if let Err(error) = self.map(source)?
+                && !(error.kind == ErrorKind::BadDocument && self.can_never_fit(source)?)
+            {
+                return self.refuse(error, source, targets);
+            }
+        }
+        let Some(found) = carried else { return Ok(()) };
+        let merged = match self.foresee(Some(found))? {
+            Foreseen::Changed(new) => new.source,
+            Foreseen::Unchanged => None,
+            Foreseen::TooCostly => found.source.clone(),
+        };
+        // Before version 8 a partition cannot be told, so the earlier write is expected to succeed.
+        if let Some(merged) = merged
+            && let Err(error) = self.map(&merged)?
+            && (self.version >= ClusterVersion::V8 || !is_replaced)
+        {
+            self.refuse_on(found, error, targets);
+        }
+        Ok(())
+    }
+
+    fn refuse(&mut self, error: Error, source: &Bytes, targets: &mut Targets) -> Result<(), Error> {
+        let has_choice =
+            matches!(&self.write.action, Action::Update(Update { patch, upsert: Some(it), .. }) if it != patch);
+        if matches!(error.kind, ErrorKind::BadDocument | ErrorKind::UnmappedField) && !is_for_a_limit(&error) {
+            if !has_choice && self.can_never_fit(source)? {
+                targets.lasting.insert(self.position);
+            } else if self.version >= ClusterVersion::V9 {
+                let paths = self.reading(source, |discovery, _, leave| discovery.unknown_paths(source, leave))?;
+                targets.rest_on(self.position, self.index.id, paths);
+            }
+        }
+        targets.refusals.insert(self.position, error);
+        Ok(())
+    }
+
+    /// Refuses a patch just if it meets this version. Any later one had its fields mapped as it was written.
+    fn refuse_on(&self, found: &Document, error: Error, targets: &mut Targets) {
+        if self.version >= ClusterVersion::V8 {
+            targets.unmappable.insert(self.position, Unmappable { seq: found.seq, error });
+        } else {
+            targets.refusals.insert(self.position, error);
+        }
+    }
+
+    fn foresee(&self, old: Option<&Document>) -> Result<Foreseen, Error> {
+        let bytes = self.write.action.bytes() + old.map_or(0, Document::bytes);
+        let attempt = |limit, work| {
+            let meter = CostMeter::new(limit);
+            let new = in_proportion_to(work, || foresee(self.write, old, self.index, self.version, &meter));
+            (!meter.is_over()).then(|| new.map_or(Foreseen::Unchanged, Foreseen::Changed))
+        };
+        leave(&self.scratch, self.deadline, bytes)?;
+        let foreseen = match self.write.action {
+            // One that the request has no memory for is not tried.
+            Action::Script(_) => SCRIPT_COSTS
+                .into_iter()
+                .take_while(|&limit| leave(&self.scratch, self.deadline, limit.min(MAX_RUN_COST) as usize).is_ok())
+                .find_map(|limit| attempt(limit, work_to_run(limit))),
+            _ => attempt(MAX_DOCUMENT_COST, bytes),
+        };
+        Ok(foreseen.unwrap_or(Foreseen::TooCostly))
+    }
+
+    fn map(&mut self, source: &[u8]) -> Result<Result<(), Error>, Error> {
+        self.reading(source, |discovery, room, leave| {
+            discovery.read_with_leave(source, leave, |before, after| room.take(before, after).map_err(blocked))
+        })
+    }
+
+    fn spells_out_a_new_field(&mut self) -> Result<bool, Error> {
+        self.write.action.sources().try_fold(false, |has_one, source| Ok(has_one || self.has_new_field(source)?))
+    }
+
+    fn has_new_field(&mut self, source: &[u8]) -> Result<bool, Error> {
+        self.reading(source, |discovery, _, leave| discovery.would_grow_by(source, leave).unwrap_or(true))
+    }
+
+    fn can_never_fit(&mut self, source: &[u8]) -> Result<bool, Error> {
+        self.reading(source, |discovery, _, leave| {
+            discovery.check_fit(source, leave).is_err_and(|error| error.kind == ErrorKind::BadDocument)
+        })
+    }
+
+    /// Whether its partition will find no fault in a version. Only that knows what the version may cost.
+    fn fits(&mut self, new: &Document) -> Result<bool, Error> {
+        let Some(source) = &new.source else { return Ok(true) };
+        let fit = self.reading(source, |discovery, _, leave| discovery.check_fit(source, leave))?;
+        Ok(fit.err().is_none_or(|error| is_too_costly(&error)))
+    }
+
+    /// Has a source read, with leave whose refusal fails the request.
+    fn reading<T>(
+        &mut self,
+        source: &[u8],
+        read: impl FnOnce(&mut Discovery, &mut MappingRoom, Leave) -> T,
+    ) -> Result<T, Error> {
+        let refusal = Cell::new(None);
+        let leave = |bytes: usize| {
+            let outcome = leave(&self.scratch, self.deadline, source.len() + bytes);
+            outcome.inspect_err(|error| refusal.set(Some(error.clone())))
+        };
+        leave(0)?;
+        let work = work_to_read(source.len(), self.index);
+        let outcome = in_proportion_to(work, || read(self.discovery, self.room, &leave));
+        refusal.take().map_or(Ok(outcome), Err)
+    }
+}
+
+/// Allows a request to go on reading documents with so much memory in all.
+pub(super) fn leave(scratch: &Account, deadline: Deadline, bytes: usize) -> Result<(), Error> {
+    if deadline.has_passed() { Err(out_of_time()) } else { scratch.charge(bytes.saturating_sub(scratch.charged())) }
+}
+
+/// A script's cost, in bytes scanned.
+fn work_to_run(cost: u64) -> usize {
+    cost as usize / 32
+}

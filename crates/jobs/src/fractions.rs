@@ -1,0 +1,83 @@
+//! Keeps a copy from mapping whole numbers where a later document has a fraction.
+//!
+//! A new field gets its type from the first document that is stored, and a copy's client has no say in which that is. The
+//! source's mapping tells of most fields whether they hold fractions. For the others, a copy has to look at its documents.
+
+use crate::Step;
+use epochal_dsl::failure::Result;
+use epochal_gateway::{ReadOptions, Reader};
+use epochal_model::{Account, FieldKind, Fractions, Schema, Write};
+use epochal_platform::in_proportion_to;
+use epochal_source::{Numbers, new_numbers};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Of the paths in a cursor.
+const MAX_BYTES: usize = 32 << 10;
+
+/// The new fields in which a copy has seen fractions.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Seen {
+    paths: BTreeSet<String>,
+    /// If they were too many to keep, any field may be one.
+    is_overfull: bool,
+}
+
+/// The numbers that some writes have in fields that their indexes have yet to map, by path.
+pub struct NewNumbers(BTreeMap<String, Numbers>);
+
+impl NewNumbers {
+    pub async fn of(step: &Step, account: &Account, writes: Vec<&Write>) -> Result<NewNumbers> {
+        let mut sources = BTreeMap::<&str, Vec<&[u8]>>::new();
+        for write in writes {
+            sources.entry(&write.index).or_default().extend(write.action.sources().map(|source| &source[..]));
+        }
+        let names = &Vec::from_iter(sources.keys().map(|&name| name.to_owned()));
+        let look_up =
+            |reader: Reader| async move { Ok(Vec::from_iter(names.iter().map(|name| reader.index(name).ok()))) };
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
+        let indexes = step.gateway().read(options, look_up).await?.value;
+        let (mut found, of_a_new_index) = (BTreeMap::new(), Schema::default());
+        for (sources, index) in sources.into_values().zip(indexes) {
+            let schema = index.as_ref().map_or(&of_a_new_index, |index| &index.schema);
+            let bytes = sources.iter().map(|source| source.len()).sum();
+            in_proportion_to(bytes, || new_numbers(schema, &sources, account, &mut found))?;
+        }
+        Ok(NewNumbers(found))
+    }
+
+    /// Whether a whole number may choose the type of a field that may hold fractions. `original` is the mapping that all
+    /// of the copy's documents were written under, if there is one.
+    pub fn are_in_doubt(&self, original: Option<&Schema>) -> bool {
+        let is_number = |path: &str| {
+            let kind = original.and_then(|original| original.find(path)).map(|(_, field)| field.kind);
+            kind.is_some_and(|kind| !matches!(kind, FieldKind::Text | FieldKind::Keyword | FieldKind::GeoPoint))
+        };
+        self.0.iter().any(|(path, numbers)| numbers.has_whole && !is_number(path))
+    }
+}
+
+impl Seen {
+    pub fn note(&mut self, NewNumbers(found): &NewNumbers) {
+        self.paths.extend(found.iter().filter(|(_, numbers)| numbers.has_fraction).map(|(path, _)| path.clone()));
+        self.is_overfull |= self.paths.iter().map(String::len).sum::<usize>() > MAX_BYTES;
+        if self.is_overfull {
+            self.paths.clear();
+        }
+    }
+
+    /// Tells the writes that have these numbers which of their new fields hold fractions. `original` is the mapping of the
+    /// index that they were read from.
+    pub fn tell<'a>(&self, new: NewNumbers, original: &Schema, writes: impl Iterator<Item = &'a mut Write>) {
+        let with_kind = |path: String| match original.find(&path).map(|(_, field)| field.kind) {
+            Some(kind @ (FieldKind::Float | FieldKind::Double)) => Some((path, kind)),
+            // A `float` would round its whole numbers from 17 million on.
+            _ => (self.is_overfull || self.paths.contains(&path)).then_some((path, FieldKind::Double)),
+        };
+        let fractions = Arc::new(Fractions::from_iter(new.0.into_keys().filter_map(with_kind)));
+        for write in writes.filter(|_| !fractions.is_empty()) {
+            write.extras.get_or_insert_default().fractions = Some(fractions.clone());
+        }
+    }
+}
