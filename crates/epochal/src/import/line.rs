@@ -27,6 +27,10 @@ const BULK_OPTIONS: [&str; 13] = [
     "version_type",
 ];
 
+/// What a hit or the answer to a get may have beside its `_source`, apart from keys that begin with `_`.
+const PARTS_OF_A_HIT: [&str; 8] =
+    ["epoch", "fields", "found", "highlight", "inner_hits", "matched_queries", "sort", "stale"];
+
 type Members<'a> = BTreeMap<String, &'a RawValue>;
 
 /// How lines are read.
@@ -72,6 +76,11 @@ impl Action {
         action
     }
 
+    /// Has it replace a document with a higher version, and keep that. False if its own version is not in the way.
+    pub fn raise_version(&mut self, version: u64) -> bool {
+        self.version.as_mut().filter(|own| **own < version).map(|own| *own = version).is_some()
+    }
+
     /// Has it replace a document whatever that one's version is. False if it would already.
     pub fn drop_version(&mut self) -> bool {
         self.version_type = None;
@@ -99,6 +108,10 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>, may_be_action: bool) -> R
     }
     // No document has a field of this name.
     let wrapped = outer.get("_source").map(|source| source.get().as_bytes());
+    let is_lost = |key: &&String| !key.starts_with('_') && !PARTS_OF_A_HIT.contains(&key.as_str());
+    if let Some(key) = wrapped.and_then(|_| outer.keys().find(is_lost)) {
+        return Err(format!("it has [{key}] beside its [_source], which alone would be stored"));
+    }
     let beside = |name| wrapped.and(outer.get(name).copied()).filter(|value| value.get() != "null");
     if let Reading::Restore(mapping) = reading
         && mapping != beside("_mapping").and_then(|number| number.get().parse().ok())
@@ -165,6 +178,9 @@ fn without_id(object: &[u8]) -> Result<Vec<u8>, String> {
 
 fn members(json: &[u8]) -> Result<Members<'_>, String> {
     serde_json::from_slice(json).map_err(|error| match error.is_data() {
+        _ if str::from_utf8(json).is_err() => {
+            "it is not UTF-8; if the file has another encoding, give --encoding".into()
+        }
         true => "it is not a JSON object".into(),
         false => format!("it is not JSON: {}", error.to_string().replace("line 1 ", "")),
     })

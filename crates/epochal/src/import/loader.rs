@@ -119,6 +119,12 @@ impl Cause {
         self.r#type == "version_conflict_engine_exception"
     }
 
+    /// The version that it conflicts with, if a write can have that. No lookup shows that of a deletion.
+    fn higher_version(&self) -> Option<u64> {
+        let (_, rest) = self.reason.rsplit_once("current version [")?;
+        rest.split_once(']')?.0.parse().ok().filter(|&version| version <= epochal_model::ExternalVersion::MAX)
+    }
+
     /// The epoch and the `_seq_no` of the deletion that it conflicts with, which no lookup shows.
     fn deletion(&self) -> Option<(u64, u64)> {
         let (_, numbers) = self.reason.strip_suffix("])")?.rsplit_once("the document was deleted (epoch [")?;
@@ -335,15 +341,25 @@ impl<'a> Loader<'a> {
 
     /// Gives back those that are to be sent again, in their order. None is given back twice for going alone.
     fn deliver(&self, gateways: &mut Gateways, documents: Vec<Document>) -> Result<Vec<Document>> {
-        let causes = self.send(gateways, &self.path_of_bulks(), &documents)?;
+        let mut causes = self.send(gateways, &self.path_of_bulks(), &documents)?;
         let is_alone = documents.len() == 1;
         let mut again = Vec::new();
         // A later line with the id of one that goes again must still win, so it goes again too.
         let mut ids_again = HashSet::new();
+        let may_replace = !self.only_creates();
+        // An older version need not go again if a later line with its id has been taken.
+        let mut taken = HashSet::new();
+        for (Document { action, .. }, cause) in documents.iter().zip(&mut causes).rev().filter(|_| may_replace) {
+            cause.take_if(|cause| cause.is_conflict() && taken.contains(&(&action.id, &action.routing)));
+            taken.extend(cause.is_none().then_some((&action.id, &action.routing)));
+        }
         for (mut document, cause) in documents.into_iter().zip(causes) {
-            let is_behind = cause.as_ref().is_some_and(Cause::is_conflict);
-            let may_replace = !self.only_creates();
-            if (is_behind && may_replace && document.action.drop_version())
+            // To count on would make up a version, and the client's own write of that one would then be refused.
+            let catch_up = |cause: &Cause| match cause.higher_version() {
+                Some(version) => document.action.raise_version(version),
+                None => document.action.drop_version(),
+            };
+            if cause.as_ref().filter(|cause| cause.is_conflict() && may_replace).is_some_and(catch_up)
                 || document.action.id.as_ref().is_some_and(|id| ids_again.contains(id))
             {
                 ids_again.extend(document.action.id.clone());

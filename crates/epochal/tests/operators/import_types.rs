@@ -8,12 +8,12 @@ use std::io::Write;
 use std::process::{Output, Stdio};
 
 /// Through a pipe and gzipped, since that is the hardest to read twice.
-fn import(client: &Client, text: &str, options: &[&str]) -> Output {
+fn import(client: &Client, text: impl AsRef<[u8]>, options: &[&str]) -> Output {
     let mut command = epochal();
     command.args(["import", "shop", "-", "--url", &client.url]).args(options);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut gzip = GzEncoder::new(child.stdin.take().unwrap(), Compression::fast());
-    gzip.write_all(text.as_bytes()).unwrap();
+    gzip.write_all(text.as_ref()).unwrap();
     drop(gzip.finish().unwrap());
     child.wait_with_output().unwrap()
 }
@@ -109,4 +109,102 @@ fn a_field_that_is_listed_as_a_date_is_one_however_the_index_detects_dates() {
         assert_eq!(count(&client, json!({"range": {"listed": {"gte": "2024-01-30||+1d"}}})), 1);
         client.delete("/shop").ok();
     }
+}
+
+#[test]
+fn the_last_line_of_an_id_wins_and_has_the_highest_version_of_the_file() {
+    let server = Server::start();
+    let client = server.client();
+    let line =
+        |id, (place, version)| format!("{}\n", json!({"_id": id, "_version": version, "_source": {"place": place}}));
+    let histories = [&[5, 3][..], &[5, 3, 7], &[9, 2, 4, 1], &[1, 2, 2]];
+    // With so many others between them, the lines of an id are in different bulks.
+    for between in [String::new(), "{}\n".repeat(150)] {
+        let lines =
+            (0..).zip(histories).flat_map(|(id, it): (u32, _)| it.iter().enumerate().map(move |it| line(id, it)));
+        let text = Vec::from_iter(lines).join(&between);
+        for _ in 0..2 {
+            stdout(import(&client, &text, &[]));
+            for (id, versions) in histories.into_iter().enumerate() {
+                let stored = client.get(&format!("/shop/_doc/{id}")).ok();
+                assert_eq!(stored["_version"], *versions.iter().max().unwrap(), "{versions:?}");
+                assert_eq!(stored["_source"]["place"], versions.len() - 1);
+            }
+        }
+        client.delete("/shop").ok();
+    }
+}
+
+#[test]
+fn the_target_of_a_copy_gets_a_type_for_all_that_is_copied_into_it() {
+    let server = Server::start();
+    let client = server.client();
+    let copied = json!({"type": "float", "copy_to": "sizes"});
+    let template = json!({"dynamic_templates": [{"sides": {"match": "*th", "mapping": copied}}]});
+    for mappings in [json!({"properties": {"width": copied, "depth": copied}}), template] {
+        for text in ["{\"width\": 1}\n{\"width\": 2.5}", "width,depth\n1,\n3,2.5\n", "sizes,width\n1,\n3,2.5\n"] {
+            client.put("/shop", json!({"mappings": mappings})).ok();
+            stdout(import(&client, text, &[]));
+            let counts = [2.0, 2.5].map(|size| count(&client, json!({"term": {"sizes": size}})));
+            assert_eq!(counts, [0, 1], "{text} with {mappings}");
+            client.delete("/shop").ok();
+        }
+    }
+}
+
+#[test]
+fn bytes_that_the_encoding_does_not_have_are_named_and_never_replaced() {
+    let server = Server::start();
+    let client = server.client();
+    let units = "\u{feff}sku,name\n1,oak\n2,".encode_utf16().chain([0xd800, 0x41, 0x0a]);
+    let utf_16 = Vec::from_iter(units.flat_map(u16::to_le_bytes));
+    for (bytes, options, cause) in [
+        (&b"sku,name\n1,\x8a\x7e\n2,\x8a\n"[..], &["--encoding", "shift_jis"][..], "line 3 is not Shift_JIS"),
+        (b"{\"name\": \"\xff\"}", &["--encoding", "shift_jis"], "line 1 is not Shift_JIS"),
+        (&utf_16, &[], "line 3 is not UTF-16LE"),
+        (&utf_16[..29], &[], "line 2 is not UTF-16LE"),
+    ] {
+        let complaint = complaint(import(&client, bytes, options));
+        assert!(complaint.contains(cause), "{complaint}");
+        client.get("/shop").expect(404);
+    }
+    assert!(
+        complaint(import(&client, b"{\"a\": \"\xff\"}\n{\"a\": \"\xef\xbf\xbd\"}", &[]))
+            .contains("line 1: it is not UTF-8")
+    );
+    assert_eq!(count(&client, json!({"match_all": {}})), 1);
+}
+
+#[test]
+fn a_member_beside_a_source_is_not_dropped_in_silence() {
+    let server = Server::start();
+    let text = "{\"sku\": 7, \"_source\": {\"feed\": 1}}\n{\"_id\": 1, \"_score\": 1, \"sort\": [1], \"_source\": {}}";
+    let complaint = complaint(import(&server.client(), text, &[]));
+    assert!(complaint.starts_with("line 1: it has [sku] beside"), "{complaint}");
+    assert_eq!(count(&server.client(), json!({"match_all": {}})), 1);
+}
+
+#[test]
+fn no_field_is_mapped_where_only_templates_may_add_one() {
+    let server = Server::start();
+    let client = server.client();
+    let templates = json!([{"counts": {"match": "n_*", "mapping": {"type": "integer"}}}]);
+    client
+        .put("/shop", json!({"mappings": {"dynamic": "strict_allow_templates", "dynamic_templates": templates}}))
+        .ok();
+    complaint(import(&client, "n_sold,sum\n1,\n2,1234567.01\n", &[]));
+    assert_eq!(
+        client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"],
+        json!({"n_sold": {"type": "integer"}})
+    );
+}
+
+#[test]
+fn a_field_of_numbers_takes_one_that_ends_in_its_decimal_mark() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop", json!({"mappings": {"properties": {"price": {"type": "float"}}}})).ok();
+    stdout(import(&client, "price,rank\n8.,1.\n9.5,2.\n", &[]));
+    assert_eq!(count(&client, json!({"term": {"price": 8}})), 1);
+    assert_eq!(count(&client, json!({"term": {"rank.keyword": "1."}})), 1);
 }

@@ -40,7 +40,10 @@ impl Conversion {
                 _ => bail!("is neither true nor false: {bare:.64}"),
             },
             Conversion::Number { mark, unit, must_be_whole, keeps_spelling } => {
-                let number = Number::parse(bare, *mark).filter(|it| it.unit.is_empty() || it.unit == unit);
+                // Such a cell as `8.` makes no column one of numbers, since it may be an ordinal. But a field of numbers takes it.
+                let whole = bare.strip_suffix(if *mark == DecimalMark::Point { '.' } else { ',' });
+                let whole = whole.and_then(|whole| Number::parse(whole, *mark)).filter(|it| !it.has_mark());
+                let number = Number::parse(bare, *mark).or(whole).filter(|it| it.unit.is_empty() || it.unit == unit);
                 let number = number.with_context(|| format!("is not a number: {bare:.64}"))?;
                 ensure!(
                     !(*must_be_whole && number.has_fraction()),

@@ -1,8 +1,8 @@
 //! Gives the text of a file, as often as it is needed.
 
+use super::decoding::Decoded;
 use anyhow::{Context, Result, ensure};
-use encoding_rs::{Encoding, UTF_8};
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::Encoding;
 use flate2::bufread::MultiGzDecoder;
 use indicatif::ProgressBar;
 use std::fs::File;
@@ -92,9 +92,5 @@ fn decoded<'a>(input: impl Read + 'a, encoding: Option<&'static Encoding>) -> Re
         Some(&GZIP) => Box::new(MultiGzDecoder::new(input)),
         _ => Box::new(input),
     };
-    // UTF-8 is passed through, so that a bad byte is reported and not replaced.
-    let encoding = encoding.filter(|&encoding| encoding != UTF_8);
-    let mut decoder = DecodeReaderBytesBuilder::new();
-    let text = decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).build(bytes);
-    Ok(Box::new(BufReader::with_capacity(BUFFER_BYTES, text)))
+    Ok(Box::new(Decoded::new(BufReader::with_capacity(BUFFER_BYTES, bytes), encoding)))
 }

@@ -128,7 +128,13 @@ impl Mapping {
             json!({number.to_string(): numbered})
         });
         let rules = ["date_detection", "dynamic_date_formats"].map(|rule| Some((rule, self.json.get(rule)?.clone())));
-        let rules = rules.into_iter().flatten().chain([("dynamic_templates", numbered.collect())]);
+        let parents =
+            name.split('.').scan(&self.json, |object, key| Some(std::mem::replace(object, &object["properties"][key])));
+        let rules =
+            rules.into_iter().chain([parents.filter_map(|it| Some(("dynamic", it.get("dynamic")?.clone()))).last()]);
+        let rules = rules
+            .flatten()
+            .chain([("dynamic_templates", numbered.collect()), ("properties", self.objects_around(name))]);
         let Ok(schema) = parse_mapping(&rules.collect()) else {
             return Slot::Open;
         };
@@ -141,6 +147,13 @@ impl Mapping {
             Some(_) => Slot::Open,
             None => Slot::Closed,
         }
+    }
+
+    /// The `properties` of a mapping that has only the objects around a name that this one has.
+    fn objects_around(&self, name: &str) -> Value {
+        let mut paths = name.rmatch_indices('.').map(|(dot, _)| &name[..dot]);
+        let innermost = paths.find(|path| matches!(self.slot(path), Slot::Mapped(_)));
+        innermost.map(|path| (path, json!({"type": "object"}))).into_iter().collect()
     }
 
     /// Whether a document makes a date of a new field that is spelled in one of the usual ways.

@@ -5,7 +5,9 @@
 //! added to the [`mapping`], and the second reading sends the documents.
 
 mod cell;
+mod copies;
 mod date;
+mod decoding;
 mod documents;
 mod input;
 mod layout;

@@ -26,8 +26,27 @@ pub struct Choice {
     /// Set if the field must be mapped before any document comes.
     pub to_map: Option<Type>,
     pub conversion: Conversion,
+    /// The fields in its `copy_to`.
+    pub copied_to: Vec<String>,
+    /// The type of number that holds its values as they are sent, or else text.
+    pub sent_as: Type,
     /// What a person should know about how it is read.
     pub remarks: Vec<String>,
+}
+
+impl Choice {
+    fn new(name: &str, kind: Type, conversion: Conversion) -> Choice {
+        let (copied_to, remarks) = Default::default();
+        Choice {
+            name: name.into(),
+            type_name: kind.to_string(),
+            to_map: None,
+            conversion,
+            copied_to,
+            sent_as: Type::Text,
+            remarks,
+        }
+    }
 }
 
 /// Leaves out the fields that have no value at all. The error has a line for each field that is in doubt.
@@ -54,6 +73,21 @@ pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> 
         }
     }
     ensure!(doubts.is_empty(), "these fields need a decision:{doubts}");
+    // They come first, since mapping a field that is copied would map them too.
+    for (name, kind) in super::copies::targets(&choices, mapping) {
+        let own = choices.iter().position(|it| it.name == name).map(|place| choices.remove(place));
+        let mut choice = own.unwrap_or_else(|| Choice::new(&name, kind, Conversion::Text));
+        match mapping.template_for(&name, kind) {
+            _ if options.types.iter().any(|it| it.0 == name) => {}
+            Slot::Open => (choice.type_name, choice.to_map) = (kind.to_string(), Some(kind)),
+            Slot::Mapped(definition) => {
+                choice.type_name = definition["type"].as_str().unwrap_or("object").into();
+                choice.to_map = Some(kind.nearest_dynamic());
+            }
+            Slot::Closed => choice.type_name = "no field".into(),
+        }
+        choices.insert(0, choice);
+    }
     Ok(choices)
 }
 
@@ -151,7 +185,11 @@ impl<'a> Field<'a> {
             Some(kind) => self.as_type(kind, true)?,
             None => self.choice(Type::Text, Conversion::Text),
         };
-        Ok(Choice { type_name: type_name.into(), to_map, ..choice })
+        let copied_to = match &definition["copy_to"] {
+            Value::String(target) => vec![target.clone()],
+            targets => serde_json::from_value(targets.clone()).unwrap_or_default(),
+        };
+        Ok(Choice { type_name: type_name.into(), to_map, copied_to, ..choice })
     }
 
     /// The type that the values themselves suggest.
@@ -194,14 +232,18 @@ impl<'a> Field<'a> {
         self.numbers.decimals.any() || is_currency(&self.numbers.unit)
     }
 
+    fn type_of_numbers(&self) -> Type {
+        match (self.numbers.beyond_float.any(), self.numbers.fractions.any()) {
+            (true, true) => Type::Double,
+            (false, _) if self.numbers.decimals.any() => Type::Float,
+            _ => Type::Long,
+        }
+    }
+
     fn guess_number(&self) -> Result<Type> {
         let numbers @ Numbers { codes, with_unit, spaced, lists, odd_signs, .. } = self.numbers;
         let has_measures = with_unit.any() && !is_currency(&numbers.unit);
-        let kind = match (numbers.beyond_float.any(), numbers.fractions.any()) {
-            (true, true) => Type::Double,
-            (false, _) if numbers.decimals.any() => Type::Float,
-            _ => Type::Long,
-        };
+        let kind = self.type_of_numbers();
         let (as_text, as_number) =
             (self.option(Type::Text), self.option(if codes.any() { Type::Double } else { kind }));
         let has_skus = numbers.others.any() && !numbers.words.any();
@@ -373,7 +415,15 @@ impl<'a> Field<'a> {
     }
 
     fn choice(&self, kind: Type, conversion: Conversion) -> Choice {
-        Choice { name: self.name.into(), type_name: kind.to_string(), to_map: None, conversion, remarks: Vec::new() }
+        let sent_as = match conversion {
+            Conversion::Number { must_be_whole: true, .. } => Type::Long,
+            Conversion::Number { .. } => self.type_of_numbers(),
+            _ if self.is_json && !self.numbers.others.any() && self.profile.strings.count < self.profile.values => {
+                self.type_of_numbers()
+            }
+            _ => Type::Text,
+        };
+        Choice { sent_as, ..Choice::new(self.name, kind, conversion) }
     }
 
     /// As it is typed in a shell.
