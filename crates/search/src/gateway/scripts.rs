@@ -71,6 +71,14 @@ fn all_of(filter: Vec<Query>) -> Query {
     Query::Bool(Bool { filter, ..Bool::default() })
 }
 
+fn without(query: &Query) -> Query {
+    Query::Bool(Bool { must_not: vec![query.clone()], ..Bool::default() })
+}
+
+fn boosted(query: &Query, boost: f32) -> Query {
+    if boost == 1.0 { query.clone() } else { Query::Boost(query.clone().into(), boost) }
+}
+
 /// A copy whose scripts have not run yet. One that looks for failures stays so.
 fn afresh(query: &Query, on_failure: OnFailure) -> Query {
     let each = |queries: &[Query]| queries.iter().map(|query| afresh(query, on_failure)).collect();
@@ -106,8 +114,6 @@ fn afresh(query: &Query, on_failure: OnFailure) -> Query {
 /// Adds, for each script, a query of the documents that it fails for, among those that match the `context`.
 /// The `boost` is the product of those around the query. It is part of the scores that a script and a `min_score` see.
 fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Query>, out: &mut Vec<Query>) {
-    let boosted =
-        |query: &Query, boost| if boost == 1.0 { query.clone() } else { Query::Boost(query.clone().into(), boost) };
     let depth = context.len();
     match query {
         _ if !are_in(query) => {}
@@ -118,11 +124,11 @@ fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Qu
         Query::Boost(inner, factor) => {
             find_failing(inner, is_scored, (boost * factor.abs()).min(f32::MAX), context, out)
         }
+        Query::Best(options, _) if !is_scored => find_deciding(options, 1, boost, context, out),
         Query::Best(options, _) => {
             options.iter().for_each(|option| find_failing(option, is_scored, boost, context, out))
         }
         Query::Bool(Bool { must, filter, should, must_not, minimum_should_match }) => {
-            let without = |query: &Query| Query::Bool(Bool { must_not: vec![query.clone()], ..Bool::default() });
             let any = Bool { should: should.clone(), minimum_should_match: *minimum_should_match, ..Bool::default() };
             let required = must
                 .iter()
@@ -142,17 +148,20 @@ fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Qu
                 find_failing(clause, false, 1.0, context, out);
                 context.push(without(clause));
             }
-            should
-                .iter()
-                .filter(|_| is_scored || *minimum_should_match > 0)
-                .for_each(|it| find_failing(it, is_scored, boost, context, out));
+            if is_scored {
+                should.iter().for_each(|it| find_failing(it, true, boost, context, out));
+            } else if *minimum_should_match > 0 {
+                find_deciding(should, *minimum_should_match, boost, context, out);
+            }
         }
         Query::FunctionScore(scored) => {
             let is_scored = is_scored || scored.min_score.is_some();
             let boost = if scored.is_boosted_whole { 1.0 } else { boost };
             find_failing(&scored.query, is_scored, boost, context, out);
             context.push(boosted(&scored.query, boost));
+            let mut earlier = None;
             for WeightedFunction { filter, function, .. } in scored.functions.iter().filter(|_| is_scored) {
+                context.extend(earlier.replace(filter).filter(|_| scored.score_mode == ScoreMode::First).map(without));
                 find_failing(filter, false, 1.0, context, out);
                 let Function::Script(script) = function else { continue };
                 let function = Function::Script(script.again(OnFailure::Match));
@@ -169,4 +178,38 @@ fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Qu
         _ => {}
     }
     context.truncate(depth);
+}
+
+/// The same for options of which so many must match, and none is scored. A plan may stop as soon as it has enough, so a
+/// script counts only where the earlier options, and what is known of the rest without their scripts, are not enough.
+fn find_deciding(options: &[Query], needed: usize, boost: f32, context: &mut Vec<Query>, out: &mut Vec<Query>) {
+    let mut should = Vec::from_iter(options.iter().map(|option| boosted(&unscripted(option, false), boost)));
+    for (place, option) in options.iter().enumerate().filter(|(_, option)| are_in(option)) {
+        let enough = Bool { should: should.clone(), minimum_should_match: needed, ..Bool::default() };
+        context.push(without(&Query::Bool(enough)));
+        find_failing(option, false, boost, context, out);
+        context.pop();
+        should[place] = boosted(option, boost);
+    }
+}
+
+/// What a query matches whatever its scripts say, or else all that it could.
+fn unscripted(query: &Query, is_widest: bool) -> Query {
+    let each = |queries: &[Query], is_widest| queries.iter().map(|query| unscripted(query, is_widest)).collect();
+    match query {
+        _ if !are_in(query) => query.clone(),
+        Query::Constant(inner) => Query::Constant(unscripted(inner, is_widest).into()),
+        Query::Boost(inner, factor) => Query::Boost(unscripted(inner, is_widest).into(), *factor),
+        Query::Best(options, others) => Query::Best(each(options, is_widest), *others),
+        Query::Bool(it) => Query::Bool(Bool {
+            must: each(&it.must, is_widest),
+            filter: each(&it.filter, is_widest),
+            should: each(&it.should, is_widest),
+            must_not: each(&it.must_not, !is_widest),
+            ..*it
+        }),
+        Query::FunctionScore(scored) if scored.min_score.is_none() => unscripted(&scored.query, is_widest),
+        _ if is_widest => Query::All,
+        _ => Query::None,
+    }
 }
