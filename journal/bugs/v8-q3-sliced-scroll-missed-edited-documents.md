@@ -12,10 +12,16 @@ Slices go by the id. Groups do not know ids, but each row has its id's slot, a h
 Reading the ids would have spread documents over all 1,024 slices, at the price of a fetch of every match in every slice.
 
 An older gateway may serve another slice or the next page, so epochs before cluster version 9 keep the old rule. That is right under one point in time.
-For a new scroll it cannot be made right, so until the upgrade is finished that gets a 400, which names both ways out. Scrolls that are already open go on.
+A first fix refused new sliced scrolls until then. That took a documented feature away for the whole upgrade, so now they work as they did before.
 
-The tests are `the_slices_of_a_scroll_give_each_document_once_though_it_is_edited_between_their_openings` and `slices_need_a_point_in_time_before_version_9_which_keeps_them_through_the_upgrade`.
+Slices that go by different rules would miss documents that nobody has edited. Nothing tells which slices belong together, so a new one inherits the old rule from any open pin of its index that has it.
+The rule is in the pin's token, and so needs no new format. It is handed on for a day at most, or exports that always overlap would never get the new one.
+A fixed time of grace would only have moved the border. To go by `_seq_no` for all documents from before the upgrade would have kept the bug for the first edit of each.
+
+The tests are `the_slices_of_a_scroll_give_each_document_once_though_it_is_edited_between_their_openings`, `the_slices_of_a_scroll_agree_before_and_across_the_upgrade_and_then_go_by_the_id`
+and `a_point_in_time_keeps_its_slices_through_the_upgrade`.
 
 ## The cost
 
-Of more than 256 slices, the rest are empty. Sliced scrolls are unavailable during the upgrade.
+Of more than 256 slices, the rest are empty. Slices that inherit the old rule still have the bug, and their tokens have 56 random bits in place of 64.
+A client that ends each slice before it opens the next, with the upgrade's finish in between, gets two rules, and so misses and repeats documents. The cluster has no trace of its earlier slices.

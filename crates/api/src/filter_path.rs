@@ -14,7 +14,8 @@ const MEMBER_BYTES: usize = 160;
 /// Shorter values are copied without a look at the meter, so a small reply never fails here.
 const METERED_BYTES: usize = 4 << 10;
 
-/// Dotted paths, in which `*` stands for any characters of one key. Arrays are looked through.
+/// Dotted paths, in which `*` stands for any characters of one key. Arrays are looked through. A dot of a key is
+/// written as `\.`.
 pub struct FilterPath {
     includes: Vec<Vec<Pattern>>,
     excludes: Vec<Vec<Pattern>>,
@@ -27,7 +28,6 @@ impl FilterPath {
             return Err(Failure::illegal(format!("[filter_path] supports no [**], and at most {MAX_PARTS} keys")));
         }
         let (excludes, includes) = list.split_terminator(',').map(str::trim).partition(|path| path.starts_with('-'));
-        let keys = |path: &str| path.trim_start_matches('-').split('.').map(Pattern::new).collect();
         let [includes, excludes] = [includes, excludes].map(|paths: Vec<&str>| paths.into_iter().map(keys).collect());
         Ok(FilterPath { includes, excludes })
     }
@@ -44,6 +44,17 @@ impl FilterPath {
         let is_shown = copy(json, (!includes.is_empty()).then_some(&includes), &excludes, &mut out, meter)?;
         Ok(if is_shown { out } else { b"{}".into() })
     }
+}
+
+fn keys(path: &str) -> Vec<Pattern> {
+    let mut keys = Vec::<String>::new();
+    for part in path.trim_start_matches('-').split('.') {
+        match keys.last_mut().filter(|last| last.ends_with('\\')) {
+            Some(last) => last.replace_range(last.len() - 1.., &format!(".{part}")),
+            None => keys.push(part.into()),
+        }
+    }
+    keys.iter().map(|key| Pattern::new(key)).collect()
 }
 
 /// The paths are what is left of them at this depth, and `includes` is `None` once one has been followed to its end.

@@ -178,8 +178,9 @@ fn take_params(request: &mut Request<'_>) -> Result<Wishes> {
 }
 
 fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes, meter: Meter) -> Result<Vec<Lookup>> {
+    let are_ids_first = body.begins_with("ids");
     let docs = body.read("docs", json::array)?.unwrap_or_default();
-    let ids = body.read("ids", json::array)?.unwrap_or_default();
+    let mut ids = body.read("ids", json::array)?.unwrap_or_default();
     body.finish()?;
     match docs.len() + ids.len() {
         0 => return Err(Failure::invalid("no documents to get")),
@@ -198,6 +199,9 @@ fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes, meter
         }
         Ok::<_, Failure>(())
     };
+    if are_ids_first {
+        ids.drain(..).try_for_each(|id| add(None, id, defaults))?;
+    }
     for doc in docs {
         let mut doc = Object::new("docs", doc)?;
         ["_source", "stored_fields", "routing"].into_iter().for_each(|key| doc.drop_default(key, Json::Null));

@@ -109,6 +109,11 @@ impl Failure {
         Failure { in_search_phase: true, ..self }
     }
 
+    /// Whether it is reported so.
+    pub fn is_in_search_phase(&self) -> bool {
+        self.in_search_phase
+    }
+
     /// Names the index that it concerns.
     pub fn about(self, index: &str) -> Failure {
         Failure { index: Some(index.to_owned()), ..self }

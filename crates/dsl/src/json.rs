@@ -76,6 +76,11 @@ impl Object {
         self.members.insert(key.to_owned(), value);
     }
 
+    /// Whether this is its first member. Taking any may change their order.
+    pub fn begins_with(&self, key: &str) -> bool {
+        self.members.keys().next().is_some_and(|first| first == key)
+    }
+
     /// Removes a member and returns it.
     pub fn take(&mut self, key: &str) -> Option<Json> {
         const FEW_MEMBERS: usize = 16;

@@ -8,6 +8,7 @@
 //! A [`Meter`](meter::Meter) does both.
 
 pub mod date_math;
+mod exact;
 pub mod failure;
 #[cfg(test)]
 mod fixture;

@@ -42,7 +42,7 @@ pub fn render(template: &Json, params: &Json, meter: Meter) -> Result<Json> {
         return Err(fault("is too long"));
     }
     meter.spend(size_of::<Part>() * text.len())?;
-    let mut writer = Writer { out: String::new(), scopes: vec![params], steps: 0, meter };
+    let mut writer = Writer { out: String::new(), scopes: vec![Cow::Borrowed(params)], steps: 0, meter };
     let work = WORK_FOR_A_BYTE * (text.len() + params.to_string().len());
     meter.in_turn(work, || writer.write(&parse(&mut &*text, None, 0)?))??;
     json::parse_search(writer.out.as_bytes(), meter)
@@ -85,7 +85,7 @@ fn parse<'a>(rest: &mut &'a str, open: Option<&str>, depth: usize) -> Result<Vec
 struct Writer<'a> {
     out: String,
     /// The parameters, and the value of each section that is being written.
-    scopes: Vec<&'a Json>,
+    scopes: Vec<Cow<'a, Json>>,
     steps: usize,
     meter: Meter<'a>,
 }
@@ -98,12 +98,9 @@ impl<'a> Writer<'a> {
         }
         parts.iter().try_for_each(|part| match *part {
             Part::Text(text) => self.push(text, false),
-            Part::Variable { name, is_escaped } => match name.strip_suffix(".size").map(|list| self.find(list)) {
-                Some(Json::Array(items)) => self.push(&items.len().to_string(), false),
-                _ => self.push(&printed(self.find(name))?, is_escaped),
-            },
+            Part::Variable { name, is_escaped } => self.push(&printed(&*self.find(name)?)?, is_escaped),
             Part::Section { name, is_inverted: true, ref inner } => {
-                if items(self.find(name)).is_empty() {
+                if items(&*self.find(name)?).is_empty() {
                     self.write(inner)
                 } else {
                     Ok(())
@@ -115,38 +112,75 @@ impl<'a> Writer<'a> {
 
     fn section(&mut self, name: &str, inner: &[Part]) -> Result<()> {
         let argument = || match inner {
-            [Part::Text(text)] => Ok(self.find(text.trim())),
+            [Part::Text(text)] => self.find(text.trim()),
             _ => Err(fault(&format!("must have just one name inside [{name}]"))),
         };
         let delimiter = name.strip_prefix("join delimiter='").and_then(|rest| rest.strip_suffix('\''));
         if let Some(delimiter) = delimiter.or(name.eq_ignore_ascii_case("join").then_some(",")) {
-            let values = argument()?.as_array().ok_or_else(|| fault("must name a list inside [join]"))?;
+            let list = argument()?;
+            let values = list.as_array().ok_or_else(|| fault("must name a list inside [join]"))?;
             values.iter().enumerate().try_for_each(|(place, value)| {
                 self.push(if place > 0 { delimiter } else { "" }, false)?;
                 self.push(&printed(value)?, false)
             })
         } else if name.eq_ignore_ascii_case("toJson") {
-            match argument()? {
+            match &*argument()? {
                 value @ (Json::Array(_) | Json::Object(_)) => self.push(&value.to_string(), false),
                 value => self.push(&printed(value)?, false),
             }
         } else if name.eq_ignore_ascii_case("url") {
             Err(fault("has the function [url], which is not supported"))
         } else {
-            items(self.find(name)).iter().try_for_each(|item| {
+            let value = self.find(name)?;
+            let mut write = |item| {
                 self.scopes.push(item);
                 self.write(inner).map(|()| _ = self.scopes.pop())
-            })
+            };
+            match value {
+                Cow::Borrowed(value) => items(value).iter().map(Cow::Borrowed).try_for_each(write),
+                Cow::Owned(value) if items(&value).is_empty() => Ok(()),
+                value => write(value),
+            }
         }
     }
 
-    /// In the innermost scope that has it.
-    fn find(&self, name: &str) -> &'a Json {
-        let member = |value: &'a Json, key: &str| value.get(key).or_else(|| value.get(key.parse::<usize>().ok()?));
-        let within = |&scope: &&'a Json| {
-            if name == "." { Some(scope) } else { scope.get(name).or_else(|| name.split('.').try_fold(scope, member)) }
+    /// In the innermost scope that has it. What the client has named comes before any method.
+    fn find(&self, name: &str) -> Result<Cow<'a, Json>> {
+        for calls_methods in [false, true] {
+            for scope in self.scopes.iter().rev() {
+                if let Some(value) = self.find_in(scope, name, calls_methods)? {
+                    return Ok(value);
+                }
+            }
+        }
+        Ok(Cow::Borrowed(&Json::Null))
+    }
+
+    fn find_in(&self, scope: &Cow<'a, Json>, name: &str, calls_methods: bool) -> Result<Option<Cow<'a, Json>>> {
+        let member = |value: &Cow<'a, Json>, key: &str| match *value {
+            Cow::Borrowed(value) => value.get(key).or_else(|| value.get(key.parse::<usize>().ok()?)).map(Cow::Borrowed),
+            Cow::Owned(_) => None,
         };
-        self.scopes.iter().rev().find_map(within).unwrap_or(&Json::Null)
+        let paid = |made: Json| self.meter.spend(made.as_str().map_or(0, str::len)).map(|()| Cow::Owned(made));
+        let mut found = match scope {
+            Cow::Owned(made) if name == "." => Some(paid(made.clone())?),
+            given if name == "." => Some(given.clone()),
+            _ => member(scope, name),
+        };
+        if found.is_some() {
+            return Ok(found);
+        }
+        for key in name.split('.') {
+            let value = found.as_ref().unwrap_or(scope);
+            found = match member(value, key) {
+                None if calls_methods => call(value, key, self.meter)?.map(Cow::Owned),
+                member => member,
+            };
+            if found.is_none() {
+                break;
+            }
+        }
+        Ok(found)
     }
 
     fn push(&mut self, text: &str, is_escaped: bool) -> Result<()> {
@@ -157,6 +191,36 @@ impl<'a> Writer<'a> {
         }
         self.meter.spend(2 * text.len()).map(|()| self.out.push_str(text))
     }
+}
+
+/// OpenSearch lets a name call any method of a Java value that takes no argument. `None` if there is no such method.
+fn call(value: &Json, method: &str, meter: Meter) -> Result<Option<Json>> {
+    let read = |text: &str| meter.spend(text.len());
+    Ok(Some(match (value, method) {
+        (Json::Null | Json::Object(_), _) => return Ok(None),
+        (Json::Array(items), "size") => items.len().into(),
+        (Json::Array(items), "isEmpty" | "empty") => items.is_empty().into(),
+        (Json::String(text), "isEmpty" | "empty") => text.is_empty().into(),
+        (Json::String(text), "length") => read(text).map(|()| text.encode_utf16().count())?.into(),
+        (Json::String(text), "trim") => read(text).map(|()| text.trim_matches(|it| it <= ' '))?.into(),
+        (Json::String(text), "toLowerCase") => read(text).map(|()| text.to_lowercase())?.into(),
+        (Json::String(text), "toUpperCase") => read(text).map(|()| text.to_uppercase())?.into(),
+        (Json::Array(_), "entrySet" | "keySet" | "values" | "iterator")
+        | (
+            Json::String(_),
+            "isBlank" | "blank" | "strip" | "stripLeading" | "stripTrailing" | "stripIndent" | "intern",
+        )
+        | (
+            Json::String(_),
+            "lines" | "chars" | "codePoints" | "toCharArray" | "getBytes" | "bytes" | "translateEscapes",
+        )
+        | (Json::Number(_), "byteValue" | "shortValue" | "intValue" | "longValue" | "floatValue" | "doubleValue")
+        | (Json::Bool(_), "booleanValue")
+        | (_, "toString" | "hashCode") => {
+            return Err(fault(&format!("calls the method [{method}], which is not supported")));
+        }
+        _ => return Ok(None),
+    }))
 }
 
 /// What a section is written for.

@@ -1,5 +1,9 @@
 //! `sort`, the sort values of hits, and their way back in through `search_after`.
 
+mod several;
+
+pub use several::SortTypes;
+
 use super::date_math::{DateReader, End};
 use super::query::compile_filter;
 use super::query::nested::path_below;
@@ -14,7 +18,6 @@ use epochal_model::{
 };
 use epochal_source::{parse_keyword, parse_number, render_sort_value};
 use serde_json::Value as Json;
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 const MAX_KEYS: usize = 32;
@@ -22,7 +25,8 @@ const MAX_KEYS: usize = 32;
 pub const BEST_FIRST: SortKey = SortKey::new(SortBy::Score, true);
 /// The order that breaks ties.
 pub const NEWEST_FIRST: SortKey = SortKey::new(SortBy::Seq, true);
-const LAST_WRITTEN_FIRST: SortKey = SortKey::new(SortBy::SeqNo, true);
+/// The same by `_seq_no`, which no reissue changes.
+pub const LAST_WRITTEN_FIRST: SortKey = SortKey::new(SortBy::SeqNo, true);
 
 const DIRECTIONS: &[(&str, bool)] = &[("asc", false), ("desc", true)];
 const MODES: &[(&str, Reduction)] =
@@ -62,6 +66,8 @@ struct Level {
     kind: FieldKind,
     date_format: Option<String>,
     stand_in: Option<i64>,
+    /// Whether other indexes of the search encode their numbers in another way. A missing one is then shown as infinite.
+    is_mixed: bool,
     descending: bool,
     missing_first: bool,
 }
@@ -137,9 +143,9 @@ impl Order {
             search.sort = vec![LAST_WRITTEN_FIRST];
         } else if !self.needs_pit_to_page() {
             search.sort.push(LAST_WRITTEN_FIRST);
-            // No value comes last, so this lets through no hit that ties on all the other keys.
-            search.after.iter_mut().for_each(|values| values.push(None));
         }
+        // No value comes last, so this lets through no hit that ties on all the other keys.
+        search.after.iter_mut().for_each(|values| values.resize(search.sort.len(), None));
     }
 
     /// Has the hits of a search of this order bring their scores. The engine gives only keys, so the score becomes the last. It
@@ -165,7 +171,8 @@ impl Order {
         self.each_key().position(|key| key.by == SortBy::Score).or(self.tracked_score)
     }
 
-    /// Turns `search_after` into one value for each of the engine's keys.
+    /// Turns `search_after` into one value for each of the engine's keys. If hits that tie on all of those are to be let through,
+    /// there is one more, for the key that [breaks ties](Self::break_ties).
     pub fn after(&self, values: &[Json], meter: Meter) -> Result<Vec<Option<Value>>> {
         let refuse = |reason| Err(Failure::illegal(reason).in_search_phase());
         if self.levels.is_empty() {
@@ -180,14 +187,20 @@ impl Order {
         }
         let mut after = Vec::new();
         for (level, json) in self.levels.iter().zip(values) {
-            match (&level.key, level.parse_value(json, meter)) {
-                (Some(_), Some(value)) => after.push(value),
-                (None, Some(None)) => {}
-                _ => return refuse(format!("[search_after] has [{json}], which its sort key cannot have")),
+            let Some((value, side)) = level.nearest_to(json, meter) else {
+                return refuse(format!("[search_after] has [{json}], which its sort key cannot have"));
+            };
+            after.extend(level.key.as_ref().map(|_| value));
+            if side.is_ne() {
+                // No hit of this index ties with the given value, so the later keys must decide nothing.
+                let later = self.levels.iter().filter(|level| level.key.is_some()).skip(after.len());
+                after.extend(later.map(|level| level.end(side.is_gt())));
+                after.extend(side.is_gt().then_some(Some(Value::Number(i64::MAX))));
+                break;
             }
         }
         // A hidden key descends, and must not let through a hit that ties on all the others.
-        after.extend(self.hidden.as_ref().map(|_| Some(Value::Number(0))));
+        after.extend(self.hidden.as_ref().filter(|_| after.is_empty()).map(|_| Some(Value::Number(0))));
         Ok(after)
     }
 
@@ -198,42 +211,6 @@ impl Order {
             Some(Value::Number(score)) => Some(number::to_f64(score) as f32),
             _ => None,
         }
-    }
-
-    /// Fails unless its hits can be compared with those of the same `sort` in another index.
-    pub fn check_comparable(&self, other: &Order) -> Result<()> {
-        let is_keyword = |level: &Level| level.key.as_ref().map(|_| level.kind == FieldKind::Keyword);
-        match self
-            .levels
-            .iter()
-            .zip(&other.levels)
-            .any(|(a, b)| is_keyword(a).zip(is_keyword(b)).is_some_and(|(a, b)| a != b))
-        {
-            true => {
-                Err(Failure::illegal("a [sort] key is a keyword in one index, and a number in another")
-                    .in_search_phase())
-            }
-            false => Ok(()),
-        }
-    }
-
-    /// `Less` if its hit comes before one of another index.
-    pub fn compare(&self, hit: &Hit, other: &Order, theirs: &Hit) -> Ordering {
-        if self.levels.is_empty() {
-            return other.score(theirs).unwrap_or_default().total_cmp(&self.score(hit).unwrap_or_default());
-        }
-        let mut each = self.values(hit).zip(other.values(theirs)).map(|((level, a), (their_level, b))| {
-            let ascending = match (a, b) {
-                (Some(&Value::Number(a)), Some(&Value::Number(b))) if level.kind != their_level.kind => {
-                    number::decode(level.kind, a).total_cmp(&number::decode(their_level.kind, b))
-                }
-                (Some(a), Some(b)) => a.cmp(b),
-                (a, b) if level.missing_first => return a.is_some().cmp(&b.is_some()),
-                (a, b) => return b.is_some().cmp(&a.is_some()),
-            };
-            if level.descending { ascending.reverse() } else { ascending }
-        });
-        each.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
     }
 
     fn values<'a>(&'a self, hit: &'a Hit) -> impl Iterator<Item = (&'a Level, Option<&'a Value>)> {
@@ -250,7 +227,7 @@ impl Order {
         separated(out, self.values(hit), |out, (level, value)| match value {
             Some(Value::Keyword(keyword)) => emit!(out, Quoted(keyword)),
             Some(&Value::Number(number)) => emit!(out, Quoted(render_sort_value(level.kind, number))),
-            None => emit!(out, Quoted(level.stand_in.map(|number| render_sort_value(level.kind, number)))),
+            None => emit!(out, Quoted(level.shown_if_missing().map(|(kind, number)| render_sort_value(kind, number)))),
         });
         out.push(b']');
     }
@@ -292,6 +269,7 @@ impl Level {
                     kind,
                     date_format: None,
                     stand_in: None,
+                    is_mixed: false,
                     descending,
                     missing_first,
                 });
@@ -349,7 +327,7 @@ impl Level {
             SortKey { by, descending, missing_first, stand_in: Since(stand_in.filter(|_| ties)) }
         });
         let date_format = schema.find(name).and_then(|(_, field)| field.date_format()).map(String::from);
-        Ok(Level { key, kind, date_format, stand_in, descending, missing_first })
+        Ok(Level { key, kind, date_format, stand_in, is_mixed: false, descending, missing_first })
     }
 
     /// `None` if the value does not fit, and `Some(None)` if it stands for a missing one.

@@ -292,3 +292,30 @@ impl Shop {
         }
     }
 }
+
+#[test]
+fn a_reissue_changes_no_completion() {
+    let cluster = Cluster::start(6);
+    let client = &cluster.client(0);
+    let mappings = json!({"properties": {"name": {"type": "completion"}}});
+    client.put("/shop", json!({"settings": {"number_of_shards": 16}, "mappings": mappings})).ok();
+    let write = |documents: Vec<Value>| {
+        let lines = documents.into_iter().flat_map(|document| [json!({"index": {}}), document]);
+        client.post_lines("/shop/_bulk?timeout=25s", lines).ok();
+    };
+    // Only every other one has the hot term, and it shares its name with one that has not.
+    write(
+        (0..60)
+            .map(|n| json!({"tag": (["sale", "new"][n % 2]), "name": format!("lamp {}", n / 2), "old": true}))
+            .collect(),
+    );
+    let suggest = json!({"s": {"prefix": "lam", "completion": {"field": "name"}}});
+    let search = json!({"query": {"term": {"old": true}}, "sort": ["_doc"], "seq_no_primary_term": true, "size": 60, "suggest": suggest});
+    let first = client.post("/shop/_search", search.clone()).ok();
+    wait_until("some have been reissued", || {
+        write(vec![json!({"tag": "sale"}); 3000]);
+        let answer = client.post("/shop/_search?timeout=25s", search.clone()).ok();
+        assert_eq!(answer["suggest"], first["suggest"]);
+        answer["hits"]["hits"].as_array().unwrap().iter().any(|hit| hit["sort"][0] != hit["_seq_no"])
+    });
+}

@@ -314,19 +314,25 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        let intent = Intent::OpenPointInTime { index: index.into(), keep_alive, token: self.0.host.random(), now };
-        self.open_clients_pin(intent, keep_alive, timeout).await
+        self.open_pin_of_scroll(Some(index), crate::OldSlices::default(), now, keep_alive, timeout).await
     }
 
-    /// The same for whichever indexes there are in that epoch. It outlives them. The cluster must be at version 8.
+    /// The same for a scroll. Without an index, it is for whichever there are in that epoch, and outlives them. For that, the
+    /// cluster must be at version 8.
     pub async fn open_pin_of_scroll(
         &self,
+        index: Option<&str>,
+        slices: crate::OldSlices,
         now: WallTime,
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.open_clients_pin(Intent::OpenScroll { keep_alive, token: self.0.host.random(), now }, keep_alive, timeout)
-            .await
+        let token = slices.token(self.0.host.random());
+        let intent = match index {
+            Some(index) => Intent::OpenPointInTime { index: index.into(), keep_alive, token, now },
+            None => Intent::OpenScroll { keep_alive, token, now },
+        };
+        self.open_clients_pin(intent, keep_alive, timeout).await
     }
 
     async fn open_clients_pin(&self, intent: Intent, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {

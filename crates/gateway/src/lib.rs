@@ -17,6 +17,7 @@ mod read;
 mod regroup;
 mod relay;
 mod repositories;
+mod slices;
 mod status;
 mod stored_scripts;
 mod tuning;
@@ -40,6 +41,7 @@ pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;
+pub use slices::OldSlices;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
 

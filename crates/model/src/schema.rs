@@ -413,6 +413,8 @@ pub enum FieldOption {
     IndexPhrases,
     /// A phrase's prefix of so many characters, at least and at most, stands for all of its words. From cluster version 9.
     IndexPrefixes(u8, u8),
+    /// A word counts once in a text's score, however often it is there. From cluster version 9.
+    NoFrequencies,
 }
 
 impl Field {

@@ -1,5 +1,6 @@
-//! How a field's words are scored: an index's `similarity` settings, and a field's `similarity` and `norms`.
+//! How a field's words are scored: an index's `similarity` settings, and a field's `similarity`, `norms` and `index_options`.
 use crate::{Field, FieldOption, Schema, Variety};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 
 /// BM25 with its parameters, or a relative of it.
@@ -13,6 +14,8 @@ pub struct Similarity {
     pub b: f32,
     /// Otherwise every text is taken to have one word, though the mean length is the true one.
     pub has_norms: bool,
+    /// Whether a word counts once, however often a text has it.
+    pub ignores_repeats: Since<9, bool>,
 }
 
 /// The `type` of a similarity.
@@ -39,7 +42,8 @@ impl Formula {
 
 impl Similarity {
     /// Unless a mapping says otherwise.
-    pub const USUAL: Similarity = Similarity { formula: Formula::Bm25, k1: 1.2, b: 0.75, has_norms: true };
+    pub const USUAL: Similarity =
+        Similarity { formula: Formula::Bm25, k1: 1.2, b: 0.75, has_norms: true, ignores_repeats: Since(false) };
     /// Scores are those of 0 to the last bit, and nothing is divided by zero.
     const LEAST_K1: f32 = 1e-20;
 
@@ -49,6 +53,12 @@ impl Similarity {
         // Bounds ask about empty texts too. With a `b` of 1 that would be infinite, and no number for a word that is absent.
         let length = if self.has_norms { length.max(1) as f32 } else { 1.0 };
         1.0 / (self.k1 * (1.0 - self.b + self.b * length / mean_length))
+    }
+
+    /// How many of so many occurrences count.
+    #[inline]
+    pub fn counted(&self, frequency: f32) -> f32 {
+        if self.ignores_repeats.0 { frequency.min(1.0) } else { frequency }
     }
 
     /// The most that a word with this inverse document frequency can score.
@@ -80,7 +90,8 @@ impl Schema {
             _ => None,
         });
         let similarity = self.similarity_named(named.unwrap_or("default")).unwrap_or_default();
-        Similarity { has_norms: !field.has(&FieldOption::NoNorms), ..similarity }
+        let ignores_repeats = Since(field.has(&FieldOption::NoFrequencies));
+        Similarity { has_norms: !field.has(&FieldOption::NoNorms), ignores_repeats, ..similarity }
     }
 
     /// One that the settings define, or one that is built in.
@@ -90,7 +101,7 @@ impl Schema {
         let formula = Formula::named(setting("type").map_or(name, String::as_str))?;
         let k1 = if formula == Formula::Boolean { 0.0 } else { number("k1", Similarity::USUAL.k1) };
         let b = number("b", Similarity::USUAL.b);
-        Some(Similarity { formula, k1: k1.max(Similarity::LEAST_K1), b, has_norms: true })
+        Some(Similarity { formula, k1: k1.max(Similarity::LEAST_K1), b, ..Similarity::USUAL })
     }
 }
 

@@ -104,6 +104,7 @@ impl FieldOption {
                 | FieldOption::Similarity(_)
                 | FieldOption::IndexPhrases
                 | FieldOption::IndexPrefixes(..)
+                | FieldOption::NoFrequencies
         )
     }
 

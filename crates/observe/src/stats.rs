@@ -1,5 +1,5 @@
 //! `_stats` and its kin, in the shapes that OpenSearch's tools read. Only what is known here is told, so whatever would
-//! count Lucene's or Java's doings is left out.
+//! count Lucene's or Java's doings is left out, or is 0 where a client requires it.
 use super::Census;
 use super::cluster::{API_VERSION, CLUSTER_NAME, Health};
 use epochal_api::reply::Reply;
@@ -12,7 +12,20 @@ use serde_json::{Map, Value as Json, json};
 use std::collections::BTreeMap;
 
 /// Of one index or node, as a tree of JSON and as text.
-const ENTRY_BYTES: usize = 6 << 10;
+const ENTRY_BYTES: usize = 12 << 10;
+/// What segments take of Java's heap. Its client requires each.
+const HEAP_PARTS: [&str; 10] = [
+    "",
+    "terms_",
+    "stored_fields_",
+    "term_vectors_",
+    "norms_",
+    "points_",
+    "doc_values_",
+    "index_writer_",
+    "version_map_",
+    "fixed_bit_set_",
+];
 const OPTIONS: [&str; 7] = [
     "level",
     "fields",
@@ -36,8 +49,13 @@ impl Size {
     }
 
     fn describe(self, documents: Option<u64>, copies: u64) -> Json {
-        let mut parts =
-            json!({"store": {"size_in_bytes": self.bytes / copies}, "segments": {"count": self.segments / copies}});
+        let mut parts = json!({
+            "store": {"size_in_bytes": self.bytes / copies, "reserved_in_bytes": 0},
+            "segments": {"count": self.segments / copies, "max_unsafe_auto_id_timestamp": -1, "file_sizes": {}},
+        });
+        for part in HEAP_PARTS {
+            parts["segments"][format!("{part}memory_in_bytes")] = 0.into();
+        }
         if let Some(count) = documents {
             parts["docs"] = json!({"count": count, "deleted": 0});
         }

@@ -41,7 +41,16 @@ pub fn suspend_rules(mappings: &Json) -> (Json, FillPhase) {
 const CHILDREN: [&str; 2] = ["properties", "fields"];
 
 /// The parameters of a field that can change, or that a mapping states only where they differ from the index's defaults.
-const UNSETTLED: [&str; 6] = ["search_analyzer", "similarity", "norms", "index_phrases", "ignore_malformed", "coerce"];
+const UNSETTLED: [&str; 8] = [
+    "search_analyzer",
+    "similarity",
+    "norms",
+    "index_phrases",
+    "index_prefixes",
+    "index_options",
+    "ignore_malformed",
+    "coerce",
+];
 
 /// An earlier mapping of an index, as it must be given under the settings that go with its last one. It keeps only what
 /// says how documents were indexed: which fields there were, and what went into them. It has no field that the

@@ -13,9 +13,20 @@ pub const ADDRESS_ORDER: &str = "_order";
 pub(crate) fn keyword(field: &Field, text: &str) -> Option<Result<String, Error>> {
     match field.variety()? {
         Variety::Ip => Some(parse(text).map(|address| address.to_canonical().to_string())),
-        Variety::IpOrder => Some(parse(text).map(|address| in_order(address.to_bits()))),
+        Variety::IpOrder => Some(address_in_order(text)),
         _ => None,
     }
+}
+
+/// The keyword of a [`Variety::IpOrder`] for an address.
+pub fn address_in_order(text: &str) -> Result<String, Error> {
+    parse(text).map(|address| in_order(address.to_bits()))
+}
+
+/// The usual spelling of such a keyword.
+pub fn spell_address(keyword: &str) -> String {
+    u128::from_str_radix(keyword, 16)
+        .map_or_else(|_| keyword.into(), |bits| Ipv6Addr::from(bits).to_canonical().to_string())
 }
 
 /// The keywords of a [`Variety::IpOrder`] that lie in a network such as `10.0.0.0/8`, or are one address.

@@ -233,6 +233,10 @@ pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json 
                 from_text(text).map(|it| serde_json::json!({"type": "Point", "coordinates": [it.lon, it.lat]}))
             }
             FieldKind::Boolean => coerce(field, text).ok().flatten().map(|number| (number != 0).into()),
+            FieldKind::Float if field.variety() == Some(Variety::HalfFloat) => {
+                let given = coerce(field, text).ok().flatten().and(text.trim().parse().ok());
+                given.map(|given| render_sort_value(field.kind, epochal_model::number::from_f64(given)))
+            }
             kind => coerce(field, text).ok().flatten().map(|number| render_sort_value(kind, number)),
         };
         if let Some(value) = value

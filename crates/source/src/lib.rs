@@ -48,7 +48,7 @@ mod varieties;
 mod word_order;
 mod words;
 
-pub use address::{ADDRESS_ORDER, address_range};
+pub use address::{ADDRESS_ORDER, address_in_order, address_range, spell_address};
 pub use analysis::{Analysis, Covered};
 pub use analyzer::{
     Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Normalizers, Purpose, Token, automaton_bytes, inspect_analysis,
@@ -69,7 +69,7 @@ pub use nested::{Location, NestedObject, NestedText, Objects, Values, locate_nes
 pub use numbers::{Numbers, new_numbers};
 pub use obstacles::Obstacles;
 pub use projection::{Projection, hide_source};
-pub use structured::{Completion, completion_keys, completions, context_term, contexts_of};
+pub use structured::{Completion, GAP, completion_keys, completions, context_term, contexts_of};
 pub use value::{
     Notation, key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,
 };

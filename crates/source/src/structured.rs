@@ -20,7 +20,8 @@ const MAX_KEYS: usize = 64;
 const MAX_KEY_CHARS: usize = 255;
 const MAX_NAME_BYTES: usize = 1024;
 const SEPARATOR: char = '\u{1f}';
-const GAP: char = '\u{1e}';
+/// What a word that the analyzer has dropped leaves in a key.
+pub const GAP: char = '\u{1e}';
 
 /// One text that a `completion` field can suggest.
 pub struct Completion<'a> {

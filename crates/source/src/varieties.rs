@@ -88,6 +88,7 @@ pub(crate) fn read_parameter(schema: &Schema, field: &mut Field, parameter: &str
                 .ok_or_else(|| unfit("BM25, boolean, or one that the index defines"))?;
             field.options.push(FieldOption::Similarity(show(value)));
         }
+        ("index_options", _) if is_text && value == "docs" => field.options.push(FieldOption::NoFrequencies),
         ("index_prefixes", None) if is_text && value.is_null() => {}
         ("index_prefixes", None) if is_text => {
             let is_plain = as_object(value, parameter)?.keys().all(|key| ["min_chars", "max_chars"].contains(&&**key));
@@ -173,6 +174,7 @@ pub(crate) fn render_parameters(schema: &Schema, field: &Field, definition: &mut
     for option in &field.options {
         match option {
             FieldOption::Similarity(name) => definition["similarity"] = name.as_str().into(),
+            FieldOption::NoFrequencies => definition["index_options"] = "docs".into(),
             FieldOption::IndexPrefixes(min, max) => {
                 definition["index_prefixes"] = json!({"min_chars": min, "max_chars": max});
             }

@@ -305,7 +305,9 @@ impl Bm25 {
 
     /// The score of something that has no list, in a text whose length has this code.
     pub fn of_weight(Weight { rarity, mean_length, similarity }: Weight, frequency: f32, length_code: u8) -> f32 {
-        rarity - rarity / (1.0 + frequency * similarity.0.norm(length::decode(length_code), mean_length))
+        rarity
+            - rarity
+                / (1.0 + similarity.0.counted(frequency) * similarity.0.norm(length::decode(length_code), mean_length))
     }
 
     /// The length normalization: what each occurrence is worth in a field whose length has this one-byte code.
@@ -323,7 +325,7 @@ impl Bm25 {
     /// The same for a frequency that need not be whole.
     #[inline]
     pub fn score_at(&self, frequency: f32, norm: f32) -> f32 {
-        self.weight - self.weight / (1.0 + frequency * norm)
+        self.weight - self.weight / (1.0 + self.similarity.0.counted(frequency) * norm)
     }
 
     /// The highest score that any document can have.

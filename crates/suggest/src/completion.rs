@@ -2,18 +2,19 @@
 //!
 //! Every beginning of an input is a term, and a column has the weights. So a search by descending weight gives the
 //! candidates, each with a bound on its score, and their sources tell which of their inputs are meant.
-use crate::{Corpus, analyzer_in, count_in, number_in, room_for, score_of};
+use crate::beginnings::beginnings;
+use crate::{Corpus, Describe, analyzer_in, count_in, number_in, room_for, score_of};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::sort;
 use epochal_model::cost::CostMeter;
 use epochal_model::{
-    Bool, Document, Field, FieldId, FieldKind, Fuzzy, Hit, Query, Search, Seq, SortBy, SortKey, SortMode, SourceFilter,
-    Value, Variety,
+    Bool, Document, Field, FieldId, FieldKind, Hit, Query, Search, Seq, SortBy, SortKey, SortMode, SourceFilter, Value,
+    Variety,
 };
 use epochal_source::{
-    Analyzer, Completion, MAX_SEARCH_COST, completion_keys, completions, context_term, contexts_of, texts,
+    Analyzer, Completion, MAX_SEARCH_COST, completion_keys, completions, context_term, contexts_of, normalized, texts,
 };
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +50,8 @@ struct Context {
 /// The best input of one document.
 struct Found {
     hit: Hit,
+    /// It breaks ties, since a reissue renews the seq of the hit.
+    seq_no: Seq,
     text: String,
     score: f32,
     /// Its own, and those of the whole document. Many inputs may share each.
@@ -63,8 +66,8 @@ struct Met {
     bytes: usize,
 }
 
-pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source: &SourceFilter) -> Result<Vec<u8>> {
-    let Corpus { reader, index, meter } = corpus;
+pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, describe: Describe<'_>) -> Result<Vec<u8>> {
+    let Corpus { index, meter, .. } = corpus;
     let name = json::string("field", options.require("field")?)?;
     let found = index.schema.find(&name).filter(|(_, field)| field.variety() == Some(Variety::Completion));
     let unfit = || Failure::illegal(format!("Field [{name}] is not a completion suggest field")).in_search_phase();
@@ -81,12 +84,11 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source
     let contexts = parse_contexts(field, options.take("contexts"))?;
     let fuzzy = options.take("fuzzy").filter(|fuzzy| json::as_flag(fuzzy) != Some(false));
     options.finish()?;
-    let beginnings = beginnings(corpus, id, keys.into_iter().filter(|key| !key.is_empty()).collect(), fuzzy).await?;
+    let beginnings = beginnings(corpus, id, keys, fuzzy).await?;
 
     let best = Suggester { corpus, id, field, size, skips_duplicates, beginnings, contexts }.best().await?;
-    let mut documents = reader.fetch(index, &Vec::from_iter(best.iter().map(|it| it.hit.clone())), source).await?;
-    documents.iter_mut().for_each(|document| epochal_source::hide_source(&index.schema, document));
-    meter.spend(best.iter().zip(&documents).map(|(it, document)| room_for(&it.text) + 4 * document.bytes()).sum())?;
+    let documents = describe(best.iter().map(|it| it.hit.clone()).collect()).await?;
+    meter.spend(best.iter().zip(&documents).map(|(it, document)| room_for(&it.text) + 3 * document.len()).sum())?;
     meter.spend(best.iter().flat_map(|it| &it.contexts).map(|met| 4 * met.bytes).sum())?;
     let mut out = Vec::new();
     emit!(
@@ -99,10 +101,7 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source
     );
     separated(&mut out, best.iter().zip(&documents), |out, (found, document)| {
         emit!(out, r#"{"text":"#, Quoted(&found.text), r#","_index":"#, Quoted(&index.name));
-        emit!(out, r#","_id":"#, Quoted(&document.id), r#","_score":"#, Quoted(score_of(found.score)));
-        if let Some(source) = &document.source {
-            emit!(out, r#","_source":"#, &source[..]);
-        }
+        emit!(out, r#","_score":"#, Quoted(score_of(found.score)), &document[..]);
         let mut contexts = BTreeMap::<_, BTreeSet<&str>>::new();
         for (name, values) in found.contexts.iter().flat_map(|met| &met.values) {
             contexts.entry(name).or_default().extend(values.iter().map(String::as_str));
@@ -114,44 +113,6 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, source
     });
     emit!(&mut out, "]}]");
     Ok(out)
-}
-
-/// A fuzzy beginning is boosted by the number of bytes that it shares with what was typed, as in Lucene.
-async fn beginnings(
-    corpus: Corpus<'_>,
-    field: FieldId,
-    keys: Vec<String>,
-    fuzzy: Option<Json>,
-) -> Result<BTreeMap<String, u32>> {
-    let Some(fuzzy) = fuzzy else { return Ok(keys.into_iter().map(|key| (key, 0)).collect()) };
-    let mut options = if fuzzy.is_object() { Object::new("fuzzy", fuzzy)? } else { Object::empty("fuzzy") };
-    let edits = match options.read("fuzziness", json::string)?.as_deref() {
-        Some("0") => 0,
-        Some("2") => 2,
-        Some(given) if given != "1" && !given.eq_ignore_ascii_case("auto") => {
-            return Err(Failure::illegal("the [fuzziness] of a completion must be 0, 1, 2 or AUTO"));
-        }
-        _ => 1,
-    };
-    let swaps = options.read("transpositions", json::flag)?.unwrap_or(true);
-    let min_length = count_in(&mut options, "min_length", 3, 0)?;
-    let fixed = count_in(&mut options, "prefix_length", 1, 0)?;
-    options.read("unicode_aware", json::flag)?;
-    options.ignore(&["max_determinized_states"]);
-    options.finish()?;
-    let mut near = BTreeSet::from_iter(keys.iter().cloned());
-    for key in keys.iter().filter(|key| edits > 0 && key.chars().count() >= min_length.max(fixed + 1)) {
-        let fuzzy = Fuzzy { field, word: key.clone(), edits, swaps, fixed, max_words: usize::MAX };
-        near.extend(corpus.reader.spellings(corpus.index, &fuzzy).await?.into_iter().map(|it| it.word));
-    }
-    let mut shortest = BTreeMap::<String, u32>::new();
-    for word in near.into_iter().filter(|word| !word.starts_with('\0')) {
-        if shortest.last_key_value().is_none_or(|(last, _)| !word.starts_with(last)) {
-            let shared = keys.iter().map(|key| key.bytes().zip(word.bytes()).take_while(|(a, b)| a == b).count()).max();
-            shortest.insert(word, shared.unwrap_or(0) as u32);
-        }
-    }
-    Ok(shortest)
 }
 
 fn parse_contexts(field: &Field, given: Option<Json>) -> Result<Vec<Context>> {
@@ -191,7 +152,7 @@ impl Suggester<'_> {
         let mut seen = BTreeSet::<Seq>::new();
         let by_weight = SortKey::new(SortBy::Field(self.id, SortMode::Max), true);
         for (boost, query) in self.lists() {
-            let (sort, size) = (vec![by_weight.clone(), sort::NEWEST_FIRST], FIRST_PAGE.max(2 * self.size));
+            let (sort, size) = (vec![by_weight.clone(), sort::LAST_WRITTEN_FIRST], FIRST_PAGE.max(2 * self.size));
             let mut search =
                 Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() };
             loop {
@@ -236,9 +197,7 @@ impl Suggester<'_> {
         let schema = &self.corpus.index.schema;
         let own = Query::Terms(self.id, vec![context_term(&context.name, &context.value)]);
         let path = contexts_of(self.field).find(|(name, _)| *name == context.name).and_then(|(_, path)| path);
-        let is_whole = |it: &Field| {
-            it.kind == FieldKind::Keyword && it.indexed && it.analyzer.is_none() && it.ignore_above.is_none()
-        };
+        let is_whole = |it: &Field| it.kind == FieldKind::Keyword && it.indexed && it.ignore_above.is_none();
         match path.and_then(|path| schema.find(path)) {
             _ if context.is_prefix => Query::All,
             None => own,
@@ -263,7 +222,7 @@ impl Suggester<'_> {
                 .zip(&documents)
                 .try_for_each(|(hit, it)| self.best_of(hit, it).map(|found| best.extend(found)))
         })??;
-        best.sort_by(|a, b| b.score.total_cmp(&a.score).then_with(|| (&a.text, a.hit.seq).cmp(&(&b.text, b.hit.seq))));
+        best.sort_by(|a, b| b.score.total_cmp(&a.score).then_with(|| (&a.text, a.seq_no).cmp(&(&b.text, b.seq_no))));
         let mut shown = BTreeSet::new();
         let mut documents = BTreeSet::new();
         best.retain(|it| {
@@ -283,8 +242,13 @@ impl Suggester<'_> {
             texts(schema, extent, source, id, |text| values.push(text.to_owned())).map(|()| values)
         };
         let mut shared = Vec::new();
-        for (name, (id, _)) in contexts_of(self.field).filter_map(|(name, path)| Some((name, schema.find(path?)?))) {
-            shared.extend(values_of(id)?.into_iter().map(|value| (name, value)));
+        for (name, (id, field)) in contexts_of(self.field).filter_map(|(name, path)| Some((name, schema.find(path?)?)))
+        {
+            for value in values_of(id)? {
+                self.corpus.meter.check_time()?;
+                // A value that its field has passed over is no context.
+                shared.extend(normalized(schema, field, &value).ok().map(|value| (name, value.into_owned())));
+            }
         }
         let (shared, mut own_contexts) =
             (self.met(shared.iter().map(|(name, value)| (*name, &value[..])))?, Arc::default());
@@ -308,7 +272,13 @@ impl Suggester<'_> {
                     if self.contexts.is_empty() || !own_contexts.values.is_empty() || !shared.values.is_empty() {
                         let score = score(weight as f32, own as f32 + own_contexts.boost.max(shared.boost));
                         let contexts = [own_contexts.clone(), shared.clone()];
-                        found.push(Found { hit: hit.clone(), text: input.into(), score, contexts });
+                        found.push(Found {
+                            hit: hit.clone(),
+                            seq_no: document.seq,
+                            text: input.into(),
+                            score,
+                            contexts,
+                        });
                     }
                     if found.len() == 2 * MAX_SIZE {
                         self.keep_best(&mut found);

@@ -5,10 +5,12 @@
 //! | `term` | For each word of a text, the words of a field that may have been meant |
 //! | `phrase` | The likeliest corrections of a whole text |
 //! | `completion` | The heaviest inputs of a `completion` field that begin as a text does |
+//! | `beginnings` | The terms of such a field that a text stands for |
 //! | `likeness` | The query for documents that share the telling words of some others |
 //!
 //! All of it is read through a [`Reader`]. The crate knows nothing of HTTP, or of the rest of a search.
 
+mod beginnings;
 mod completion;
 mod likeness;
 mod phrase;
@@ -20,9 +22,10 @@ use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
 use epochal_dsl::sort;
 use epochal_gateway::Reader;
-use epochal_model::{FieldId, FieldKind, Index, Query, Schema, Search, SourceFilter, Total};
+use epochal_model::{FieldId, FieldKind, Hit, Index, Query, Schema, Search, Total};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Analyzer, Token, normalized};
+use futures::future::BoxFuture;
 use serde_json::{Value as Json, json};
 use std::ops::Range;
 
@@ -49,13 +52,16 @@ pub struct Corpus<'a> {
     pub meter: Meter<'a>,
 }
 
+/// Gives for each of some hits what the search shows of its document: members of JSON, each with its leading comma.
+pub type Describe<'a> = &'a (dyn Fn(Vec<Hit>) -> BoxFuture<'a, Result<Vec<Vec<u8>>>> + Sync);
+
 /// The answers to all of a search's suggesters, each after its kind and its name, as JSON.
 #[derive(Default)]
 pub struct Suggestions(Vec<(&'static str, String, Vec<u8>)>);
 
 impl Suggestions {
-    /// Answers a search's `suggest`. A completion shows so much of its document.
-    pub async fn find(corpus: Corpus<'_>, all: Json, source: &SourceFilter) -> Result<Suggestions> {
+    /// Answers a search's `suggest`.
+    pub async fn find(corpus: Corpus<'_>, all: Json, describe: Describe<'_>) -> Result<Suggestions> {
         let mut all = json::members("suggest", all)?;
         let shared_text = all.shift_remove("text");
         if all.len() > MAX_SUGGESTERS {
@@ -80,7 +86,7 @@ impl Suggestions {
             let answer = match kind {
                 "term" => term::suggest(corpus, options, &text, &mut words_left).await?,
                 "phrase" => phrase::suggest(corpus, options, &text, &mut words_left).await?,
-                _ => completion::suggest(corpus, options, &text, source).await?,
+                _ => completion::suggest(corpus, options, &text, describe).await?,
             };
             answers.push((kind, name, answer));
         }

@@ -4,7 +4,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::minimum_should_match;
 use epochal_gateway::Frequency;
-use epochal_model::{Bool, Field, FieldId, FieldKind, Index, Query, Schema, SourceFilter};
+use epochal_model::{Bool, Field, FieldId, FieldKind, Index, Pattern, Query, Schema, SourceFilter};
 use epochal_source::Analyzer;
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,6 +99,12 @@ impl<'a> Likeness<'a> {
                         return Err(Failure::illegal(reason).in_search_phase());
                     }
                     fields.extend((has_words(field) && !fields.contains(&id)).then_some(id));
+                }
+                let mut others = fields_with_words(schema);
+                others.retain(|id| !fields.contains(id));
+                for pattern in names.iter().filter(|name| name.contains('*')).map(|name| Pattern::new(name)) {
+                    corpus.meter.check_time()?;
+                    fields.extend(others.extract_if(.., |id| pattern.fits(&schema.field(*id).name)));
                 }
             }
         }

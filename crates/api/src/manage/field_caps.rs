@@ -6,7 +6,7 @@ use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::meter::Meter;
 use epochal_gateway::Reader;
-use epochal_model::{Index, Pattern};
+use epochal_model::{Index, Pattern, Variety};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -93,7 +93,7 @@ fn capabilities(index: &Index, patterns: &[Pattern], meter: Meter) -> Result<BTr
     let mut found = BTreeMap::new();
     for field in &index.schema.fields {
         meter.check_time()?;
-        if !patterns.iter().any(|pattern| pattern.fits(&field.name)) {
+        if field.variety() == Some(Variety::IpOrder) || !patterns.iter().any(|pattern| pattern.fits(&field.name)) {
             continue;
         }
         for (dot, _) in field.path.match_indices('.') {
@@ -101,7 +101,8 @@ fn capabilities(index: &Index, patterns: &[Pattern], meter: Meter) -> Result<BTr
             let capability = Capability { type_name: type_of(object), is_searchable: false, is_aggregatable: false };
             found.insert(object.to_owned(), capability);
         }
-        let type_name = type_of(&field.name);
+        let parent = field.name.rsplit_once('.').filter(|_| field.variety().is_some_and(Variety::is_generated));
+        let type_name = type_of(parent.map_or(&field.name, |(parent, _)| parent));
         let capability = Capability { type_name, is_searchable: field.indexed, is_aggregatable: field.doc_values };
         found.insert(field.name.clone(), capability);
     }

@@ -40,7 +40,7 @@ pub struct Context<'a> {
     pub warnings: &'a Warnings,
     /// Whether the cluster is at a version that obeys `norms`.
     pub has_norms: bool,
-    /// Whether the cluster is at a version that obeys `index_prefixes`.
+    /// Whether the cluster is at a version that obeys `index_prefixes`, and `index_options` too.
     pub has_prefixes: bool,
     /// Whether the index's settings give fields other defaults.
     pub has_defaults: bool,
@@ -78,6 +78,10 @@ fn remove_below(parent: &mut Map<String, Json>, context: Context) {
 fn remove_from_field(field: &mut Map<String, Json>, context: Context) {
     let is_text = field.get("type").is_some_and(|kind| kind == "text" || kind == "search_as_you_type");
     let takes_prefixes = field.get("type").is_some_and(|kind| kind == "text");
+    let formats = field.get("format").and_then(Json::as_str).unwrap_or("strict_date_optional_time");
+    if field.get("print_format").is_some_and(|given| given.as_str() == formats.split("||").next()) {
+        field.shift_remove("print_format");
+    }
     field.retain(|option, value| {
         let warning = match (option.as_str(), text_of(value).as_str()) {
             _ if is_among(&FIELD_DEFAULTS, option, value) => return false,
@@ -91,8 +95,9 @@ fn remove_from_field(field: &mut Map<String, Json>, context: Context) {
             ("norms", "true" | "false") => {
                 "[norms] has no effect on this type, or before the upgrade to cluster version 8 is finished".into()
             }
+            ("index_options", "docs") if is_text && context.has_prefixes => return true,
             ("index_options", "docs") if is_text => {
-                "[index_options] has no effect: a word's frequency always counts in a text's score".into()
+                "[index_options] is not kept before the upgrade to cluster version 9 is finished".into()
             }
             ("index_options", "docs" | "freqs" | "positions" | "offsets") => return false,
             _ if TUNING.contains(&option.as_str()) => format!("[{option}] has no effect here, and is not kept"),

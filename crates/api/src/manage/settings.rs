@@ -312,7 +312,12 @@ pub fn result_window(schema: &Schema) -> u64 {
 }
 
 /// `PUT _settings`. All of its indexes change in one epoch.
-pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Result<Reply> {
+pub async fn change(request: Request<'_>, expression: Option<&str>) -> Result<Reply> {
+    change_all(request, expression).await.map(|_| Reply::ok(&json!({"acknowledged": true})))
+}
+
+/// Gives the names of the indexes.
+async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Result<Vec<String>> {
     let mut body = json::parse(&request.required_body()?, request.meter())?;
     if let Some(inner) = body.as_object_mut().filter(|body| body.len() == 1).and_then(|it| it.remove("settings")) {
         body = inner;
@@ -332,9 +337,11 @@ pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Resul
     let terms = request.terms()?;
     request.body.clear();
 
-    let chosen = indexes::read(&mut request, expression, |_, index| (index.id, index.shards)).await?.value;
+    let chosen =
+        indexes::read(&mut request, expression, |_, index| (index.id, index.shards, index.name.clone())).await?.value;
+    let names = chosen.iter().flatten().map(|(.., name)| name.clone()).collect();
     let chosen = chosen.and_then(|chosen| {
-        let unchanged = |(id, own)| shards.is_none_or(|asked| asked == own).then_some(id);
+        let unchanged = |(id, own, _)| shards.is_none_or(|asked| asked == own).then_some(id);
         chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
     });
     let change = SettingsChange { settings: kept, preserves_existing };
@@ -364,14 +371,16 @@ pub async fn change(mut request: Request<'_>, expression: Option<&str>) -> Resul
         Err(failure) => indexes::refuse_unless_applied(&request, terms.key, failure).await,
     };
     changed.map_err(|failure| indexes::name_missing_index(failure, expression.unwrap_or("*")))?;
-    Ok(Reply::ok(&json!({"acknowledged": true})))
+    Ok(names)
 }
 
 /// `PUT /{index}/_block/{kind}`
 pub async fn block(request: Request<'_>, expression: &str, kind: &str) -> Result<Reply> {
     request.object("block")?.finish()?;
     let body = json!({format!("blocks.{kind}"): true}).to_string().into();
-    change(Request { body, ..request }, Some(expression)).await
+    let names = change_all(Request { body, ..request }, Some(expression)).await?;
+    let indexes = Vec::from_iter(names.iter().map(|name| json!({"name": name, "blocked": true})));
+    Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": indexes})))
 }
 
 /// All of an index's settings, nested.

@@ -107,9 +107,6 @@ impl Answer {
         separated(out, self.found.hits.iter().zip(&self.documents).enumerate(), |out, (place, (hit, document))| {
             let origin = *origins.next().unwrap_or(&0);
             emit!(out, &openings[origin][..]);
-            if !body.fields.hides_metadata {
-                emit!(out, r#","_id":"#, Quoted(&document.id));
-            }
             self.write_hit(
                 out,
                 body,
@@ -152,21 +149,33 @@ impl Answer {
         emit!(out, r#","_shards":{"total":"#, shards, r#","successful":"#, shards, r#","skipped":0,"failed":0}"#);
     }
 
-    /// Writes what follows the id.
+    /// Writes what follows the name of the index.
     fn write_hit(&self, out: &mut Vec<u8>, body: &SearchBody, order: &Order, hit: &Hit, document: &Document) {
-        if body.show_version {
-            emit!(out, r#","_version":"#, document.version);
-        }
-        if body.show_seq_no {
-            emit!(out, r#","_seq_no":"#, document.seq, r#","_primary_term":"#, PRIMARY_TERM);
-        }
+        write_identity(out, body, document);
         emit!(out, r#","_score":"#, Quoted(order.score(hit).filter(|_| self.shows_scores(body))));
-        if let Some(routing) = &document.routing {
-            emit!(out, r#","_routing":"#, Quoted(routing));
-        }
-        if let Some(source) = &document.source {
-            emit!(out, r#","_source":"#, &source[..]);
-        }
+        write_source(out, document);
         order.write_values(out, hit);
+    }
+}
+
+pub fn write_identity(out: &mut Vec<u8>, body: &SearchBody, document: &Document) {
+    if !body.fields.hides_metadata {
+        emit!(out, r#","_id":"#, Quoted(&document.id));
+    }
+    if body.show_version {
+        emit!(out, r#","_version":"#, document.version);
+    }
+    if body.show_seq_no {
+        emit!(out, r#","_seq_no":"#, document.seq, r#","_primary_term":"#, PRIMARY_TERM);
+    }
+}
+
+/// With the routing before it.
+pub fn write_source(out: &mut Vec<u8>, document: &Document) {
+    if let Some(routing) = &document.routing {
+        emit!(out, r#","_routing":"#, Quoted(routing));
+    }
+    if let Some(source) = &document.source {
+        emit!(out, r#","_source":"#, &source[..]);
     }
 }

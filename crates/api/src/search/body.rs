@@ -4,6 +4,7 @@ use super::aggregations::Aggregations;
 use super::fields::Wishes;
 use super::inner_hits::InnerHits;
 use super::rescore::Rescorer;
+use super::several::Among;
 use super::{Target, scroll};
 use crate::manage::selection::Selection;
 use crate::manage::settings::{MAX_RESULT_WINDOW, result_window};
@@ -11,14 +12,15 @@ use crate::pins;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
+use epochal_dsl::lookups::Lookups;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::{Params, parse_duration};
-use epochal_dsl::sort::{self, Order};
+use epochal_dsl::sort::{self, Order, SortTypes};
 use epochal_dsl::source_filter;
 use epochal_dsl::{query, url_query};
 use epochal_gateway::PinUse;
 use epochal_model::{
-    Bool, Function, FunctionScore, NestedId, Query, Schema, Search, Slot, SortBy, SortKey, SourceFilter, Value,
+    Bool, Function, FunctionScore, Index, NestedId, Query, Schema, Search, Slot, SortBy, SortKey, SourceFilter, Value,
     WeightedFunction,
 };
 use epochal_platform::in_proportion_to;
@@ -65,6 +67,10 @@ pub struct SearchBody {
     pub suggest: Option<Json>,
     /// Its number, and how many there are.
     slice: Option<(u64, u64)>,
+    /// Whether those go by `_seq_no` at any cluster version.
+    has_old_slices: bool,
+    /// Set if its index is one of several.
+    among: Option<Arc<Among>>,
     /// Patterns of indexes, each with what their scores are multiplied by.
     pub indices_boost: Vec<(String, f32)>,
     /// The nested objects that it searches, if it is for the inner hits of a `nested` query.
@@ -209,6 +215,8 @@ impl SearchBody {
             bytes: 0,
             selection: Selection::default(),
             scrolls_after: None,
+            has_old_slices: false,
+            among: None,
             chooses_writes: false,
             leaves_out: None,
             respelled: Arc::default(),
@@ -296,14 +304,12 @@ impl SearchBody {
         Err(Failure::invalid(&format!("{obstacle} in a scroll context")))
     }
 
-    /// Each slice of a scroll has an epoch of its own, so slices that go by `_seq_no` would miss edited documents.
-    pub fn check_slice_of_scroll(&self, version: ClusterVersion) -> Result<()> {
-        if self.slice.is_some() && version < ClusterVersion::V9 {
-            return Err(Failure::illegal(
-                "a scroll with a [slice] needs cluster version 9: finish the upgrade, or take the slices under one [pit]",
-            ));
-        }
-        Ok(())
+    pub fn is_sliced(&self) -> bool {
+        self.slice.is_some()
+    }
+
+    pub fn with_old_slices(&self) -> SearchBody {
+        SearchBody { has_old_slices: true, ..self.clone() }
     }
 
     /// Such a scroll goes through one index after another, so its hits must need no order.
@@ -348,9 +354,9 @@ impl SearchBody {
         SearchBody { size: 0, count_up_to: Some(COUNT_ALL), scrolls_after, ..self.clone() }
     }
 
-    /// `from`, and what to ask of each of so many indexes: all hits up to the end of the page.
-    pub fn for_each_index(&self, count: usize) -> Result<(usize, SearchBody)> {
-        if count == 0 {
+    /// `from`, and what to ask of each of some indexes: all hits up to the end of the page.
+    pub fn for_each_index(&self, indexes: &[Arc<Index>], meter: Meter) -> Result<(usize, SearchBody)> {
+        if indexes.is_empty() {
             let mut bare = SearchBody::parse_without_url(Object::empty("search"), None)?;
             bare.count_up_to = self.count_up_to;
             return Ok((0, bare));
@@ -358,8 +364,19 @@ impl SearchBody {
         if self.collapse.is_some() || self.suggest.is_some() || self.profile {
             return Err(Failure::illegal("[collapse], [suggest] and [profile] need one index, not several indexes"));
         }
-        let aggregations = self.aggregations.as_ref().map(epochal_dsl::merged::for_each_index).transpose()?;
-        Ok((self.from, SearchBody { from: 0, size: self.from + self.size, aggregations, ..self.clone() }))
+        let mut sort = SortTypes::default();
+        for index in indexes.iter().filter(|_| !self.sort.is_empty()) {
+            let (scratch, lookups) = (meter.account.part(), Lookups::default());
+            let meter = Meter { lookups: Some(&lookups), ..meter.on(&scratch) };
+            meter.spend(self.bytes)?;
+            sort.add(&in_proportion_to(self.bytes, || Order::parse(&index.schema, None, self.sort.clone(), meter))?)?;
+        }
+        let among = Some(Arc::new(Among { indexes: indexes.to_vec(), sort }));
+        Ok((self.from, SearchBody { from: 0, size: self.from + self.size, among, ..self.clone() }))
+    }
+
+    pub fn with_aggregations(self, aggregations: Json) -> SearchBody {
+        SearchBody { aggregations: Some(aggregations), ..self }
     }
 
     pub fn aggregations(&self) -> Option<&Json> {
@@ -402,6 +419,9 @@ impl SearchBody {
             return Err(failure);
         }
         let mut order = Order::parse(schema, self.within, self.sort.clone(), meter)?;
+        if let Some(among) = &self.among {
+            order.agree_with(&among.sort);
+        }
         if self.scrolls_after.is_some() && query == Query::All {
             order = order.knowing_equal_scores();
         }
@@ -416,13 +436,16 @@ impl SearchBody {
             return Err(Failure::invalid("paging by a [random_score] needs a [seed] or a [pit]"));
         }
         let after = self.search_after.as_deref().map(|values| order.after(values, meter)).transpose()?;
-        let aggregations = self.aggregations.clone().map(|all| Aggregations::parse(schema, all, meter));
+        let among = self.among.as_ref().map_or(&[][..], |among| &among.indexes);
+        let aggregations = self.aggregations.clone().map(|all| Aggregations::parse(schema, among, all, meter));
         let aggregations = aggregations.transpose()?.unwrap_or_default();
         if self.slice.is_some() && self.pit().is_none() && self.scrolls_after.is_none() {
             return Err(Failure::invalid("[slice] can only be used with a scroll or a point in time"));
         }
         let query = match self.slice {
-            Some(slice) if meter.cluster_version >= ClusterVersion::V9 => sliced_by_id(query, slice),
+            Some(slice) if meter.cluster_version >= ClusterVersion::V9 && !self.has_old_slices => {
+                sliced_by_id(query, slice)
+            }
             Some(slice) => sliced_by_seq_no(query, slice),
             None => query,
         };
@@ -437,7 +460,9 @@ impl SearchBody {
         };
         self.add_hidden_keys(&mut order, &mut search, meter.cluster_version);
         if let Some(after) = &self.scrolls_after {
-            if after.as_ref().is_some_and(|after| !sort::fit_keys(schema, &search.sort, after)) {
+            // A plan that lacks a lookup is never run, and may have other keys than the one that is.
+            let is_final = meter.lookups.is_none_or(|lookups| lookups.wanted().is_none());
+            if is_final && after.as_ref().is_some_and(|after| !sort::fit_keys(schema, &search.sort, after)) {
                 return Err(scroll::not_an_id());
             }
             search.after = after.clone();

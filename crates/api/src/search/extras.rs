@@ -2,13 +2,13 @@
 
 use super::body::SearchBody;
 use super::profile::Searcher;
-use super::{fetch, inner_hits};
+use super::{answer, fetch, inner_hits};
 use crate::request::meter_of;
 use epochal_dsl::failure::Result;
 use epochal_dsl::query::Parts;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
 use epochal_dsl::sort;
-use epochal_model::{Bool, Document, Found, Query, Search, SourceFilter};
+use epochal_model::{Bool, Document, Found, Hit, Query, Search, SourceFilter, Total};
 use std::collections::BTreeSet;
 
 /// What is around an id that is shown as a field.
@@ -68,6 +68,22 @@ pub async fn of_hits(
         inner_hits::write(searcher, &inner_hits, whole_documents, &mut extras).await?;
     }
     Ok(extras)
+}
+
+/// For each suggested document, all that a hit would show of it, in the same form.
+pub async fn of_completions(searcher: &Searcher<'_>, body: &SearchBody, hits: Vec<Hit>) -> Result<Vec<Vec<u8>>> {
+    let found = Found { total: Total::Exactly(0), hits, max_score: None, aggregations: Vec::new() };
+    let documents = fetch(searcher, &found, &body.source).await?;
+    let extras = of_hits(searcher, body, Parts::default(), &found, &documents).await?;
+    meter_of(searcher.reader).spend(crate::get::room_for(&documents))?;
+    let describe = |(mut document, extras): (Document, Vec<u8>)| {
+        epochal_source::hide_source(&searcher.index.schema, &mut document);
+        let mut out = Vec::new();
+        answer::write_identity(&mut out, body, &document);
+        answer::write_source(&mut out, &document);
+        [out, extras].concat()
+    };
+    Ok(documents.into_iter().zip(extras).map(describe).collect())
 }
 
 /// The versions of those documents that a query matches.

@@ -6,7 +6,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::query::flat;
 use epochal_dsl::sort::kind_with_doc_values;
-use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Schema};
+use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Precision, Schema};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Notation, flat_term, flat_values, key_as_string};
 use serde_json::{Map, Value as Json};
@@ -212,7 +212,7 @@ impl View {
                 values.sort_by_cached_key(encoded);
                 // Doc values show all the digits of a double.
                 for value in values.iter_mut().filter(|_| kind == FieldKind::Float) {
-                    *value = value.as_f64().map(|float| f64::from(float as f32)).into();
+                    *value = value.as_f64().zip(Precision::of(field)).map(|(float, it)| it.round(float)).into();
                 }
             }
             _ => {}

@@ -47,16 +47,18 @@ async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
     if path.len() > 1024 || path.contains('*') {
         return Err(Failure::illegal("the [path] of a lookup must be that of one field"));
     }
-    let filter = SourceFilter::Paths { includes: vec![path], excludes: Vec::new() };
+    let filter = SourceFilter::Paths { includes: vec![path.clone()], excludes: Vec::new() };
     let found = reader.get(&*indexes::find(reader, &index)?, &[id], &filter).await?.pop().flatten();
     let Some(source) = found.and_then(|document| document.source) else { return Ok(Vec::new()) };
-    let (mut open, mut values) = (vec![json::parse_search(&source, meter_of(reader))?], Vec::new());
-    while let Some(value) = open.pop() {
+    // Each value is kept with what is left of the path.
+    let (mut open, mut values) = (vec![(json::parse_search(&source, meter_of(reader))?, &path[..])], Vec::new());
+    while let Some((value, rest)) = open.pop() {
+        let after = |key: &str| if key == rest { Some("") } else { rest.strip_prefix(key)?.strip_prefix('.') };
         match value {
-            Json::Object(members) => open.extend(members.into_iter().map(|(_, inner)| inner)),
-            Json::Array(items) => open.extend(items),
+            Json::Object(members) => open.extend(members.into_iter().filter_map(|(key, it)| Some((it, after(&key)?)))),
+            Json::Array(items) => open.extend(items.into_iter().map(|item| (item, rest))),
             Json::Null => {}
-            value => values.push(value),
+            value => values.extend(rest.is_empty().then_some(value)),
         }
     }
     Ok(values)

@@ -148,20 +148,21 @@ async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<R
 pub async fn multi_search(mut request: Request<'_>, index: Option<&str>, form: Form) -> Result<Reply> {
     json::check_size(&request.body)?;
     let selection = Selection::from_params(&mut request.params)?;
-    let mut bodies = in_proportion_to(request.body.len() * 10, || {
+    let mut searches = in_proportion_to(request.body.len() * 10, || {
         parse_searches(&request.body, index, selection, form, request.meter())
     })?;
-    let typed_keys = take_common_params(&mut request, &mut bodies)?;
-    let bodies = &bodies;
+    let typed_keys = take_common_params(&mut request, searches.iter_mut().flatten())?;
+    let searches = &searches;
+    let pits = || searches.iter().flatten().filter_map(SearchBody::pit);
     request.params.ignore(&["max_concurrent_searches"]);
-    if let Some(timeout) = bodies.iter().filter_map(|body| body.timeout).min() {
+    if let Some(timeout) = searches.iter().flatten().filter_map(|body| body.timeout).min() {
         request.deadline.set(timeout);
     }
-    let longest = bodies.iter().filter_map(SearchBody::pit).max_by_key(|pit| pit.keep_alive);
+    let longest = pits().max_by_key(|pit| pit.keep_alive);
     let mut options = request.read_options(longest)?;
     request.params.finish()?;
     // A search that gives no keep-alive means the one that the pin was opened with, which may be longer still.
-    let as_opened = bodies.iter().filter_map(SearchBody::pit).find(|pit| pit.keep_alive.is_none());
+    let as_opened = pits().find(|pit| pit.keep_alive.is_none());
     let as_opened = as_opened.filter(|_| longest.is_some_and(|pit| pit.keep_alive.is_some()));
     if as_opened.is_some() {
         request.read(ReadOptions { pin: as_opened, ..options }, |_| async { Ok(()) }).await?;
@@ -177,10 +178,13 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>, form: F
                 if place >= CONCURRENT_SEARCHES {
                     tokio::task::yield_now().await;
                 }
-                own_fault(run(reader, &bodies[place]).await)
+                match &searches[place] {
+                    Ok(body) => own_fault(run(reader, body).await.map(|answer| (answer, body))),
+                    Err(failure) => Ok(Err(failure.clone())),
+                }
             })
         };
-        let searches = (0..bodies.len()).map(start);
+        let searches = (0..searches.len()).map(start);
         Ok::<_, Error>(Ok(stream::iter(searches).buffered(CONCURRENT_SEARCHES).try_collect::<Vec<_>>().await?))
     };
     let read = request.read(options, run_all).await?;
@@ -194,11 +198,11 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>, form: F
         let took_ms = request.deadline.took_ms();
         emit!(&mut out, r#"{"took":"#, took_ms, r#","responses":["#);
         let meter = request.meter();
-        let in_time = answers.iter().zip(bodies).take_while(|_| meter.check_time().is_ok());
-        let write = |out: &mut Vec<u8>, (answer, body): (&Result<Answer>, &SearchBody)| {
+        let in_time = answers.iter().take_while(|_| meter.check_time().is_ok());
+        let write = |out: &mut Vec<u8>, answer: &Result<(Answer, &SearchBody)>| {
             out.push(b'{');
             match answer {
-                Ok(answer) => answer.write_members(out, body, took_ms, typed_keys),
+                Ok((answer, body)) => answer.write_members(out, body, took_ms, typed_keys),
                 Err(failure) => failure.write_error(out),
             }
             if answer.is_ok() || !needs_bare_errors(request.headers) {
@@ -226,23 +230,27 @@ const HARMLESS_OPTIONS: &[&str] = &[
 ];
 
 /// Returns `typed_keys`.
-fn take_common_params(request: &mut Request<'_>, bodies: &mut [SearchBody]) -> Result<bool> {
+fn take_common_params<'a>(
+    request: &mut Request<'_>,
+    bodies: impl IntoIterator<Item = &'a mut SearchBody>,
+) -> Result<bool> {
     request.params.ignore(HARMLESS_OPTIONS);
     request.params.take_preference()?;
     if request.params.flag("rest_total_hits_as_int")? == Some(true) {
-        bodies.iter_mut().try_for_each(SearchBody::show_total_as_number)?;
+        bodies.into_iter().try_for_each(SearchBody::show_total_as_number)?;
     }
     Ok(request.params.flag("typed_keys")?.unwrap_or(false))
 }
 
-/// At least one, and all under the same point in time or under none.
+/// At least one, and all under the same point in time or under none. As in OpenSearch, a malformed search fails them all, and
+/// one that cannot be run, or whose template cannot be filled in, fails alone.
 fn parse_searches(
     text: &[u8],
     default_index: Option<&str>,
     selection: Selection,
     form: Form,
     meter: Meter,
-) -> Result<Vec<SearchBody>> {
+) -> Result<Vec<Result<SearchBody>>> {
     let object = |name, line: &[u8]| match line {
         [] => Ok(Object::empty(name)),
         line => Object::new(name, json::parse_search(line, meter)?),
@@ -267,14 +275,20 @@ fn parse_searches(
         let index = index.as_deref().or(default_index);
         meter.spend(size_of::<SearchBody>() + index.map_or(0, str::len))?;
         let before = meter.account.charged();
-        let mut body = SearchBody::parse_without_url(form.read(object("search", line)?, meter)?, index)?;
-        body.bytes = meter.account.charged() - before;
-        body.selection = selection;
-        bodies.push(body);
+        let parsed = form.read(object("search", line)?, meter).and_then(|it| SearchBody::parse_without_url(it, index));
+        bodies.push(match own_fault(parsed)? {
+            Err(failure) if form == Form::Plain && !failure.is_in_search_phase() => return Err(failure),
+            parsed => parsed.map(|mut body| {
+                (body.bytes, body.selection) = (meter.account.charged() - before, selection);
+                body
+            }),
+        });
     }
-    let pin = |body: &SearchBody| body.pit().map(|pit| pit.pin);
-    let first = pin(bodies.first().ok_or_else(|| Failure::invalid("no requests added"))?);
-    if bodies.iter().any(|body| pin(body) != first) {
+    if bodies.is_empty() {
+        return Err(Failure::invalid("no requests added"));
+    }
+    let mut pins = bodies.iter().flatten().map(|body| body.pit().map(|pit| pit.pin));
+    if pins.next().is_some_and(|first| pins.any(|pin| pin != first)) {
         return Err(Failure::illegal(
             "the searches of one [msearch] share an epoch, so all need the same [pit] or none",
         ));
@@ -438,7 +452,8 @@ async fn find_answer(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> R
     let suggestions = match body.suggest.clone() {
         None => Suggestions::default(),
         Some(suggesters) => {
-            Suggestions::find(Corpus { reader, index: &index, meter }, suggesters, &body.source).boxed().await?
+            let describe = |hits| extras::of_completions(&searcher, body, hits).boxed();
+            Suggestions::find(Corpus { reader, index: &index, meter }, suggesters, &describe).boxed().await?
         }
     };
     if body.explain && !found.hits.is_empty() {
@@ -488,6 +503,7 @@ mod tests {
         };
         Ok(parse_searches(text.as_bytes(), Some("a"), Selection::default(), Form::Plain, Meter::unlimited())?
             .into_iter()
+            .flatten()
             .map(name)
             .collect())
     }

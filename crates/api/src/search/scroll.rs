@@ -16,7 +16,7 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
-use epochal_gateway::{Pin, PinUse, Read, ReadOptions, Reader};
+use epochal_gateway::{OldSlices, Pin, PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Account, Epoch, Error, ErrorKind, Index, Total, Value, WallTime};
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
@@ -139,14 +139,13 @@ impl Scroll {
         let mut is_again = false;
         loop {
             let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
-            let choose = |reader| async move { own_fault(name_to_pin(&reader, body)) };
+            let choose = |reader| async move { own_fault(what_to_pin(&reader, body, now)) };
             let chosen = request.read(options, choose).await?;
-            let Some(name) = chosen.value? else { return Ok(None) };
-            let opened = if is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await? {
-                request.gateway.open_pin_of_scroll(now, keep_alive, request.deadline.left()).await
-            } else {
-                request.gateway.open_pin(&name, now, keep_alive, request.deadline.left()).await
-            };
+            let Some((name, slices)) = chosen.value? else { return Ok(None) };
+            let is_for_any = is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await?;
+            let name = (!is_for_any).then_some(name.as_str());
+            let opened =
+                request.gateway.open_pin_of_scroll(name, slices, now, keep_alive, request.deadline.left()).await;
             let pin = match opened {
                 // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
                 Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => {
@@ -182,13 +181,13 @@ impl Scroll {
         account: &Account,
         body: &SearchBody,
     ) -> Result<Option<Read<Answer>>> {
-        let now = self.now;
+        let (now, pin) = (self.now, self.pin());
         let read = |reader: Reader| async move {
             let indexes = body.indexes(&reader).unwrap_or_default();
             if !indexes.iter().any(|index| reader.is_deleted_since(index.id)) {
                 return Err(ended());
             }
-            own_fault(page(&reader.asked_at(now), body, Cursor::default()).await)
+            own_fault(page(&reader.asked_at(now), body, pin, Cursor::default()).await)
         };
         match request.gateway.read_unpinned(account, self.pin().epoch, request.deadline.left(), read).await {
             Err(error) if error.kind == ErrorKind::PinMissing => Ok(None),
@@ -215,7 +214,7 @@ impl Scroll {
                     return Err(ended());
                 }
             }
-            own_fault(page(&reader.asked_at(now), body, cursor.clone()).await)
+            own_fault(page(&reader.asked_at(now), body, pit.pin, cursor.clone()).await)
         };
         let read = request.gateway.read_for(account, options, read).await?;
         self.turn(read)
@@ -266,21 +265,25 @@ impl Scroll {
 }
 
 /// An alias of one index is pinned by its own name, which the coordinator looks up in the very epoch that it pins.
-fn name_to_pin(reader: &Reader, body: &SearchBody) -> Result<Option<String>> {
-    match &body.target {
-        Target::Index(name) if reader.index(name).is_ok() => Ok(Some(name.clone())),
-        _ => Ok(body.indexes(reader)?.first().map(|index| index.name.clone())),
-    }
+fn what_to_pin(reader: &Reader, body: &SearchBody, now: WallTime) -> Result<Option<(String, OldSlices)>> {
+    let Some(index) = body.indexes(reader)?.into_iter().next() else { return Ok(None) };
+    let name = match &body.target {
+        Target::Index(name) if reader.index(name).is_ok() => name,
+        _ => &index.name,
+    };
+    let slices = if body.is_sliced() { reader.old_slices_of(index.id, now) } else { OldSlices::default() };
+    Ok(Some((name.clone(), slices)))
 }
 
 fn ended() -> Error {
     ErrorKind::PinMissing.because("the scroll has ended")
 }
 
-async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
+async fn page(reader: &Reader, body: &SearchBody, pin: Pin, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
+    let as_before = (body.is_sliced() && reader.has_old_slices(pin)).then(|| Box::new(body.with_old_slices()));
+    let body = as_before.as_deref().unwrap_or(body);
     let is_first = cursor.total.is_none();
     if is_first {
-        body.check_slice_of_scroll(reader.cluster_version())?;
         let indexes = body.indexes(reader)?;
         cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
         if let Target::Index(names) = &body.target {

@@ -1,12 +1,15 @@
 //! A search of several indexes. Each is searched alone, at the same epoch, and their answers are merged.
 
+use super::aggregations::{Aggregations, check_buckets};
 use super::answer::Answer;
 use super::body::SearchBody;
 use super::run_on;
 use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_dsl::sort::Order;
-use epochal_dsl::{json, merged};
+use epochal_dsl::json;
+use epochal_dsl::merged::Merger;
+use epochal_dsl::meter::Meter;
+use epochal_dsl::sort::{Order, SortTypes};
 use epochal_gateway::Reader;
 use epochal_model::{Found, Index, Schema, Total};
 use serde_json::Value as Json;
@@ -18,6 +21,12 @@ const MAX_HITS: usize = 50_000;
 const MAX_BOOSTS: usize = 256;
 /// Reading the indexes' aggregations and adding them up is like scanning them so many times, and takes as much memory.
 const WORK_FOR_A_BYTE: usize = 60;
+
+/// What the search of each index knows of all of them.
+pub struct Among {
+    pub indexes: Vec<Arc<Index>>,
+    pub sort: SortTypes,
+}
 
 /// What the answer of several indexes has in place of one's.
 pub struct Merged {
@@ -51,21 +60,30 @@ pub fn boost_of(reader: &Reader, index: &Index, boosts: &[(String, f32)]) -> Res
 }
 
 pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
-    let (from, of_each) = body.for_each_index(indexes.len())?;
+    let meter = meter_of(reader);
+    let (from, mut of_each) = body.for_each_index(&indexes, meter)?;
+    let asked = body.aggregations().filter(|_| !indexes.is_empty());
+    let mut merger = asked.map(|asked| Merger::new(asked, &indexes)).transpose()?;
+    if let Some(merger) = &mut merger {
+        while merger.has_choice() {
+            let (counting, mut parts) = (of_each.with_size(0).with_aggregations(merger.request()?), Vec::new());
+            for index in &indexes {
+                parts.extend(text_of(&run_on(reader, &counting, index.clone()).await?.aggregations));
+            }
+            merge(&parts, meter.on(&meter.account.part()), |parts| merger.choose(parts))?;
+        }
+        of_each = of_each.with_aggregations(merger.request()?);
+    }
     let mut count = 0;
     let mut is_more = false;
     let (mut rows, mut orders, mut parts) = (Vec::new(), Vec::<Order>::new(), Vec::new());
     let mut max_score = None;
-    let meter = meter_of(reader);
     for (origin, index) in indexes.iter().enumerate() {
         let Answer { found, documents, highlights, extras, order, aggregations, .. } =
             run_on(reader, &of_each, index.clone()).await?;
-        orders.iter().try_for_each(|other| other.check_comparable(&order))?;
         orders.push(order);
         max_score = found.max_score.into_iter().chain(max_score).reduce(f32::max);
-        let mut text = Vec::new();
-        aggregations.write(&mut text, true);
-        parts.extend(text.strip_prefix(br#","aggregations":"#).map(<[u8]>::to_vec));
+        parts.extend(text_of(&aggregations));
         let (Total::Exactly(part) | Total::MoreThan(part)) = found.total;
         count += part;
         is_more = is_more || found.total == Total::MoreThan(part);
@@ -84,14 +102,11 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     let limit = of_each.count_up_to.unwrap_or(0);
     meter.in_turn(100 * rows.len(), || rows.sort_by(|a, b| orders[a.4].compare(&a.0, &orders[b.4], &b.0)))?;
     let page = rows.into_iter().take(of_each.size()).skip(from);
-    let aggregations = body.aggregations().filter(|_| !parts.is_empty()).map(|asked| {
-        let work = WORK_FOR_A_BYTE * parts.iter().map(Vec::len).sum::<usize>();
-        meter.spend(work)?;
-        meter.in_turn(work, || {
-            let parts = Vec::from_iter(parts.iter().map(|text| serde_json::from_slice(text).unwrap_or(Json::Null)));
-            let add_up = |typed_keys| merged::add_up(asked, &Vec::from_iter(&parts), typed_keys).map(Json::Object);
-            Ok::<_, Failure>([add_up(false)?, add_up(true)?])
-        })?
+    let aggregations = merger.filter(|_| !parts.is_empty()).map(|merger| {
+        merge(&parts, meter, |parts| {
+            let [(plain, buckets), (typed, _)] = [merger.add_up(parts, false)?, merger.add_up(parts, true)?];
+            check_buckets(buckets).map(|()| [plain, typed])
+        })
     });
     let several = Some(Box::new(Merged { orders, aggregations: aggregations.transpose()? }));
     let (hits, documents, highlights, extras, origins) = page.collect();
@@ -114,4 +129,20 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
         suggestions: Default::default(),
         profile: None,
     })
+}
+
+fn text_of(aggregations: &Aggregations) -> Option<Vec<u8>> {
+    let mut text = Vec::new();
+    aggregations.write(&mut text, true);
+    text.strip_prefix(br#","aggregations":"#).map(<[u8]>::to_vec)
+}
+
+/// Reads the indexes' aggregations for some work on them, and charges for both.
+fn merge<T>(texts: &[Vec<u8>], meter: Meter, work: impl FnOnce(&[&Json]) -> Result<T>) -> Result<T> {
+    let cost = WORK_FOR_A_BYTE * texts.iter().map(Vec::len).sum::<usize>();
+    meter.spend(cost)?;
+    meter.in_turn(cost, || {
+        let parts = Vec::from_iter(texts.iter().map(|text| serde_json::from_slice(text).unwrap_or(Json::Null)));
+        work(&Vec::from_iter(&parts))
+    })?
 }

@@ -173,14 +173,24 @@ impl Compiler<'_> {
     /// The field is not looked at if an analyzer is named, and there is no fuzziness.
     pub(super) fn in_text(&mut self, field: FieldId, text: String, wanted: &Wanted) -> Result<Query> {
         let analyzer = wanted.analyzer_for(self.schema, field)?;
-        let stretches = self.stretches(analyzer, &text, wanted)?;
+        let query = self.analyzed(field, analyzer, &text, wanted)?;
+        // A document's shingles join even the words that its analyzer has added, so they may be of either kind.
+        let Some(other) = analyzer.following_readings() else { return Ok(query) };
+        Ok(match self.analyzed(field, other, &text, wanted)? {
+            other if other == query || other == wanted.without_words() => query,
+            other => Query::Best(vec![query, other], 0.0),
+        })
+    }
+
+    fn analyzed(&mut self, field: FieldId, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Query> {
+        let stretches = self.stretches(analyzer, text, wanted)?;
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
         // A filter can make words far longer than the text, and each is copied as a keyword is.
         let bytes: usize = stretches.iter().flatten().flatten().flatten().map(String::len).sum();
         self.meter.spend(COPIES_OF_A_KEYWORD * bytes.saturating_sub(text.len()))?;
 
-        let is_unfinished = self.is_unfinished(analyzer, &text, &stretches, wanted)?;
+        let is_unfinished = self.is_unfinished(analyzer, text, &stretches, wanted)?;
         while stretches.pop_if(|stretch| is_gap(stretch)).is_some() {}
         let skipped = stretches.drain(..stretches.iter().take_while(|stretch| is_gap(stretch)).count()).len();
         if stretches.is_empty() {

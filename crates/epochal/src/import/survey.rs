@@ -230,3 +230,12 @@ fn a_similarity_is_taken_with_its_parameters_and_its_fields() {
     }));
     assert_eq!(survey.unwrap().obstacles, [""; 0]);
 }
+
+#[test]
+fn a_print_format_is_an_obstacle_only_if_it_would_change_an_answer() {
+    let obstacles = |printed| {
+        let listed = json!({"type": "date", "format": "dd.MM.yyyy||epoch_millis", "print_format": printed});
+        Survey::of(&json!({"mappings": {"properties": {"listed": listed}}})).unwrap().obstacles.len()
+    };
+    assert_eq!(["dd.MM.yyyy", "yyyy"].map(obstacles), [0, 1]);
+}

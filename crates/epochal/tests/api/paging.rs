@@ -215,12 +215,10 @@ fn the_slices_of_a_scroll_give_each_document_once_though_it_is_edited_between_th
 }
 
 #[test]
-fn slices_need_a_point_in_time_before_version_9_which_keeps_them_through_the_upgrade() {
+fn a_point_in_time_keeps_its_slices_through_the_upgrade() {
     let mut server = Server::start_at(ClusterVersion::V8);
     let client = server.client();
     load(&client, json!({}), (0..100).map(|_| json!({"price": 0})));
-    let scroll = client.post("/shop/_search?scroll=1m", json!({"slice": {"id": 0, "max": 2}}));
-    refused(scroll, 400, "illegal_argument_exception", "[pit]");
     let pit = open_pit(&client);
     let slice = |client: Client, id| {
         hits(&client.post("/_search", json!({"pit": pit, "slice": {"id": id, "max": 2}, "size": 100})).ok()).to_vec()
@@ -267,4 +265,41 @@ fn tracking_scores_changes_no_order() {
     }
     let after = json!({"query": {"match": {"title": "oak"}}, "sort": "price", "search_after": [0], "size": 20});
     assert_eq!(hits(&client.post("/shop/_search?track_scores", after).ok()).len(), 10);
+}
+
+#[test]
+fn the_slices_of_a_scroll_agree_before_and_across_the_upgrade_and_then_go_by_the_id() {
+    for version in [ClusterVersion::V7, ClusterVersion::V8] {
+        let mut server = Server::start_at(version);
+        load(&server.client(), json!({}), (0..200).map(|_| json!({"price": 0})));
+        let read = |client: &Client, id: usize, seen: &mut Vec<Value>| {
+            let mut page =
+                client.post("/shop/_search?scroll=5m", json!({"slice": {"id": id, "max": 4}, "size": 20})).ok();
+            while !hits(&page).is_empty() {
+                seen.extend_from_slice(hits(&page));
+                page = client.post("/_search/scroll", json!({"scroll_id": page["_scroll_id"]})).ok();
+            }
+            format!("/_search/scroll/{}", page["_scroll_id"].as_str().unwrap())
+        };
+        // Each slice overlaps only the one before it, as in a pool of two workers.
+        let (mut seen, mut open) = (Vec::new(), None::<String>);
+        for id in 0..4 {
+            if id == 2 {
+                server.upgrade();
+            }
+            if let Some(earlier) = open.replace(read(&server.client(), id, &mut seen)) {
+                server.client().delete(&earlier).ok();
+            }
+        }
+        assert_each_once(&seen, 200, &json!("across the upgrade"));
+
+        let (client, mut seen) = (server.client(), Vec::new());
+        client.delete(&open.unwrap()).ok();
+        for id in 0..4 {
+            read(&client, id, &mut seen);
+            let edit = |n: usize| [json!({"update": {"_id": n.to_string()}}), json!({"doc": {"price": id + 1}})];
+            client.post_lines("/shop/_bulk", (0..200).flat_map(edit)).ok();
+        }
+        assert_each_once(&seen, 200, &json!("afterwards"));
+    }
 }

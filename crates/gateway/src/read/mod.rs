@@ -100,7 +100,7 @@ impl<T> Read<T> {
 pub struct Reader {
     pub(crate) gateway: Arc<Shared>,
     pub(crate) epoch: Epoch,
-    catalog: Arc<Catalog>,
+    pub(crate) catalog: Arc<Catalog>,
     kind: Kind,
     asked: WallTime,
     attempt: Arc<Attempt>,
@@ -626,6 +626,21 @@ impl Reader {
                 wanted,
             )
             .await
+        })
+    }
+
+    /// Those of some words that any document has. That may be a hidden one, so they are only to be searched for.
+    pub fn words_in_use<'a>(
+        &'a self,
+        index: &'a Index,
+        field: epochal_model::FieldId,
+        words: Vec<String>,
+    ) -> BoxFuture<'a, Result<Vec<String>, Error>> {
+        Box::pin(async move {
+            let (groups, wanted) = (IndexAtEpoch::new(self, index, None), epochal_search::Frequency::OfDocuments);
+            let counts =
+                epochal_search::frequencies(&groups, &self.gateway.estimates, index, field, &words, wanted).await?;
+            Ok(words.into_iter().zip(counts).filter(|(_, count)| *count > 0).map(|(word, _)| word).collect())
         })
     }
 

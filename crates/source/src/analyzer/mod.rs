@@ -22,6 +22,7 @@ mod normalize;
 mod pattern;
 mod porter;
 mod settings;
+mod shingles;
 mod snowball;
 mod synonyms;
 mod token;
@@ -59,11 +60,13 @@ pub struct Analyzer<'a> {
     rules: AnalysisRules,
     /// Unless it is 0, what the filters give is then joined into shingles of just so many words.
     shingles: u8,
+    /// Whether those follow each reading of the text. Otherwise they join the words in a row, as they do in a document.
+    follows_readings: bool,
 }
 
 impl<'a> From<&'a Pipeline> for Analyzer<'a> {
     fn from(Pipeline { char_filters, tokenizer, filters, rules }: &'a Pipeline) -> Analyzer<'a> {
-        Analyzer { char_filters, tokenizer, filters, rules: rules.0, shingles: 0 }
+        Analyzer { char_filters, tokenizer, filters, rules: rules.0, shingles: 0, follows_readings: false }
     }
 }
 
@@ -75,6 +78,7 @@ impl<'a> Analyzer<'a> {
         filters: &[WordFilter::Edit(WordEdit::Lowercase)],
         rules: BUILT_IN_RULES,
         shingles: 0,
+        follows_readings: false,
     };
 
     const KEYWORD: Analyzer<'static> = Analyzer {
@@ -83,6 +87,7 @@ impl<'a> Analyzer<'a> {
         filters: &[],
         rules: BUILT_IN_RULES,
         shingles: 0,
+        follows_readings: false,
     };
 
     /// One that the index defines, or one that is built in.
@@ -123,9 +128,18 @@ impl<'a> Analyzer<'a> {
 
     /// The one for what is searched for in a text field.
     pub fn of_searches(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
-        Analyzer::named(schema, Analyzer::name_for_searches(schema, field))
-            .unwrap_or(Analyzer::STANDARD)
-            .for_field(field)
+        let named = Analyzer::named(schema, Analyzer::name_for_searches(schema, field));
+        let analyzer = named.unwrap_or(Analyzer::STANDARD).for_field(field);
+        analyzer
+            .following_readings()
+            .filter(|_| Analyzer::of_documents(schema, field).adds_no_words())
+            .unwrap_or(analyzer)
+    }
+
+    /// The same with shingles that follow each reading of a text, if those can be other ones.
+    pub fn following_readings(self) -> Option<Analyzer<'a>> {
+        let can_differ = self.shingles > 0 && !self.follows_readings && !self.adds_no_words();
+        can_differ.then_some(Analyzer { follows_readings: true, ..self })
     }
 
     /// The name of that. See [`prefer_default_search`](crate::prefer_default_search) for why this is not OpenSearch's order.
@@ -198,6 +212,9 @@ impl<'a> Analyzer<'a> {
         let run = filters::Run { text, meter, rules: self.rules };
         if self.shingles == 0 {
             return run.through(self.filters, &words, sink);
+        }
+        if self.follows_readings {
+            return run.shingles_of_readings(self.shingles, &|sink| run.through(self.filters, &words, sink), sink);
         }
         let (size, separator, filler) = (self.shingles.into(), " ".into(), String::new());
         let shingles = Shingles { min: size, max: size, keeps_words: false, keeps_too_few: false, separator, filler };

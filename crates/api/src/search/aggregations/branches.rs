@@ -55,8 +55,10 @@ impl Aggregation {
             return None;
         }
         match (&self.kind, &self.fork, outcome.result.as_ref()?) {
-            (Kind::Terms(_), Some(Fork::Values(field, _)), Aggregated::Terms(result)) if result.buckets.len() > 1 => {
-                let mut chosen = Vec::from_iter(result.buckets.iter().map(|bucket| bucket.value.clone()));
+            (Kind::Terms(terms), Some(Fork::Values(field, _)), Aggregated::Terms(result))
+                if terms.filled(result).len() > 1 =>
+            {
+                let mut chosen = Vec::from_iter(terms.filled(result).iter().map(|bucket| bucket.value.clone()));
                 chosen.sort_unstable();
                 Some(self.tree(Fork::Values(*field, Some(chosen))))
             }

@@ -4,14 +4,14 @@
 //! reaches takes a further search for the second field's, and so on.
 
 use super::missing::lacking;
-use super::{MAX_BUCKETS, Outcome, WriteInner, look_up, selector};
+use super::{MAX_BUCKETS, Outcome, WriteInner, in_order, look_up, selector};
 use crate::search::narrowing::{Narrower, Scope};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
 use epochal_dsl::sort::kind_with_doc_values;
 use epochal_model::{
-    Aggregated, Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, TermsAggregation, Value,
+    Aggregated, Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, TermsAggregation, Value, Variety,
 };
 use epochal_source::render_number;
 use futures::future::{BoxFuture, FutureExt};
@@ -39,6 +39,7 @@ struct Source {
     /// `None` if it is not mapped.
     field: Option<FieldId>,
     kind: FieldKind,
+    has_addresses: bool,
     descending: bool,
     has_missing_bucket: bool,
     missing_first: bool,
@@ -147,9 +148,9 @@ impl Composite {
     fn write_key(&self, out: &mut Vec<u8>, key: &Key) {
         out.push(b'{');
         separated(out, self.sources.iter().zip(key), |out, (source, value)| {
-            let shown = match *value {
+            let shown = match value.as_ref().map(|it| selector::spelled(source.has_addresses, it).into_owned()) {
                 None => Json::Null,
-                Some(Value::Keyword(ref keyword)) => keyword.as_str().into(),
+                Some(Value::Keyword(keyword)) => keyword.into(),
                 Some(Value::Number(number)) if source.kind == FieldKind::Boolean => (number != 0).into(),
                 Some(Value::Number(number)) => render_number(source.kind, number),
             };
@@ -176,14 +177,17 @@ impl Source {
         let field = field.ok_or_else(|| Failure::malformed(format!("the source [{name}] needs a [field]")))?;
         let field = look_up(schema, "composite", &field)?.filter(|_| schema.nested_around(&field).is_none());
         let kind = field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?;
-        Ok(Source { name, field: field.map(|(id, _)| id), kind, descending, has_missing_bucket, missing_first })
+        let has_addresses = field.is_some_and(|(_, field)| field.variety() == Some(Variety::Ip));
+        let field = field.map(|field| in_order(schema, field).0);
+        Ok(Source { name, field, kind, has_addresses, descending, has_missing_bucket, missing_first })
     }
 
     fn parse_value(&self, json: Json) -> Result<Option<Value>> {
         if json.is_null() && self.has_missing_bucket {
             return Ok(None);
         }
-        let value = selector::key(self.kind, &json)?;
+        let value =
+            selector::key(self.kind, &json)?.map(|it| selector::in_order(self.has_addresses, it)).transpose()?;
         value.map(Some).ok_or_else(|| json::expected(&self.name, "a value that its field can have", &json))
     }
 

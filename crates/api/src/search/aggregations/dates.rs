@@ -30,16 +30,16 @@ pub struct Dates {
 }
 
 impl Dates {
-    pub fn parse(field: Option<(FieldId, &Field)>, options: &mut Object, meter: Meter) -> Result<Dates> {
-        if let Some((_, field)) = field
+    pub fn parse(id: Option<FieldId>, field: Option<&Field>, options: &mut Object, meter: Meter) -> Result<Dates> {
+        if let Some(field) = field
             && !matches!(kind_with_doc_values(field)?, FieldKind::Date | FieldKind::Long)
         {
             let reason = format!("[date_histogram] needs a date, and [{}] is not one", field.name);
             return Err(Failure::illegal(reason).in_search_phase());
         }
-        let date_format = field.and_then(|(_, field)| field.date_format());
+        let date_format = field.and_then(|field| field.date_format());
         let calendar = Calendar::parse(options, date_format)?;
-        let is_spelled = field.is_none_or(|(_, field)| field.kind == FieldKind::Date) || !calendar.is_plain();
+        let is_spelled = field.is_none_or(|field| field.kind == FieldKind::Date) || !calendar.is_plain();
         let min_count = options.read("min_doc_count", json::count)?.unwrap_or(0);
         let mut extent = Vec::new();
         if let Some(bounds) = options.take("extended_bounds") {
@@ -59,7 +59,7 @@ impl Dates {
         }
         super::allow_order_by_key(options);
         let keyed = options.read("keyed", json::flag)?.unwrap_or(false);
-        Ok(Dates { field: field.map(|(id, _)| id), calendar, min_count, extent, keyed, is_spelled })
+        Ok(Dates { field: id, calendar, min_count, extent, keyed, is_spelled })
     }
 
     pub fn request(&self) -> Option<Aggregation> {

@@ -88,11 +88,7 @@ impl<'a> Evaluation<'a> {
     }
 
     fn add_buckets(&self, buckets: usize) -> Result<()> {
-        if self.buckets.fetch_add(buckets, Relaxed) + buckets > MAX_BUCKETS {
-            let reason = format!("a search is limited to {MAX_BUCKETS} buckets; lower a [size] or widen an [interval]");
-            return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
-        }
-        Ok(())
+        check_buckets(self.buckets.fetch_add(buckets, Relaxed) + buckets)
     }
 
     /// Makes the further searches that a level needs, and those of all the levels below it.
@@ -214,6 +210,15 @@ impl<'a> Evaluation<'a> {
         }
         Ok(())
     }
+}
+
+/// Fails if an answer may not show so many buckets.
+pub fn check_buckets(buckets: usize) -> Result<()> {
+    if buckets > MAX_BUCKETS {
+        let reason = format!("a search is limited to {MAX_BUCKETS} buckets; lower a [size] or widen an [interval]");
+        return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
+    }
+    Ok(())
 }
 
 /// Nothing matches where there is no result at all.

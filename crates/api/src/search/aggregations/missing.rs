@@ -17,7 +17,8 @@ pub struct Missing {
 impl Missing {
     pub fn parse(
         type_name: &str,
-        field: Option<(FieldId, &Field)>,
+        id: Option<FieldId>,
+        field: Option<&Field>,
         options: &mut Object,
         meter: Meter,
     ) -> Result<Option<Missing>> {
@@ -27,12 +28,12 @@ impl Missing {
         let value = match field {
             // It is only counted.
             _ if type_name == "value_count" => 0.0,
-            Some((_, field @ Field { kind: FieldKind::Date, .. })) => {
+            Some(field @ Field { kind: FieldKind::Date, .. }) => {
                 DateReader::in_utc(field.date_format(), meter).read(&given, End::First)? as f64
             }
             _ => json::number("missing", given)?,
         };
-        Ok(Some(Missing { field: field.map(|(id, _)| id), value }))
+        Ok(Some(Missing { field: id, value }))
     }
 
     /// Counts those documents by a further search, and adds their number to a result, which is `None` for no values.

@@ -27,8 +27,9 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
-use epochal_model::{Aggregated, Field, FieldId, Fork, Schema, ScriptedValues, Subtree};
+use epochal_model::{Aggregated, Field, FieldId, Fork, Index, Schema, ScriptedValues, Subtree, Variety};
 use evaluate::Evaluation;
+pub use evaluate::check_buckets;
 use filters::{Filters, Within};
 use missing::Missing;
 use numbers::Numbers;
@@ -103,8 +104,9 @@ struct Outcome {
 type WriteInner<'a> = &'a dyn Fn(&mut Vec<u8>, usize);
 
 impl Aggregations {
-    pub fn parse(schema: &Schema, all: Json, meter: Meter) -> Result<Aggregations> {
-        let asked = Parser { schema, meter, count: 0 }.level(all, Position::default())?;
+    /// If its index is one of several, it is told all of those.
+    pub fn parse(schema: &Schema, among: &[Arc<Index>], all: Json, meter: Meter) -> Result<Aggregations> {
+        let asked = Parser { schema, among, meter, count: 0 }.level(all, Position::default())?;
         Pipelines::among(&asked, "search").map(|_| Aggregations { asked, outcomes: Vec::new() })
     }
 
@@ -207,6 +209,7 @@ impl Aggregation {
 
 struct Parser<'a> {
     schema: &'a Schema,
+    among: &'a [Arc<Index>],
     meter: Meter<'a>,
     /// The aggregations so far.
     count: usize,
@@ -336,16 +339,25 @@ impl Parser<'_> {
         let anywhere = field.as_deref().map(|field| look_up(self.schema, type_name, field)).transpose()?.flatten();
         // The engine does not look at the number of a field that a script stands in for.
         let anywhere = stand_in.as_ref().map(|field| (FieldId(0), field)).or(anywhere);
+        let anywhere = anywhere.map(|it| if type_name == "terms" { in_order(self.schema, it) } else { it });
         let mapped = anywhere.filter(|(_, field)| self.schema.nested_around(&field.name) == within);
-        *missing = Missing::parse(type_name, mapped, &mut options, self.meter)?;
+        let foreign = field.as_deref().filter(|_| anywhere.is_none() && !has_script);
+        let foreign = foreign.and_then(|name| epochal_dsl::merged::field_among(self.among, name));
+        let (id, typed) = mapped.unzip();
+        let typed = typed.or(foreign);
+        *missing = Missing::parse(type_name, id, typed, &mut options, self.meter)?;
         let kind = match type_name {
-            "terms" => Kind::Terms(Terms::parse(name, anywhere, mapped.is_some(), &mut options, inner, self.meter)?),
-            "date_histogram" => Kind::Dates(Dates::parse(mapped, &mut options, self.meter)?),
+            "terms" => {
+                let (listed, typed) = anywhere.unzip();
+                let terms = Terms::parse(name, [id, listed], typed.or(foreign), &mut options, inner, self.meter)?;
+                Kind::Terms(if self.among.is_empty() { terms } else { terms.into_part(&mut options)? })
+            }
+            "date_histogram" => Kind::Dates(Dates::parse(id, typed, &mut options, self.meter)?),
             _ if count::TYPES.contains(&type_name) => Kind::Count(Count::parse(type_name, mapped, &mut options)?),
             _ if distribution::TYPES.contains(&type_name) => {
                 Kind::Distribution(Distribution::parse(type_name, mapped, &mut options)?)
             }
-            _ => Kind::Numbers(Numbers::parse(type_name, mapped, &mut options, self.meter)?),
+            _ => Kind::Numbers(Numbers::parse(type_name, id, typed, &mut options, self.meter)?),
         };
         options.finish()?;
         if field.is_none() && !has_script {
@@ -366,6 +378,13 @@ fn look_up<'a>(schema: &'a Schema, type_name: &str, field: &str) -> Result<Optio
     Ok(schema.find(field))
 }
 
+/// The field that has another's values in their order. For an address, that is not the order of its spelling.
+fn in_order<'a>(schema: &'a Schema, own @ (_, field): (FieldId, &'a Field)) -> (FieldId, &'a Field) {
+    let is_address = field.variety() == Some(Variety::Ip) && field.doc_values;
+    let name = is_address.then(|| format!("{}.{}", field.name, epochal_source::ADDRESS_ORDER));
+    name.and_then(|name| schema.find(&name)).unwrap_or(own)
+}
+
 /// A histogram's buckets are in that order anyway.
 fn allow_order_by_key(options: &mut Object) {
     options.drop_default("order", serde_json::json!({"_key": "asc"}));
@@ -379,7 +398,7 @@ mod tests {
     use serde_json::json;
 
     fn request(definition: Json) -> Result<Option<epochal_model::Aggregation>> {
-        Ok(Aggregations::parse(&schema(), json!({"a": definition}), Meter::unlimited())?.requests().pop())
+        Ok(Aggregations::parse(&schema(), &[], json!({"a": definition}), Meter::unlimited())?.requests().pop())
     }
 
     #[test]
@@ -395,7 +414,7 @@ mod tests {
     #[test]
     fn a_histogram_is_not_filled_beyond_the_limit_on_buckets() {
         let all = json!({"a": {"histogram": {"field": "price", "interval": 1}}});
-        let mut all = Aggregations::parse(&schema(), all, Meter::unlimited()).unwrap();
+        let mut all = Aggregations::parse(&schema(), &[], all, Meter::unlimited()).unwrap();
         let failure = all.finish(vec![Aggregated::Counts(vec![(0.0, 1), (1e18, 1)])], Meter::unlimited()).unwrap_err();
         assert_eq!(failure.name, "too_many_buckets_exception");
     }

@@ -51,18 +51,19 @@ struct Range {
 impl Numbers {
     pub fn parse(
         type_name: &'static str,
-        field: Option<(FieldId, &Field)>,
+        id: Option<FieldId>,
+        field: Option<&Field>,
         options: &mut Object,
         meter: Meter,
     ) -> Result<Numbers> {
         let if_unmapped = if type_name == "date_range" { FieldKind::Date } else { FieldKind::Double };
-        let kind = field.map_or(Ok(if_unmapped), |(_, field)| kind_with_doc_values(field))?;
-        if let Some((_, Field { name, kind: FieldKind::Keyword, .. })) = field {
+        let kind = field.map_or(Ok(if_unmapped), kind_with_doc_values)?;
+        if let Some(Field { name, kind: FieldKind::Keyword, .. }) = field {
             let reason = format!("Field [{name}] of type [keyword] is not supported for aggregation [{type_name}]");
             return Err(Failure::illegal(reason).in_search_phase());
         }
         let format = if type_name == "date_range" { options.read("format", json::string)? } else { None };
-        let date_format = format.as_deref().or(field.and_then(|(_, field)| field.date_format()));
+        let date_format = format.as_deref().or(field.and_then(|field| field.date_format()));
         let shape = match type_name {
             "date_range" if kind != FieldKind::Date => {
                 return Err(Failure::illegal("[date_range] needs a date; use [range]").in_search_phase());
@@ -78,11 +79,9 @@ impl Numbers {
         let keyed = !matches!(shape, Shape::Stats) && options.read("keyed", json::flag)?.unwrap_or(false);
         Ok(Numbers {
             type_name,
-            field: field.map(|(id, _)| id),
+            field: id,
             kind,
-            precision: field
-                .and_then(|(_, field)| Precision::of(field))
-                .filter(|_| meter.cluster_version >= ClusterVersion::V8),
+            precision: field.and_then(Precision::of).filter(|_| meter.cluster_version >= ClusterVersion::V8),
             date_format: date_format.map(String::from),
             keyed,
             shape,

@@ -6,8 +6,9 @@ use epochal_dsl::json;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::regexp::Regexp;
 use epochal_model::{Automaton, FieldKind, Value};
-use epochal_source::{parse_keyword, parse_number};
+use epochal_source::{address_in_order, parse_keyword, parse_number, spell_address};
 use serde_json::Value as Json;
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 pub enum Selector {
@@ -54,4 +55,20 @@ pub fn key(kind: FieldKind, json: &Json) -> Result<Option<Value>> {
         FieldKind::Date => parse_number(FieldKind::Long, json)?.map(Value::Number),
         _ => parse_number(kind, json)?.map(Value::Number),
     })
+}
+
+/// A value of a request as the buckets have it, in which addresses have the form that has their order.
+pub fn in_order(is_address: bool, value: Value) -> Result<Value> {
+    match value {
+        Value::Keyword(text) if is_address => Ok(Value::Keyword(address_in_order(&text)?)),
+        other => Ok(other),
+    }
+}
+
+/// The way back.
+pub fn spelled(is_address: bool, value: &Value) -> Cow<'_, Value> {
+    match value {
+        Value::Keyword(keyword) if is_address => Cow::Owned(Value::Keyword(spell_address(keyword))),
+        other => Cow::Borrowed(other),
+    }
 }

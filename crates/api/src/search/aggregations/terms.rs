@@ -6,18 +6,19 @@ use super::{Kind, MAX_BUCKETS, Outcome, WriteInner, count};
 use crate::search::narrowing::{Narrower, Scope};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
+use epochal_dsl::merged::{CHOSEN, Key};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::sort::kind_with_doc_values;
 use epochal_model::{
     Aggregated, Aggregation, Bool, Bucket, BucketOrder, Field, FieldId, FieldKind, Query, TermsAggregation,
-    TermsResult, Value,
+    TermsResult, Value, Variety,
 };
 use epochal_platform::in_proportion_to;
 use epochal_source::{Notation, key_as_string, render_number};
 use serde_json::Value as Json;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const DEFAULT_SIZE: u64 = 10;
 
@@ -37,6 +38,12 @@ pub struct Terms {
     include: Option<Selector>,
     exclude: Option<Selector>,
     by_metric: Option<MetricOrder>,
+    /// Whether its keywords are addresses in the form that has their order.
+    has_addresses: bool,
+    /// Whether it is one index's part of a sum, which decides what is shown.
+    is_part: bool,
+    /// The only buckets of such a part that are filled.
+    chosen: Option<BTreeSet<Key>>,
 }
 
 /// An order by a number that one of the aggregations inside gives for each bucket.
@@ -59,10 +66,11 @@ impl MetricOrder {
 }
 
 impl Terms {
+    /// Takes the numbers for its `field` and its `listed`, and the definition of that.
     pub fn parse(
         name: &str,
-        field: Option<(FieldId, &Field)>,
-        is_in_scope: bool,
+        [counted, listed]: [Option<FieldId>; 2],
+        field: Option<&Field>,
         options: &mut Object,
         inner: &[super::Aggregation],
         meter: Meter,
@@ -79,12 +87,14 @@ impl Terms {
         }
         // Clients ask for a huge size to mean "all". One bucket over the limit shows that there are too many.
         let size = size.min(MAX_BUCKETS as u64 + 1) as usize;
-        let kind = field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?;
-        let date_format = field.and_then(|(_, field)| field.date_format());
+        let kind = field.map_or(Ok(FieldKind::Keyword), kind_with_doc_values)?;
+        let date_format = field.and_then(Field::date_format);
+        let has_addresses = matches!(field.and_then(Field::variety), Some(Variety::Ip | Variety::IpOrder));
         let missing = options.read("missing", |name, json| {
             selector::value(kind, date_format, &json, meter)?
                 .ok_or_else(|| json::expected(name, "a value that the field can have", &json))
         })?;
+        let missing = missing.map(|value| selector::in_order(has_addresses, value)).transpose()?;
         let mut selector =
             |name| options.read(name, |name, json| Selector::parse(name, json, kind, date_format, meter));
         Ok(Terms {
@@ -93,13 +103,38 @@ impl Terms {
             include: selector("include")?,
             exclude: selector("exclude")?,
             by_metric,
-            field: field.map(|(field, _)| field).filter(|_| is_in_scope),
-            listed: field.map(|(field, _)| field),
+            field: counted,
+            listed,
+            has_addresses,
+            is_part: false,
+            chosen: None,
             size,
             min_count,
             order,
             missing,
         })
+    }
+
+    pub fn into_part(self, options: &mut Object) -> Result<Terms> {
+        options.drop_default(CHOSEN, Json::Null);
+        let chosen = options.read(CHOSEN, json::array)?.map(|keys| keys.iter().map(Key::of).collect());
+        Ok(Terms { is_part: true, chosen, ..self })
+    }
+
+    fn key(&self, value: &Value) -> Json {
+        match *selector::spelled(self.has_addresses, value) {
+            Value::Keyword(ref keyword) => keyword.as_str().into(),
+            Value::Number(number) => render_number(self.kind, number),
+        }
+    }
+
+    fn is_filled(&self, bucket: &Bucket) -> bool {
+        self.chosen.as_ref().is_none_or(|keys| keys.contains(&Key::of(&self.key(&bucket.value))))
+    }
+
+    /// The buckets in which the aggregations inside are worked out. They come first.
+    pub fn filled<'a>(&self, result: &'a TermsResult) -> &'a [Bucket] {
+        &result.buckets[..result.buckets.partition_point(|bucket| self.is_filled(bucket))]
     }
 
     /// The engine knows nothing of selectors and metrics. And OpenSearch leaves the buckets below `min_doc_count` out of
@@ -171,13 +206,14 @@ impl Terms {
         buckets
     }
 
-    /// Brings the result to the size asked for, unless metrics are to decide, and tells how many buckets it has.
+    /// Brings the result to the size asked for, unless metrics are to decide, and tells how many buckets the client is shown.
     pub fn finish(&self, result: &mut Option<Aggregated>, meter: Meter) -> Result<usize> {
         let bytes = result.as_ref().filter(|_| self.is_cut_here()).map(Aggregated::bytes);
         let Some(Aggregated::Terms(result)) = result else { return Ok(0) };
         if let Some(bytes) = bytes {
             meter.check_time()?;
             let is_selected = |Bucket { value, .. }: &Bucket| {
+                let value = &*selector::spelled(self.has_addresses, value);
                 self.include.as_ref().is_none_or(|it| it.has(value)) && !self.exclude.iter().any(|it| it.has(value))
             };
             in_proportion_to(bytes, || result.buckets.retain(is_selected));
@@ -185,7 +221,11 @@ impl Terms {
                 cut(result, self.size);
             }
         }
-        Ok(result.buckets.len())
+        if self.chosen.is_some() {
+            let work = 10 * size_of_val(&result.buckets[..]);
+            in_proportion_to(work, || result.buckets.sort_by_cached_key(|bucket| !self.is_filled(bucket)));
+        }
+        Ok(if self.is_part { 0 } else { result.buckets.len().min(self.size) })
     }
 
     /// What each bucket stands for.
@@ -202,7 +242,7 @@ impl Terms {
             }
             Query::Bool(Bool { should: vec![having, lacking(self.field)], minimum_should_match: 1, ..Bool::default() })
         };
-        result.buckets.iter().map(filter).collect()
+        self.filled(result).iter().map(filter).collect()
     }
 
     pub fn stands_for_missing(&self, value: &Value) -> bool {
@@ -266,7 +306,8 @@ impl Terms {
         };
         emit!(out, r#""doc_count_error_upper_bound":0,"sum_other_doc_count":"#, others, r#","buckets":["#);
         separated(out, buckets.iter().enumerate(), |out, (place, bucket)| {
-            open_bucket(out, self.kind, self.date_format.as_deref(), bucket);
+            let value = selector::spelled(self.has_addresses, &bucket.value);
+            open_bucket(out, self.kind, self.date_format.as_deref(), &value, bucket.count);
             inner(out, place);
             out.push(b'}');
         });
@@ -328,7 +369,7 @@ fn parse_order(json: Json, inner: &[super::Aggregation]) -> Result<(BucketOrder,
     }
 }
 
-fn open_bucket(out: &mut Vec<u8>, kind: FieldKind, date_format: Option<&str>, Bucket { value, count }: &Bucket) {
+fn open_bucket(out: &mut Vec<u8>, kind: FieldKind, date_format: Option<&str>, value: &Value, count: u64) {
     match *value {
         Value::Keyword(ref keyword) => emit!(out, r#"{"key":"#, Quoted(keyword)),
         Value::Number(number) => {
@@ -338,5 +379,5 @@ fn open_bucket(out: &mut Vec<u8>, kind: FieldKind, date_format: Option<&str>, Bu
             }
         }
     }
-    emit!(out, r#","doc_count":"#, *count);
+    emit!(out, r#","doc_count":"#, count);
 }

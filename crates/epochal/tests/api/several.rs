@@ -1,0 +1,159 @@
+//! A search of several indexes gives what one index with the same documents does.
+
+use super::*;
+
+/// Loads each part into an index of its own, and all of them into `whole`. A mapping is the definitions of its fields.
+fn load(client: &Client, whole: Value, parts: &[(Value, Vec<Value>)]) {
+    let create = |name: &str, fields: &Value| {
+        let mut properties = json!({"sku": {"type": "keyword"}});
+        for (field, kind) in fields.as_object().unwrap() {
+            properties[field] = if kind.is_object() { kind.clone() } else { json!({"type": kind}) };
+        }
+        client.delete(&format!("/{name}?ignore_unavailable=true")).ok();
+        client.put(&format!("/{name}"), json!({"mappings": {"properties": properties}})).ok();
+    };
+    create("whole", &whole);
+    for (number, (fields, documents)) in parts.iter().enumerate() {
+        let name = format!("part{number}");
+        create(&name, fields);
+        for index in ["whole", &name] {
+            let lines = documents.iter().cloned().enumerate().flat_map(|(place, mut document)| {
+                document["sku"] = format!("{place}-{number}").into();
+                [json!({"index": {"_id": document["sku"]}}), document]
+            });
+            assert_eq!(client.post_lines(&format!("/{index}/_bulk?timeout=60s"), lines).ok()["errors"], false);
+        }
+    }
+}
+
+#[track_caller]
+fn assert_same_facet(client: &Client, facet: Value) {
+    let [whole, parts] = ["whole", "part*"].map(|names| {
+        let search = json!({"size": 0, "aggs": {"a": facet}});
+        client.post(&format!("/{names}/_search?typed_keys=true&timeout=60s"), search).ok()["aggregations"].take()
+    });
+    assert_eq!(parts, whole, "{facet}");
+}
+
+#[test]
+fn pages_have_each_hit_once_whatever_types_the_indexes_give_the_sort_field() {
+    let server = Server::start();
+    let client = server.client();
+    let part = |kind: &str, prices: Value| {
+        let prices = prices.as_array().unwrap().iter().chain([&Value::Null; 2]);
+        let fields = if kind.is_empty() { json!({}) } else { json!({"price": kind, "tag": "keyword"}) };
+        let tags = [json!((!kind.is_empty()).then_some("new")), Value::Null].into_iter().cycle();
+        (fields, Vec::from_iter(prices.zip(tags).map(|(price, tag)| json!({"price": price, "tag": tag}))))
+    };
+    for (whole, parts) in [
+        (
+            "long",
+            [part("integer", json!([1, 3, i32::MAX, i32::MIN])), part("long", json!([3, 1_i64 << 40, -(1_i64 << 40)]))],
+        ),
+        ("long", [part("long", json!([i64::MAX, 1, i64::MIN])), part("long", json!([1, 2, 3, 4, i64::MAX, i64::MIN]))]),
+        ("double", [part("long", json!([9, 9, 10, -3])), part("float", json!([9, 9.1, 9.5, -2.5, 1e30, -1e30]))]),
+        ("double", [part("unsigned_long", json!([0, 7, u64::MAX])), part("integer", json!([-1, 7]))]),
+        ("float", [part("float", json!([0.5, 0.5, 1.1])), part("", json!([]))]),
+        ("keyword", [part("", json!([])), part("keyword", json!(["a", "a", "b"]))]),
+    ] {
+        load(&client, json!({"price": whole, "tag": "keyword"}), &parts);
+        for (order, missing) in [("asc", "_last"), ("asc", "_first"), ("desc", "_last"), ("desc", "_first")] {
+            let key = |name: &str| json!({name: {"order": order, "missing": missing, "unmapped_type": "long"}});
+            let mut search = json!({"sort": [key("price"), key("tag"), key("sku")], "size": 50});
+            let expected = client.post("/whole/_search", search.clone()).ok();
+            search["size"] = 1.into();
+            for id in ids(&expected) {
+                let page = client.post("/part*/_search", search.clone()).ok();
+                assert_eq!(ids(&page), [id], "{search} in {parts:?}");
+                search["search_after"] = hits(&page)[0]["sort"].clone();
+            }
+            assert!(hits(&client.post("/part*/_search", search).ok()).is_empty());
+        }
+    }
+}
+
+#[test]
+fn facets_have_one_kind_of_key_whatever_types_the_indexes_give_the_field() {
+    let server = Server::start();
+    let client = server.client();
+    let day = json!({"type": "date", "format": "dd.MM.yyyy"});
+    let fields = json!({"price": "float", "stars": "integer", "hash": "unsigned_long", "host": "ip", "day": day, "code": "keyword"});
+    let first = [(9.5, 0), (9.75, 0), (9.0, 5)].into_iter().zip(1_u64 << 63..).map(|((price, stars), hash)| {
+        json!({"price": price, "stars": stars, "hash": hash, "host": "10.0.0.1", "day": "31.01.2024", "code": 7})
+    });
+    let second = (0..3).map(|n| json!({"price": 9, "hash": u64::MAX - n, "host": "9.0.0.1", "code": 7}));
+    let others = json!({"price": "long", "hash": "unsigned_long", "host": "ip", "code": "long"});
+    let mut parts = [(fields.clone(), first.collect()), (others, second.collect())];
+    for _ in 0..2 {
+        load(&client, fields.clone(), &parts);
+        for facet in [
+            json!({"terms": {"field": "price"}, "aggs": {"b": {"max": {"field": "stars"}}}}),
+            json!({"terms": {"field": "stars", "missing": 0}, "aggs": {"b": {"sum": {"field": "price"}}}}),
+            json!({"terms": {"field": "hash"}}),
+            json!({"cardinality": {"field": "hash"}}),
+            json!({"terms": {"field": "host", "size": 1}, "aggs": {"b": {"min": {"field": "price"}}}}),
+            json!({"terms": {"field": "day", "missing": "31.01.2024"}}),
+            json!({"date_range": {"field": "day", "ranges": [{"from": "01.01.2024"}]}}),
+            json!({"stats": {"field": "day"}}),
+            json!({"avg": {"field": "day", "missing": "29.01.2024"}}),
+        ] {
+            assert_same_facet(&client, facet);
+        }
+        parts.reverse();
+    }
+    let mixed = client.post("/part*/_search", json!({"aggs": {"a": {"terms": {"field": "code"}}}}));
+    refused(mixed, 400, "illegal_argument_exception", "keywords in one index");
+}
+
+/// Brands of 4, 4, 2 and 1 listings, of which one has no prices.
+fn load_brands(client: &Client) {
+    let fields = json!({"brand": "keyword", "price": "integer"});
+    let listing = |(price, brand): (usize, char)| json!({"brand": brand, "price": (brand != 'a').then_some(price)});
+    let parts = ["abcabc", "bcdbc"].map(|brands| (fields.clone(), brands.char_indices().map(listing).collect()));
+    load(client, fields.clone(), &parts);
+}
+
+#[test]
+fn the_others_of_a_facet_leave_out_rare_values() {
+    let server = Server::start();
+    load_brands(&server.client());
+    let mut facet = json!({"terms": {"field": "brand", "size": 1, "min_doc_count": 3}});
+    assert_same_facet(&server.client(), facet.clone());
+    facet["aggs"] = json!({"b": {"terms": {"field": "price", "size": 1}, "aggs": {"c": {"avg": {"field": "price"}}}}});
+    assert_same_facet(&server.client(), facet);
+}
+
+#[test]
+fn buckets_go_by_any_metric_as_in_one_index_also_where_it_has_no_value() {
+    let server = Server::start();
+    load_brands(&server.client());
+    let mut inner = json!({"filter": {"filter": {"range": {"price": {"gte": 3}}}}});
+    for metric in ["min", "max", "avg", "sum", "stats", "cardinality", "value_count"] {
+        inner[metric] = json!({metric: {"field": "price"}});
+    }
+    for path in ["min", "max", "avg", "sum", "stats.min", "stats.max", "cardinality", "value_count", "filter"] {
+        for direction in ["asc", "desc"] {
+            let terms = json!({"field": "brand", "size": 2, "order": {path: direction}});
+            assert_same_facet(&server.client(), json!({"terms": terms, "aggs": inner}));
+        }
+    }
+}
+
+#[test]
+fn only_the_buckets_that_are_shown_count_against_the_limits() {
+    let server = Server::start();
+    let fields = json!({"brand": "keyword", "model": "integer", "title": "text"});
+    let listing = |n| json!({"brand": format!("b{n}"), "model": Vec::from_iter(0..70), "title": "oak table"});
+    load(
+        &server.client(),
+        fields.clone(),
+        &[0..1200, 900..902].map(|some| (fields.clone(), some.map(listing).collect())),
+    );
+    for inner in [
+        json!({"cardinality": {"field": "model"}}),
+        json!({"terms": {"field": "model", "size": 3}}),
+        json!({"filter": {"match": {"title": "oak"}}}),
+    ] {
+        assert_same_facet(&server.client(), json!({"terms": {"field": "brand", "size": 5}, "aggs": {"b": inner}}));
+    }
+}

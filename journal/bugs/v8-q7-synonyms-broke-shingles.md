@@ -1,0 +1,18 @@
+# Q7: Synonyms broke the shingles of a search box
+
+An independent test of searches gave a `search_as_you_type` the synonyms `sofa, couch`. "sofa bed" then did not find itself in `._2gram`.
+
+## The cause
+
+Shingles were made from the tokens in a row, so a word was joined to its own synonym.
+
+## The fix
+
+A search's shingles follow each way through its tokens, as in OpenSearch. Those of documents cannot change, since their postings are removed by analyzing them again.
+So where the documents' analyzer adds words too, a search looks for both kinds. Following the ways alone would have missed a text's own triples there.
+
+The test is `the_shingles_of_a_search_box_follow_each_synonym`.
+
+## The cost
+
+Such a field has up to twice the clauses. Its triples still do not find a synonym of their middle word.
