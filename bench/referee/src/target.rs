@@ -120,6 +120,11 @@ impl Target {
 
     /// Tries node after node until one answers. Only for requests that are safe to repeat.
     pub fn insist<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        self.insist_with(request, |body| serde_json::from_slice(body))
+    }
+
+    /// The same, with another parser.
+    pub fn insist_with<T>(&self, request: &Request, parse: impl Fn(&[u8]) -> serde_json::Result<T>) -> Result<T> {
         let start = Instant::now();
         let what = format!("{} {}", request.method, request.path);
         loop {
@@ -130,7 +135,7 @@ impl Target {
             self.failing[node].store(!response.as_ref().is_ok_and(|response| response.status < 500), Relaxed);
             let problem = match response {
                 Ok(response) if response.status < 300 => {
-                    return serde_json::from_slice(&response.body).with_context(|| format!("the answer to {what}"));
+                    return parse(&response.body).with_context(|| format!("the answer to {what}"));
                 }
                 Ok(response) => {
                     let problem = format!("{} {}", response.status, String::from_utf8_lossy(&response.body));

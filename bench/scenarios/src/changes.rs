@@ -4,6 +4,7 @@ use crate::fault::{all_serve, wait_until_serving};
 use crate::stage::{Recording, Stage, WARMUP};
 use crate::{cut, shares};
 use anyhow::{Context, Result, ensure};
+use epochal_json::RawBuf;
 use harness::launched::Cluster;
 use referee::http::{Node, Request};
 use referee::run::micros;
@@ -11,7 +12,7 @@ use referee::target::{self, Target, positive};
 use rustix::process::Signal;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::process::Stdio;
@@ -59,7 +60,7 @@ pub struct Options {
 struct Version {
     _id: String,
     _version: u64,
-    _source: Option<Box<RawValue>>,
+    _source: Option<RawBuf>,
     #[serde(default)]
     _epoch: u64,
     sort: Option<Value>,
@@ -234,7 +235,8 @@ fn scan(client: &Target, sample: &Value) -> Result<HashMap<u64, u64>> {
     search["track_total_hits"] = false.into();
     let mut listings = HashMap::new();
     loop {
-        let page: Hits<Hits<Vec<Version>>> = client.insist(&Request::new("POST", "/_search", search.to_string()))?;
+        let page: Hits<Hits<Vec<Version>>> = client
+            .insist_with(&Request::new("POST", "/_search", search.to_string()), |it| epochal_json::from_slice(it))?;
         listings.extend(page.hits.hits.iter().map(Version::hashes).filter_map(|(id, rest)| Some((id, rest?))));
         let Some(last) = page.hits.hits.last() else { break };
         search["search_after"] = json!(last.sort);
@@ -253,5 +255,5 @@ fn record_changes(client: &Target, is_on: bool) -> Result<()> {
 }
 
 fn ask<T: DeserializeOwned>(client: &Target, method: &'static str, path: &str, body: &str) -> Result<T> {
-    client.insist(&client.request(method, path, body))
+    client.insist_with(&client.request(method, path, body), |it| epochal_json::from_slice(it))
 }

@@ -3,9 +3,9 @@
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit};
+use epochal_json::Raw;
 use epochal_model::Pattern;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
-use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 
 const MAX_PARTS: usize = 256;
@@ -37,7 +37,7 @@ impl FilterPath {
         if text.len() > METERED_BYTES {
             meter.spend(text.len())?;
         }
-        let Ok(json) = serde_json::from_slice(text) else { return Ok(text.to_vec()) };
+        let Ok(json) = epochal_json::from_slice(text) else { return Ok(text.to_vec()) };
         let [includes, excludes] =
             [&self.includes, &self.excludes].map(|paths| Vec::from_iter(paths.iter().map(Vec::as_slice)));
         let mut out = Vec::new();
@@ -60,7 +60,7 @@ fn keys(path: &str) -> Vec<Pattern> {
 /// The paths are what is left of them at this depth, and `includes` is `None` once one has been followed to its end.
 /// If it returns false, there is nothing to show, and the caller takes back what was written.
 fn copy(
-    json: &RawValue,
+    json: Raw,
     includes: Option<&[&[Pattern]]>,
     excludes: &[&[Pattern]],
     out: &mut Vec<u8>,
@@ -76,11 +76,11 @@ fn copy(
         meter.on(members).spend(MEMBER_BYTES * count_members(text))?;
     }
     let is_object = text.starts_with('{');
-    let inside: Vec<(Option<String>, &RawValue)> = if is_object {
-        let members: BTreeMap<String, _> = serde_json::from_str(text).unwrap_or_default();
+    let inside: Vec<(Option<String>, Raw)> = if is_object {
+        let members: BTreeMap<String, _> = epochal_json::from_str(text).unwrap_or_default();
         members.into_iter().map(|(key, value)| (Some(key), value)).collect()
     } else {
-        serde_json::from_str::<Vec<_>>(text).unwrap_or_default().into_iter().map(|value| (None, value)).collect()
+        epochal_json::from_str::<Vec<_>>(text).unwrap_or_default().into_iter().map(|value| (None, value)).collect()
     };
 
     out.push(if is_object { b'{' } else { b'[' });

@@ -27,6 +27,7 @@ pub use manage::backup::{
 };
 pub use manage::definition::check as check_definition;
 pub use manage::scripts::for_backup as backup_scripts;
+pub use manage::settings::flatten as flatten_settings;
 
 /// What the endpoints of other crates share with those of this one.
 pub mod shared {

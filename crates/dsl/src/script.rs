@@ -4,10 +4,11 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use epochal_compat::ClusterVersion;
+use epochal_json::Raw;
 use epochal_model::{Error, ErrorKind, OnFailure, Schema, ScriptResult, ScriptUse, SearchScript, WallTime};
 use epochal_script::Runner;
 use serde::Deserialize;
-use serde_json::{Value as Json, value::RawValue};
+use serde_json::Value as Json;
 use std::sync::Arc;
 
 /// Every group that a search asks reads them.
@@ -23,7 +24,7 @@ pub struct Script<'a> {
 
 impl<'a> Script<'a> {
     /// Also compiles it. One that is stored needs a meter that [has those](Meter::stored_scripts).
-    pub fn of_write(text: &'a RawValue, meter: Meter) -> Result<Script<'a>> {
+    pub fn of_write(text: Raw<'a>, meter: Meter) -> Result<Script<'a>> {
         #[derive(Default, Deserialize)]
         #[serde(deny_unknown_fields)]
         struct Parts<'a> {
@@ -32,15 +33,15 @@ impl<'a> Script<'a> {
             id: Option<String>,
             lang: Option<String>,
             #[serde(borrow)]
-            params: Option<&'a RawValue>,
+            params: Option<Raw<'a>>,
         }
         let parts = match text.get().starts_with('{') {
-            true => serde_json::from_str(text.get()),
+            true => epochal_json::from_str(text.get()),
             false => serde_json::from_str(text.get()).map(|source| Parts { source: Some(source), ..Parts::default() }),
         };
         let Parts { source, id, lang, params } =
             parts.map_err(|error| Failure::malformed(format!("[script]: {error}")))?;
-        let params = params.map_or("{}", RawValue::get);
+        let params = params.map_or("{}", Raw::get);
         if !params.starts_with('{') {
             return Err(Failure::malformed("the [params] of a [script] must be an object"));
         }

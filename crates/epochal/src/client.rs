@@ -151,7 +151,7 @@ impl Client {
     /// One attempt. Any status but success is an error.
     pub fn send<T: DeserializeOwned>(&self, method: &str, path: &str, body: &str) -> Result<T> {
         let answer = self.call(method, path, None, body.as_bytes(), TIMEOUT)?;
-        serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} {}{path}", self.url))
+        epochal_json::from_slice(&answer).with_context(|| format!("the answer to {method} {}{path}", self.url))
     }
 
     fn call(&self, method: &str, path: &str, key: Option<&str>, body: &[u8], timeout: Duration) -> Result<Vec<u8>> {
@@ -278,7 +278,7 @@ impl Gateways {
     /// [`Gateways::insist`], with JSON for an answer.
     pub fn ask<T: DeserializeOwned>(&mut self, method: &str, path: &str, body: &str) -> Result<T> {
         let answer = self.insist(method, path, None, body.as_bytes())?;
-        serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} {path}"))
+        epochal_json::from_slice(&answer).with_context(|| format!("the answer to {method} {path}"))
     }
 
     /// Whether an index or an alias has this name.

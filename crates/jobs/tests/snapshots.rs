@@ -1,5 +1,6 @@
 //! Snapshots, a continuous backup and restores, while sellers edit, nodes and the store fail, and the cluster changes.
 
+mod global_state;
 mod history;
 mod stores;
 

@@ -88,7 +88,7 @@ impl Schema {
     const MAX_NAME_BYTES: usize = 255;
 
     /// Every epoch carries these too.
-    const MAX_SETTINGS: usize = 64;
+    pub const MAX_SETTINGS: usize = 64;
 
     /// All of it.
     pub fn extent(&self) -> Extent {
@@ -149,6 +149,9 @@ impl Schema {
             };
         }
         Schema::check_settings(schema.settings.len())?;
+        if version >= ClusterVersion::V9 && schema.settings != self.settings {
+            self.check_similarities_stay(&schema)?;
+        }
         let limit = if version < ClusterVersion::V8 { Schema::MAX_FIELDS } else { schema.max_fields() };
         for object in change.objects.into_iter().filter(|object| !self.objects.contains(object)) {
             schema.check_room_within(limit, &object)?;

@@ -1,5 +1,5 @@
 //! How a field's words are scored: an index's `similarity` settings, and a field's `similarity`, `norms` and `index_options`.
-use crate::{Field, FieldOption, Schema, Variety};
+use crate::{Error, ErrorKind, Field, FieldOption, Schema, Variety};
 use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,22 @@ impl Schema {
         let similarity = self.similarity_named(named.unwrap_or("default")).unwrap_or_default();
         let ignores_repeats = Since(field.has(&FieldOption::NoFrequencies));
         Similarity { has_norms: !field.has(&FieldOption::NoNorms), ignores_repeats, ..similarity }
+    }
+
+    /// Refuses new settings that take away one which a field names.
+    pub(crate) fn check_similarities_stay(&self, new: &Schema) -> Result<(), Error> {
+        for field in &self.fields {
+            for option in &field.options {
+                if let FieldOption::Similarity(name) = option
+                    && new.similarity_named(name).is_none()
+                    && self.similarity_named(name).is_some()
+                {
+                    let reason = format!("the similarity [{name}] cannot be removed while [{}] names it", field.name);
+                    return Err(ErrorKind::IllegalArgument.because(reason));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// One that the settings define, or one that is built in.

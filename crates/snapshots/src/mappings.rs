@@ -1,24 +1,42 @@
 //! The mappings and the limits that an index goes through while it is filled.
 
+use epochal_api::{SETTINGS_LEFT_BEHIND, flatten_settings};
 use epochal_model::{FillPhase, Schema};
 use serde_json::{Map, Value as Json, json};
 
 /// An address or a `search_as_you_type` has multi-fields that no mapping shows.
 const MOST_FIELDS_FOR_A_DEFINITION: usize = 4;
+/// How the names of the settings begin that are final, or that a mapping is read by.
+const NEEDED_AT_ONCE: [&str; 7] = [
+    "analysis",
+    "mapping.coerce",
+    "mapping.ignore_malformed",
+    Schema::FIELDS_LIMIT,
+    "number_of_shards",
+    "similarity.default.",
+    "split_hot_terms",
+];
 
 /// The settings to fill an index under, given its saved definition, and the change that then gives it its own, if it needs
 /// one. Its documents and its fields may be from before its limits were lowered. The other `mapping` settings are its
 /// fields' defaults, which a saved mapping does not repeat.
 pub fn suspend_limits(definition: &Json) -> (Map<String, Json>, Option<Json>) {
-    let mut settings = definition["settings"]["index"].as_object().cloned().unwrap_or_default();
-    let mut lax = settings.remove("mapping").and_then(|it| it.as_object().cloned()).unwrap_or_default();
-    let mut limits = Map::from_iter(lax.remove_entry("nested_objects"));
+    let saved = flatten_settings("settings", definition["settings"].clone()).unwrap_or_default();
+    let family = |name: &str| name.split('.').next().unwrap_or_default().to_owned();
+    // Earlier releases saved them.
+    let mut settings = Map::from_iter(saved.into_iter().filter(|it| !SETTINGS_LEFT_BEHIND.contains(&&*family(&it.0))));
+    let mut later = Map::from_iter(settings.remove_entry(Schema::NESTED_OBJECTS_LIMIT));
     if MOST_FIELDS_FOR_A_DEFINITION * objects_in(&definition["mappings"]) > Schema::MAX_FIELDS {
-        let own = lax.insert("total_fields".into(), json!({"limit": Schema::MAX_RAISED_FIELDS}));
-        limits.insert("total_fields".into(), own.unwrap_or(json!({"limit": null})));
+        // An index has room for only so many, so another may have to wait.
+        let may_wait = |name: &&String| !NEEDED_AT_ONCE.iter().any(|needed| name.starts_with(needed));
+        if let Some(name) = settings.keys().rfind(may_wait).filter(|_| settings.len() >= Schema::MAX_SETTINGS).cloned()
+        {
+            later.extend(settings.remove_entry(&name));
+        }
+        let own = settings.insert(Schema::FIELDS_LIMIT.into(), Schema::MAX_RAISED_FIELDS.into());
+        later.insert(Schema::FIELDS_LIMIT.into(), own.unwrap_or_default());
     }
-    settings.extend((!lax.is_empty()).then(|| ("mapping".into(), lax.into())));
-    (settings, (!limits.is_empty()).then(|| json!({"mapping": limits})))
+    (settings, (!later.is_empty()).then(|| later.into()))
 }
 
 fn objects_in(json: &Json) -> usize {

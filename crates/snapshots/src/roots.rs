@@ -10,8 +10,8 @@
 use crate::format::*;
 use crate::store::{AT_ONCE, Store, fault, is_damage};
 use epochal_dsl::failure::{Failure, Result};
+use epochal_json::RawBuf;
 use futures::{StreamExt, stream};
-use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The snapshots of a repository at one moment.
@@ -54,15 +54,15 @@ impl Store {
         let mut roots = Roots { anchors, ..Roots::default() };
         let is_begun = |path: &str| path.strip_suffix(".begun").and_then(name_and_uuid).is_some();
         let is_root = |path: &&String| path.starts_with("snapshots/") && (path.ends_with(".json") || is_begun(path));
-        let read = |path: String| async move { (self.root::<Box<RawValue>>(&path).await, path) };
+        let read = |path: String| async move { (self.root::<RawBuf>(&path).await, path) };
         let mut files = stream::iter(Vec::from_iter(paths.iter().filter(is_root).cloned())).map(read).buffered(AT_ONCE);
         while let Some((file, path)) = files.next().await {
             let unreadable = |error| self.damaged(&path, error);
             match file {
                 Ok(Some(body)) if is_begun(&path) => {
-                    roots.begun.push(serde_json::from_str(body.get()).map_err(unreadable)?);
+                    roots.begun.push(epochal_json::from_str(body.get()).map_err(unreadable)?);
                 }
-                Ok(Some(body)) => match serde_json::from_str::<Manifest>(body.get()) {
+                Ok(Some(body)) => match epochal_json::from_str::<Manifest>(body.get()) {
                     Ok(it) if roots.has_anchor(&it.head) || self.is_kept(&it.head).await? => roots.manifests.push(it),
                     Ok(_) => roots.remains.push(path),
                     // Another repository lies in this folder.

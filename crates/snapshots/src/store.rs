@@ -6,12 +6,12 @@
 use crate::format::{FORMAT, Object, Time};
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
+use epochal_json::Raw;
 use epochal_model::Epoch;
 use epochal_platform::Host;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
@@ -37,12 +37,12 @@ pub struct Store {
     host: Host,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Envelope<'a> {
     format: u32,
     sha256: String,
     #[serde(borrow)]
-    body: &'a RawValue,
+    body: Raw<'a>,
 }
 
 /// What `repository.json` holds.
@@ -242,7 +242,7 @@ impl Store {
     }
 
     pub async fn json<T: DeserializeOwned>(&self, object: &str) -> Result<T> {
-        serde_json::from_slice(&self.text(object).await?).map_err(|error| self.damaged(object, error))
+        epochal_json::from_slice(&self.text(object).await?).map_err(|error| self.damaged(object, error))
     }
 
     /// Tells whether it was written, which it is not if there is such a file.
@@ -259,14 +259,14 @@ impl Store {
     }
 
     fn unseal<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Result<T> {
-        let envelope: Envelope = serde_json::from_slice(bytes).map_err(|error| self.damaged(path, error))?;
+        let envelope: Envelope = epochal_json::from_slice(bytes).map_err(|error| self.damaged(path, error))?;
         if envelope.format != FORMAT {
             let reason = format!("[{path}] has format {}, and this build reads format {FORMAT}", envelope.format);
             return Err(fault(&self.name, reason));
         } else if envelope.sha256 != sha256(envelope.body.get().as_bytes()) {
             return Err(self.damaged(path, "does not have the hash that it states"));
         }
-        serde_json::from_str(envelope.body.get()).map_err(|error| self.damaged(path, error))
+        epochal_json::from_str(envelope.body.get()).map_err(|error| self.damaged(path, error))
     }
 
     /// The streams of its log, each with the epochs that its segments follow, ascending.
@@ -287,10 +287,10 @@ impl Store {
     }
 }
 
+/// Puts it in an [`Envelope`].
 fn seal(value: &impl Serialize) -> Vec<u8> {
-    let body = serde_json::value::to_raw_value(value).expect("it serializes");
-    let envelope = Envelope { format: FORMAT, sha256: sha256(body.get().as_bytes()), body: &body };
-    serde_json::to_vec(&envelope).expect("it serializes")
+    let body = serde_json::to_string(value).expect("it serializes");
+    format!(r#"{{"format":{FORMAT},"sha256":"{}","body":{body}}}"#, sha256(body.as_bytes())).into_bytes()
 }
 
 /// `object_store` would leave out whatever it cannot look at.

@@ -4,6 +4,7 @@ use crate::excerpt;
 use crate::geo::{from_text, parse_point};
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{MAX_DEPTH, dynamic_name, is_metadata, type_name};
+use crate::structured::tree::Tree;
 use crate::value::{coerce, key_as_string, render_sort_value};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
@@ -459,7 +460,7 @@ impl<V: Visitor> Walk<'_, V> {
         }
         cursor.check()?;
         self.meter.charge(POINT_COST + POINT_BYTE_COST * text.len())?;
-        let point = match Some(text).filter(|text| text.len() <= MAX_POINT_BYTES).map(serde_json::from_str) {
+        let point = match Some(text).filter(|text| text.len() <= MAX_POINT_BYTES).map(Tree::parse_like_a_point) {
             Some(Ok(Json::Null)) => return Ok(()),
             Some(Ok(json)) => parse_point(&json).map_err(|error| unfit(field, &error.reason)),
             _ => Err(unfit(field, "its value is not a point")),

@@ -116,7 +116,7 @@ impl<'a> Discovery<'a> {
         let Some(start) = self.start_if_unknown(source, &mut yielder)? else { return Ok(()) };
         let schema = self.grown.as_mut().expect("it was made for this source");
         let before = schema.extent();
-        let templates = Templates::of(schema)?;
+        let templates = Templates::of(self.version, schema)?;
         let mut growth = Growth::new(schema, &templates, yielder);
         let mut outcome = growth.members("", &mut start.clone());
         for path in &growth.whole {
@@ -147,7 +147,7 @@ impl<'a> Discovery<'a> {
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let Some(mut start) = self.start_if_unknown(source, &mut yielder)? else { return Ok(false) };
         let schema = self.grown.as_mut().expect("it was made for this source");
-        let templates = Templates::of(schema)?;
+        let templates = Templates::of(self.version, schema)?;
         let mut growth = Growth { may_add: false, ..Growth::new(schema, &templates, yielder) };
         let outcome = growth.members("", &mut start);
         if growth.has_met_one { Ok(true) } else { outcome.map(|()| false) }

@@ -3,7 +3,7 @@
 //! An input is analyzed into *keys*, one for each way to read it. Every beginning of a key is a term, so the inputs that
 //! complete a text are one posting list, which is ranked by the column of their weights.
 
-mod tree;
+pub mod tree;
 
 use crate::mapping::invalid;
 use crate::{Analyzer, excerpt};

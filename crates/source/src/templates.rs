@@ -2,6 +2,8 @@
 
 use crate::analyzer::WholeName;
 use crate::mapping::{add_properties, as_object, check_nesting, invalid, show};
+use crate::structured::tree::Tree;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Error, Field, Pattern, Schema};
 use serde_json::{Value as Json, json};
 
@@ -78,8 +80,12 @@ impl Templates {
         schema.templates.iter().filter_map(|text| text.parse::<Json>().ok()).collect()
     }
 
-    pub fn of(schema: &Schema) -> Result<Templates, Error> {
-        let named = Templates::render(schema);
+    pub fn of(version: ClusterVersion, schema: &Schema) -> Result<Templates, Error> {
+        let named = match version < ClusterVersion::V9 {
+            // As the replicas of an older build read them.
+            true => schema.templates.iter().filter_map(|text| Tree::parse_like_a_point(text).ok()).collect(),
+            false => Templates::render(schema),
+        };
         let prepare = |template: &Json| Template {
             patterns: CONDITIONS.map(|key| {
                 template[key].as_str().map(|text| match is_regex(template, key) {

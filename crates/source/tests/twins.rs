@@ -1,23 +1,24 @@
 //! Each function that reads JSON in place, against a slow and obvious twin that works on a tree.
 
 use epochal_compat::ClusterVersion;
+use epochal_json::Raw;
 use epochal_model::cost::CostMeter;
 use epochal_model::{ColumnId, FieldKind, Schema, SourceFilter, Term, length};
 use epochal_source::{Analysis, Covered, Projection, merge, merge_metered, parse_keyword, parse_mapping, words};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use serde_json::{Map, Value, json, value::RawValue};
+use serde_json::{Map, Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A value may have half of a surrogate pair, which a tree cannot hold. A key may not.
-fn is_valid_at_version_7(value: &RawValue) -> bool {
+fn is_valid_at_version_7(value: Raw) -> bool {
     let text = value.get();
     match text.as_bytes()[0] {
-        b'{' => serde_json::from_str::<BTreeMap<String, &RawValue>>(text)
+        b'{' => epochal_json::from_str::<BTreeMap<String, Raw>>(text)
             .is_ok_and(|members| members.into_values().all(is_valid_at_version_7)),
         b'[' => {
-            serde_json::from_str::<Vec<&RawValue>>(text).is_ok_and(|items| items.into_iter().all(is_valid_at_version_7))
+            epochal_json::from_str::<Vec<Raw>>(text).is_ok_and(|items| items.into_iter().all(is_valid_at_version_7))
         }
         b'"' => true,
         _ => serde_json::from_str::<Value>(text).is_ok(),
@@ -223,7 +224,7 @@ proptest! {
             text.splice(at..at + removed, inserted);
         }
         let valid = serde_json::from_slice::<Map<String, Value>>(&text).is_ok();
-        let is_json = serde_json::from_slice::<&RawValue>(&text).is_ok_and(|it| it.get().starts_with('{') && is_valid_at_version_7(it));
+        let is_json = epochal_json::from_slice::<Raw>(&text).is_ok_and(|it| it.get().starts_with('{') && is_valid_at_version_7(it));
         let meter = CostMeter::unlimited();
         for (version, may_pass) in [(ClusterVersion::V6, valid), (ClusterVersion::V7, is_json)] {
             match merge_metered(b"{}", &text, version, &meter) {

@@ -89,7 +89,9 @@ impl Draft {
             obstacles.note(settings::analyzers(analysis, is_restored, rules).map_err(Failure::into_error))?;
         let settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
         let schema = Schema { analyzers: analyzers.unwrap_or(stand_ins), settings, ..Schema::default() };
-        obstacles.note(settings::check_similarities(&schema))?;
+        if !is_restored {
+            obstacles.note(settings::check_similarities(&schema))?;
+        }
         let mut mappings = mappings.unwrap_or_else(|| json!({}));
         let has_defaults = settings::gives_defaults(&schema);
         idle_options::remove(

@@ -148,8 +148,12 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
             idle_options::Context { warnings: request.warnings, has_norms: is_upgraded, has_prefixes, has_defaults },
         );
         let work = super::definition::work_of_reading(&mappings);
+        let mut lenient = std::borrow::Cow::Borrowed(schema);
+        if is_restoring {
+            lenient.to_mut().settings.extend(settings::lost_similarities(schema, &mappings));
+        }
         let mut change =
-            epochal_platform::in_proportion_to(work, || epochal_source::parse_mapping_change(schema, &mappings))
+            epochal_platform::in_proportion_to(work, || epochal_source::parse_mapping_change(&lenient, &mappings))
                 .map_err(|error| ErrorKind::BadDocument.because(error.reason))?;
         for field in change.fields.iter_mut().filter(|field| field.analyzer.is_some()) {
             // A definition that is sent again means what it did.

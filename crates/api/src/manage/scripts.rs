@@ -24,7 +24,10 @@ pub async fn put(mut request: Request<'_>, id: &str) -> Result<Reply> {
     if id.len() > MAX_ID_BYTES || id.contains('#') {
         return Err(Failure::invalid("a script's id has at most 255 bytes, and no '#'"));
     }
-    epochal_script::compile(&source)?;
+    // An earlier release may have stored one that no longer compiles. It fails where it is used.
+    if !request.is_restoring() {
+        epochal_script::compile(&source)?;
+    }
     let key = request.idempotency_key(&[b"put script", id.as_bytes(), source.as_bytes()])?;
     if must_be_new {
         request.gateway.create_script(id.into(), source.into(), key, request.deadline.left()).await?;

@@ -173,15 +173,16 @@ impl Changes {
                 warnings.add(&format!("the setting [index.{name}] has no effect here"));
                 self.keep(name, value)?;
             }
-            Schema::FIELDS_LIMIT => {
-                let (limit, least, most) =
-                    (json::count(&name, value)?, Schema::MAX_FIELDS as u64, Schema::MAX_RAISED_FIELDS as u64);
-                if !(least..=if is_upgraded { most } else { least }).contains(&limit) {
+            // Indexes, templates and backups of cluster version 7 may have any value here.
+            _ if is_in(&[Schema::FIELDS_LIMIT], &name) => {
+                let limit = json::count(&name, value.clone()).ok().filter(|_| name == Schema::FIELDS_LIMIT);
+                let (least, most) = (Schema::MAX_FIELDS as u64, Schema::MAX_RAISED_FIELDS as u64);
+                if !limit.is_some_and(|limit| (least..=if is_upgraded { most } else { least }).contains(&limit)) {
                     warnings.add(&format!(
                         "the limit on fields is {least}, and from cluster version 8 [{name}] raises it up to {most}"
                     ));
                 }
-                self.keep(name, limit.into())?;
+                self.keep(name, limit.map_or(value, Json::from))?;
             }
             _ if !is_upgraded && is_in(SETTINGS_OF_VERSION_8, &name) => {
                 return Err(needs_version_8(&format!("[index.{name}]")).into());
@@ -276,6 +277,15 @@ pub fn check_similarities(schema: &Schema) -> std::result::Result<(), Error> {
     }
 }
 
+/// Settings that define the similarities which a mapping names and a schema lacks, so that the mapping can be read even so.
+/// Before cluster version 9, one could be removed from under its fields, which are then scored in the usual way.
+pub fn lost_similarities(schema: &Schema, mappings: &Json) -> Vec<(String, String)> {
+    let lost = mappings["similarity"].as_str().filter(|name| schema.similarity_named(name).is_none());
+    let inner = mappings.as_object().into_iter().flat_map(Map::values).chain(mappings.as_array().into_iter().flatten());
+    let own = lost.map(|name| (format!("similarity.{name}.type"), "BM25".into()));
+    inner.flat_map(|inner| lost_similarities(schema, inner)).chain(own).collect()
+}
+
 /// Refuses what an older node could not read, unless the cluster is past those.
 pub fn check_version(schema: &Schema, is_upgraded: bool) -> std::result::Result<(), Error> {
     let new = (!is_upgraded).then(|| epochal_source::what_needs_version_8(schema)).flatten();
@@ -331,7 +341,10 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
     let Changes { kept, analysis } =
         Changes::parse_noting(settings, request.gateway.copies(), is_upgraded, request.warnings, &mut obstacles)?;
     obstacles.finish()?;
-    let needs_schema = !analysis.is_empty() || kept.keys().any(|name| name.starts_with("similarity."));
+    let may_be_a_similarity = |name: &String| {
+        name.starts_with("similarity.") || name.split_once('*').is_some_and(|it| "similarity.".starts_with(it.0))
+    };
+    let needs_schema = !analysis.is_empty() || !request.is_restoring() && kept.keys().any(may_be_a_similarity);
     let preserves_existing = request.params.flag("preserve_existing")?.unwrap_or(false);
     request.params.ignore(&["flat_settings", "cluster_manager_timeout", "master_timeout"]);
     let terms = request.terms()?;
@@ -351,12 +364,13 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
         let analyzers = analyzers_with(&schema.analyzers, &analysis, preserves_existing, rules);
         let analyzers = analyzers.map_err(|failure| ErrorKind::IllegalArgument.because(failure.reason))?;
         let change = MappingChange { analyzers: Some(analyzers), ..change.of(schema) };
-        let changed = schema.changed(change.clone(), epochal_model::Epoch(0))?;
+        let mut changed = schema.changed(change.clone(), epochal_model::Epoch(0))?;
         check_similarities(&changed)?;
         check_version(&changed, is_upgraded)?;
-        // A template's analyzers must stay too.
+        // A template's analyzers and similarities must stay too.
         let templates =
             epochal_source::render_mapping(&Schema { templates: changed.templates.clone(), ..Schema::default() });
+        changed.settings.extend(lost_similarities(schema, &templates));
         epochal_source::parse_mapping_change(&changed, &templates).map(|_| change)
     };
     let time = request.deadline.left();

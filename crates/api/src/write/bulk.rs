@@ -6,9 +6,10 @@ use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::{json, source_filter};
+use epochal_json::Raw;
 use epochal_model::Write;
 use serde::Deserialize;
-use serde_json::{Value as Json, value::RawValue};
+use serde_json::Value as Json;
 
 /// Far more than the longest id and index name take, even with every character escaped.
 const MAX_ACTION_BYTES: usize = 16 << 10;
@@ -29,12 +30,12 @@ struct Metadata<'a> {
     #[serde(rename = "_index")]
     index: Option<String>,
     #[serde(borrow, rename = "_id")]
-    id: Option<&'a RawValue>,
+    id: Option<Raw<'a>>,
     if_seq_no: Option<u64>,
     if_primary_term: Option<u64>,
     version: Option<i128>,
     version_type: Option<VersionType>,
-    routing: Option<&'a RawValue>,
+    routing: Option<Raw<'a>>,
     require_alias: Option<bool>,
     pipeline: Option<String>,
     op_type: Option<String>,
@@ -110,7 +111,7 @@ fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> 
         return Err(Failure::illegal(format!("Malformed action/metadata line: over {MAX_ACTION_BYTES} bytes long")));
     }
     let malformed = |error| Failure::illegal(format!("Malformed action/metadata line: {error}"));
-    let (verb, metadata) = match serde_json::from_slice(line).map_err(malformed)? {
+    let (verb, metadata) = match epochal_json::from_slice(line).map_err(malformed)? {
         ActionLine::Index(metadata) => (Verb::Index, metadata),
         ActionLine::Create(metadata) => (Verb::Create, metadata),
         ActionLine::Update(metadata) => (Verb::Update, metadata),
@@ -146,7 +147,7 @@ fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> 
 }
 
 /// A number names a document by the very digits that it was written with.
-fn read_name(key: &str, json: &RawValue) -> Result<String> {
+fn read_name(key: &str, json: Raw) -> Result<String> {
     match json.get().as_bytes() {
         [b'-' | b'0'..=b'9', ..] => Ok(json.get().to_owned()),
         _ => serde_json::from_str(json.get())

@@ -8,11 +8,11 @@ use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
 use epochal_dsl::script::Script;
 use epochal_dsl::{json, source_filter};
+use epochal_json::Raw;
 use epochal_model::{
     Action, ErrorKind, Expect, ExternalVersion, Extras, ScriptedUpdate, Seq, SourceFilter, Update, WallTime, Write,
 };
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use std::{collections::BTreeMap, sync::Arc};
 
 const MAX_ID_BYTES: usize = 512;
@@ -179,13 +179,13 @@ fn external_version(verb: Verb, number: Option<u64>, kind: Option<VersionType>) 
 #[serde(deny_unknown_fields)]
 struct UpdateBody<'a> {
     #[serde(borrow)]
-    doc: Option<&'a RawValue>,
+    doc: Option<Raw<'a>>,
     #[serde(borrow)]
-    upsert: Option<&'a RawValue>,
+    upsert: Option<Raw<'a>>,
     #[serde(borrow)]
-    script: Option<&'a RawValue>,
+    script: Option<Raw<'a>>,
     #[serde(borrow, rename = "_source")]
-    source: Option<&'a RawValue>,
+    source: Option<Raw<'a>>,
     doc_as_upsert: Option<bool>,
     scripted_upsert: Option<bool>,
     detect_noop: Option<bool>,
@@ -210,12 +210,12 @@ fn parse_update(body: &Bytes, meter: Meter) -> Result<Parsed> {
         return Err(malformed(&"it must be an object"));
     }
     let update: UpdateBody =
-        serde_json::from_slice(body).map_err(|error| misspelling(body).unwrap_or_else(|| malformed(&error)))?;
+        epochal_json::from_slice(body).map_err(|error| misspelling(body).unwrap_or_else(|| malformed(&error)))?;
     let source = update.source.map(|raw| {
         let tree = meter.account.part();
         source_filter::from_json("_source", json::parse(raw.get().as_bytes(), meter.on(&tree))?)
     });
-    let object = |name, raw: &RawValue| match raw.get().as_bytes() {
+    let object = |name, raw: Raw| match raw.get().as_bytes() {
         object @ [b'{', ..] => Ok(body.slice_ref(object)),
         _ => Err(malformed(&format_args!("[{name}] must be an object"))),
     };
@@ -249,7 +249,7 @@ fn misspelling(update: &[u8]) -> Option<Failure> {
     // Its members are not charged for, and a huge update has more wrong with it than a spelling.
     const MAX_BYTES: usize = 64 << 10;
     let update = Some(update).filter(|update| update.len() <= MAX_BYTES)?;
-    let members: BTreeMap<&str, &RawValue> = serde_json::from_slice(update).ok()?;
+    let members: BTreeMap<&str, Raw> = epochal_json::from_slice(update).ok()?;
     let is_near = |given: &str, key: &str| given.len().abs_diff(key.len()) < 2 && strsim::osa_distance(given, key) == 1;
     members.keys().find_map(|given| {
         let meant = KEYS.iter().find(|key| is_near(given, key))?;

@@ -13,7 +13,7 @@
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, value::RawValue};
+use serde_json::Value;
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -54,8 +54,8 @@ pub struct SavedTemplate {
     /// `_index_template` or `_template`.
     pub api: String,
     pub name: String,
-    /// The body of the request that makes it. It may be nested as deeply as a parser allows, so it stays unread here.
-    pub definition: Box<RawValue>,
+    /// The body of the request that makes it. It may be nested as deeply as a parser allows, so only `epochal_json` reads it.
+    pub definition: Value,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -145,7 +145,7 @@ impl Archive {
         archive.read(MANIFEST, |file| Ok(file.read_to_end(&mut text).map(drop)?))?;
         let Head { format } = serde_json::from_slice(&text)?;
         ensure!(format == FORMAT, "the backup has format {format}, and this build reads format {FORMAT}");
-        Ok((archive, serde_json::from_slice(&text)?))
+        Ok((archive, epochal_json::from_slice(&text)?))
     }
 
     pub fn len(&self, name: &str) -> Result<u64> {

@@ -7,12 +7,11 @@ use crate::fill::{FillOptions, Job, OwnIndex, finish};
 use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
-use epochal_api::SETTINGS_LEFT_BEHIND;
 use epochal_model::FillPhase;
 use epochal_snapshots::{restore_rules, suspend_limits, suspend_rules};
 use indicatif::ProgressBar;
 use serde::Deserialize;
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{self, Write, stdout};
 use std::path::PathBuf;
@@ -130,24 +129,23 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
     #[derive(Deserialize)]
     struct Listed {
         name: String,
-        index_template: Box<RawValue>,
+        index_template: Value,
     }
     let Listing { index_templates } = gateways.ask("GET", "/_index_template", "")?;
-    let legacy: BTreeMap<String, Box<RawValue>> = gateways.ask("GET", "/_template", "")?;
+    let legacy: BTreeMap<String, Value> = gateways.ask("GET", "/_template", "")?;
     for SavedTemplate { api, name, definition } in templates {
         let present = match api.as_str() {
             "_template" => legacy.get(name),
             _ => index_templates.iter().find(|listed| listed.name == *name).map(|listed| &listed.index_template),
         };
-        let read = |json: &RawValue| json.get().parse::<Value>().ok();
         ensure!(
-            present.is_none_or(|present| read(present) == read(definition)),
+            present.is_none_or(|present| present == definition),
             "the cluster already has another {api} called {name}; nothing was restored"
         );
     }
     for SavedTemplate { api, name, definition } in templates {
         let path = format!("/{}/{}", segment(api), segment(name));
-        let added = gateways.insist("PUT", &path, Some(&new_key()?), definition.get().as_bytes());
+        let added = gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes());
         added.context("a template of the backup was refused, and no index was restored")?;
     }
     Ok(())
@@ -217,9 +215,7 @@ fn set_mapping(
 }
 
 fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex) -> Result<OwnIndex> {
-    let (mut settings, _) = suspend_limits(&index.definition);
-    // Earlier releases saved them.
-    settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
+    let (settings, _) = suspend_limits(&index.definition);
     let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
     let (_, mapping, phase) = mappings(index).next().expect("it has its last mapping");
     let aliases = index.definition["aliases"].as_object().cloned().unwrap_or_default();

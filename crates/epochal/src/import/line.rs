@@ -1,9 +1,9 @@
 //! Finds the id and the document in one line. Whatever would make a gateway refuse a whole `_bulk` is caught here.
 
+use epochal_json::Raw;
 use epochal_model::ExternalVersion;
 use serde::de::{MapAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::value::RawValue;
+use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -31,7 +31,7 @@ const BULK_OPTIONS: [&str; 13] = [
 const PARTS_OF_A_HIT: [&str; 8] =
     ["epoch", "fields", "found", "highlight", "inner_hits", "matched_queries", "sort", "stale"];
 
-type Members<'a> = BTreeMap<String, &'a RawValue>;
+type Members<'a> = BTreeMap<String, Raw<'a>>;
 
 /// How lines are read.
 #[derive(Clone, Copy)]
@@ -145,7 +145,7 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>, may_be_action: bool) -> R
 }
 
 /// A name with dots may be one key, or lead into objects.
-fn find<'a>(object: &Members<'a>, name: &str) -> Option<&'a RawValue> {
+fn find<'a>(object: &Members<'a>, name: &str) -> Option<Raw<'a>> {
     object.get(name).copied().or_else(|| {
         let (parent, rest) = name.split_once('.')?;
         find(&members(object.get(parent)?.get().as_bytes()).ok()?, rest)
@@ -164,7 +164,7 @@ fn without_id(object: &[u8]) -> Result<Vec<u8>, String> {
 
         fn visit_map<A: MapAccess<'a>>(self, mut members: A) -> Result<Vec<String>, A::Error> {
             let mut others = Vec::new();
-            while let Some((key, value)) = members.next_entry::<String, &RawValue>()? {
+            while let Some((key, value)) = members.next_entry::<String, Raw>()? {
                 if key != "_id" {
                     others.push(format!("{}:{value}", serde_json::Value::String(key)));
                 }
@@ -172,12 +172,12 @@ fn without_id(object: &[u8]) -> Result<Vec<u8>, String> {
             Ok(others)
         }
     }
-    let others = serde_json::Deserializer::from_slice(object).deserialize_map(Others);
+    let others = epochal_json::visit(object, Others);
     Ok(format!("{{{}}}", others.map_err(|error| error.to_string())?.join(",")).into_bytes())
 }
 
 fn members(json: &[u8]) -> Result<Members<'_>, String> {
-    serde_json::from_slice(json).map_err(|error| match error.is_data() {
+    epochal_json::from_slice(json).map_err(|error| match error.is_data() {
         _ if str::from_utf8(json).is_err() => {
             "it is not UTF-8; if the file has another encoding, give --encoding".into()
         }
@@ -188,19 +188,19 @@ fn members(json: &[u8]) -> Result<Members<'_>, String> {
 
 fn is_bulk_action(line: &Members<'_>) -> bool {
     let is_option = |key: &String| key.starts_with('_') || BULK_OPTIONS.contains(&key.as_str());
-    let is_metadata = |value: &RawValue| members(value.get().as_bytes()).is_ok_and(|it| it.keys().all(is_option));
+    let is_metadata = |value: Raw| members(value.get().as_bytes()).is_ok_and(|it| it.keys().all(is_option));
     let is_verb = |key: &str| ["index", "create", "update", "delete"].contains(&key);
-    line.len() == 1 && line.iter().all(|(key, value)| is_verb(key) && is_metadata(value))
+    line.len() == 1 && line.iter().all(|(key, value)| is_verb(key) && is_metadata(*value))
 }
 
-fn read_text(what: &str, json: &RawValue) -> Result<String, String> {
+fn read_text(what: &str, json: Raw) -> Result<String, String> {
     match json.get().as_bytes() {
         [b'-' | b'0'..=b'9', ..] => Ok(json.get().to_owned()),
         _ => serde_json::from_str(json.get()).map_err(|_| format!("its {what} is neither a string nor a number")),
     }
 }
 
-fn read_routing(json: &RawValue) -> Result<String, String> {
+fn read_routing(json: Raw) -> Result<String, String> {
     let routing = read_text("routing", json)?;
     match routing.len() {
         0..=MAX_ROUTING_BYTES => Ok(routing),
@@ -209,12 +209,12 @@ fn read_routing(json: &RawValue) -> Result<String, String> {
 }
 
 /// Earlier releases let a version grow beyond the highest that can be written.
-fn read_version(json: &RawValue) -> Result<u64, String> {
+fn read_version(json: Raw) -> Result<u64, String> {
     let number: u64 = json.get().parse().map_err(|_| "its version is not a number")?;
     Ok(number.min(ExternalVersion::MAX))
 }
 
-fn read_id(json: &RawValue) -> Result<String, String> {
+fn read_id(json: Raw) -> Result<String, String> {
     /// As MongoDB exports an id.
     #[derive(Deserialize)]
     struct ObjectId {

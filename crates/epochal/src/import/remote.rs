@@ -4,11 +4,12 @@ use super::records::{Place, Record, Records};
 use crate::client::{Refused, segment};
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use epochal_json::RawBuf;
 use indicatif::ProgressBar;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, json};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -102,7 +103,7 @@ impl Remote {
             let mut response = self.agent.run(request.body(body.map(|it| it.to_string()).unwrap_or_default())?)?;
             let answer = response.body_mut().with_config().limit(u64::MAX).read_to_vec()?;
             match response.status().as_u16() {
-                200 => Ok(serde_json::from_slice(&answer)?),
+                200 => Ok(epochal_json::from_slice(&answer)?),
                 401 => bail!("status 401: give a user and a password that it knows, with --from-auth"),
                 status => Err(Refused::new(status, &answer).into()),
             }
@@ -151,7 +152,7 @@ pub struct Scroll<'a> {
     remote: &'a Remote,
     progress: &'a ProgressBar,
     id: Option<String>,
-    hits: VecDeque<Box<RawValue>>,
+    hits: VecDeque<RawBuf>,
     total: u64,
     given: u64,
 }
@@ -173,7 +174,7 @@ struct Shards {
 #[derive(Deserialize)]
 struct Hits {
     total: Total,
-    hits: VecDeque<Box<RawValue>>,
+    hits: VecDeque<RawBuf>,
 }
 
 #[derive(Deserialize)]

@@ -1,12 +1,12 @@
 //! Whatever a cluster has accepted can be backed up and restored, and is then the same.
 
 use crate::harness::{Client, Cluster, Server, epochal, stdout};
+use epochal_json::{Raw, RawBuf};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::TestRunner;
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
@@ -17,7 +17,9 @@ const INDEXES: &[&str] = &["shop", "metrics", "é+%25&a=b", "...", ".a", "b", "c
 const IDS: &[&str] = &["1", "2", "a/b\n\"\0\\", " ", "_doc", "😀"];
 /// Few, so that they meet: as a field and an object, or as a mapping's own words.
 const KEYS: &[&str] =
-    &["a", "b", "a.b", "b.a.a", "dynamic", "properties", "type", "é \\\"", "_source", "\\ud83d\\ude00"];
+    &["a", "b", "a.b", "b.a.a", "dynamic", "properties", "type", "é \\\"", "_source", "\\ud83d\\ude00", RESERVED];
+/// A feature of `serde_json` would take this key for its own.
+pub const RESERVED: &str = "$serde_json::private::RawValue";
 const SCALARS: &[&str] = &[
     "1",
     "-0",
@@ -150,7 +152,7 @@ fn request() -> impl Strategy<Value = Request> {
 }
 
 /// All that a restore must keep of every index: its definition, its documents, and by which fields each is found.
-fn contents(client: &Client) -> BTreeMap<String, Value> {
+pub fn contents(client: &Client) -> BTreeMap<String, Value> {
     let Value::Object(definitions) = client.get("/_all").ok() else { panic!("indexes are listed in an object") };
     let describe = |(name, mut index): (String, Value)| {
         index["settings"]["index"]["uuid"].take();
@@ -179,19 +181,19 @@ fn list_fields(prefix: &str, definition: &Value, fields: &mut Vec<String>) {
 /// As sorted text, since sources may hold what no parser of values takes. A restore turns line breaks into spaces.
 fn hits(answer: &str) -> Vec<String> {
     let member = |json: &str, name: &str| {
-        serde_json::from_str::<BTreeMap<&str, &RawValue>>(json).expect(answer)[name].get().to_owned()
+        epochal_json::from_str::<BTreeMap<&str, Raw>>(json).expect(answer)[name].get().to_owned()
     };
-    let hits: Vec<Box<RawValue>> = serde_json::from_str(&member(&member(answer, "hits"), "hits")).unwrap();
+    let hits: Vec<RawBuf> = epochal_json::from_str(&member(&member(answer, "hits"), "hits")).unwrap();
     let mut hits = Vec::from_iter(hits.iter().map(|hit| hit.get().replace(['\r', '\n'], " ")));
     hits.sort();
     hits
 }
 
-fn run(command: &str, dir: &Path, client: &Client) {
+pub fn run(command: &str, dir: &Path, client: &Client) {
     stdout(epochal().arg(command).arg(dir).args(["--url", &client.url]).output().unwrap());
 }
 
-fn delete_all(client: &Client) {
+pub fn delete_all(client: &Client) {
     for name in client.get("/_alias").ok().as_object().unwrap().keys() {
         client.delete(&format!("/{}?timeout=25s", encoded(name))).ok();
     }
@@ -199,12 +201,12 @@ fn delete_all(client: &Client) {
     client.delete("/_template/*").ok();
 }
 
-fn templates(client: &Client) -> [String; 2] {
+pub fn templates(client: &Client) -> [String; 2] {
     ["/_index_template", "/_template"].map(|path| client.get(path).text)
 }
 
 #[track_caller]
-fn assert_restorable(client: &Client) {
+pub fn assert_restorable(client: &Client) {
     assert_restorable_into(client, client);
 }
 

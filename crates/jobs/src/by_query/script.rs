@@ -4,18 +4,18 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::script::Script;
 use epochal_gateway::Gateway;
+use epochal_json::RawBuf;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Document, WallTime};
 use epochal_script::{Context, Edited, MAX_RUN_COST, update};
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use std::time::Duration;
 
 /// What a run is first allowed. Memory is charged for all that it is allowed, so only one that needs more gets more.
 const FIRST_COST: u64 = 1 << 20;
 
 /// As the request has it. Its parameters keep their spelling, since they may become part of documents.
-pub struct Given(Box<RawValue>);
+pub struct Given(RawBuf);
 
 /// Ready to run on one page.
 pub struct Editing<'a> {
@@ -29,11 +29,11 @@ impl Given {
     pub fn parse(body: &[u8], meter: Meter) -> Result<Given> {
         #[derive(Deserialize)]
         struct Body {
-            script: Box<RawValue>,
+            script: RawBuf,
         }
         let body: Body =
-            serde_json::from_slice(body).map_err(|error| Failure::malformed(format!("[script]: {error}")))?;
-        match Script::of_write(&body.script, meter) {
+            epochal_json::from_slice(body).map_err(|error| Failure::malformed(format!("[script]: {error}")))?;
+        match Script::of_write(body.script.as_raw(), meter) {
             Err(failure) if failure.is_for_stored_scripts() => {}
             script => _ = script?.source?,
         }
@@ -42,10 +42,10 @@ impl Given {
 
     /// The source that is stored under its id now, if it gives an id.
     pub async fn look_up(&self, gateway: &Gateway, meter: Meter<'_>, timeout: Duration) -> Result<Option<String>> {
-        match Script::of_write(&self.0, meter) {
+        match Script::of_write(self.0.as_raw(), meter) {
             Err(failure) if failure.is_for_stored_scripts() => {
                 let stored = gateway.stored_scripts(timeout).await?;
-                Ok(Some(Script::of_write(&self.0, Meter { stored_scripts: Some(&stored), ..meter })?.source?))
+                Ok(Some(Script::of_write(self.0.as_raw(), Meter { stored_scripts: Some(&stored), ..meter })?.source?))
             }
             script => script.map(|_| None),
         }
@@ -54,7 +54,7 @@ impl Given {
     /// `stored` is what was [looked up](Self::look_up).
     pub fn at(&self, now: WallTime, stored: Option<String>, meter: Meter) -> Result<Editing<'_>> {
         let Script { source, params } =
-            Script::of_write(&self.0, Meter { stored_scripts: Some(&Default::default()), ..meter })?;
+            Script::of_write(self.0.as_raw(), Meter { stored_scripts: Some(&Default::default()), ..meter })?;
         Ok(Editing { source: stored.map_or(source, Ok)?, params, now: now.0 })
     }
 }

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_dsl::failure::Result;
 use epochal_jobs::Step;
+use epochal_json::Raw;
 use epochal_model::{
     Account, Action, Epoch, ErrorKind, Expect, ExternalVersion, Extras, FillToken, Write, WriteOutcome,
 };
 use epochal_platform::in_proportion_to;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ pub struct Line<'a> {
     #[serde(rename = "_mapping")]
     pub mapping: Option<u64>,
     #[serde(rename = "_source", borrow)]
-    source: Option<&'a RawValue>,
+    source: Option<Raw<'a>>,
 }
 
 /// Loads some documents, and counts them. Gives where to go on, unless all are loaded.
@@ -89,7 +89,7 @@ async fn load_piece(
     mapping: Option<u64>,
 ) -> Result<usize> {
     let text = store.text(&piece.object).await?;
-    let parse = || piece.lines(&text).map(serde_json::from_slice).collect::<serde_json::Result<Vec<Line>>>();
+    let parse = || piece.lines(&text).map(epochal_json::from_slice).collect::<serde_json::Result<Vec<Line>>>();
     let lines = in_proportion_to(text.len(), parse).map_err(|error| store.damaged(&piece.object, error))?;
     let writes =
         Vec::from_iter(lines.into_iter().filter(|it| it.mapping == mapping).map(|it| it.into_write(token, &text)));

@@ -170,7 +170,7 @@ impl Log<'_> {
         let Some(&(place, token)) = self.places.get(index).filter(|_| is_due) else { return Ok(Vec::new()) };
         let (text, (since, through)) = (self.store.text(object).await?, self.epochs);
         let parse = move || {
-            let mut changes = lines(&text).map(serde_json::from_slice).collect::<serde_json::Result<Vec<Line>>>()?;
+            let mut changes = lines(&text).map(epochal_json::from_slice).collect::<serde_json::Result<Vec<Line>>>()?;
             changes.retain(|change| since < change.epoch && change.epoch <= through);
             // Sorting them by their mappings must not reorder a document's changes.
             if !changes.is_sorted_by_key(|change| change.mapping.unwrap_or(u64::MAX)) {

@@ -5,10 +5,10 @@
 
 use super::char_filters::Filtered;
 use super::{Analyzer, Token, TokenType, edits};
+use epochal_json::Raw;
 use epochal_model::cost::CostMeter;
 use epochal_model::{CharFilter, Error, Schema, WordEdit, WordFilter};
 use serde_json::Value as Json;
-use serde_json::value::RawValue;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,7 +54,7 @@ fn normalizing_edit(filter: &WordFilter) -> Option<&WordEdit> {
 /// the case of whole words only, and their pipelines look just like those with the filter, so this reads the settings.
 fn case_keepers(schema: &Schema) -> BTreeSet<String> {
     // The other sections may hold long lists of words, and stay unparsed.
-    let sections: BTreeMap<&str, &RawValue> = serde_json::from_str(&schema.analyzers.definition).unwrap_or_default();
+    let sections: BTreeMap<&str, Raw> = epochal_json::from_str(&schema.analyzers.definition).unwrap_or_default();
     let section = |name| sections.get(name).and_then(|text| text.get().parse().ok()).unwrap_or(Json::Null);
     let (analyzers, tokenizers) = (section("analyzer"), section("tokenizer"));
     let keeps_case = |analyzer: &Json| {

@@ -7,8 +7,8 @@ use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde_json::Value as Json;
 use std::fmt;
 
-/// `serde_json` takes an object that begins with this key for the JSON in its string. Documents have been indexed so, and
-/// their postings are removed by reading them again.
+/// In a point, a completion or a map of features, an object that begins with this key stands for the JSON in its string.
+/// Documents have been indexed so, and their postings are removed by reading them again.
 const RAW_KEY: &str = "$serde_json::private::RawValue";
 /// Of such strings inside each other. Each may nest as deeply as a document, so this bounds the stack.
 const MAX_RAW_DEPTH: u8 = 3;
@@ -27,7 +27,15 @@ pub enum Tree {
 impl Tree {
     pub fn parse(json: &str) -> Result<Tree, Error> {
         let json = crate::without_lone_surrogates(json.as_bytes());
-        Reader { raw_depth: 0 }.read(&json).map_err(|error| invalid(error.to_string()))
+        Reader { raw_depth: 0, is_point: false }.read(&json).map_err(|error| invalid(error.to_string()))
+    }
+
+    /// Reads a short text into `serde_json`'s tree, with the meaning that [`RAW_KEY`] has in a point.
+    pub fn parse_like_a_point(json: &str) -> serde_json::Result<Json> {
+        if !json.contains(['$', '\\']) {
+            return json.parse();
+        }
+        Ok(Reader { raw_depth: 0, is_point: true }.read(json.as_bytes())?.first_nodes(&mut (0..usize::MAX)))
     }
 
     /// The elements of an array, or else the value itself, without nulls.
@@ -69,6 +77,8 @@ impl Tree {
 #[derive(Clone, Copy)]
 struct Reader {
     raw_depth: u8,
+    /// There, the string of a [`RAW_KEY`] has no white space around it, and no such key inside.
+    is_point: bool,
 }
 
 impl Reader {
@@ -135,10 +145,24 @@ impl<'de> Visitor<'de> for Reader {
         while let Some(key) = object.next_key::<Box<str>>()? {
             if members.is_empty() && &*key == RAW_KEY && self.raw_depth < MAX_RAW_DEPTH {
                 let json: String = object.next_value()?;
-                return Reader { raw_depth: self.raw_depth + 1 }.read(json.as_bytes()).map_err(de::Error::custom);
+                if self.is_point && (self.raw_depth > 0 || json.trim_ascii() != json) {
+                    return Err(de::Error::custom("it is not a point"));
+                }
+                return Reader { raw_depth: self.raw_depth + 1, ..self }
+                    .read(json.as_bytes())
+                    .map_err(de::Error::custom);
             }
             members.push((key, object.next_value_seed(self)?));
         }
         Ok(Tree::Object(members.into()))
+    }
+}
+
+#[test]
+fn a_point_in_a_string_is_read_as_it_was_indexed() {
+    let wrapped = |text: &str| serde_json::json!({RAW_KEY: text}).to_string();
+    assert_eq!(Tree::parse_like_a_point(&wrapped("[1.5,2]")).unwrap(), serde_json::json!([1.5, 2]));
+    for refused in [wrapped(" [1,2]"), wrapped(&wrapped("[1,2]")), wrapped("[1,2]").replace('}', r#","a":1}"#)] {
+        assert!(Tree::parse_like_a_point(&refused).is_err(), "{refused}");
     }
 }

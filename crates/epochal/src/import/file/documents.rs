@@ -6,9 +6,9 @@ use super::types::Contents;
 use crate::import::line::{self, Line, Reading};
 use crate::import::records::{Place, Record, Records};
 use anyhow::{Result, bail};
+use epochal_json::Raw;
 use memchr::memmem::Finder;
-use serde::de::{Deserializer, Error, MapAccess, SeqAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use std::fmt;
 
 /// Far more than a mapping can have. A file may have any number of keys, and the further ones are not looked at.
@@ -24,7 +24,7 @@ pub fn profile(records: &mut dyn Records, mapping: &Mapping) -> Result<Contents>
         let mut walk = |source: &[u8]| {
             fields.path.clear();
             let walk = Walk { fields: &mut fields, place: &place, depth: 0 };
-            let _ = serde_json::Deserializer::from_slice(source).deserialize_map(walk);
+            let _ = source.trim_ascii_start().starts_with(b"{").then(|| epochal_json::visit(source, walk));
         };
         // Most lines are bare documents, which are not worth parsing twice.
         let may_be_more = std::mem::take(&mut is_first) || wrapper.find(&text).is_some();
@@ -73,12 +73,12 @@ struct Walk<'a, 'b> {
 
 impl Walk<'_, '_> {
     /// Each value is read by itself. A cluster takes some that `serde_json` does not, and those must hide no later one.
-    fn descend(&mut self, value: &RawValue) {
+    fn descend(&mut self, value: Raw) {
         let (place, depth) = (self.place, self.depth + 1);
         if depth > MAX_DEPTH {
             return;
         }
-        let outcome = value.deserialize_any(Walk { fields: self.fields, place, depth });
+        let outcome = epochal_json::visit(value.get().as_bytes(), Walk { fields: self.fields, place, depth });
         if outcome.is_err() && value.get().starts_with('"') {
             // It has half of a surrogate pair, so it is a text. So is its spelling.
             let _ = Walk { fields: self.fields, place, depth }.visit_str::<serde_json::Error>(value.get());
@@ -143,7 +143,7 @@ impl<'de> Visitor<'de> for Walk<'_, '_> {
         struct Key<'a>(#[serde(borrow)] std::borrow::Cow<'a, str>);
 
         let parent = self.fields.path.len();
-        while let Some((key, value)) = members.next_entry::<&RawValue, &RawValue>()? {
+        while let Some((key, value)) = members.next_entry::<Raw, Raw>()? {
             let Ok(Key(key)) = serde_json::from_str(key.get()) else { continue };
             self.fields.path.extend([".", &key]);
             if self.fields.path != "._id" {

@@ -1,6 +1,7 @@
 //! Snapshots and continuous backups, in folders and in a real S3-compatible server.
 
 mod continuous;
+mod definitions;
 mod s3;
 
 use crate::harness::{Client, Cluster, Ports, Stopping, assert_refused, epochal, files, stdout, wait_until};

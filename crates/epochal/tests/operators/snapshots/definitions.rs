@@ -1,0 +1,104 @@
+//! Whatever documents and definitions a cluster holds, both kinds of restore take.
+
+use super::{Single, WAIT, take};
+use crate::harness::{Client, epochal, stdout};
+use crate::operators::restorable::{RESERVED, assert_restorable, contents, delete_all, run, templates};
+use serde_json::{Value, json};
+use std::path::Path;
+use tempfile::TempDir;
+
+fn restore_all(client: &Client, repository: &str) {
+    client.post(&format!("/_snapshot/{repository}/all/_restore?{WAIT}"), json!({"include_global_state": true})).ok();
+}
+
+/// Fills a new node, and restores it from a backup and from a snapshot.
+#[track_caller]
+fn check(fill: impl Fn(&Client)) {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
+    fill(client);
+    let before = (contents(client), templates(client));
+    take(client, "all");
+    assert_restorable(client);
+    delete_all(client);
+    restore_all(client, "vault");
+    assert_eq!((contents(client), templates(client)), before);
+}
+
+#[test]
+fn no_key_is_reserved() {
+    check(|client| {
+        let odd = json!({RESERVED: "1"});
+        let settings = json!({"analysis": {"analyzer": {RESERVED: {"tokenizer": "standard"}}}, "merge": odd});
+        let rules = json!([{RESERVED: {"match": "tag", "mapping": {"type": "keyword"}}}]);
+        let definition = json!({"settings": settings, "mappings": {"_meta": odd, "dynamic_templates": rules}});
+        client.put("/_index_template/odd", json!({"index_patterns": "shop", "template": definition})).ok();
+        client.put("/shop/_doc/1", json!({"a": odd, "tag": "oak"})).ok();
+        client.post("/shop/_update/1", json!({"doc": {"b": odd}})).ok();
+        client
+            .post("/shop/_update/1", json!({"script": {"source": "ctx._source.c = params.c", "params": {"c": odd}}}))
+            .ok();
+        assert_eq!(client.get("/shop/_doc/1?filter_path=_source.c").ok(), json!({"_source": {"c": odd}}));
+        let mappings = client.get("/shop/_mapping").ok()["shop"]["mappings"].take();
+        assert_eq!([&mappings["_meta"], &mappings["properties"]["tag"]], [&odd, &json!({"type": "keyword"})]);
+
+        let file = tempfile::NamedTempFile::with_suffix(".ndjson").unwrap();
+        std::fs::write(&file, format!("{}\n", json!({"_id": "2", "_source": odd}))).unwrap();
+        stdout(epochal().args(["import", "other", "--url", &client.url]).arg(file.path()).output().unwrap());
+        assert_eq!(client.get("/other/_source/2").ok(), odd);
+    });
+}
+
+#[test]
+fn a_similarity_stays_while_a_field_or_a_dynamic_template_names_it() {
+    check(|client| {
+        let field = json!({"type": "text", "similarity": "flat"});
+        for (index, mappings) in [
+            ("/field", json!({"properties": {"title": field}})),
+            ("/template", json!({"dynamic_templates": [{"all": {"mapping": field}}]})),
+            ("/neither", json!({})),
+        ] {
+            client.put(index, json!({"settings": {"similarity.flat.type": "boolean"}, "mappings": mappings})).ok();
+            for name in ["similarity.flat.type", "similarity.*", "sim*", "*.type", "index.*"] {
+                let status = client.put(&format!("{index}/_settings"), json!({name: null})).status;
+                assert_eq!(status, if index == "/neither" { 200 } else { 400 }, "{index} {name}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_wide_index_with_the_most_settings_is_restored() {
+    check(|client| {
+        let settings = Value::from_iter((0..64).map(|number| (format!("similarity.s{number}.type"), "boolean")));
+        let field = |number| (format!("f{number}"), json!({"type": "text", "similarity": format!("s{}", number % 64)}));
+        let mappings = json!({"properties": Value::from_iter((0..300).map(field))});
+        client.put("/shop", json!({"settings": settings, "mappings": mappings})).ok();
+    });
+}
+
+/// The folder's README says what they hold.
+#[test]
+fn the_backups_that_the_last_release_could_not_restore_are_restored() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/operators/snapshots/odd-backups");
+    let Single { client, .. } = &Single::start("--snapshot-folder", &folder);
+    client.put("/_snapshot/old", json!({"type": "fs", "settings": {"location": "vault", "readonly": true}})).ok();
+    let assert_whole = || {
+        assert_eq!(client.get("/in-source/_source/1").ok(), json!({"a": {RESERVED: "red"}}));
+        assert_eq!(
+            client.get("/in-source/_settings").ok()["in-source"]["settings"]["index"]["mapping"]["total_fields"]["limit"],
+            "-1"
+        );
+        client.get("/_index_template/unlimited").ok();
+        let score =
+            |field| client.get(&format!("/lost/_search?q={field}:oak")).ok()["hits"]["max_score"].as_f64().unwrap();
+        assert_eq!(score("title"), score("usual"));
+        assert_ne!(score("title"), score("other"));
+    };
+    run("restore", &folder.join("backup"), client);
+    assert_whole();
+    delete_all(client);
+    restore_all(client, "old");
+    assert_whole();
+    assert_eq!(client.get("/in-mapping/_count?q=red").ok()["count"], 1);
+}
