@@ -223,7 +223,9 @@ impl Gateway {
 
     /// Fails a change for what the catalog now holds, unless an earlier copy of it has had another outcome.
     pub async fn refuse(&self, error: Error, key: Option<IdempotencyKey>, timeout: Duration) -> Result<(), Error> {
-        self.change(Intent::Refuse(error), key, timeout).await
+        let outcome = self.change(Intent::Refuse(error.clone()), key, timeout).await;
+        // During an upgrade, the log keeps the refusal under a kind that the older build knows.
+        outcome.map_err(|kept| if kept.reason == error.reason { error } else { kept })
     }
 
     /// Keeps a bookmark under a key, unless a copy of the request has come as far. Gives the one that holds.

@@ -589,7 +589,9 @@ fn a_member_says_that_it_waits_for_the_successor_and_can_do_without() {
         sleep(10 * SECOND).await;
         let status = format!("{:?}", nodes[0].gateway().unwrap().status().await);
         assert!(status.contains("It waits for other-c:9300"), "{status}");
-        assert!(status.contains("`--without-seed c:9300`"), "{status}");
+        let (outright, conditional) = status.split_once("If that is certainly not so").expect(&status);
+        assert!(conditional.contains("`--without-seed c:9300`") && conditional.contains("an empty disk"), "{status}");
+        assert!(!outright.contains("empty") && outright.contains("loses acknowledged writes"), "{status}");
 
         let absent = epochal_node::AbsentSeed { seed: "c:9300".into(), is_lost_for_good: false };
         let without_c = |seed| boot(&world, seed, Config { without: Some(absent.clone()), ..config(seed, SEEDS) });
