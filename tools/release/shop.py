@@ -90,6 +90,15 @@ def definition(version):
         fields["seller"]["dynamic"] = "strict"
         mappings["_meta"] = {"owner": "catalogue"}
         settings |= {"max_result_window": 5000, "refresh_interval": "30s", "common_filters": ["tags:handmade"]}
+    if version >= 8:
+        fields |= typed(width="half_float", path="wildcard", story="match_only_text", photo="binary", box="search_as_you_type",
+                        origin="ip", fame="rank_feature", topics="rank_features")
+        fields |= {
+            "offer": {"type": "completion", "contexts": [{"name": "room", "type": "category"}]},
+            "blurb": {"type": "text", "similarity": "flat", "index_phrases": True, "fields": {"even": {"type": "text", "norms": False}}},
+            "year": {"type": "integer", "ignore_malformed": True},
+        }
+        settings |= {"similarity": {"flat": {"type": "BM25", "b": 0.2}}, "changes": "both"}
     return {"settings": settings, "mappings": mappings, "aliases": {"current": {"is_write_index": True}}}
 
 
@@ -114,16 +123,37 @@ def listing(version, number, revision=0):
             "place": pick([{"lat": 52.5, "lon": 13 + number / 100}, "48.85,2.35", [-0.12, 51.5]]),
             "made": f"{number % 28 + 1:02}.03.1999", "raw": {"any": [1, "thing", {"at": None}]}, "variants": variants,
         }
+    if version >= 8:
+        document |= {
+            "width": number / 3, "path": f"/stock/{pick(SKUS)}", "story": pick(TITLES), "photo": "b2Fr", "box": pick(TITLES),
+            "origin": pick([f"10.0.{number % 3}.7", "2001:db8::1"]), "fame": number + 1, "topics": {pick(["home", "garden"]): number + 2},
+            "offer": {"input": pick(TITLES), "weight": number, "contexts": {"room": pick(["hall", "den"])}},
+            "blurb": pick(TITLES) + " for sale" * (number % 4), "year": pick([1900 + number, "unknown"]),
+        }
     return document
 
 
 def templates(version):
     """By their paths."""
     body = {"settings": {"number_of_shards": 16}, "mappings": {"properties": typed(level="keyword")}, "aliases": {"logs": {}}}
+    if version >= 8:
+        body["aliases"]["errors"] = {"filter": {"term": {"level": "error"}}}
     return {
         "/_index_template/logs": {"index_patterns": ["logs-*"], "priority": 5, "template": body},
         "/_template/audits": {"index_patterns": ["audit-*"], "mappings": body["mappings"]},
     } if version >= 6 else {}
+
+
+def scripts(version):
+    """The stored ones, by their paths."""
+    sources = {"dearer": "ctx._source.price += params.by", "by-rank": "doc['rank'].size() == 0 ? 0 : doc['rank'].value"}
+    return {f"/_scripts/{name}": {"script": {"lang": "painless", "source": it}} for name, it in sources.items() if version >= 8}
+
+
+def scripted_updates(version):
+    """The last comes to something else from version 9 on, so a replay shows whether it keeps to its epoch's rules."""
+    scripts = [{"id": "dearer", "params": {"by": 2}}, "ctx._source.tags += 'sale'"]
+    return [{"script": script} for script in scripts if version >= 8]
 
 
 def ranked(query):
@@ -163,10 +193,21 @@ def searches(version):
         ]
         aggregations["variants"] = {"nested": {"path": "variants"}, "aggs": {"sizes": {"terms": {"field": "variants.size"}}}}
         sorts += ["stars", "depth", "barcode", "cost", "made"]
+    others = []
+    if version >= 8:
+        queries += [
+            {"range": {"width": {"lt": 5.1}}}, {"wildcard": {"path": "*1234*"}}, {"match": {"story": "oak"}},
+            {"match": {"box._2gram": "oak table"}}, {"term": {"origin": "10.0.1.0/24"}}, {"exists": {"field": "year"}},
+            {"rank_feature": {"field": "fame", "saturation": {"pivot": 9}}}, {"rank_feature": {"field": "topics.home", "linear": {}}},
+            {"match": {"blurb": "oak sale"}}, {"match_phrase": {"blurb": "sale for sale"}}, {"match": {"blurb.even": "sale"}},
+            {"script_score": {"query": {"match": {"title": "oak"}}, "script": {"id": "by-rank"}}},
+        ]
+        others += [{"_source": False, "suggest": {"it": {"prefix": "oak", "completion": {"field": "offer", "contexts": {"room": "hall"}}}}}]
     return [
         *map(ranked, queries),
         *({"query": {"exists": {"field": it}}, "sort": [{it: "desc"}, "number"], "size": 200, "_source": False} for it in sorts),
         {"size": 0, "aggs": aggregations},
+        *others,
         ranked({"match": {"title": "couch"}}) | {"highlight": {"fields": {"title": {}}}},
     ]
 

@@ -20,7 +20,7 @@ pub use rustix::process::Signal;
 
 use epochal_compat::ClusterVersion;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -214,6 +214,23 @@ impl Cluster {
         let cluster = Cluster::unstarted();
         stdout(cluster.run(&[&["cluster", "up", "--port", &cluster.ports.first.to_string()], flags].concat()));
         cluster
+    }
+
+    /// A new cluster, with all that another has saved in its repository `vault`. Without a snapshot's name, it has the last
+    /// epoch of the continuous backup.
+    pub fn restored_from(other: &Cluster, snapshot: Option<&str>) -> Cluster {
+        let cluster = Cluster::start_with(&["--snapshot-folder", other.snapshots().to_str().unwrap()]);
+        let client = cluster.client(0);
+        client.put("/_snapshot/vault", json!({"type": "fs", "settings": {"location": "vault", "readonly": true}})).ok();
+        let source = snapshot.map_or("vault".into(), |name| format!("vault/{name}"));
+        let path = format!("/_snapshot/{source}/_restore?wait_for_completion=true");
+        client.post(&path, json!({"include_global_state": true})).ok();
+        cluster
+    }
+
+    /// The folder for its repositories.
+    pub fn snapshots(&self) -> PathBuf {
+        self.dir.path().join("snapshots")
     }
 
     /// Only the ports and the directory.

@@ -95,9 +95,12 @@ impl Recording {
         let move_port = |text: String, offset| {
             text.replace(&format!(":{}", first + offset), &format!(":{}", cluster.ports.first + offset))
         };
+        let folders = format!("folders = [{:?}]\n", cluster.snapshots());
+        let move_folder = |line: &str| if line.starts_with("folders = ") { folders.clone() } else { line.into() };
         for file in nodes.iter().map(|node| format!("config/{}.toml", node.name)).chain(["cluster.json".into()]) {
             let text = fs::read_to_string(dir.join(&file)).unwrap();
-            fs::write(dir.join(file), (0..2 * nodes.len() as u16).fold(text, move_port)).unwrap();
+            let text = (0..2 * nodes.len() as u16).fold(text, move_port);
+            fs::write(dir.join(file), String::from_iter(text.split_inclusive('\n').map(move_folder))).unwrap();
         }
         cluster
     }

@@ -3,19 +3,19 @@
 //! The directories of 2cfd397 need that release's program, so `tests/releases` has those.
 
 use crate::harness::{
-    Brought, Client, Recording, Server, assert_all_can_be_removed, assert_refused, epochal, files, stdout,
+    Brought, Client, Cluster, Recording, Server, assert_all_can_be_removed, assert_refused, epochal, files, stdout,
 };
-use epochal_compat::{ClusterVersion, Supported};
+use epochal_compat::ClusterVersion;
 
 fn version(client: &Client) -> ClusterVersion {
     serde_json::from_value(client.get("/_epochal/status").ok()["cluster_version"].take()).unwrap()
 }
 
-fn open_a_node(commit: &str) {
+fn open_a_node(commit: &str, opens_at: ClusterVersion) {
     let recording = Recording::of_node(commit);
     let mut server = Server::start_from(&recording.data());
     let client = server.client();
-    assert_eq!(version(&client), Supported::BUILD.oldest);
+    assert_eq!(version(&client), opens_at);
     recording.compare(&client, Brought::InPlace);
 
     server.upgrade();
@@ -26,13 +26,13 @@ fn open_a_node(commit: &str) {
     assert_all_can_be_removed(&recording, Brought::InPlace, &client, &[server.data()], || server.kill());
 }
 
-fn open_a_cluster(commit: &str) {
+fn open_a_cluster(commit: &str, opens_at: ClusterVersion) {
     let recording = Recording::of_cluster(commit);
     let cluster = recording.cluster();
     let compare = || (0..3).for_each(|node| recording.compare(&cluster.client(node), Brought::InPlace));
     let client = cluster.client(0);
     cluster.up();
-    assert_eq!(version(&client), Supported::BUILD.oldest);
+    assert_eq!(version(&client), opens_at);
     let split_terms = client.get("/_epochal/status").ok()["split_terms"].take();
     assert!(split_terms.as_array().unwrap().iter().any(|it| it["term"] == "sale" && it["pieces"][1].is_number()));
     compare();
@@ -56,14 +56,46 @@ fn restore(commit: &str) {
     assert_all_can_be_removed(&recording, Brought::Restored, &client, &[server.data()], || server.kill());
 }
 
+fn restore_from_the_repository(commit: &str, snapshot: Option<&str>) {
+    let recording = Recording::of_cluster(commit);
+    let lost = recording.cluster();
+    let cluster = Cluster::restored_from(&lost, snapshot);
+    recording.compare(&cluster.client(0), Brought::Restored);
+}
+
+#[test]
+fn a_node_of_bb576157_opens_whole() {
+    open_a_node("bb576157", ClusterVersion::V8);
+}
+
+#[test]
+fn a_cluster_of_bb576157_opens_whole() {
+    open_a_cluster("bb576157", ClusterVersion::V8);
+}
+
+#[test]
+fn a_backup_of_bb576157_is_restored_whole() {
+    restore("bb576157");
+}
+
+#[test]
+fn a_snapshot_of_bb576157_is_restored_whole() {
+    restore_from_the_repository("bb576157", Some("last"));
+}
+
+#[test]
+fn a_continuous_backup_of_bb576157_is_restored_whole() {
+    restore_from_the_repository("bb576157", None);
+}
+
 #[test]
 fn a_node_of_b2e1ba4_opens_whole() {
-    open_a_node("b2e1ba4");
+    open_a_node("b2e1ba4", ClusterVersion::V7);
 }
 
 #[test]
 fn a_cluster_of_b2e1ba4_opens_whole() {
-    open_a_cluster("b2e1ba4");
+    open_a_cluster("b2e1ba4", ClusterVersion::V7);
 }
 
 #[test]
@@ -73,12 +105,12 @@ fn a_backup_of_b2e1ba4_is_restored_whole() {
 
 #[test]
 fn a_node_of_de33e19_opens_whole() {
-    open_a_node("de33e19");
+    open_a_node("de33e19", ClusterVersion::V7);
 }
 
 #[test]
 fn a_cluster_of_de33e19_opens_whole() {
-    open_a_cluster("de33e19");
+    open_a_cluster("de33e19", ClusterVersion::V7);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod damage;
 mod migration;
 mod packages;
 mod rolling;
@@ -17,4 +18,9 @@ use std::process::{Command, Stdio};
 fn release(commit: &str) -> PathBuf {
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/release/binary"));
     harness::stdout(script.arg(commit).stderr(Stdio::inherit()).output().unwrap()).trim_end().into()
+}
+
+/// The launcher starts nodes of its own build.
+fn run(mut build: Command, cluster: &harness::Cluster, arguments: &[&str]) {
+    harness::stdout(build.args(arguments).arg("--dir").arg(cluster.dir.path()).output().unwrap());
 }

@@ -1,16 +1,17 @@
-//! A cluster of the last release, with real data, is upgraded node by node while it serves.
+//! A cluster of each release that this build can serve beside, with real data, is upgraded node by node while it serves.
 //!
 //! `EPOCHAL_UPGRADE_DOCUMENTS` says how many documents it holds, and `tools/release/check-upgrade` sets that.
 
-use crate::harness::{Brought, Client, Cluster, Recording, assert_all_can_be_removed, differences, epochal, stdout};
+use crate::harness::{
+    Brought, Client, Cluster, Recording, assert_all_can_be_removed, differences, epochal, wait_until,
+};
 use crate::packages::{Edited, Packages, answers, pin};
-use crate::release;
+use crate::{release, run};
 use epochal_compat::ClusterVersion;
 use serde_json::Value;
 use std::process::Command;
 use std::time::Instant;
 
-const LAST_RELEASE: &str = "b2e1ba4";
 const NODES: usize = 6;
 const DEFAULT_DOCUMENTS: usize = 10_000;
 /// The queries are made from so many documents.
@@ -27,10 +28,19 @@ struct Upgrade {
 }
 
 #[test]
-fn a_cluster_of_the_last_release_is_upgraded_while_it_serves_and_is_whole_afterwards() {
-    let program = release(LAST_RELEASE);
+fn a_cluster_of_b2e1ba4_is_upgraded_while_it_serves_and_is_whole_afterwards() {
+    upgrade_from("b2e1ba4");
+}
+
+#[test]
+fn a_cluster_of_bb576157_is_upgraded_while_it_serves_and_is_whole_afterwards() {
+    upgrade_from("bb576157");
+}
+
+fn upgrade_from(commit: &str) {
+    let program = release(commit);
     let old = || Command::new(&program);
-    let recording = Recording::of_cluster(LAST_RELEASE).beside("packages");
+    let recording = Recording::of_cluster(commit).beside("packages");
     let cluster = recording.cluster();
     run(old(), &cluster, &["cluster", "up"]);
     run(old(), &cluster, &["cluster", "add", "--nodes", "3"]);
@@ -58,6 +68,18 @@ fn a_cluster_of_the_last_release_is_upgraded_while_it_serves_and_is_whole_afterw
         packages.assert_held(client, &first_pin, &Edited::new());
         packages.assert_held(client, &pin(client), &packages.edited);
         assert_answers(client, &first_pin, &queries, &first_answers);
+    }
+    if cluster.snapshots().exists() {
+        // The release began a continuous backup, which has gone on through the upgrade.
+        let newest = client.get("/_count").ok()["epoch"].as_u64().unwrap();
+        wait_until("the backup has caught up", || {
+            let covered = client.get("/_snapshot/vault/_continuous").ok()["covered"].take();
+            covered.as_array().unwrap().iter().any(|span| span["to_epoch"].as_u64() >= Some(newest))
+        });
+        let restored = Cluster::restored_from(&cluster, None);
+        let client = restored.client(0);
+        recording.compare(&client, Brought::Restored);
+        packages.assert_held(&client, &pin(&client), &packages.edited);
     }
     packages.undo_edits(&client);
     zones.iter().for_each(|client| assert_answers(client, &pin(client), &queries, &first_answers));
@@ -97,11 +119,6 @@ impl Upgrade {
         });
         println!("`{}` under load: {:.1?}", arguments.join(" "), began.elapsed());
     }
-}
-
-/// The launcher starts nodes of its own build.
-fn run(mut build: Command, cluster: &Cluster, arguments: &[&str]) {
-    stdout(build.args(arguments).arg("--dir").arg(cluster.dir.path()).output().unwrap());
 }
 
 #[track_caller]
