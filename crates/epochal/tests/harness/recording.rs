@@ -40,6 +40,8 @@ const OF_THE_REQUEST: &[&str] = &["took", "epoch", "_scroll_id"];
 /// Those that a backup does not hold.
 const NOT_IN_A_BACKUP: &[&str] = &["_seq_no", "_epoch", "creation_date", "uuid", "number_of_replicas"];
 const NEW_WITH_EACH_WRITE: &[&str] = &["_seq_no", "_epoch", "_version"];
+/// bb576157 stored the filter of a template's alias, but neither showed it nor saved it in a backup.
+const MENDED: &str = r#"/template/aliases/errors/filter: null is now {"term":{"level":"error"}}"#;
 
 impl Recording {
     pub fn of_node(commit: &str) -> Recording {
@@ -145,7 +147,8 @@ impl Recording {
                 Some(error) => (json!([status, error["type"]]), json!([reply.status, reply.json["error"]["type"]])),
                 None => (json!([status, answer]), json!([reply.status, reply.json])),
             };
-            let differences = differences("", &expected, &actual, &ignored);
+            let mut differences = differences("", &expected, &actual, &ignored);
+            differences.retain(|difference| !difference.ends_with(MENDED));
             if !differences.is_empty() {
                 report += &format!("{method} {path} {:.200}\n", body.trim_end());
                 differences.iter().take(5).for_each(|difference| report += &format!("    {difference:.400}\n"));

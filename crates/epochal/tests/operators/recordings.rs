@@ -6,6 +6,7 @@ use crate::harness::{
     Brought, Client, Cluster, Recording, Server, assert_all_can_be_removed, assert_refused, epochal, files, stdout,
 };
 use epochal_compat::ClusterVersion;
+use serde_json::json;
 
 fn version(client: &Client) -> ClusterVersion {
     serde_json::from_value(client.get("/_epochal/status").ok()["cluster_version"].take()).unwrap()
@@ -71,6 +72,15 @@ fn a_node_of_bb576157_opens_whole() {
 #[test]
 fn a_cluster_of_bb576157_opens_whole() {
     open_a_cluster("bb576157", ClusterVersion::V8);
+}
+
+#[test]
+fn a_template_of_bb576157_has_kept_the_filter_of_its_alias() {
+    let server = Server::start_from(&Recording::of_node("bb576157").data());
+    let client = server.client();
+    client.put("/logs-2", json!({})).ok();
+    let aliases = client.get("/logs-2/_alias").ok()["logs-2"]["aliases"].take();
+    assert_eq!(aliases["errors"], json!({"filter": {"term": {"level": "error"}}}));
 }
 
 #[test]
