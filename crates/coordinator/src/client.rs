@@ -428,7 +428,9 @@ impl Client {
     }
 
     /// Has a proposal judged, asking as often as it takes.
-    pub async fn propose(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
+    pub async fn propose(&self, mut proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
+        // The leader may be of the older build.
+        proposal.fit_refusal_to(self.roster().cluster_version);
         self.have_judged(Operation::Proposal(proposal), deadline).await
     }
 

@@ -10,15 +10,22 @@ pub(super) fn fit(mut proposal: Proposal, version: ClusterVersion) -> Proposal {
     if !(ClusterVersion::V7..ClusterVersion::NEWEST).contains(&version) {
         return proposal;
     }
-    if let Intent::Refuse(error) = &mut proposal.intent {
-        error.kind = error.kind.at(version);
-    }
+    proposal.fit_refusal_to(version);
     let needed = first_version(&proposal.intent).max(version_of(&proposal));
     if needed <= version {
         return proposal;
     }
     let reason = format!("this request takes cluster version {needed}; finish the upgrade first");
     Proposal::new(proposal.id, proposal.deadline, Intent::Refuse(ErrorKind::IllegalArgument.because(reason)))
+}
+
+impl Proposal {
+    /// Gives a refusal a kind of error that this version has.
+    pub(crate) fn fit_refusal_to(&mut self, version: ClusterVersion) {
+        if let Intent::Refuse(error) = &mut self.intent {
+            error.kind = error.kind.at(version);
+        }
+    }
 }
 
 /// The first version that is served and has this kind of intent.

@@ -40,13 +40,13 @@ fn a_keyed_refusal_of_a_newer_kind_stops_no_member_of_the_older_build() {
     run(epochal(), &cluster, &["cluster", "restart", "a1"]);
     let has_come_to_lead = (0..40).any(|_| {
         let leader = cluster.nodes().swap_remove(cluster.leader(0)).name;
+        cluster.client(0).with_header("Idempotency-Key", &leader).delete("/_scripts/ranking").expect(404);
         if leader != "a1" {
             run(Command::new(release("b2e1ba4")), &cluster, &["cluster", "restart", &leader]);
         }
         leader == "a1"
     });
     assert!(has_come_to_lead);
-    cluster.client(0).with_header("Idempotency-Key", "once").delete("/_scripts/ranking").expect(404);
     (0..3).for_each(|node| drop(cluster.client(node).post("/shop/_doc", json!({})).expect(201)));
     cluster.assert_no_errors_are_logged();
 }
