@@ -10,4 +10,4 @@
 
 **The test.** `a_search_script_reads_the_last_day_of_9999`.
 
-**What it cost.** Updates get it only at cluster version 9. Searches and writes by a query get it at once.
+**What it cost.** It holds only from cluster version 9.

@@ -12,4 +12,4 @@ Epochs of version 8 keep their results, prices and words, by a flag and by `vers
 
 **The test.** `a_script_stores_what_opensearch_does_or_fails`, whose answers come from OpenSearch 3.9.
 
-**What it cost.** Updates get it only at cluster version 9. Searches and writes by a query get it at once. Some scripts that OpenSearch refuses are now refused here too.
+**What it cost.** It holds only from cluster version 9. Some scripts that OpenSearch refuses are now refused here too.

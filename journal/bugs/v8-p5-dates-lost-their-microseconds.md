@@ -10,4 +10,4 @@
 
 **The test.** `a_script_stores_what_opensearch_does_or_fails`, whose answers come from OpenSearch 3.9.
 
-**What it cost.** Updates get it only at cluster version 9. Searches and writes by a query get it at once.
+**What it cost.** It holds only from cluster version 9.

@@ -10,4 +10,4 @@
 
 **The test.** `a_number_that_is_hard_to_round_costs_its_time`.
 
-**What it cost.** Updates get it only at cluster version 9. Searches and writes by a query get it at once.
+**What it cost.** It holds only from cluster version 9.

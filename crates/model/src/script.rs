@@ -2,6 +2,7 @@
 
 use crate::{Error, FieldId, FieldKind, WallTime};
 use bytes::Bytes;
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -42,6 +43,8 @@ pub struct SearchScript {
     pub reads_documents: bool,
     /// Whether it uses the source.
     pub reads_source: bool,
+    /// Whether the search reads an epoch of cluster version 9 or later. Otherwise it runs by the rules of version 8.
+    pub has_rules_of_9: Since<9, bool>,
 }
 
 /// A field that a script can reach.

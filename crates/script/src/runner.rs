@@ -6,6 +6,7 @@ use crate::heap::{ELEMENT, Heap, MAX_IDLE_BYTES, Outcome, Span, Value};
 use crate::machine::Machine;
 use crate::tree::Method as M;
 use crate::{Fault, MAX_RUN_COST, Program, compile};
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
     Error, ErrorKind, FieldId, FieldKind, GeoPoint, Schema, ScriptField, ScriptResult, ScriptedValues, SearchScript,
     WallTime, number,
@@ -46,6 +47,7 @@ pub trait DocValues {
 
 /// Compiles the script of a search, and finds the fields that it can reach. `params` is the JSON of an object.
 pub fn bind(
+    rules: ClusterVersion,
     source: &str,
     params: String,
     variables: &[&str],
@@ -54,7 +56,10 @@ pub fn bind(
 ) -> Result<SearchScript, Error> {
     let program = compile(source)?;
     program.check_variables(variables)?;
-    program.check_flaws()?;
+    let has_rules_of_9 = rules >= ClusterVersion::V9;
+    if has_rules_of_9 {
+        program.check_flaws()?;
+    }
     let names = program.names().map(std::collections::BTreeSet::from_iter);
     let reachable = schema.iter().filter(|(_, field)| names.as_ref().is_none_or(|names| names.contains(&field.name)));
     let mut fields = Vec::from_iter(reachable.map(|(id, field)| ScriptField {
@@ -74,6 +79,7 @@ pub fn bind(
         reads_score: program.first_uses[3].is_some(),
         reads_documents: reads_id || program.mentions_source,
         reads_source: program.mentions_source,
+        has_rules_of_9: Since(has_rules_of_9),
     })
 }
 
@@ -146,6 +152,7 @@ impl Runner {
     pub fn new(script: Arc<SearchScript>) -> Result<Runner, Error> {
         let program = compile(&script.source)?;
         let mut heap = Heap::new(&program.text, script.params.len(), MAX_RUN_COST);
+        heap.is_version_8 = !script.has_rules_of_9.0;
         let params = heap.read_json(script.params.as_bytes()).map_err(|fault| fault.into_error("runtime", ""))?;
         heap.keep();
         let formula =
@@ -346,9 +353,10 @@ impl Machine<'_> {
                 let text = |it: &Value| if let Value::Text(span, _) = it { &heap.text[span.range()] } else { "" };
                 heap.doc_values[start..].sort_unstable_by(|a, b| text(a).cmp(text(b)));
             }
-            Some(&ScriptField { id, kind: Some(kind), .. }) => {
-                document.values.numbers(id, &mut |it| heap.doc_values.push(decode(kind, it)))
-            }
+            Some(&ScriptField { id, kind: Some(kind), .. }) => document.values.numbers(id, &mut |it| {
+                let value = if kind == FieldKind::Date { heap.date(it, Class::Zoned) } else { decode(kind, it) };
+                heap.doc_values.push(value);
+            }),
             Some(ScriptField { name, .. }) => {
                 return Err(Fault::new(format!("[{name}] has no doc_values; use a keyword or a number")));
             }
@@ -493,6 +501,7 @@ mod tests {
                 reads_score: true,
                 reads_documents: false,
                 reads_source: false,
+                has_rules_of_9: Since(true),
             });
             let Ok(mut runner) = Runner::new(script.clone()) else { continue };
             let mut machine = Runner { formula: None, ..Runner::new(script.clone()).unwrap() };

@@ -1,7 +1,6 @@
 //! `testing/differential/scripts.py` holds the meaning of scripts to OpenSearch's. These hold them to their bounds.
 
-use crate::update::update_by_rules_of;
-use crate::{Context, Edit, MAX_RUN_COST, Runner, bind, compile, run_update};
+use crate::{Context, Edit, MAX_RUN_COST, Runner, bind, compile, run_update, update};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, ErrorKind, Schema, ScriptedUpdate, WallTime};
@@ -13,8 +12,7 @@ fn edit(script: &str, source: &str, meter: &CostMeter) -> Result<String, Error> 
 
 fn edit_at(rules: ClusterVersion, script: &str, source: &str, meter: &CostMeter) -> Result<String, Error> {
     let context = Context { source: source.as_bytes(), id: "1", version: Some(1), ..Context::default() };
-    match update_by_rules_of(rules, script, br#"{"big":9400111899223197428490,"half":"\ud83d"}"#, context, meter)?.edit
-    {
+    match update(rules, script, br#"{"big":9400111899223197428490,"half":"\ud83d"}"#, context, meter)?.edit {
         Edit::Store(source) => Ok(String::from_utf8(source).unwrap()),
         other => Ok(format!("{other:?}")),
     }
@@ -189,7 +187,14 @@ fn a_number_that_is_hard_to_round_costs_its_time() {
 
 #[test]
 fn a_run_that_is_not_brief_leaves_its_credit_for_the_next_try() {
-    let script = bind("int n = 0; while (n < 100000) { n++ } n", "{}".into(), &[], &Schema::default(), WallTime(0));
+    let script = bind(
+        ClusterVersion::NEWEST,
+        "int n = 0; while (n < 100000) { n++ } n",
+        "{}".into(),
+        &[],
+        &Schema::default(),
+        WallTime(0),
+    );
     let mut runner = Runner::new(script.unwrap().into()).unwrap();
     assert!((0..200).all(|_| runner.briefly(|it| it.number_of_bucket(Vec::new())).is_none()));
     assert_eq!(runner.number_of_bucket(Vec::new()), Ok(Some(100_000.0)));

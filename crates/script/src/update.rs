@@ -48,11 +48,7 @@ pub struct Edited {
 }
 
 /// Runs a script on a document. If the meter is over its limit afterwards, the outcome says nothing of the script.
-pub fn update(script: &str, params: &[u8], context: Context, meter: &CostMeter) -> Result<Edited, Error> {
-    update_by_rules_of(ClusterVersion::NEWEST, script, params, context, meter)
-}
-
-pub(crate) fn update_by_rules_of(
+pub fn update(
     rules: ClusterVersion,
     script: &str,
     params: &[u8],
@@ -86,7 +82,7 @@ pub fn run_update(
         (None, None) => return Err(ErrorKind::DocumentMissing.because(format!("[{}]: document missing", context.id))),
     };
     let script = String::from_utf8_lossy(of.script.as_ref());
-    match update_by_rules_of(rules, &script, of.params.as_ref(), Context { source, now: of.now.0, ..context }, meter)? {
+    match update(rules, &script, of.params.as_ref(), Context { source, now: of.now.0, ..context }, meter)? {
         Edited { address: Some(_), .. } => {
             Err(ErrorKind::Script.because("an update cannot change [_index], [_id] or [_routing]"))
         }

@@ -234,6 +234,12 @@ impl Scroll {
         request.read(options, |reader| async move { own_fault(body.indexes(&reader)) }).await?.value
     }
 
+    /// That of its epoch.
+    pub async fn cluster_version(&self, request: &Request<'_>) -> Result<epochal_compat::ClusterVersion> {
+        let options = ReadOptions { min_epoch: None, pin: Some(self.pit), timeout: request.deadline.left() };
+        Ok(request.read(options, |reader| async move { Ok(reader.cluster_version()) }).await?.value)
+    }
+
     /// Goes back to the first hit of the index that it is in. It keeps the indexes that the first page chose.
     pub fn rewind(&mut self) {
         self.cursor.after = None;

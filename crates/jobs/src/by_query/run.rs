@@ -305,7 +305,11 @@ impl Run<'_> {
             return Ok(is_ahead);
         }
         let index = progress.destination.clone().unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
-        let meter = request.meter().on(&account);
+        let mut meter = request.meter().on(&account);
+        if job.script.is_some() {
+            // A request keeps the rules that it began with, though an upgrade is finished meanwhile.
+            meter.cluster_version = advanced.cluster_version(request).await?;
+        }
         let script = match &job.script {
             Some(script) => Some(script.at(progress.scroll.now(), progress.stored_script.clone(), meter)?),
             None => None,
