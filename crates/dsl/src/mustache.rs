@@ -11,6 +11,10 @@ use std::borrow::Cow;
 const MAX_DEPTH: usize = 32;
 /// Sections inside each other multiply, even if they write nothing.
 const MAX_STEPS: usize = 1 << 20;
+/// Most templates take fewer, and are filled in without waiting for a turn.
+const USUAL_STEPS: usize = 1 << 10;
+/// A step looks for a name of the longest kind in one scope, or joins one value.
+const WORK_FOR_A_STEP: usize = 2 * MAX_TAG_BYTES;
 const MAX_BYTES: usize = 1 << 20;
 const MAX_TAG_BYTES: usize = 256;
 /// A template with sections may take as long as scanning so many bytes does, for each of its own and of its parameters.
@@ -42,10 +46,21 @@ pub fn render(template: &Json, params: &Json, meter: Meter) -> Result<Json> {
         return Err(fault("is too long"));
     }
     meter.spend(size_of::<Part>() * text.len())?;
-    let mut writer = Writer { out: String::new(), scopes: vec![Cow::Borrowed(params)], steps: 0, meter };
     let work = WORK_FOR_A_BYTE * (text.len() + params.to_string().len());
-    meter.in_turn(work, || writer.write(&parse(&mut &*text, None, 0)?))??;
-    json::parse_search(writer.out.as_bytes(), meter)
+    // Its length says little of its steps, so it is first tried with a small allowance.
+    for max_steps in [USUAL_STEPS, MAX_STEPS] {
+        let mut writer = Writer { out: String::new(), scopes: vec![Cow::Borrowed(params)], steps: 0, max_steps, meter };
+        let work = work.max(WORK_FOR_A_STEP * (max_steps - USUAL_STEPS));
+        let written = meter.in_turn(work, || writer.write(&parse(&mut &*text, None, 0)?))?;
+        if writer.steps <= max_steps {
+            return written.and_then(|()| json::parse_search(writer.out.as_bytes(), meter));
+        }
+    }
+    Err(too_many_steps())
+}
+
+fn too_many_steps() -> Failure {
+    fault("repeats its sections too often")
 }
 
 fn fault(what: &str) -> Failure {
@@ -87,15 +102,18 @@ struct Writer<'a> {
     /// The parameters, and the value of each section that is being written.
     scopes: Vec<Cow<'a, Json>>,
     steps: usize,
+    max_steps: usize,
     meter: Meter<'a>,
 }
 
 impl<'a> Writer<'a> {
+    fn take_steps(&mut self, steps: usize) -> Result<()> {
+        self.steps += steps;
+        if self.steps > self.max_steps { Err(too_many_steps()) } else { Ok(()) }
+    }
+
     fn write(&mut self, parts: &[Part]) -> Result<()> {
-        self.steps += parts.len() * self.scopes.len();
-        if self.steps > MAX_STEPS {
-            return Err(fault("repeats its sections too often"));
-        }
+        self.take_steps(parts.len() * self.scopes.len())?;
         parts.iter().try_for_each(|part| match *part {
             Part::Text(text) => self.push(text, false),
             Part::Variable { name, is_escaped } => self.push(&printed(&*self.find(name)?)?, is_escaped),
@@ -111,14 +129,18 @@ impl<'a> Writer<'a> {
     }
 
     fn section(&mut self, name: &str, inner: &[Part]) -> Result<()> {
-        let argument = || match inner {
-            [Part::Text(text)] => self.find(text.trim()),
+        let mut argument = || match inner {
+            [Part::Text(text)] => {
+                self.take_steps(text.len() / MAX_TAG_BYTES * self.scopes.len())?;
+                self.find(text.trim())
+            }
             _ => Err(fault(&format!("must have just one name inside [{name}]"))),
         };
         let delimiter = name.strip_prefix("join delimiter='").and_then(|rest| rest.strip_suffix('\''));
         if let Some(delimiter) = delimiter.or(name.eq_ignore_ascii_case("join").then_some(",")) {
             let list = argument()?;
             let values = list.as_array().ok_or_else(|| fault("must name a list inside [join]"))?;
+            self.take_steps(values.len())?;
             values.iter().enumerate().try_for_each(|(place, value)| {
                 self.push(if place > 0 { delimiter } else { "" }, false)?;
                 self.push(&printed(value)?, false)
@@ -245,9 +267,12 @@ fn printed(value: &Json) -> Result<Cow<'_, str>> {
 
 #[test]
 fn a_template_that_is_malformed_or_multiplies_is_refused() {
-    let params = serde_json::json!({"a": vec![1; 100], "long": "x".repeat(20_000)});
+    let params = serde_json::json!({"a": vec![1; 100], "blanks": vec![""; 500], "long": "x".repeat(20_000)});
     for (template, fault) in [
         ("{{#a}}".repeat(9) + &"{{/a}}".repeat(9), "too often"),
+        ("{{#a}}{{#a}}{{#join delimiter=''}}blanks{{/join delimiter=''}}{{/a}}{{/a}}{}".into(), "too often"),
+        ("{{#a}}{{#a}}{{#blanks}}{{/blanks}}{{/a}}{{/a}}{}".into(), "too often"),
+        ("{{#a}}{{#a}}{{#toJson}}".to_owned() + &"x".repeat(50_000) + "{{/toJson}}{{/a}}{{/a}}{}", "too often"),
         ("{{#a}}".repeat(99), "too deeply"),
         ("{{#a}}{{long}}{{/a}}".into(), "1 MB"),
         ("{{#a}}{{/b}}".into(), "[b]"),
