@@ -15,4 +15,4 @@ The six tests are in `crates/epochal/tests/api/details.rs`, from `buckets_of_add
 
 ## The cost
 
-The `missing` of an `ip` must be an address. A `composite` of addresses that pages through gateways of both builds meets two orders.
+The `missing` of an `ip` must be an address. A `composite` of addresses keeps its old order until cluster version 9, since an older gateway may give its next page.

@@ -260,3 +260,13 @@ fn the_first_function_that_applies_guards_the_scripts_of_later_ones() {
     );
     refused(search("sum"), 400, "script_exception", "");
 }
+
+#[test]
+fn pages_of_addresses_keep_the_order_that_older_gateways_have_until_version_9() {
+    let server = Server::start_at(ClusterVersion::V8);
+    let definition = json!({"mappings": {"properties": {"host": {"type": "ip"}}}});
+    load(&server.client(), definition, ["9.0.0.1", "10.0.0.1"].map(|host| json!({"host": host})));
+    let composite = json!({"sources": [{"h": {"terms": {"field": "host"}}}], "after": {"h": "10.0.0.1"}});
+    let answer = server.client().post("/shop/_search", json!({"aggs": {"a": {"composite": composite}}})).ok();
+    assert_eq!(answer["aggregations"]["a"]["after_key"]["h"], "9.0.0.1");
+}

@@ -274,9 +274,10 @@ impl Parser<'_> {
                 let reason = format!("[{name}] is [{type_name}], which is not supported for [nested] objects");
                 return Err(Failure::illegal(reason));
             }
-            "composite" => {
-                (Kind::Composite(Composite::parse(schema, Object::new(type_name, options)?)?), parse_inner(within)?)
-            }
+            "composite" => (
+                Kind::Composite(Composite::parse(schema, Object::new(type_name, options)?, meter.cluster_version)?),
+                parse_inner(within)?,
+            ),
             "top_hits" => {
                 let mut body = SearchBody::parse_inner(Object::new(type_name, options)?)?;
                 body.hides_sort_scores = !body.track_scores;
