@@ -56,12 +56,13 @@ impl Lookup {
         let meter = meter_of(reader);
         meter.check_time()?;
         let index = indexes::find(reader, &self.index)?;
+        let routing = reader.routing(&self.index, &index, routing.as_deref().map(String::as_str))?;
         let hides_source = stored_fields.as_ref().is_some_and(|names| !names.iter().any(|name| name == "_source"));
         let filter =
             source.as_deref().unwrap_or(if hides_source { &SourceFilter::Nothing } else { &SourceFilter::All });
         let mut documents = reader.get(&index, &self.ids, filter).await?;
         for document in &mut documents {
-            document.take_if(|document| document.routing.is_some() && document.routing.as_ref() != routing.as_deref());
+            document.take_if(|document| document.routing.is_some() && document.routing.as_deref() != routing);
         }
         if let Some(wanted) = *version
             && let Some(Document { id, version, .. }) = documents.iter().flatten().find(|it| it.version != wanted)
@@ -124,6 +125,7 @@ pub async fn source(request: Request<'_>, index: &str, id: &str) -> Result<Reply
 }
 
 async fn read_one(mut request: Request<'_>, index: &str, id: &str) -> Result<Read<Result<Found>>> {
+    request.refuse_if_match()?;
     // A read wants the very version that it names, however that was numbered.
     VersionType::take(&mut request.params)?;
     let wishes = Wishes { version: request.params.number("version")?, ..take_params(&mut request)? };

@@ -6,7 +6,7 @@ use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::parse_duration;
-use epochal_gateway::{Pin, PinInfo, PinUse, ReadOptions};
+use epochal_gateway::{Pin, PinInfo, PinUse, ReadOptions, Reader};
 use epochal_model::Epoch;
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -36,24 +36,36 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     ]);
     body.finish()?;
     request.params.finish()?;
-    // A pin knows only its index, and neither the key nor the alias that it was opened by.
-    let check = |reader: epochal_gateway::Reader| async move {
-        let found = crate::manage::indexes::find(&reader, index);
-        Ok(match found.and_then(|found| crate::sight::filter_of_aliases(&reader, &found, index)) {
-            Ok(Some(_)) => Err(Failure::illegal(format!(
-                "[{index}] has a filter, which a point in time would not keep; use a scroll"
-            ))),
-            other => other.map(drop),
-        })
-    };
-    request.read(ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() }, check).await?.value?;
+    check(&request, index, min_epoch, None).await?;
     let pin = request.gateway.open_pin(index, request.deadline.now, keep_alive, request.deadline.left()).await?;
+    // The name may stand for something else in the epoch that was pinned. A pin that has ended already shows nothing.
+    if let Err(failure) = check(&request, index, None, Some(PinUse { pin, keep_alive: None })).await
+        && !failure.is_pin_missing()
+    {
+        request.gateway.abandon_pin(pin, request.deadline.left()).await;
+        return Err(failure);
+    }
     Ok(Reply::ok(&json!({
         "pit_id": encode(pin),
         "_shards": {"total": 1, "successful": 1, "skipped": 0, "failed": 0},
         "creation_time": request.deadline.now.0,
         "epoch": pin.epoch,
     })))
+}
+
+/// Refuses a name that a point in time cannot stand for. It knows only its index, and not the alias that it was opened by.
+async fn check(request: &Request<'_>, name: &str, min_epoch: Option<Epoch>, pin: Option<PinUse>) -> Result<()> {
+    let look = |reader: &Reader| {
+        let index = crate::manage::indexes::find(reader, name)?;
+        reader.check_revealed(&index)?;
+        if crate::sight::filter_of_aliases(reader, &index, name)?.is_some() {
+            let reason = format!("[{name}] has a filter, which a point in time would not keep; use a scroll");
+            return Err(Failure::illegal(reason));
+        }
+        Ok(())
+    };
+    let options = ReadOptions { min_epoch, pin, timeout: request.deadline.left() };
+    request.read(options, |reader| std::future::ready(Ok(look(&reader)))).await?.value
 }
 
 /// Has a pin that is opened next be of this epoch or a later one. A pin's is fresh, so at least that of any read before it.

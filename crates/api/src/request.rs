@@ -147,6 +147,25 @@ impl<'a> Request<'a> {
         Ok(ReadOptions { min_epoch: self.params.number("min_epoch")?.map(Epoch), pin, timeout: self.deadline.left() })
     }
 
+    /// Takes `wait_for_active_shards`. Every change waits for a majority of the copies, and for no more.
+    pub fn take_active_shards(&mut self) -> Result<()> {
+        let copies = self.gateway.copies();
+        let parse = |text: &str| if text == "all" { Some(copies) } else { text.parse().ok() };
+        let wanted = self.params.parsed("wait_for_active_shards", &"all or a whole number", parse)?;
+        if wanted > Some(copies / 2 + 1) {
+            self.warnings.add("[wait_for_active_shards] has no effect beyond a majority of the copies");
+        }
+        Ok(())
+    }
+
+    /// Refuses the header that OpenSearch takes for a `version`.
+    pub fn refuse_if_match(&self) -> Result<()> {
+        if self.headers.contains_key(hyper::header::IF_MATCH) {
+            return Err(Failure::illegal("the header [If-Match] is not supported; use [if_seq_no] or [version]"));
+        }
+        Ok(())
+    }
+
     /// The `Idempotency-Key`, bound to the parts that say what the request means.
     pub fn idempotency_key(&self, meaning: &[&[u8]]) -> Result<Option<IdempotencyKey>> {
         let mut keys = self.headers.get_all("idempotency-key").iter();

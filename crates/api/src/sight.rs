@@ -48,7 +48,7 @@ pub fn compile_filter_of_key(reader: &Reader, index: &Index, filter: &str) -> st
 
 /// The index of a name, for what reads all of it and so cannot keep to the filter of an alias.
 pub fn whole_index(reader: &Reader, name: &str) -> Result<std::sync::Arc<Index>> {
-    let index = reader.index(name).map_err(|error| Failure::from(error).about(name))?;
+    let index = reader.open_index(name).map_err(|error| Failure::from(error).about(name))?;
     reader.check_revealed(&index)?;
     if filter_of_aliases(reader, &index, name)?.is_some() {
         return Err(Failure::illegal(format!("[{name}] has a filter, which this cannot keep to; name its index")));

@@ -10,7 +10,7 @@ const OUTSIDE: &str = "a value that has a `Since` must go through `epochal_compa
 ///
 /// In older versions it takes no bytes, and is read as its default. It is never dropped: any other value has the whole
 /// message or file written in the newer version. So set it only once the cluster is at that version.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Since<const VERSION: u16, T>(pub T);
 
 impl<const VERSION: u16, T: Serialize + Default + PartialEq> Serialize for Since<VERSION, T> {

@@ -204,6 +204,8 @@ impl From<Error> for Failure {
                 (400, "illegal_argument_exception")
             }
             ErrorKind::Forbidden => (403, "security_exception"),
+            ErrorKind::RoutingMissing => (400, "routing_missing_exception"),
+            ErrorKind::IndexClosed => (400, "index_closed_exception"),
             ErrorKind::WriteBlocked => (403, "cluster_block_exception"),
             ErrorKind::BadDocument => (400, "mapper_parsing_exception"),
             ErrorKind::UnmappedField | ErrorKind::UnmappedForNow => (400, "strict_dynamic_mapping_exception"),

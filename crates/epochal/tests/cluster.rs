@@ -317,14 +317,15 @@ fn every_stale_answer_says_so_in_a_header() {
         "shop/_source/1",
         "shop/_doc/1",
         "shop/_mapping",
-        "shop/_open",
-        "shop/_close",
+        "shop/_refresh",
+        "shop/_flush",
         "_alias",
         "_cat/aliases",
+        "_cat/count/shop",
         "_cat/indices/missing",
     ];
     let ask = |path: &str| {
-        let method = if ["shop/_open", "shop/_close"].contains(&path) { "POST" } else { "GET" };
+        let method = if ["shop/_refresh", "shop/_flush"].contains(&path) { "POST" } else { "GET" };
         client.send(method, &format!("/{path}?min_epoch=0"), "")
     };
     // A refusal is allowed, and shows nothing. So they are asked again until each has been answered, but for the
@@ -360,4 +361,14 @@ fn a_stale_table_names_its_epoch_or_is_refused() {
     for reply in replies {
         assert!(matches!(reply.status, 429 | 503) || reply.header("epochal-epoch").is_some(), "{}", reply.text);
     }
+}
+
+#[test]
+fn a_gateway_that_starts_without_a_majority_refuses_nothing_for_good() {
+    let cluster = Cluster::start(3);
+    (0..3).for_each(|node| cluster.kill(node));
+    let (_gateway, client) = cluster.start_gateway_without_waiting();
+    wait_until("it listens", || client.try_send("GET", "/_epochal/live", "").is_ok());
+    let script = json!({"lang": "painless", "source": "ctx._source.n += 1"});
+    client.put("/_scripts/add?timeout=200ms", json!({"script": script})).expect(503);
 }

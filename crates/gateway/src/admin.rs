@@ -497,6 +497,12 @@ impl Shared {
     /// Like [`Shared::decide`], but all copies of a request that has a key get the outcome of the first.
     pub(crate) async fn decide_once(&self, intent: Intent, limits: Limits, due: &Due) -> Result<Outcome, Error> {
         let by = due.by;
+        if let Some(feature) = what_needs_version_9(&intent)
+            && !self.is_at(ClusterVersion::V9, by).await?
+        {
+            let reason = format!("{feature} needs cluster version 9; finish the upgrade first");
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
         let key = due.patience.as_ref().map(|it| it.key);
         match (intent, key) {
             (Intent::Refuse(error), None) => Err(error),
@@ -560,6 +566,24 @@ impl Shared {
                 Err(Unanswered::Unknown) => Err(outcome_unknown()),
             }
         })
+    }
+}
+
+/// The part of a definition that an older gateway would not obey.
+fn what_needs_version_9(intent: &Intent) -> Option<&'static str> {
+    let of_alias = |alias: &Alias| alias.has_routing().then_some("the [routing] of an alias");
+    let of_index = |schema: &Schema, aliases: &[Alias]| {
+        schema.is_closed().then_some("a closed index").or_else(|| aliases.iter().find_map(of_alias))
+    };
+    match intent {
+        Intent::CreateIndex(_, _, schema, aliases) => of_index(schema, aliases),
+        Intent::CreateToFill(_, _, schema, fill) => of_index(schema, &fill.aliases),
+        Intent::PutTemplate { template, .. } => of_index(&template.schema, &template.aliases),
+        Intent::ChangeSettings(_, change) => change.settings.get(Schema::CLOSED)?.as_ref().map(|_| "closing an index"),
+        Intent::ChangeAliases(changes) => changes
+            .iter()
+            .find_map(|change| if let AliasChange::Add(_, alias) = change { of_alias(alias) } else { None }),
+        _ => None,
     }
 }
 

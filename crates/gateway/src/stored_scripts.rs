@@ -16,10 +16,12 @@ impl Gateway {
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        if self.0.coordinator.roster().cluster_version < ClusterVersion::V8 {
+        let by = deadline(timeout);
+        if !self.0.is_at(ClusterVersion::V8, by).await? {
             return Err(too_early());
         }
-        self.change(Intent::StoreScript(id, source, Since(false)), key, timeout).await
+        self.change(Intent::StoreScript(id, source, Since(false)), key, by.saturating_duration_since(Instant::now()))
+            .await
     }
 
     /// Keeps a script, unless another has its id.

@@ -72,6 +72,10 @@ pub enum ErrorKind {
     Forbidden,
     /// A write has met another version than its gateway had mapped its fields for. From cluster version 9 on.
     Overtaken,
+    /// The index is closed. From cluster version 9 on.
+    IndexClosed,
+    /// The index requires a routing. From cluster version 9 on.
+    RoutingMissing,
 }
 
 impl ErrorKind {
@@ -110,6 +114,21 @@ impl Error {
     /// As a cluster at this version knows it.
     pub fn at(self, version: ClusterVersion) -> Error {
         self.kind.at(version).because(self.reason)
+    }
+
+    /// The error for a read or a write of a closed index.
+    pub fn closed(name: &str) -> Error {
+        ErrorKind::IndexClosed.because(format!("index [{name}] is closed; POST /{name}/_open opens it"))
+    }
+
+    /// The error for a get or a write that lacks the routing which its index requires.
+    pub fn routing_missing(index: &str) -> Error {
+        ErrorKind::RoutingMissing.because(format!("routing is required for [{index}]"))
+    }
+
+    /// The error for a change to an index with `blocks.read_only`.
+    pub fn read_only(name: &str) -> Error {
+        ErrorKind::WriteBlocked.because(format!("index [{name}] blocked by: [FORBIDDEN/5/index.blocks.read_only];"))
     }
 
     /// The error for an index name that means nothing.

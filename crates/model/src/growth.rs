@@ -67,7 +67,7 @@ impl SettingsChange {
         let mut settings = self.settings.clone();
         for (pattern, _) in self.settings.iter().filter(|(name, value)| value.is_none() && name.contains('*')) {
             let pattern = Pattern::new(pattern);
-            for name in schema.settings.keys().filter(|name| pattern.fits(name)) {
+            for name in schema.settings.keys().filter(|name| pattern.fits(name) && *name != Schema::CLOSED) {
                 settings.entry(name.clone()).or_default();
             }
         }
@@ -290,7 +290,9 @@ impl Schema {
     }
 
     /// The settings that let no document change, if they are true.
-    pub const WRITE_BLOCKS: [&str; 3] = ["blocks.write", "blocks.read_only", "blocks.read_only_allow_delete"];
+    pub const WRITE_BLOCKS: [&str; 3] = ["blocks.write", Schema::READ_ONLY, "blocks.read_only_allow_delete"];
+    /// The one of those that also keeps an index from being deleted, and its definition from changing.
+    pub const READ_ONLY: &str = "blocks.read_only";
 
     /// One of those that it has.
     #[inline]
@@ -298,9 +300,17 @@ impl Schema {
         Schema::WRITE_BLOCKS.into_iter().find(|name| self.settings.get(*name).is_some_and(|value| value == "true"))
     }
 
-    /// Whether it has the one of those that also keeps it from being deleted.
+    /// Whether it has [`Schema::READ_ONLY`].
     pub fn is_read_only(&self) -> bool {
-        self.settings.get(Schema::WRITE_BLOCKS[1]).is_some_and(|value| value == "true")
+        self.settings.get(Schema::READ_ONLY).is_some_and(|value| value == "true")
+    }
+
+    /// The setting that a closed index has, as in OpenSearch. Clients change it only by `_close` and `_open`.
+    pub const CLOSED: &str = "verified_before_close";
+
+    /// Whether clients may neither read nor write its documents. From cluster version 9.
+    pub fn is_closed(&self) -> bool {
+        self.settings.contains_key(Schema::CLOSED)
     }
 
     /// How many fields and objects it may have.

@@ -73,7 +73,7 @@ pub use layout::{
     GroupId, GroupingLayout, Layout, Member, NodeId, PartitionId, PartitioningLayout, ReplicaSet, Roles, Slot,
 };
 pub use memory::Quota;
-pub use names::{Alias, AliasChange, check_alias_name, check_index_name};
+pub use names::{Alias, AliasChange, check_alias_name, check_index_name, refuse_date_math};
 pub use nested::{Nested, NestedId, NestedLevel, ObjectSort, Reduction};
 pub use orders::{Order, Policy, Size};
 pub use panics::unless_it_panics;

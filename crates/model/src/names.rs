@@ -8,7 +8,7 @@ use std::sync::Arc;
 const MAX_NAME_BYTES: usize = 255;
 
 /// Another name for an index. Several indexes may have the same one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Alias {
     /// The name.
     pub name: String,
@@ -16,6 +16,10 @@ pub struct Alias {
     pub takes_writes: Option<bool>,
     /// A query, as JSON. A search by this name finds only the index's documents that match it.
     pub filter: Since<8, Option<Arc<str>>>,
+    /// The routing of the gets and writes that give this name.
+    pub index_routing: Since<9, Option<Arc<str>>>,
+    /// It is kept only to be shown, since any routing has a search reach every document.
+    pub search_routing: Since<9, Option<Arc<str>>>,
 }
 
 impl Alias {
@@ -24,7 +28,17 @@ impl Alias {
 
     /// One without a filter.
     pub fn new(name: String, takes_writes: Option<bool>) -> Alias {
-        Alias { name, takes_writes, filter: Since(None) }
+        Alias { name, takes_writes, filter: Since(None), index_routing: Since(None), search_routing: Since(None) }
+    }
+
+    /// Whether it has either kind of routing.
+    pub fn has_routing(&self) -> bool {
+        self.index_routing.0.is_some() || self.search_routing.0.is_some()
+    }
+
+    /// What it counts against [`Alias::MAX_BYTES_OF_FILTERS`]: its filter and its routings.
+    pub fn option_bytes(&self) -> usize {
+        [&self.filter.0, &self.index_routing.0, &self.search_routing.0].into_iter().flatten().map(|it| it.len()).sum()
     }
 
     /// Refuses a filter, which cluster version 7 lacks.
@@ -113,6 +127,14 @@ pub fn check_index_name(name: &str) -> Result<(), Error> {
 pub fn check_alias_name(name: &str) -> Result<(), Error> {
     let invalid = |rule| Err(ErrorKind::BadAliasName.because(format!("Invalid alias name [{name}], {rule}")));
     broken_rule(name).map_or(Ok(()), invalid)
+}
+
+/// Refuses a name such as `<logs-{now/d}>`, or the exclusion of one, which would otherwise just stand for nothing.
+pub fn refuse_date_math(name: &str) -> Result<(), Error> {
+    if name.strip_prefix('-').unwrap_or(name).starts_with('<') && name.contains('>') {
+        return Err(ErrorKind::IllegalArgument.because("date math in the name of an index is not supported"));
+    }
+    Ok(())
 }
 
 fn broken_rule(name: &str) -> Option<String> {

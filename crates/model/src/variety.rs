@@ -1,5 +1,6 @@
 //! The types of field that are stored as one of the [`FieldKind`](crate::FieldKind)s, and the options of a whole mapping.
 use crate::{Field, FieldOption, SourceFilter};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -125,6 +126,8 @@ pub struct MappingOptions {
     pub detects_numbers: bool,
     /// The `dynamic_date_formats`, if they were given.
     pub date_formats: Option<Vec<String>>,
+    /// Gets and writes must have a routing.
+    pub requires_routing: Since<9, bool>,
 }
 
 /// A *feature* is a positive number with a name. Its field has the name as a term, and one number in its column: a hash

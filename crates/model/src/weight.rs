@@ -61,7 +61,7 @@ impl IndexTemplate {
         self.definition.len()
             + self.schema.weight()
             + of_strings(self.aliases.iter().map(|alias| &alias.name))
-            + self.aliases.iter().filter_map(|alias| alias.filter.0.as_deref()).map(str::len).sum::<usize>()
+            + self.aliases.iter().map(crate::Alias::option_bytes).sum::<usize>()
     }
 }
 

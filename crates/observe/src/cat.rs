@@ -38,7 +38,7 @@ pub async fn indices(mut request: Request<'_>, name: Option<&str>, census: &Cens
         let size = |of: fn(&TableUsage) -> u64| Cell::Size(tables().map(of).sum());
         table.rows.push([
             Health::of(&status, None).name().into(),
-            "open".into(),
+            if index.schema.is_closed() { "close" } else { "open" }.into(),
             index.name.as_str().into(),
             Cell::Number(index.id.0.into()),
             Cell::Number(index.shards.into()),
@@ -55,8 +55,8 @@ pub async fn count(mut request: Request<'_>, name: Option<&str>, census: &Census
     let mut table = Table::new(["epoch", "timestamp", "count"], &mut request)?;
     let count = super::stats::count(&mut request, name, census).await?;
     let (now, time) = time_of_day();
-    table.rows.push([Cell::Number(now), Cell::Text(time), Cell::Number(count)]);
-    Ok(table.finish())
+    table.rows.push([Cell::Number(now), Cell::Text(time), Cell::Number(count.value)]);
+    Ok(table.finish().no_newer_than(&count))
 }
 
 /// There are none.
@@ -159,8 +159,8 @@ pub async fn aliases(mut request: Request<'_>, names: Option<&str>) -> Result<Re
                             alias.name.as_str(),
                             &index.name,
                             alias.filter.0.as_ref().map_or("-", |_| "*"),
-                            "-",
-                            "-",
+                            alias.index_routing.0.as_deref().unwrap_or("-"),
+                            alias.search_routing.0.as_deref().unwrap_or("-"),
                             &takes_writes,
                         ]
                         .map(Cell::from),
@@ -220,7 +220,7 @@ pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
 }
 
 async fn read_indexes(mut request: Request<'_>, name: Option<&str>) -> Result<Read<Result<Vec<Arc<Index>>>>> {
-    let mut read = indexes::read(&mut request, name, |_, index| index.clone()).await?;
+    let mut read = indexes::read_as(&mut request, name, |all| all, |_, index| index.clone()).await?;
     if let Ok(indexes) = &mut read.value {
         indexes.sort_by(|a, b| a.name.cmp(&b.name));
     }

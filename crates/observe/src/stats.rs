@@ -6,6 +6,7 @@ use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::indexes;
 use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::Read;
 use epochal_model::{ErrorKind, Index, NodeState, Pattern, TableUsage};
 use futures::future::join;
 use serde_json::{Map, Value as Json, json};
@@ -68,8 +69,9 @@ async fn measure(
     request: &mut Request<'_>,
     expression: Option<&str>,
     census: &Census,
-) -> Result<Vec<(std::sync::Arc<Index>, u64, Size)>> {
-    let indexes = indexes::read(request, expression, |_, index| index.clone()).await?.value?;
+) -> Result<Read<Vec<(std::sync::Arc<Index>, u64, Size)>>> {
+    let read = indexes::read(request, expression, |_, index| index.clone()).await?.transpose()?;
+    let indexes = &read.value;
     request.account.charge(indexes.len() * ENTRY_BYTES)?;
     let ids = Vec::from_iter(indexes.iter().map(|index| index.id));
     let (counts, usage) =
@@ -86,7 +88,7 @@ async fn measure(
             (counts.get(&index.id).copied().flatten().ok_or_else(uncounted)?, sizes.get(&index.id).copied());
         Ok((index, count, size.unwrap_or_default()))
     };
-    indexes.into_iter().map(measured).collect()
+    read.map(|indexes| indexes.into_iter().map(measured).collect::<Result<_>>()).transpose()
 }
 
 fn sum(all: &[(std::sync::Arc<Index>, u64, Size)]) -> (u64, Size) {
@@ -105,7 +107,8 @@ pub async fn of_indexes(
     let level = request.params.take("level").unwrap_or_default().into_owned();
     request.params.ignore(&OPTIONS);
     request.params.ignore(&["forbid_closed_indices"]);
-    let (all, copies) = (measure(&mut request, expression, census).await?, request.gateway.copies() as u64);
+    let read = measure(&mut request, expression, census).await?;
+    let (all, copies) = (&read.value, request.gateway.copies() as u64);
     let is_wanted =
         |part: &str| metrics.is_none_or(|list| list.split(',').take(64).any(|it| it == part || it == "_all"));
     let describe = |(documents, size): (u64, Size)| {
@@ -115,7 +118,7 @@ pub async fn of_indexes(
     };
     let shards: u64 = all.iter().map(|(index, ..)| u64::from(index.shards) * copies).sum();
     let mut answer =
-        json!({"_shards": {"total": shards, "successful": shards, "failed": 0}, "_all": describe(sum(&all))});
+        json!({"_shards": {"total": shards, "successful": shards, "failed": 0}, "_all": describe(sum(all))});
     if level != "cluster" {
         let each = all.iter().map(|(index, documents, size)| {
             let mut own = describe((*documents, *size));
@@ -128,7 +131,7 @@ pub async fn of_indexes(
         });
         answer["indices"] = each.collect();
     }
-    Ok(Reply::ok(&answer))
+    Ok(Reply::ok(&answer).no_newer_than(&read))
 }
 
 /// `/_nodes[/{names}]/stats[/{metrics}]`. All that is known is always told.
@@ -170,9 +173,9 @@ pub async fn of_nodes(mut request: Request<'_>, names: &str, own_name: &str) -> 
 pub async fn of_cluster(mut request: Request<'_>, census: &Census) -> Result<Reply> {
     let all = measure(&mut request, None, census).await?;
     let status = request.deadline.hear_nodes(request.gateway.shared_status()).await?;
-    let (documents, size) = sum(&all);
+    let (documents, size) = sum(&all.value);
     let mut indices = size.describe(Some(documents), 1);
-    indices["count"] = all.len().into();
+    indices["count"] = all.value.len().into();
     let running = || status.nodes.iter().filter(|it| it.state != NodeState::Unreachable).map(|it| it.member.roles);
     let count = json!({
         "total": running().count(),
@@ -185,14 +188,15 @@ pub async fn of_cluster(mut request: Request<'_>, census: &Census) -> Result<Rep
         "status": Health::of(&status, None).name(),
         "indices": indices,
         "nodes": {"count": count, "versions": [API_VERSION], "plugins": []},
-    })))
+    }))
+    .no_newer_than(&all))
 }
 
 /// The documents of some indexes together.
-pub async fn count(request: &mut Request<'_>, expression: Option<&str>, census: &Census) -> Result<u64> {
+pub async fn count(request: &mut Request<'_>, expression: Option<&str>, census: &Census) -> Result<Read<u64>> {
     match expression {
         Some(names) => Box::pin(epochal_api::shared::count_named(request, names)).await,
-        None => Ok(sum(&measure(request, None, census).await?).0),
+        None => Ok(measure(request, None, census).await?.map(|all| sum(&all).0)),
     }
 }
 
@@ -224,7 +228,9 @@ pub async fn fields(mut request: Request<'_>, expression: Option<&str>, names: &
         });
         Some(json!({"mappings": Json::from_iter(shown)}))
     };
-    Ok(Reply::of_read(indexes::descriptions(&mut request, expression, None, describe).await?, |text, _| {
-        Reply::new(200, text)
-    }))
+    Ok(Reply::of_read(
+        indexes::descriptions(&mut request, expression, epochal_api::shared::Selection::sparing_closed, None, describe)
+            .await?,
+        |text, _| Reply::new(200, text),
+    ))
 }

@@ -216,6 +216,14 @@ pub(crate) fn read_root_parameter(options: &mut MappingOptions, parameter: &str,
             formats.iter().try_for_each(|format| date::check(format))?;
             options.date_formats = Some(formats);
         }
+        "_routing" => {
+            for (key, value) in as_object(value, parameter)? {
+                match key.as_str() {
+                    "required" => options.requires_routing.0 = flag(value)?,
+                    _ => return Err(invalid(format!("[{}] in [_routing] is not supported", excerpt(key)))),
+                }
+            }
+        }
         "_source" => {
             let (mut is_enabled, mut includes, mut excludes) = (true, Vec::new(), Vec::new());
             for (key, value) in as_object(value, parameter)? {
@@ -248,6 +256,9 @@ pub(crate) fn render_root_parameters(options: &MappingOptions, root: &mut Json) 
     }
     if let Some(formats) = &options.date_formats {
         root["dynamic_date_formats"] = formats.clone().into();
+    }
+    if options.requires_routing.0 {
+        root["_routing"] = json!({"required": true});
     }
     if options.ignores_dates {
         root["date_detection"] = false.into();

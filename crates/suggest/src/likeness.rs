@@ -142,7 +142,7 @@ impl<'a> Likeness<'a> {
                 continue;
             }
             let mut item = Object::new("like", item)?;
-            let other = item.read("_index", json::string)?.map(|name| reader.index(&name)).transpose()?;
+            let other = item.read("_index", json::string)?.map(|name| reader.open_index(&name)).transpose()?;
             let other = other.as_deref().unwrap_or(index);
             item.ignore(&["routing"]);
             let given = item.take("doc");

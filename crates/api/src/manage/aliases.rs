@@ -4,6 +4,9 @@ use super::indexes;
 use super::selection::work_of_matching;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
+use crate::warnings::Warnings;
+use crate::write::MAX_ROUTING_BYTES;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_gateway::Reader;
@@ -11,6 +14,7 @@ use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
 /// Several times the longest name. Each is copied into every change that it is part of, and so into the coordinator's log.
@@ -29,7 +33,7 @@ pub async fn change(request: Request<'_>) -> Result<Reply> {
 }
 
 pub async fn add(request: Request<'_>, indexes: &str, name: &str) -> Result<Reply> {
-    check_lengths(indexes::patterns(indexes).chain([name]))?;
+    check_names(indexes::patterns(indexes).chain([name]))?;
     let alias = parse_alias(name.to_owned(), request.object("alias")?)?;
     let changes = indexes::patterns(indexes).map(|index| AliasChange::Add(index.into(), alias.clone()));
     submit(request, changes.take(MAX_CHANGES + 1).collect()).await
@@ -37,7 +41,7 @@ pub async fn add(request: Request<'_>, indexes: &str, name: &str) -> Result<Repl
 
 pub async fn remove(request: Request<'_>, indexes: &str, names: &str) -> Result<Reply> {
     request.object("alias")?.finish()?;
-    check_lengths(indexes::patterns(indexes).chain(indexes::patterns(names)))?;
+    check_names(indexes::patterns(indexes).chain(indexes::patterns(names)))?;
     indexes::refuse_exclusions(indexes::patterns(names))?;
     let remove = |index: &str, name: &str| AliasChange::Remove(index.into(), name.into());
     let changes =
@@ -51,7 +55,8 @@ pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Opt
     let of_index = |_: &Index, aliases: &[&Alias]| {
         (names.is_none() || !aliases.is_empty()).then(|| json!({"aliases": describe(aliases)}))
     };
-    let mut listed = indexes::descriptions(&mut request, expression, Some(names.unwrap_or("*")), of_index).await?;
+    let mut listed =
+        indexes::descriptions(&mut request, expression, |all| all, Some(names.unwrap_or("*")), of_index).await?;
     if let Some(name) = names.zip(listed.value.as_ref().ok()).and_then(|(names, text)| first_missing(names, text)) {
         listed.value = Err(ErrorKind::AliasMissing.because(format!("alias [{name}] missing")).into());
     }
@@ -104,7 +109,11 @@ pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, V
 pub fn describe(aliases: &[&Alias]) -> Map<String, Json> {
     let definition = |alias: &Alias| {
         let filter = alias.filter.0.as_deref().and_then(|filter| Some(("filter", filter.parse().ok()?)));
-        Json::from_iter(filter.into_iter().chain(alias.takes_writes.map(|it| ("is_write_index", Json::from(it)))))
+        let routings = [("index_routing", &alias.index_routing.0), ("search_routing", &alias.search_routing.0)];
+        let routings = routings.into_iter().filter_map(|(key, routing)| Some((key, routing.as_deref()?.into())));
+        Json::from_iter(
+            filter.into_iter().chain(routings).chain(alias.takes_writes.map(|it| ("is_write_index", Json::from(it)))),
+        )
     };
     aliases.iter().map(|alias| (alias.name.clone(), definition(alias))).collect()
 }
@@ -129,11 +138,32 @@ fn take_options(name: String, options: &mut Object) -> Result<Alias> {
     options.drop_default("is_write_index", Json::Null);
     options.drop_default("filter", Json::Null);
     options.drop_default("filter", json!({}));
-    // A routing places nothing.
-    options.ignore(&["routing", "index_routing", "search_routing"]);
     let mut alias = Alias::new(name, options.read("is_write_index", json::flag)?);
     alias.filter.0 = options.read("filter", crate::sight::parse_filter)?.map(Into::into);
+    let both = take_routing(options, "routing")?;
+    alias.index_routing.0 = take_routing(options, "index_routing")?.or_else(|| both.clone());
+    alias.search_routing.0 = take_routing(options, "search_routing")?.or(both);
+    if alias.index_routing.0.as_deref().is_some_and(|routing| routing.contains(',')) {
+        return Err(Failure::illegal("an alias cannot have several index routing values"));
+    }
     Ok(alias)
+}
+
+fn take_routing(options: &mut Object, key: &'static str) -> Result<Option<Arc<str>>> {
+    options.drop_default(key, Json::Null);
+    let routing = options.read(key, json::string)?.filter(|routing| !routing.is_empty());
+    if routing.as_ref().is_some_and(|routing| routing.len() > MAX_ROUTING_BYTES) {
+        return Err(Failure::illegal(format!("[{key}] is longer than {MAX_ROUTING_BYTES} bytes")));
+    }
+    Ok(routing.map(Into::into))
+}
+
+/// For a cluster before version 9, whose gateways would not all obey a routing.
+pub fn drop_routings<'a>(aliases: impl IntoIterator<Item = &'a mut Alias>, warnings: &Warnings) {
+    for alias in aliases.into_iter().filter(|alias| alias.has_routing()) {
+        warnings.add("the [routing] of an alias is not kept before the upgrade to cluster version 9 is finished");
+        (alias.index_routing.0, alias.search_routing.0) = (None, None);
+    }
 }
 
 fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
@@ -186,13 +216,16 @@ fn take_names(action: &mut Object, singular: &str, plural: &str) -> Result<Vec<S
     if names.is_empty() || names.iter().any(String::is_empty) {
         return Err(Failure::malformed(format!("[{singular}] and [{plural}] cannot be empty")));
     }
-    check_lengths(names.iter().map(String::as_str))?;
+    check_names(names.iter().map(String::as_str))?;
     Ok(names)
 }
 
-fn check_lengths<'a>(mut names: impl Iterator<Item = &'a str>) -> Result<()> {
-    if names.any(|name| name.len() > MAX_PATTERN_BYTES) {
-        return Err(Failure::illegal(format!("a name or a pattern is limited to {MAX_PATTERN_BYTES} bytes")));
+fn check_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
+    for name in names {
+        if name.len() > MAX_PATTERN_BYTES {
+            return Err(Failure::illegal(format!("a name or a pattern is limited to {MAX_PATTERN_BYTES} bytes")));
+        }
+        epochal_model::refuse_date_math(name)?;
     }
     Ok(())
 }
@@ -204,18 +237,23 @@ fn check_count(changes: usize) -> Result<()> {
     Ok(())
 }
 
-async fn submit(mut request: Request<'_>, changes: Vec<AliasChange>) -> Result<Reply> {
+async fn submit(mut request: Request<'_>, mut changes: Vec<AliasChange>) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     check_count(AliasChange::count(&changes))?;
     let bytes = |change: &AliasChange| {
-        if let AliasChange::Add(_, alias) = change { alias.filter.0.as_deref().map_or(0, str::len) } else { 0 }
+        if let AliasChange::Add(_, alias) = change { alias.option_bytes() } else { 0 }
     };
     if changes.iter().map(bytes).sum::<usize>() > MAX_BYTES_OF_FILTERS {
         return Err(Failure::illegal(format!("a request is limited to {} KB of filters", MAX_BYTES_OF_FILTERS >> 10)));
     }
     if changes.is_empty() {
         return Err(Failure::invalid("no action specified"));
+    }
+    if !request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await? {
+        let added =
+            changes.iter_mut().filter_map(|it| if let AliasChange::Add(_, alias) = it { Some(alias) } else { None });
+        drop_routings(added, request.warnings);
     }
     request.gateway.change_aliases(changes, request.key_of_whole()?, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({"acknowledged": true})))

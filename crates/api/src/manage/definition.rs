@@ -64,7 +64,8 @@ impl Draft {
 
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
         let is_upgraded = rules >= AnalysisRules::V8;
-        let Draft { mut settings, mappings, aliases, is_restored, has_prefixes } = self;
+        let Draft { mut settings, mappings, mut aliases, is_restored, has_prefixes } = self;
+        aliases::drop_routings(aliases.iter_mut().filter(|_| !has_prefixes), warnings);
         aliases.iter().filter(|_| !is_upgraded).try_for_each(Alias::check_for_version_7)?;
         // It could not be filled otherwise.
         settings.retain(|name, _| !(is_restored && Schema::WRITE_BLOCKS.contains(&name.as_str())));
@@ -81,13 +82,15 @@ impl Draft {
         if is_restored || settings.contains_key(settings::ANALYSIS_RULES) {
             rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
         }
+        let is_closed = is_restored && settings.remove(Schema::CLOSED).is_some();
         let mut obstacles = Obstacles::default();
         let Changes { kept, analysis } =
             Changes::parse_noting(settings, copies, is_upgraded, warnings, &mut obstacles)?;
         let stand_ins = settings::stand_ins(&analysis);
         let analyzers =
             obstacles.note(settings::analyzers(analysis, is_restored, rules).map_err(Failure::into_error))?;
-        let settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+        let closed = is_closed.then(|| (Schema::CLOSED.into(), "true".into()));
+        let settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).chain(closed).collect();
         let schema = Schema { analyzers: analyzers.unwrap_or(stand_ins), settings, ..Schema::default() };
         if !is_restored {
             obstacles.note(settings::check_similarities(&schema))?;

@@ -44,7 +44,7 @@ pub async fn describe(mut request: Request<'_>, expression: Option<&str>) -> Res
     request.object("field caps")?.finish()?;
     request.params.finish()?;
     let describe = |reader: Reader| {
-        let described = selection.select(&reader, expression.unwrap_or("*")).and_then(|mut indexes| {
+        let described = selection.select_open(&reader, expression.unwrap_or("*")).and_then(|mut indexes| {
             indexes.sort_by(|a, b| a.name.cmp(&b.name));
             let fields: usize = indexes.iter().map(|index| index.schema.fields.len()).sum();
             let work = WORK_FOR_A_FIELD * fields * (1 + patterns.len());

@@ -28,8 +28,7 @@ const FIELD_DEFAULTS: [(&str, &str); 6] = [
 ];
 
 /// Likewise, of the whole mapping.
-const ROOT_DEFAULTS: [(&str, &str); 3] =
-    [("_routing", r#"{"required":false}"#), ("_routing", "{}"), ("enabled", "true")];
+const ROOT_DEFAULTS: [(&str, &str); 2] = [("_routing", "{}"), ("enabled", "true")];
 /// Likewise, of a field in an index whose settings give it no other default.
 const INHERITED_DEFAULTS: [(&str, &str); 3] =
     [("coerce", "true"), ("ignore_malformed", "false"), ("similarity", "BM25")];
@@ -40,7 +39,7 @@ pub struct Context<'a> {
     pub warnings: &'a Warnings,
     /// Whether the cluster is at a version that obeys `norms`.
     pub has_norms: bool,
-    /// Whether the cluster is at a version that obeys `index_prefixes`, and `index_options` too.
+    /// Whether the cluster is at a version that obeys `index_prefixes`, `index_options` and routings.
     pub has_prefixes: bool,
     /// Whether the index's settings give fields other defaults.
     pub has_defaults: bool,
@@ -55,8 +54,8 @@ pub async fn has_prefixes(request: &Request<'_>) -> Result<bool, Error> {
 pub fn remove(mappings: &mut Json, context: Context) {
     let Json::Object(root) = mappings else { return };
     root.retain(|option, value| !is_among(&ROOT_DEFAULTS, option, value));
-    if root.get("_routing").is_some_and(|it| text_of(it) == r#"{"required":true}"#) {
-        context.warnings.add("[_routing] is never required here, since it places nothing");
+    if !context.has_prefixes && root.get("_routing").is_some_and(|it| text_of(&it["required"]) == "true") {
+        context.warnings.add("[_routing] is not kept before the upgrade to cluster version 9 is finished");
         root.shift_remove("_routing");
     }
     remove_below(root, context);

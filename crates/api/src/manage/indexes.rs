@@ -5,12 +5,15 @@ use super::selection::Selection;
 use super::{aliases, idle_options, settings, templates};
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::json::Object;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{Read, Reader, Remapped};
-use epochal_model::{Alias, Error, ErrorKind, IdempotencyKey, Index, Schema, TemplateKind, check_index_name};
+use epochal_model::{
+    Alias, Error, ErrorKind, IdempotencyKey, Index, Schema, SettingsChange, TemplateKind, check_index_name,
+};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
 
@@ -33,11 +36,13 @@ pub fn single(name: &str) -> Result<&str> {
     if name == "_all" || name.contains([',', '*']) {
         return Err(Failure::illegal(format!("several indexes in one request are not supported: [{name}]")));
     }
+    epochal_model::refuse_date_math(name)?;
     Ok(name)
 }
 
+/// The one index of a name, which must be open.
 pub fn find(reader: &Reader, name: &str) -> Result<Arc<Index>> {
-    reader.index(single(name)?).map_err(|error| Failure::from(error).about(name))
+    reader.open_index(single(name)?).map_err(|error| Failure::from(error).about(name))
 }
 
 /// The parts of an expression such as `shop,old-*`.
@@ -60,7 +65,8 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     let mut draft = Draft::take(&mut body)?;
     body.finish()?;
     let ignores_templates = request.params.flag("ignore_templates")?.unwrap_or(false);
-    request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
+    request.take_active_shards()?;
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
@@ -222,7 +228,10 @@ pub async fn describe_with(
         Some(description)
     };
     let aliases = (part == Part::All).then_some("*");
-    Ok(Reply::of_read(descriptions(&mut request, name, aliases, describe).await?, |text, _| Reply::new(200, text)))
+    let adjust = if part == Part::Settings { |all| all } else { Selection::sparing_closed };
+    Ok(Reply::of_read(descriptions(&mut request, name, adjust, aliases, describe).await?, |text, _| {
+        Reply::new(200, text)
+    }))
 }
 
 /// The text of an object with a member for each of the named indexes that has a description. It can be far larger and
@@ -231,10 +240,11 @@ pub async fn describe_with(
 pub async fn descriptions(
     request: &mut Request<'_>,
     expression: Option<&str>,
+    adjust: fn(Selection) -> Selection,
     alias_names: Option<&str>,
     describe: impl Fn(&Index, &[&Alias]) -> Option<Json> + Sync,
 ) -> Result<Read<Result<Vec<u8>>>> {
-    let selection = Selection::from_params(&mut request.params)?;
+    let selection = adjust(Selection::from_params(&mut request.params)?);
     let options = request.read_options(None)?;
     request.finish_without_body()?;
     let write_all = |reader: &Reader| {
@@ -273,22 +283,39 @@ pub async fn exists(mut request: Request<'_>, name: &str) -> Result<Reply> {
     Ok(Reply::of_read(found, |found, _| Reply::new(if found.is_empty() { 404 } else { 200 }, Vec::new())))
 }
 
-/// No index is ever closed. Clients close one in order to change its analyzers, which it takes here as it is.
-pub async fn close(mut request: Request<'_>, name: &str) -> Result<Reply> {
-    request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
-    let names = read(&mut request, Some(name), |_, index| index.name.clone()).await?;
-    Ok(Reply::of_read(names, |names, _| {
-        request.warnings.add("the index stays open to searches and writes, and takes [analysis] settings even so");
-        let indices = Json::from_iter(names.into_iter().map(|name| (name, json!({"closed": true}))));
-        Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": indices}))
-    }))
+/// `_close`. From its epoch on, the indexes refuse clients' reads and writes of documents.
+pub async fn close(request: Request<'_>, expression: &str) -> Result<Reply> {
+    let names = set_closed(request, expression, true).await?;
+    let indices = Json::from_iter(names.into_iter().map(|name| (name, json!({"closed": true}))));
+    Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": indices})))
 }
 
-/// Has nothing to do, as every index is open.
-pub async fn open(mut request: Request<'_>, name: &str) -> Result<Reply> {
-    request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
-    let found = read(&mut request, Some(name), |_, _| ()).await?;
-    Ok(Reply::of_read(found, |_, _| Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true}))))
+/// `_open`
+pub async fn open(request: Request<'_>, expression: &str) -> Result<Reply> {
+    set_closed(request, expression, false).await?;
+    Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true})))
+}
+
+/// Changes all of the indexes in one epoch, and gives their names.
+async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool) -> Result<Vec<String>> {
+    request.take_active_shards()?;
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
+    let terms = request.terms()?;
+    let chosen = read_as(&mut request, Some(expression), |it| it, |_, index| (index.id, index.name.clone()));
+    let (ids, names) = match chosen.await?.value {
+        Ok(chosen) => chosen.into_iter().unzip(),
+        Err(failure) => return refuse_unless_applied(&request, terms.key, failure).await.map(|()| Vec::new()),
+    };
+    if !request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await? {
+        if is_closed {
+            request.warnings.add("the index stays open, since the upgrade to cluster version 9 is not finished");
+        }
+        return Ok(names);
+    }
+    let settings = [(Schema::CLOSED.into(), is_closed.then(|| "true".into()))].into();
+    let change = SettingsChange { settings, preserves_existing: false };
+    request.gateway.change_settings(ids, change, terms, request.deadline.left()).await?;
+    Ok(names)
 }
 
 /// Has nothing to do, as an acknowledged write is already visible and durable, and segments merge by themselves.
@@ -300,16 +327,26 @@ pub async fn refresh(mut request: Request<'_>, name: Option<&str>) -> Result<Rep
     }))
 }
 
-/// Looks at the named indexes, or else at all.
-pub async fn read<T>(
+/// Looks at the named indexes, or else at all. Wildcards pass over closed ones, unless the request asks for those.
+pub async fn read<T: Send>(
     request: &mut Request<'_>,
     expression: Option<&str>,
+    look: impl Fn(&Reader, &Arc<Index>) -> T + Sync,
+) -> Result<Read<Result<Vec<T>>>> {
+    read_as(request, expression, Selection::sparing_closed, look).await
+}
+
+/// The same, but `adjust` says how the expression is read.
+pub async fn read_as<T>(
+    request: &mut Request<'_>,
+    expression: Option<&str>,
+    adjust: fn(Selection) -> Selection,
     look: impl Fn(&Reader, &Arc<Index>) -> T + Sync,
 ) -> Result<Read<Result<Vec<T>>>>
 where
     T: Send,
 {
-    let selection = Selection::from_params(&mut request.params)?;
+    let selection = adjust(Selection::from_params(&mut request.params)?);
     let options = request.read_options(None)?;
     request.finish_without_body()?;
     let look_up = |reader: Reader| {

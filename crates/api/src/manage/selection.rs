@@ -6,7 +6,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::Params;
 use epochal_gateway::Reader;
-use epochal_model::{Error, FillToken, Index, Pattern};
+use epochal_model::{Error, FillToken, Index, IndexId, Pattern};
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,13 +21,20 @@ pub struct Selection {
     pub ignore_unavailable: bool,
     /// Whether a wildcard, or the whole expression, may stand for nothing.
     allow_no_indices: bool,
-    /// Whether wildcards stand for open indexes, which all are.
+    /// Whether wildcards stand for open indexes.
     expands_wildcards: bool,
+    /// Whether they stand for closed ones, if the request has said.
+    expands_to_closed: Option<bool>,
 }
 
 impl Default for Selection {
     fn default() -> Selection {
-        Selection { ignore_unavailable: false, allow_no_indices: true, expands_wildcards: true }
+        Selection {
+            ignore_unavailable: false,
+            allow_no_indices: true,
+            expands_wildcards: true,
+            expands_to_closed: None,
+        }
     }
 }
 
@@ -48,7 +55,10 @@ impl Selection {
         Ok(Selection {
             ignore_unavailable: options.read("ignore_unavailable", json::flag)?.unwrap_or(self.ignore_unavailable),
             allow_no_indices: options.read("allow_no_indices", json::flag)?.unwrap_or(self.allow_no_indices),
-            expands_wildcards: states.as_deref().map_or(Ok(self.expands_wildcards), includes_open)?,
+            expands_wildcards: states
+                .as_deref()
+                .map_or(Ok(self.expands_wildcards), |states| includes("open", states))?,
+            expands_to_closed: states.map(|states| includes("closed", &states)).transpose()?.or(self.expands_to_closed),
         })
     }
 
@@ -60,11 +70,27 @@ impl Selection {
         Vec::from_iter(patterns(expression).filter(|part| !part.contains('*'))).join(",").into()
     }
 
-    /// In the order of their creation.
+    /// The same, but its wildcards pass over closed indexes unless the request has asked for those.
+    pub fn sparing_closed(self) -> Selection {
+        Selection { expands_to_closed: self.expands_to_closed.or(Some(false)), ..self }
+    }
+
+    /// For a request that needs their documents, and so fails if it stands for a closed index.
+    pub fn select_open(self, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
+        let mut indexes = self.sparing_closed().select(reader, expression)?;
+        indexes.retain(|index| !(self.ignore_unavailable && index.schema.is_closed()));
+        for index in &indexes {
+            reader.check_open(index).map_err(|error| Failure::from(error).about(&index.name))?;
+        }
+        if indexes.is_empty() && !self.allow_no_indices { Err(missing(expression)) } else { Ok(indexes) }
+    }
+
+    /// In the order of their creation, and whether they are open or not.
     pub fn select(self, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
         if patterns(expression).count() > MAX_PATTERNS {
             return Err(Failure::illegal(format!("a list of indexes has at most {MAX_PATTERNS} parts")));
         }
+        patterns(expression).try_for_each(epochal_model::refuse_date_math)?;
         let (indexes, meter) = (reader.indexes(), meter_of(reader));
         let aliases = reader.aliases().map(|(alias, _)| alias.name.as_str());
         let work = work_of_matching(expression, indexes.iter().map(|index| index.name.as_str()).chain(aliases));
@@ -72,7 +98,11 @@ impl Selection {
     }
 
     fn select_among(self, mut indexes: Vec<Arc<Index>>, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
-        let missing = |name: &str| Failure::from(Error::no_such_index(name)).about(name);
+        let closed = BTreeSet::from_iter(indexes.iter().filter(|it| it.schema.is_closed()).map(|it| it.id));
+        let expands_to = |id: &IndexId| match closed.contains(id) {
+            true => self.expands_to_closed.unwrap_or(true),
+            false => self.expands_wildcards,
+        };
         let mut chosen = BTreeSet::new();
         let mut has_met_wildcard = false;
         for part in patterns(expression) {
@@ -82,14 +112,15 @@ impl Selection {
             has_met_wildcard |= is_wildcard;
             let name = excluded.unwrap_or(part);
             let pattern = Pattern::new(name);
-            let fits = |name: &str| (self.expands_wildcards || !is_wildcard) && pattern.fits(name);
+            let fits = |name: &str| pattern.fits(name);
             let named = indexes
                 .iter()
                 .filter(|index| fits(&index.name) && !(is_wildcard && reader.is_hidden(index)))
                 .map(|index| index.id);
             let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name) && !alias.is_hidden_from(name));
             let filled = FillToken::parse(name).and_then(|_| reader.index(name).ok()).map(|index| index.id);
-            let ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)).chain(filled));
+            let mut ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)).chain(filled));
+            ids.retain(|id| !is_wildcard || expands_to(id));
             // An exclusion must exist too, or one that is misspelt would widen the choice.
             if ids.is_empty() && is_wildcard && !self.allow_no_indices {
                 return Err(missing(name));
@@ -119,10 +150,14 @@ pub fn work_of_matching<'a>(expression: &str, names: impl Iterator<Item = &'a st
     patterns(expression).map(of_part).sum()
 }
 
-fn includes_open(lists: &[String]) -> Result<bool> {
+fn missing(name: &str) -> Failure {
+    Failure::from(Error::no_such_index(name)).about(name)
+}
+
+fn includes(wanted: &str, lists: &[String]) -> Result<bool> {
     lists.iter().flat_map(|list| list.split(',')).try_fold(false, |is_included, state| match state {
-        "open" | "all" => Ok(true),
-        "closed" | "hidden" | "none" => Ok(is_included),
+        "all" => Ok(true),
+        "open" | "closed" | "hidden" | "none" => Ok(is_included || state == wanted),
         other => Err(Failure::illegal(format!("[expand_wildcards] does not support [{other}]"))),
     })
 }

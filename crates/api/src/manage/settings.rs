@@ -121,6 +121,7 @@ impl Changes {
     fn add(&mut self, name: String, value: Json, copies: usize, is_upgraded: bool, warnings: &Warnings) -> Result<()> {
         match name.as_str() {
             "split_hot_terms" | "common_filters" => return Err(is_final(&name)),
+            Schema::CLOSED => return Err(Failure::illegal(format!("[index.{name}] is set by [_close] and [_open]"))),
             _ if name.contains('*') && value.is_null() => self.keep(name, value)?,
             _ if name.starts_with("analysis.") => drop(self.analysis.insert(name, value)),
             _ if value.is_null() => self.keep(name, value)?,
@@ -351,7 +352,9 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
     request.body.clear();
 
     let chosen =
-        indexes::read(&mut request, expression, |_, index| (index.id, index.shards, index.name.clone())).await?.value;
+        indexes::read_as(&mut request, expression, |all| all, |_, index| (index.id, index.shards, index.name.clone()))
+            .await?
+            .value;
     let names = chosen.iter().flatten().map(|(.., name)| name.clone()).collect();
     let chosen = chosen.and_then(|chosen| {
         let unchanged = |(id, own, _)| shards.is_none_or(|asked| asked == own).then_some(id);

@@ -69,7 +69,7 @@ pub async fn document(mut request: Request<'_>, index: &str, id: &str) -> Result
 /// The status, and the answer up to its epoch.
 async fn of_document(reader: &Reader, body: &SearchBody, index: &str, id: &str) -> Result<(u16, Vec<u8>)> {
     reader.require_all_documents("[_explain]")?;
-    let (name, index) = (index, reader.index(index)?);
+    let (name, index) = (index, reader.open_index(index)?);
     let narrowed = crate::sight::filter_of_aliases(reader, &index, name)?.map(|filter| reader.narrowed(&index, filter));
     let reader = narrowed.as_ref().unwrap_or(reader);
     let searcher = Searcher { reader, index: &index, profile: None, total_as_number: false };

@@ -127,12 +127,12 @@ pub fn count_documents(reader: &Reader, index: Arc<Index>) -> BoxFuture<'_, Resu
 }
 
 /// How many some names find, each with the filter of its alias.
-pub fn count_named<'a>(request: &'a mut Request<'_>, names: &'a str) -> BoxFuture<'a, Result<u64>> {
+pub fn count_named<'a>(request: &'a mut Request<'_>, names: &'a str) -> BoxFuture<'a, Result<Read<u64>>> {
     Box::pin(async move {
         let mut body = SearchBody::parse_count(Object::empty("count"), Some(names))?;
         body.selection = Selection::from_params(&mut request.params)?;
         request.object("count")?.finish()?;
-        Ok(read_one(request, &body).await?.value?.total().0)
+        Ok(read_one(request, &body).await?.transpose()?.map(|answer| answer.total().0))
     })
 }
 
@@ -306,16 +306,20 @@ pub enum Target {
 impl SearchBody {
     fn indexes(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
         match &self.target {
-            Target::Index(name) => reader.index(name).map(|index| vec![index]).or_else(|_| {
-                let mut indexes = self.selection.select(reader, name)?;
+            Target::Index(name) => reader.open_index(name).map(|index| vec![index]).or_else(|_| {
+                let mut indexes = self.selection.select_open(reader, name)?;
                 if let Some((left_out, after)) = &self.leaves_out {
                     indexes.retain(|index| !(index.name == *left_out && reader.is_newer(index.id, *after)));
                 }
                 Ok(indexes)
             }),
-            Target::Pit(_) => Ok(vec![
-                reader.pinned_index().ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?,
-            ]),
+            Target::Pit(_) => {
+                let index = reader
+                    .pinned_index()
+                    .ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?;
+                reader.check_open(&index)?;
+                Ok(vec![index])
+            }
         }
     }
 }

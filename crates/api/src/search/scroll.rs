@@ -316,6 +316,7 @@ async fn page(reader: &Reader, body: &SearchBody, pin: Pin, mut cursor: Cursor) 
             break;
         }
         let index = all.iter().find(|index| index.id.0 == number).ok_or_else(ended)?;
+        reader.check_open(index)?;
         meter_of(reader).check_time()?;
         let room = body.size() - taken;
         let of_part = body.for_scroll(cursor.after.take(), room, cursor.total.is_none());

@@ -16,7 +16,7 @@ use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc};
 
 const MAX_ID_BYTES: usize = 512;
-const MAX_ROUTING_BYTES: usize = 512;
+pub const MAX_ROUTING_BYTES: usize = 512;
 /// No version is ever given this number.
 const NO_SUCH_SEQ: Seq = i64::MAX as Seq;
 
@@ -134,7 +134,7 @@ impl Item {
         let action = match pipeline.filter(|name| name != "_none" && self.verb != Verb::Delete) {
             _ if self.id.as_deref() == Some("") => refuse("if _id is specified it must not be empty".into()),
             Some(name) => refuse(format!("pipeline with id [{name}] does not exist")),
-            None => action,
+            None => epochal_model::refuse_date_math(&self.index).map_or_else(Action::Refuse, |()| action),
         };
         let expect = match self.verb {
             // The version of a deletion must be kept, even if it comes before all else.

@@ -4,6 +4,7 @@ mod bulk;
 mod item;
 mod shown;
 
+pub(crate) use item::MAX_ROUTING_BYTES;
 pub use item::{Verb, VersionType};
 
 use crate::PRIMARY_TERM;
@@ -188,8 +189,9 @@ fn unforeseen_bytes(outcome: &WriteOutcome) -> usize {
 /// Also tells whether a refresh is demanded, which the result confirms. Every write waits until it is durable on a
 /// majority and visible, whatever it asks for.
 fn take_common_params(request: &mut Request<'_>) -> Result<(Shared, bool)> {
+    request.refuse_if_match()?;
+    request.take_active_shards()?;
     let params = &mut request.params;
-    params.ignore(&["wait_for_active_shards"]);
     let is_forced = params.parsed("refresh", &"true, false or wait_for", |refresh| match refresh {
         "" | "true" => Some(true),
         "false" | "wait_for" => Some(false),

@@ -48,6 +48,7 @@ impl Abridger {
             links: catalog.links.iter().filter(|link| !is_link_known(link.added)).cloned().collect(),
             templates: catalog.templates.clone(),
             scripts: catalog.scripts.clone(),
+            former_scripts: catalog.former_scripts.clone(),
             repositories: catalog.repositories.clone(),
             first_epochs: catalog.first_epochs.clone(),
             change_logs: catalog.change_logs.clone(),

@@ -9,6 +9,7 @@ mod placement_limits;
 mod postings;
 mod room;
 mod rules;
+mod scripts;
 
 pub(crate) use abridged::Abridger;
 pub use abridged::Omitted;
@@ -19,6 +20,7 @@ pub(crate) use names::{LATEST, Link, check_one_writer_each, is_readable};
 pub(crate) use room::OWN_WEIGHT;
 pub use room::{Limits, MappingRoom};
 pub(crate) use rules::FormerRules;
+pub(crate) use scripts::FormerScript;
 
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Conversion, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, WallTime};
@@ -54,7 +56,7 @@ pub struct Catalog {
     pub keys: Since<8, Arc<BTreeMap<String, Arc<epochal_model::ApiKey>>>>,
     /// While there are none, gateways need not look for jobs to resume.
     pub running_jobs: Since<8, usize>,
-    /// The latest ones. Like templates, they have no history.
+    /// The latest ones. See [`Catalog::scripts_at`].
     pub scripts: Since<8, Arc<epochal_model::StoredScripts>>,
     /// When they last changed.
     pub scripts_changed: Since<8, Epoch>,
@@ -63,6 +65,8 @@ pub struct Catalog {
     pub repositories: Since<8, Arc<BTreeMap<String, Arc<str>>>>,
     /// When they last changed.
     pub repositories_changed: Since<8, Epoch>,
+    /// Oldest first.
+    pub(crate) former_scripts: Since<9, Arc<Vec<FormerScript>>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -92,6 +92,8 @@ pub struct Target {
     pub index: IndexId,
     /// How often its rules for unknown fields had changed.
     pub(crate) rules: u64,
+    /// The routing that the alias gives its writes.
+    pub routing: Since<9, Option<Arc<str>>>,
 }
 
 /// What a gateway missed in its catalog, and has refused writes for. Those get the epoch of their batch like any other,
@@ -176,8 +178,11 @@ impl Catalog {
 
     /// Where writes to a name go now.
     pub fn target(&self, name: &str) -> Result<(Target, &Arc<Index>), Error> {
-        let entry = self.entry_for_writes(name)?;
-        Ok((Target { name: name.into(), index: entry.index.id, rules: entry.rules }, &entry.index))
+        let (entry, routing) = self.entry_for_writes(name)?;
+        Ok((
+            Target { name: name.into(), index: entry.index.id, rules: entry.rules, routing: Since(routing) },
+            &entry.index,
+        ))
     }
 
     /// The index of this name, or else all that have it as an alias. It fails if there is none.
@@ -198,7 +203,9 @@ impl Catalog {
 
     pub(crate) fn holds(&self, target: &Target) -> bool {
         let entry = self.entry_for_writes(&target.name);
-        entry.is_ok_and(|entry| (entry.index.id, entry.rules) == (target.index, target.rules))
+        entry.is_ok_and(|(entry, routing)| {
+            (entry.index.id, entry.rules, &routing) == (target.index, target.rules, &target.routing.0)
+        })
     }
 
     pub(crate) fn bears_out(&self, grounds @ Grounds { sealed, names, mappings, .. }: &Grounds) -> bool {
@@ -227,17 +234,19 @@ impl Catalog {
         limits.iter().any(|&index| self.may_have_made_room_since(index, *sealed))
     }
 
-    fn entry_for_writes(&self, name: &str) -> Result<&Entry, Error> {
+    /// With the routing that the name gives them.
+    fn entry_for_writes(&self, name: &str) -> Result<(&Entry, Option<Arc<str>>), Error> {
         let named = self.entries.iter().find(|entry| entry.deleted.is_none() && entry.index.name == name);
         if let Some(entry) = named.or_else(|| self.entry_filled_as(name, LATEST)) {
-            return Ok(entry);
+            return Ok((entry, None));
         }
         let linked = Vec::from_iter(self.aliases_at(LATEST).filter(|(alias, _)| alias.name == name));
         if linked.is_empty() {
             self.check_unreserved(name, ErrorKind::Blocked)?;
         }
         let chosen = linked.iter().find(|(alias, _)| alias.takes_writes.unwrap_or(linked.len() == 1));
-        chosen.and_then(|&(_, id)| self.entry(id)).ok_or_else(|| match linked[..] {
+        let found = chosen.and_then(|&(alias, id)| Some((self.entry(id)?, alias.index_routing.0.clone())));
+        found.ok_or_else(|| match linked[..] {
             [] => Error::no_such_index(name),
             _ => ErrorKind::IllegalArgument.because(format!(
                 "no write index is defined for alias [{name}]. The write index may be explicitly disabled using \
@@ -341,8 +350,7 @@ impl Catalog {
                 AliasChange::DeleteIndex(name) if version >= ClusterVersion::V8 => {
                     let id = self.index_itself(name)?;
                     if self.entry(id).is_some_and(|entry| entry.index.schema.is_read_only()) {
-                        let reason = format!("index [{name}] blocked by: [FORBIDDEN/5/index.blocks.read_only];");
-                        return Err(ErrorKind::WriteBlocked.because(reason));
+                        return Err(Error::read_only(name));
                     }
                     progress.doomed.insert(id, name);
                 }
@@ -357,14 +365,13 @@ impl Catalog {
         if let Some(aliases) = idle.first().filter(|_| idle.len() == changes.len()) {
             return Err(missing(aliases));
         }
-        let has_filter =
-            |change: &AliasChange| matches!(change, AliasChange::Add(_, alias) if alias.filter.0.is_some());
-        let filters = self.links.iter().filter_map(|link| link.alias.filter.0.as_deref());
-        if changes.iter().any(has_filter) && filters.map(str::len).sum::<usize>() > Alias::MAX_BYTES_OF_FILTERS {
+        let has_options =
+            |change: &AliasChange| matches!(change, AliasChange::Add(_, alias) if alias.option_bytes() > 0);
+        let bytes = self.links.iter().map(|link| link.alias.option_bytes());
+        if changes.iter().any(has_options) && bytes.sum::<usize>() > Alias::MAX_BYTES_OF_FILTERS {
             let most = Alias::MAX_BYTES_OF_FILTERS >> 20;
-            return Err(
-                ErrorKind::IllegalArgument.because(format!("the filters of all aliases are limited to {most} MB"))
-            );
+            return Err(ErrorKind::IllegalArgument
+                .because(format!("the filters of all aliases are limited to {most} MB, with their routings")));
         }
         check_one_writer_each(self.aliases_at(LATEST).map(|(alias, _)| alias))
     }
@@ -482,7 +489,10 @@ impl Catalog {
     /// At least one. They ascend, as entries do.
     fn ids_fitting(&self, pattern: &str, version: ClusterVersion) -> Result<Vec<IndexId>, Error> {
         let prepared = Pattern::new(pattern);
-        let ids = Vec::from_iter(self.current().filter(|index| prepared.fits(&index.name)).map(|index| index.id));
+        let mut ids = Vec::from_iter(self.current().filter(|index| prepared.fits(&index.name)).map(|index| index.id));
+        if version >= ClusterVersion::V9 && pattern.contains('*') {
+            ids.retain(|&id| !self.hides(id, LATEST));
+        }
         if ids.is_empty() && version >= ClusterVersion::V8 {
             self.index_itself(pattern)?;
         }

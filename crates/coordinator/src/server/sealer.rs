@@ -374,7 +374,12 @@ fn costly_batches_go_in_epochs_of_their_own_and_cheap_ones_pass_them() {
 
 #[test]
 fn a_mapping_changes_before_the_batches_of_its_epoch_are_judged() {
-    let target = crate::Target { name: "things".into(), index: epochal_model::IndexId(1), rules: 0 };
+    let target = crate::Target {
+        name: "things".into(),
+        index: epochal_model::IndexId(1),
+        rules: 0,
+        routing: Default::default(),
+    };
     let write = || Intent::Write(Default::default());
     let waiting = |(intent, number)| {
         let proposal = Proposal::new(crate::ProposalId { gateway: 0, number }, Default::default(), intent);

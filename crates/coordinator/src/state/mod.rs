@@ -4,6 +4,7 @@
 //! [`pins`].
 
 mod api_keys;
+mod bars;
 mod change_logs;
 mod conversions;
 mod copies;
@@ -274,6 +275,7 @@ impl State {
         self.drop_unreadable_fills(&pinned);
         self.drop_unreadable_places(&pinned);
         self.drop_unreadable_rules(&pinned);
+        self.drop_unreadable_scripts(&pinned);
         let is_told = |index| self.roster.cluster_version >= ClusterVersion::V7 && draft.indexes.contains_key(&index);
         let being_filled = Since(self.catalog.being_filled(is_told));
         self.note_cluster_version();
@@ -369,6 +371,7 @@ impl State {
     }
 
     fn carry_out(&mut self, intent: Intent, limits: Limits, draft: &mut Draft) -> Result<Outcome, Error> {
+        self.check_bars(&intent, limits)?;
         match intent {
             Intent::Write(_) => unreachable!("a batch is judged by itself"),
             Intent::ChangeSettings(indexes, change) => self.change_mirrored_settings(&indexes, &change, limits, draft),

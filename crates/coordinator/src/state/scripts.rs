@@ -1,14 +1,16 @@
 //! Keeps the stored scripts. It is gateways that compile them, and put their text in writes and searches.
 
 use super::State;
-use crate::Catalog;
+use crate::catalog::{Catalog, FormerScript, is_readable};
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Error, ErrorKind};
-use std::sync::Arc;
+use epochal_model::{Epoch, Error, ErrorKind};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Of all together. They go to every gateway with each change of the catalog.
 const MAX_BYTES: usize = 512 << 10;
+/// Of those that were replaced or deleted, and are kept for older epochs.
+const MAX_FORMER_BYTES: usize = 4 * MAX_BYTES;
 const BYTES_FOR_EACH: usize = 64;
 
 impl Catalog {
@@ -36,16 +38,44 @@ impl State {
             self.catalog.check_replaces_no_script(&id, source)?;
         }
         let mut scripts = (*self.catalog.scripts.0).clone();
-        match source {
-            Some(source) => scripts.insert(id, source),
+        let replaced = match source {
+            Some(source) => scripts.insert(id.clone(), source),
             None => scripts.remove(&id),
         };
         if scripts.iter().map(|(id, source)| BYTES_FOR_EACH + id.len() + source.len()).sum::<usize>() > MAX_BYTES {
             return refuse("the stored scripts are limited to 512 KB in all; delete some");
         }
+        if self.roster.cluster_version >= ClusterVersion::V9 && replaced.as_ref() != scripts.get(&id) {
+            self.keep_script(id, replaced)?;
+        }
         let sealed = self.sealed;
         let catalog = self.edit_catalog();
         (catalog.scripts, catalog.scripts_changed) = (Since(scripts.into()), Since(sealed));
         Ok(Outcome::Done)
+    }
+
+    /// Keeps what an id stood for until this epoch.
+    fn keep_script(&mut self, id: String, source: Option<Arc<str>>) -> Result<(), Error> {
+        let former = &self.catalog.former_scripts.0;
+        let bytes = |it: &FormerScript| BYTES_FOR_EACH + it.id.len() + it.source.as_deref().map_or(0, str::len);
+        if former.iter().map(bytes).sum::<usize>() > MAX_FORMER_BYTES {
+            return Err(ErrorKind::Overloaded.because(format!(
+                "scripts that were deleted or replaced in the last seconds, or are pinned, are limited to {} MB; wait, \
+                 or close some points in time",
+                MAX_FORMER_BYTES >> 20
+            )));
+        }
+        let since = former.iter().rfind(|it| it.id == id).map_or(Epoch(0), |it| it.until);
+        let kept = FormerScript { id, source, since, until: self.sealed };
+        Arc::make_mut(&mut self.edit_catalog().former_scripts.0).push(kept);
+        Ok(())
+    }
+
+    pub(super) fn drop_unreadable_scripts(&mut self, pinned: &BTreeSet<Epoch>) {
+        let horizon = self.horizon;
+        let readable = |it: &FormerScript| is_readable(it.since, Some(it.until), horizon, pinned);
+        if !self.catalog.former_scripts.0.iter().all(readable) {
+            Arc::make_mut(&mut self.prune_catalog().former_scripts.0).retain(readable);
+        }
     }
 }

@@ -45,7 +45,7 @@ fn incarnation(node: u16, number: u64) -> Incarnation {
 
 pub fn batch() -> Batch {
     let shares = vec![Share { index: INDEX, partition: PartitionId(0), writes: 2 }];
-    let targets = vec![Target { name: "things".into(), index: INDEX, rules: 0 }];
+    let targets = vec![Target { name: "things".into(), index: INDEX, rules: 0, routing: Default::default() }];
     Batch { targets, shares, stagers: vec![incarnation(0, 1), incarnation(1, 1)], ..Batch::default() }
 }
 
@@ -105,7 +105,7 @@ fn the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes() {
     let add = AliasChange::Add("things".into(), Alias::new(name.clone(), None));
     let began = decide(&mut state, 1, Intent::ChangeAliases(vec![add])).epoch;
     let write = |state: &mut State, number, name: &str| {
-        let targets = vec![Target { name: name.into(), index: INDEX, rules: 0 }];
+        let targets = vec![Target { name: name.into(), index: INDEX, rules: 0, routing: Default::default() }];
         let outcome = decide(state, number, Intent::Write(Batch { targets, ..batch() })).outcome;
         let being_filled = state.history.back().unwrap().head.being_filled.0.get(&INDEX).map(|it| it.replaces_before);
         (matches!(outcome, Ok(Outcome::Written(_))), being_filled)

@@ -57,3 +57,47 @@ fn each_search_of_an_msearch_renews_its_point_in_time() {
     crate::harness::wait_until("a later one has expired", || !is_open(&later));
     assert!(is_open(&renewed));
 }
+
+#[test]
+fn a_point_in_time_keeps_the_stored_scripts_of_its_epoch() {
+    let (mut server, client) = shop();
+    client.post_lines("/shop/_bulk", (0..9).flat_map(|price| [json!({"index": {}}), json!({"price": price})])).ok();
+    let before = open(&client);
+    let pits = [1, 2, 3, 4].map(|limit| {
+        let script = json!({"lang": "painless", "source": format!("doc['price'].value < {limit}")});
+        client.put("/_scripts/cheap", json!({"script": script})).ok();
+        (limit % 2 == 0).then(|| (limit, open(&client)))
+    });
+    client.delete("/_scripts/cheap").ok();
+    server.restart();
+    let query = json!({"script": {"script": {"id": "cheap"}}});
+    let search = |pit| server.client().post("/_search", json!({"pit": {"id": pit}, "query": query}));
+    for (limit, pit) in pits.into_iter().flatten() {
+        assert_eq!(hits(&search(pit).ok()).len(), limit);
+    }
+    assert!(search(before).json["error"].to_string().contains("cheap"));
+}
+
+#[test]
+fn a_point_in_time_never_passes_over_a_filter_that_its_alias_is_just_getting() {
+    let (_server, client) = shop();
+    client.put("/all/_doc/hidden", json!({"n": 1})).ok();
+    let point = |mut add: Value| {
+        add["alias"] = "view".into();
+        client.post("/_aliases", json!({"actions": [{"remove": {"index": "*", "alias": "view"}}, {"add": add}]})).ok()
+    };
+    point(json!({"index": "shop"}));
+    std::thread::scope(|scope| {
+        let places = [json!({"index": "all", "filter": {"term": {"n": 0}}}), json!({"index": "shop"})];
+        let mover = scope.spawn(|| places.into_iter().cycle().take(200).for_each(|place| _ = point(place)));
+        while !mover.is_finished() {
+            let opened = client.send("POST", "/view/_search/point_in_time?keep_alive=1m", "");
+            if opened.status != 400 {
+                let id = opened.ok()["pit_id"].take();
+                assert_eq!(hits(&client.post("/_search", json!({"pit": {"id": id}})).ok()).len(), 0);
+                close(&client, id).ok();
+            }
+        }
+    });
+    assert_eq!(client.get("/_search/point_in_time/_all").ok()["pits"], json!([]));
+}

@@ -35,9 +35,12 @@ impl Reader {
         &self.catalog.templates
     }
 
-    /// The stored scripts, of which the same holds.
+    /// The stored scripts of its epoch.
     pub fn stored_scripts(&self) -> &epochal_model::StoredScripts {
-        &self.catalog.scripts.0
+        if self.catalog.scripts_changed.0 <= self.epoch {
+            return &self.catalog.scripts.0;
+        }
+        self.attempt.scripts.get_or_init(|| self.catalog.scripts_at(self.epoch))
     }
 
     /// What has happened after an epoch, with all that this reader knows of. None of it is kept before cluster version 9.

@@ -6,6 +6,7 @@
 //! An epoch is *collected* once the horizon has passed it, unless it is pinned. Replicas then refuse to answer at it.
 
 pub(crate) mod backup;
+pub(crate) mod by_name;
 pub mod changes;
 mod documents;
 mod groups;
@@ -93,6 +94,14 @@ impl<T> Read<T> {
     }
 }
 
+impl<T, E> Read<Result<T, E>> {
+    /// The failure by itself, or else the value with its snapshot.
+    pub fn transpose(self) -> Result<Read<T>, E> {
+        let Read { epoch, stale, expiry, value } = self;
+        value.map(|value| Read { epoch, stale, expiry, value })
+    }
+}
+
 /// The collection at one epoch.
 ///
 /// Its larger futures are boxed. Otherwise each caller would compile its own copy of the whole search.
@@ -119,6 +128,8 @@ struct Attempt {
     timeline: Timeline,
     /// Set when a replica says that the epoch has been collected.
     outlived: AtomicBool,
+    /// The stored scripts of the epoch, if they have changed since.
+    scripts: std::sync::OnceLock<epochal_model::StoredScripts>,
 }
 
 /// What a read may spend, over all of its attempts.
@@ -144,6 +155,8 @@ enum Kind {
         index: Option<IndexId>,
         opened: Option<WallTime>,
         is_of_version_6: bool,
+        /// The epoch that a read without the pin would have had.
+        watermark: Epoch,
     },
 }
 
@@ -200,7 +213,7 @@ impl Gateway {
             if !(view.catalog.complete_from..=view.epoch).contains(&epoch) {
                 return Err(pin_missing());
             }
-            let kind = Kind::Pinned { index: None, opened: None, is_of_version_6: false };
+            let kind = Kind::Pinned { index: None, opened: None, is_of_version_6: false, watermark: view.epoch };
             let value = self.run(ticket, resources, &view, epoch, kind, body).await.map_err(|_| pin_missing())??;
             Ok(Read::fresh(epoch, value))
         };
@@ -280,7 +293,7 @@ impl Gateway {
         let renewal = self.0.renew(pin, keep_alive, deadline);
         let is_of_version_6 = info.index.is_some() && info.opened.0.is_none();
         let opened = self.0.opening_of(info, view.epoch).await;
-        let kind = Kind::Pinned { index: info.index, opened, is_of_version_6 };
+        let kind = Kind::Pinned { index: info.index, opened, is_of_version_6, watermark: view.epoch };
         let (open, value) = tokio::select! {
             biased;
             both = join(renewal, self.run(ticket, resources, &view, epoch, kind, body)) => both,
@@ -329,6 +342,7 @@ impl Gateway {
             deadline: Deadline::at(resources.deadline),
             timeline,
             outlived: AtomicBool::new(false),
+            scripts: Default::default(),
         });
         let gateway = self.0.clone();
         let catalog = view.catalog.clone();

@@ -511,7 +511,8 @@ impl Request {
     }
 
     fn item(&self, write: &Write, position: u32, version: ClusterVersion) -> Item {
-        let aliased = self.targets.by_name.get(&write.index).and_then(|(_, aliased)| aliased.clone());
+        let found = self.targets.by_name.get(&write.index);
+        let aliased = found.and_then(|(_, aliased)| aliased.clone());
         let (index, action) = match self.targets.refusals.get(&position) {
             Some(error) => (RESULTS, Action::Refuse(error.clone().at(version))),
             None => (self.targets.by_name[&write.index].0.index, write.action.clone()),
@@ -523,6 +524,9 @@ impl Request {
         };
         let id = write.id.clone().unwrap_or_else(|| ids::make_up(self.id_seed, position));
         let mut extras = write.extras.clone();
+        if let Some(routing) = found.and_then(|(target, _)| target.routing.0.as_deref()) {
+            extras.get_or_insert_default().routing = Some(routing.into());
+        }
         if let Some(unmappable) = self.targets.unmappable.get(&position) {
             extras.get_or_insert_default().unmappable = Since(Some(unmappable.clone()));
         }

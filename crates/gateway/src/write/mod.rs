@@ -5,6 +5,7 @@
 //! as a batch of its own.
 
 mod batch;
+mod by_name;
 mod claim;
 mod dry_run;
 mod line;
@@ -130,7 +131,8 @@ impl Gateway {
             return Err(refusal);
         }
         let (target, aliased) = targets.by_name.remove(name).expect("a write that is not refused has a target");
-        Ok((aliased.unwrap_or(target.name), target.index))
+        // Writes get the routing of an alias only by naming it.
+        Ok((aliased.filter(|_| target.routing.0.is_none()).unwrap_or(target.name), target.index))
     }
 
     /// Applies writes in one epoch, and returns once they are durable and visible. All the memory that this takes is
@@ -241,6 +243,7 @@ impl Gateway {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
+        account.charge((1 + self.copies()) * by_name::added_bytes(&writes, &targets))?;
         let mut turn = None;
         if targets.estimate.is_amplified() && !must_fit {
             // Those that wait here are no sign of an overload.

@@ -30,7 +30,7 @@ const WORK_FOR_EACH_WRITE: usize = 256;
 /// Each key of a source is compared with every field, and so many of them double the time that it takes.
 const FIELDS_FOR_A_SCAN: usize = 16;
 /// Each may have to be created or remapped, and has its mapping in the epoch and a memtable in every store.
-const MAX_INDEXES: usize = 256;
+pub(super) const MAX_INDEXES: usize = 256;
 /// Of those that one request proposes at once. Each has all of its template, which every member of the coordinator
 /// must log, and whose aliases it must check while no epoch is sealed.
 const MAX_BYTES_OF_NEW_INDEXES: usize = 32 << 10;
@@ -134,6 +134,7 @@ impl Shared {
                     continue;
                 }
             }
+            let writes = &*in_proportion_to(size_of_val(writes), || super::by_name::as_applied(writes, &view.catalog));
             let version = self.coordinator.roster().cluster_version;
             let by = Deadline::at(deadline);
             let (mut targets, mut needs) =

@@ -136,6 +136,7 @@ impl Plan {
     ) -> Result<Plan> {
         let has_script = !matches!(task, Task::Delete) && body.take("script").is_some();
         let script = has_script.then(|| Given::parse(&request.body, request.meter())).transpose()?;
+        request.take_active_shards()?;
         let params = &mut request.params;
         if let Some(value) = params.take("conflicts") {
             body.set("conflicts", value.into());
@@ -152,7 +153,7 @@ impl Plan {
 
         let selection = Selection::from_params(params)?;
         params.take_preference()?;
-        params.ignore(&["refresh", "request_cache", "scroll", "slices", "wait_for_active_shards"]);
+        params.ignore(&["refresh", "request_cache", "scroll", "slices"]);
         params.finish()?;
 
         let mut search = Object::new("search", search)?;

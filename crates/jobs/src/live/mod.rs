@@ -95,7 +95,8 @@ impl Job for LiveReindex {
         };
         [source, dest, body].into_iter().try_for_each(Object::finish)?;
         check_index_name(&job.destination)?;
-        request.params.ignore(&["refresh", "slices", "wait_for_active_shards"]);
+        request.take_active_shards()?;
+        request.params.ignore(&["refresh", "slices"]);
         request.params.finish().map(|()| job)
     }
 
@@ -285,7 +286,7 @@ impl LiveReindex {
 
     /// Also counts the source's documents.
     async fn check_indexes(&self, reader: &Reader, source: &(String, IndexId)) -> Result<(Indexes, u64)> {
-        let (source, destination) = (find(reader, source)?, reader.index(&self.destination)?);
+        let (source, destination) = (find(reader, source)?, reader.open_index(&self.destination)?);
         if destination.name != self.destination || destination.id == source.id {
             return Err(Failure::invalid("[dest] must name another index than [source], and not by an alias"));
         }

@@ -285,6 +285,7 @@ impl Restore {
         let begins_with_all = self.indexes.first().is_none_or(|first| first.starts_with('-'));
         let mut names = BTreeSet::from_iter(definitions.visible().map(|(name, _)| name).filter(|_| begins_with_all));
         for part in &self.indexes {
+            epochal_model::refuse_date_math(part)?;
             let excluded = part.strip_prefix('-');
             let name = if part == "_all" { "*" } else { excluded.unwrap_or(part) };
             let pattern = Pattern::new(name);

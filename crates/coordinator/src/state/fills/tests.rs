@@ -33,7 +33,7 @@ fn finish(token: FillToken) -> Intent {
 
 fn takes_writes(state: &mut State, token: FillToken) -> bool {
     let mut targets = batch().targets;
-    targets.push(Target { name: token.to_string(), index: SHOP, rules: 0 });
+    targets.push(Target { name: token.to_string(), index: SHOP, rules: 0, routing: Default::default() });
     matches!(carry_out(state, Intent::Write(Batch { targets, ..batch() })), Ok(Outcome::Written(_)))
 }
 

@@ -101,7 +101,12 @@ fn a_late_copy_of_a_change_gets_the_outcome_of_the_first() {
 fn a_key_is_known_for_as_long_as_its_receipt_is_kept() {
     let mut state = cluster();
     let key = IdempotencyKey::new(b"k", &[]);
-    let remap = |rules| Intent::Remap(Target { name: "things".into(), index: INDEX, rules }, MappingChange::default());
+    let remap = |rules| {
+        Intent::Remap(
+            Target { name: "things".into(), index: INDEX, rules, routing: Default::default() },
+            MappingChange::default(),
+        )
+    };
     assert!(matches!(decide_with(&mut state, KeyUse::Claim(key), remap(9)), Ok(Outcome::Outdated)));
     pass(&mut state, RETRY_TIME / 2);
     assert!(matches!(decide_with(&mut state, KeyUse::Claim(key), remap(0)), Ok(Outcome::Done)));

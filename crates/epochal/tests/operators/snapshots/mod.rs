@@ -1,5 +1,6 @@
 //! Snapshots and continuous backups, in folders and in a real S3-compatible server.
 
+mod closed;
 mod continuous;
 mod definitions;
 mod s3;

@@ -1,0 +1,65 @@
+//! The routing of an alias, and a mapping that requires one.
+
+use super::*;
+use epochal_compat::ClusterVersion;
+
+#[test]
+fn an_alias_gives_its_routing_to_gets_and_writes() {
+    let (_server, client) = shop();
+    client.put("/shop/_alias/ann", json!({"routing": "7"})).ok();
+    let shown = client.get("/_alias/ann").ok()["shop"]["aliases"]["ann"].take();
+    assert_eq!(shown, json!({"index_routing": "7", "search_routing": "7"}));
+    client.put("/shop/_doc/1?routing=7", json!({"price": 1})).ok();
+    client.post("/ann/_update/1", json!({"doc": {"colour": "red"}})).ok();
+    client.post("/ann/_update/1", json!({"script": "ctx._source.seller = ctx._routing"})).ok();
+    assert_eq!(client.get("/ann/_source/1").ok(), json!({"price": 1, "colour": "red", "seller": "7"}));
+    client.put("/ann/_doc/2", json!({})).ok();
+    client.put("/other/_doc/3", json!({})).ok();
+    client.post("/_reindex", json!({"source": {"index": "other"}, "dest": {"index": "ann"}})).ok();
+    let docs = client.post("/ann/_mget", json!({"ids": ["2", "3"]})).ok()["docs"].take();
+    assert_eq!([&docs[0]["_routing"], &docs[1]["_routing"]], ["7", "7"]);
+    for reply in [client.get("/ann/_doc/1?routing=8"), client.put("/ann/_doc/4?routing=8", json!({}))] {
+        refused(reply, 400, "illegal_argument_exception", "routing");
+    }
+    assert_eq!(client.delete("/ann/_doc/1").ok()["result"], "deleted");
+
+    client.put("/shop/_alias/ann", json!({"index_routing": "8"})).ok();
+    client.put("/ann/_doc/5", json!({})).ok();
+    assert_eq!(client.get("/shop/_doc/5?routing=8").ok()["_routing"], "8");
+}
+
+#[test]
+fn a_mapping_can_require_a_routing_and_older_documents_stay_in_reach() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/old", json!({})).ok();
+    client.put("/shop/_mapping", json!({"_routing": {"required": true}})).ok();
+    client.put("/shop/_mapping", json!({"date_detection": false})).ok();
+    assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["_routing"], json!({"required": true}));
+    client.put("/shop/_doc/1?routing=7", json!({})).ok();
+    for reply in [
+        client.put("/shop/_doc/2", json!({})),
+        client.get("/shop/_doc/1"),
+        client.post("/shop/_update/1", json!({"doc": {}})),
+        client.delete("/shop/_doc/1"),
+    ] {
+        refused(reply, 400, "routing_missing_exception", "[shop]");
+    }
+    client.get("/shop/_doc/old?routing=7").ok();
+    assert_eq!(client.post("/shop/_delete_by_query", json!({"query": {"match_all": {}}})).ok()["deleted"], 2);
+}
+
+#[test]
+fn what_version_8_does_not_obey_gets_a_warning_until_the_upgrade_is_finished() {
+    let server = Server::start_at(ClusterVersion::V8);
+    let client = server.client();
+    for reply in [
+        client.put("/shop", json!({"aliases": {"ann": {"routing": "7"}}})),
+        client.put("/shop/_alias/bob", json!({"routing": "8"})),
+        client.put("/shop/_mapping", json!({"_routing": {"required": true}})),
+        client.send("POST", "/shop/_close", ""),
+    ] {
+        assert!(reply.header("Warning").is_some_and(|it| it.contains("version 9")), "{reply:?}");
+        reply.ok();
+    }
+    assert_still_serves(&client);
+}

@@ -1,0 +1,54 @@
+//! Indexes that clients cannot reach, in backups and in restores.
+
+use super::*;
+
+#[test]
+fn every_kind_of_backup_keeps_a_closed_index_and_its_routings() {
+    let folder = TempDir::new().unwrap();
+    let single = Single::with_vault(folder.path(), json!({}));
+    let client = &single.client;
+    write(client, 0..20);
+    client.put("/shop/_alias/ann", json!({"routing": "7"})).ok();
+    client.put("/shop/_mapping", json!({"_routing": {"required": true}})).ok();
+    client.put("/ann/_doc/hers", json!({"number": 20})).ok();
+    let documents = contents(client, "shop");
+    client.send("POST", "/shop/_close", "").ok();
+    let definition = || ["_alias", "_mapping"].map(|part| client.get(&format!("/shop/{part}")).ok());
+    let defined = definition();
+
+    let archive = folder.path().join("archive");
+    let run = |command| stdout(epochal().arg(command).arg(&archive).args(["--url", &client.url]).output().unwrap());
+    run("backup");
+    take(client, "all");
+    client.put(&format!("/_snapshot/vault/some?{WAIT}"), json!({"indices": "sh*"})).ok();
+    for snapshot in [None, Some("all"), Some("some")] {
+        client.delete("/shop").ok();
+        match snapshot {
+            None => _ = run("restore"),
+            Some(name) => _ = client.post(&format!("/_snapshot/vault/{name}/_restore?{WAIT}"), json!({})).ok(),
+        }
+        assert_eq!(client.get("/shop/_count").expect(400)["error"]["type"], "index_closed_exception");
+        client.send("POST", "/shop/_open", "").ok();
+        assert_eq!((&contents(client, "shop"), &definition()), (&documents, &defined));
+        assert_eq!(client.get("/ann/_doc/hers").ok()["_routing"], "7");
+    }
+}
+
+#[test]
+fn an_index_that_is_being_restored_takes_no_alias_and_no_point_in_time() {
+    let folder = TempDir::new().unwrap();
+    let single = Single::with_vault(folder.path(), json!({}));
+    let client = &single.client;
+    write(client, 0..500);
+    take(client, "all");
+    client.post("/_snapshot/vault/all/_restore?requests_per_second=0.01", renamed("copy")).ok();
+    wait_until("the index is made", || client.get("/copy/_settings").status == 200);
+    for reply in [
+        client.put("/copy/_alias/front", json!({})),
+        client.send("POST", "/copy/_search/point_in_time?keep_alive=1m", ""),
+    ] {
+        assert!(reason(&reply.expect(400)).contains("being restored"));
+    }
+    client.put("/*/_alias/front", json!({})).ok();
+    assert_eq!(client.get("/front/_count").ok()["count"], 500);
+}
