@@ -18,6 +18,9 @@ and an item of a bulk gets a 429. Before version 9 no partition can do that, so 
 
 To refuse at the gateway what is expected to fail would have needed no format, but would give a 404 an epoch at which the document exists. To have partitions map fields would make them depend on each other within an epoch.
 
+The first version broke `import`, which has fields mapped by writes whose condition fails: it printed `float` and got a `long`. `import_cuts_fractions_behind_half_an_emoji.py` showed that.
+Storing and deleting a specimen could leave it behind, and a request for the mapping takes an admin's key. So that one kind of write, an `index` of a new id with an `if_seq_no` of 0, still maps its fields, as it does in OpenSearch.
+
 The test is `a_field_is_mapped_just_if_a_stored_version_has_had_it`, which crosses a hundred pairs of writes with four states of a document. `updates_that_race_for_a_document_have_all_that_they_store_indexed` guards the other side.
 
 ## What it cost

@@ -162,6 +162,10 @@ impl Turn<'_, '_> {
         earlier: Option<&Document>,
         targets: &mut Targets,
     ) -> Result<Option<Document>, Error> {
+        // This is how `import` has fields mapped with only the right to write. OpenSearch maps them too.
+        if let (Action::Index(specimen), Some(0), None) = (&self.write.action, self.write.if_seq, earlier.or(found)) {
+            return self.map(specimen)?.or_else(|error| self.refuse(error, specimen, targets)).map(|()| None);
+        }
         let is_script = matches!(self.write.action, Action::Script(_));
         let foreseen = self.foresee(earlier.or(found))?;
         let may_guard = self.version >= ClusterVersion::V9 && !matches!(foreseen, Foreseen::TooCostly);
