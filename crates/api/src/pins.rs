@@ -96,12 +96,14 @@ pub fn check_count(name: &str, ids: usize) -> Result<()> {
 pub async fn close_all(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
     let open = request.gateway.pins(request.deadline.left()).await?;
-    close_these(&request, open.iter().map(|info| info.pin).collect()).await
+    close_these(&request, open.iter().map(|info| info.pin).filter(|pin| !pin.chooses_writes()).collect()).await
 }
 
 /// As in OpenSearch, closing what is already closed succeeds.
-async fn close_these(request: &Request<'_>, pins: Vec<Pin>) -> Result<Reply> {
-    let results: Vec<Json> = pins.iter().map(|&pin| json!({"successful": true, "pit_id": encode(pin)})).collect();
+async fn close_these(request: &Request<'_>, mut pins: Vec<Pin>) -> Result<Reply> {
+    let results: Vec<Json> =
+        pins.iter().map(|&pin| json!({"successful": !pin.chooses_writes(), "pit_id": encode(pin)})).collect();
+    pins.retain(|pin| !pin.chooses_writes());
     if !pins.is_empty() {
         request.gateway.close_pins(pins, request.deadline.left()).await?;
     }

@@ -91,6 +91,9 @@ pub enum JobEffect {
     CheckWriters(IndexId),
     /// Give its destination the fields that its source has gained after this epoch. From cluster version 9.
     CarryFields(Epoch),
+    /// [Follow](JobEffect::Follow) the first index to copy it to the second, which the job has made. If the job is refused,
+    /// delete that again, unless somebody has come to use it. From cluster version 9.
+    CopyToNew(IndexId, IndexId),
 }
 
 /// The indexes whose changes a job reads.

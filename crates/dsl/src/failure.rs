@@ -136,6 +136,11 @@ impl Failure {
         self.kind == Some(ErrorKind::OverBudget)
     }
 
+    /// Whether an index could not be created because there is one of that name.
+    pub fn is_index_exists(&self) -> bool {
+        self.kind == Some(ErrorKind::IndexExists)
+    }
+
     /// Whether a point in time has expired or was closed.
     pub fn is_pin_missing(&self) -> bool {
         self.kind == Some(ErrorKind::PinMissing)

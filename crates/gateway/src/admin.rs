@@ -44,8 +44,8 @@ pub enum Remapped<'a> {
     WrittenAs(&'a str),
     /// All that a name stands for.
     Named(&'a str),
-    /// Those of these that still exist.
-    Among(BTreeSet<IndexId>),
+    /// Those of these that still exist, or the copies that have taken their places after an epoch.
+    Among(BTreeSet<IndexId>, Epoch),
 }
 
 impl Remapped<'_> {
@@ -57,7 +57,9 @@ impl Remapped<'_> {
         let targets = match self {
             Remapped::WrittenAs(name) => vec![catalog.target(name)?],
             Remapped::Named(name) => catalog.targets(name)?,
-            Remapped::Among(ids) => catalog.targets_among(ids)?,
+            Remapped::Among(ids, epoch) => {
+                catalog.targets_among(&ids.iter().map(|&id| catalog.successor(id, *epoch)).collect())?
+            }
         };
         let mut changes = Vec::new();
         let mut weight = 0;
@@ -173,11 +175,15 @@ impl Gateway {
     pub async fn change_settings(
         &self,
         indexes: Vec<IndexId>,
-        change: SettingsChange,
+        mut change: SettingsChange,
         terms: Terms,
         timeout: Duration,
     ) -> Result<(), Error> {
-        self.0.define(Intent::ChangeSettings(indexes, change), terms, &self.due(terms.key, timeout)).await.map(drop)
+        let due = self.due(terms.key, timeout);
+        if !self.is_at(ClusterVersion::V9, timeout).await? {
+            change.chosen_at.0 = None;
+        }
+        self.0.define(Intent::ChangeSettings(indexes, change), terms, &due).await.map(drop)
     }
 
     /// Makes all the changes in one epoch, or none of them.
@@ -316,7 +322,7 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.open_pin_of_scroll(Some(index), crate::OldSlices::default(), now, keep_alive, timeout).await
+        self.open_pin_of_scroll(Some(index), crate::OldSlices::default(), false, now, keep_alive, timeout).await
     }
 
     /// The same for a scroll. Without an index, it is for whichever there are in that epoch, and outlives them. For that, the
@@ -325,11 +331,12 @@ impl Gateway {
         &self,
         index: Option<&str>,
         slices: crate::OldSlices,
+        chooses_writes: bool,
         now: WallTime,
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        let token = slices.token(self.0.host.random());
+        let token = Pin::token(slices.token(self.0.host.random()), chooses_writes);
         let intent = match index {
             Some(index) => Intent::OpenPointInTime { index: index.into(), keep_alive, token, now },
             None => Intent::OpenScroll { keep_alive, token, now },

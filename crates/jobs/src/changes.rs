@@ -90,7 +90,7 @@ async fn page(
 ) -> Result<(Arc<Index>, ChangePage)> {
     let index = epochal_api::sight::whole_index(reader, name)?;
     let gone = |reason: String| Failure::from(ErrorKind::ChangesGone.because(reason)).about(name);
-    let floor = reader.floor_of_changes(index.id).filter(|_| index.schema.wanted_changes().is_some());
+    let floor = reader.floor_of_feed(index.id).filter(|_| index.schema.wanted_changes().is_some());
     let from = match (start, floor) {
         (Start::Cursor(cursor), _) if (cursor.cluster, cursor.index) != (cluster, index.id) => {
             return Err(gone(format!("the cursor is of another index than [{name}] now stands for; scan this one")));
@@ -113,7 +113,7 @@ async fn page(
     }
     let max_count = size as usize;
     let max_bytes = MAX_PAGE_BYTES.min(max_count * BYTES_FOR_A_CHANGE * usize::from(slice.count));
-    match reader.changes(WantedChanges { index: index.id, from, slice, max_count, max_bytes }).await {
+    match reader.feed(WantedChanges { index: index.id, from, slice, max_count, max_bytes }).await {
         Err(error) if error.kind == ErrorKind::ChangesGone => {
             Err(gone(format!("{error}; scan a point in time, and go on after its epoch")))
         }
@@ -140,14 +140,14 @@ fn render(request: &Request<'_>, cluster: u64, read: Read<Result<(Arc<Index>, Ch
 }
 
 fn write_change(out: &mut Vec<u8>, change: &DocumentChange) {
-    let DocumentChange { id, epoch, seq, version, change, routing, source, old_source } = change;
+    let DocumentChange { id, epoch, seq, version, change, routing, source, old_source, original_seq } = change;
     let result = match change {
         Change::Created => "created",
         Change::Deleted => "deleted",
         _ => "updated",
     };
     emit!(out, r#"{"_id":"#, Quoted(id), r#","result":""#, result, r#"","_epoch":"#, epoch.0);
-    emit!(out, r#","_seq_no":"#, *seq, r#","_version":"#, *version);
+    emit!(out, r#","_seq_no":"#, original_seq.0.unwrap_or(*seq), r#","_version":"#, *version);
     if let Some(routing) = routing {
         emit!(out, r#","_routing":"#, Quoted(routing));
     }

@@ -29,6 +29,9 @@ pub struct NewNumbers(BTreeMap<String, Numbers>);
 
 impl NewNumbers {
     pub async fn of(step: &Step, account: &Account, writes: Vec<&Write>) -> Result<NewNumbers> {
+        if writes.is_empty() {
+            return Ok(NewNumbers(BTreeMap::new()));
+        }
         let mut sources = BTreeMap::<&str, Vec<&[u8]>>::new();
         for write in writes {
             sources.entry(&write.index).or_default().extend(write.action.sources().map(|source| &source[..]));

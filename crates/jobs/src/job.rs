@@ -7,6 +7,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::Pin;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value as Json;
+use std::time::Duration;
 
 /// A kind of job.
 ///
@@ -56,6 +57,11 @@ pub trait Job: Sized + Send + Sync + 'static {
 
     /// An object for `task.status`.
     fn progress(&self, cursor: &Self::Cursor) -> Json;
+
+    /// After so long it takes a step even if that is not [within its rate](Step::is_within_rate), for work that cannot wait.
+    fn longest_pause(_cursor: &Self::Cursor) -> Option<Duration> {
+        None
+    }
 
     /// The pin that it reads. That stays open until a cursor names another or none, and is then closed.
     fn pin(_cursor: &Self::Cursor) -> Option<Pin> {

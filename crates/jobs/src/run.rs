@@ -16,13 +16,15 @@ use epochal_model::ErrorKind;
 use epochal_platform::Task;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How often a run whose client waits looks at the job, while another has the lease.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 /// A change of the lease has a bookmark refused once. So many refusals mean that a batch stands in its way.
 const MAX_REFUSALS: u32 = 3;
+/// Only a record keeps a bookmark and its pin from expiring. So a job that has none keeps its bookmark anew while it waits.
+const RENEWAL: Duration = Duration::from_secs(15);
 
 pub(crate) struct Run<J> {
     pub job: J,
@@ -106,7 +108,12 @@ impl<J: Job> Run<J> {
 
     /// `refusals` counts the bookmarks in a row that it has offered in place of this one.
     async fn advance(&mut self, standing: J::Cursor, refusals: u32) -> Result<Next<J::Cursor>> {
-        self.step.take_turn().await;
+        let of_job = J::longest_pause(&standing);
+        let is_unlisted = self.step.key.is_some() && !self.step.is_on_record();
+        self.step.take_turn(of_job.or(is_unlisted.then_some(RENEWAL))).await;
+        if of_job.is_none() && !self.step.is_within_rate() {
+            return Ok(Next { stage: Stage::Running(standing), progress: None, is_provisional: J::REPLAYS });
+        }
         if let Some(stage) = self.cancelled(&standing).filter(|_| refusals == 0) {
             return Ok(Next { stage, progress: Some(self.progress(&standing)), is_provisional: J::REPLAYS });
         }
@@ -129,11 +136,17 @@ impl<J: Job> Run<J> {
             if failure.is_key_reused() {
                 return self.give_up_step(&standing);
             }
-            let waited = if self.step.key.is_some() { self.step.wait_out(failure).await } else { Err(failure) };
+            // A bookmark renews the patience, even one that has made no progress.
+            let is_stuck = !J::REPLAYS && self.step.stuck_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE;
+            let waited =
+                if self.step.key.is_some() && !is_stuck { self.step.wait_out(failure).await } else { Err(failure) };
             match waited {
                 Ok(()) if J::REPLAYS => {}
                 // To keep the same cursor under a new number turns away whatever this try has left on its way.
-                Ok(()) => break (None, standing),
+                Ok(()) => {
+                    let progress = Some(self.progress(&standing));
+                    return Ok(Next { stage: Stage::Running(standing), progress, is_provisional: false });
+                }
                 // A retry of the request goes on from the bookmark.
                 Err(failure) if !failure.is_final() && !self.step.is_on_record() => return Err(failure),
                 Err(failure) => {
@@ -142,6 +155,7 @@ impl<J: Job> Run<J> {
                 }
             }
         };
+        self.step.stuck_since = None;
         let progress = Some(self.progress(&cursor));
         let is_provisional = lacks_batch || matches!(stage, Some(Stage::New));
         Ok(Next { stage: stage.unwrap_or(Stage::Running(cursor)), progress, is_provisional })

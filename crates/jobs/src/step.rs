@@ -105,6 +105,9 @@ pub struct Step {
     rate: Option<f32>,
     /// When the last step began, and how many documents it handled.
     last: (Instant, u64),
+    is_within_rate: bool,
+    /// Since when every try at its present step has failed.
+    pub(crate) stuck_since: Option<Instant>,
     throttled: Duration,
     backoff: Backoff,
     /// When this run began, and for how long others had run the job before.
@@ -127,6 +130,8 @@ impl Step {
             news: watch::Sender::default(),
             rate,
             last: (Instant::now(), 0),
+            is_within_rate: true,
+            stuck_since: None,
             throttled: Duration::ZERO,
             backoff: BACKOFF,
             began: (Instant::now(), age),
@@ -272,12 +277,18 @@ impl Step {
         self.news.send_if_modified(|news| !std::mem::replace(&mut news.is_patient, true));
     }
 
-    /// Waits until the next step is within the rate, and the gateway has room for it beside its clients' requests.
-    pub(crate) async fn take_turn(&mut self) {
-        let mut news = self.news.subscribe();
-        while Instant::now() < self.next_turn() && !self.is_cancelled() {
+    /// Whether the present step may handle documents that count against the rate.
+    pub fn is_within_rate(&self) -> bool {
+        self.is_within_rate
+    }
+
+    /// Waits until the next step is within the rate, but no longer than `longest`. Then waits until the gateway has room for
+    /// it beside its clients' requests.
+    pub(crate) async fn take_turn(&mut self, longest: Option<Duration>) {
+        let (mut news, end) = (self.news.subscribe(), Instant::now() + longest.unwrap_or(LONGEST_WAIT));
+        while Instant::now() < self.next_turn().min(end) && !self.is_cancelled() {
             let began = Instant::now();
-            let _ = timeout_at(self.next_turn(), news.changed()).await;
+            let _ = timeout_at(self.next_turn().min(end), news.changed()).await;
             self.throttled += began.elapsed();
         }
         if self.is_patient() {
@@ -287,7 +298,10 @@ impl Step {
             {}
             self.be_patient();
         }
-        self.last = (Instant::now(), 0);
+        self.is_within_rate = Instant::now() >= self.next_turn() || self.is_cancelled();
+        if self.is_within_rate {
+            self.last = (Instant::now(), 0);
+        }
     }
 
     fn next_turn(&self) -> Instant {

@@ -158,3 +158,39 @@ fn a_step_that_is_taken_again_has_the_time_and_the_stored_script_of_the_first_tr
         }
     });
 }
+
+#[test]
+fn closing_points_in_time_leaves_that_of_a_task() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let line = "POST /shop/_update_by_query?wait_for_completion=false&scroll_size=10&requests_per_second=10";
+        let task = rig.must(line, "").await;
+        let listed = rig.get("/_search/point_in_time/_all").await["pits"][0]["pit_id"].take();
+        rig.must("DELETE /_search/point_in_time/_all", "").await;
+        rig.must("DELETE /_search/point_in_time", json!({"pit_id": [listed]})).await;
+        assert_eq!(rig.wait_for(&task).await["updated"], DOCUMENTS);
+        assert_no_pins(rig).await;
+    });
+}
+
+#[test]
+fn a_request_that_is_no_task_outlasts_a_wait_longer_than_its_pin_and_its_key() {
+    let shape = || shape().of_previous_build();
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let line = "POST /shop/_update_by_query?scroll_size=80&requests_per_second=0.1&timeout=15m";
+        let (status, answer) = rig.send(0, line, None, "").await.unwrap();
+        assert_eq!((status, &answer["updated"]), (200, &json!(DOCUMENTS)), "{answer}");
+    });
+}
+
+#[test]
+fn a_request_that_has_only_passed_over_documents_is_a_task() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let update = rig.must("POST /shop/_update_by_query?scroll_size=1", json!({"script": "ctx.op = 'noop'"}));
+        let cancel =
+            rig.until("it is listed", async || rig.must("POST /_tasks/_cancel", "").await["nodes"] != json!({}));
+        assert_eq!(join(update, cancel).await.0["canceled"], "by user request");
+    });
+}

@@ -199,3 +199,19 @@ fn a_read_that_is_held_up_while_its_changes_expire_leaves_none_out() {
         assert!(refused > 0, "no read was held up");
     });
 }
+
+#[test]
+fn an_alias_that_is_put_again_keeps_its_feed_unless_it_was_gone_in_between() {
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop-1", json!({"settings": {"changes": "after"}, "aliases": {"kept": {}, "gone": {}}})).await;
+        let epoch = number(&rig.must("PUT /shop-1/_doc/1", json!({})).await["_epoch"]);
+        rig.must("DELETE /shop-1/_alias/gone", "").await;
+        for (alias, status) in [("kept", 200), ("gone", 410)].repeat(2) {
+            rig.must(&format!("PUT /shop-1/_alias/{alias}"), "").await;
+            for _ in 0..60 {
+                join(rig.must("PUT /shop-1/_doc/1", "{}"), sleep(SECOND)).await;
+            }
+            assert_eq!(rig.insist(&format!("GET /{alias}/_changes?after={epoch}"), "").await.0, status);
+        }
+    });
+}

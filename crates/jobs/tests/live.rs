@@ -166,3 +166,187 @@ fn a_switch_waits_for_a_task_that_writes_to_its_source() {
         assert_eq!(rig.get("/shop/_count?q=state:new").await["count"], DOCUMENTS);
     });
 }
+
+#[test]
+fn a_seeded_random_score_is_the_same_after_a_switch() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        rig.must("POST /shop/_update_by_query?q=n:[50+TO+99]", "").await;
+        let search = json!({"size": DOCUMENTS, "query": {"function_score": {"random_score": {"seed": 7}}}});
+        let scores = async || {
+            let hits = rig.must("POST /shop/_search", &search).await["hits"]["hits"].take();
+            Vec::from_iter(hits.as_array().unwrap().iter().map(|hit| (text(&hit["_id"]), hit["_score"].clone())))
+        };
+        let before = scores().await;
+        for to in 1..=2 {
+            rig.wait_for(&start(rig, to, "-1", true).await).await;
+            assert_eq!(scores().await, before);
+        }
+    });
+}
+
+#[test]
+fn the_feed_of_a_copy_gives_the_seq_nos_that_its_documents_have() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        rig.must("PUT /shop/_settings", json!({"changes": "after"})).await;
+        rig.must("POST /shop/_update_by_query", "").await;
+        rig.wait_for(&start(rig, 1, "-1", true).await).await;
+        rig.must("PUT /shop/_doc/new", "{}").await;
+        let stamp = |it: &Json| (text(&it["_id"]), it["_seq_no"].as_u64());
+        let (mut fed, mut page) = (Vec::new(), json!({"cursor": "0", "has_more": true}));
+        while page["has_more"] == true {
+            page = rig.get(&format!("/shop/_changes?size=40&after={}", text(&page["cursor"]))).await;
+            fed.extend(page["changes"].as_array().unwrap().iter().map(stamp));
+        }
+        let found = rig.must("POST /shop/_search", json!({"size": 1000, "seq_no_primary_term": true})).await;
+        assert_eq!(fed.len(), DOCUMENTS + 1);
+        assert_eq!(BTreeMap::from_iter(fed), found["hits"]["hits"].as_array().unwrap().iter().map(stamp).collect());
+    });
+}
+
+#[test]
+fn a_pause_of_the_feed_ends_its_cursors_though_a_task_follows_the_index() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        start_slowly(rig).await;
+        let mut cursors = Vec::new();
+        for changes in ["both", "none", "both"] {
+            rig.must("PUT /shop/_settings", json!({"changes": changes})).await;
+            rig.must("PUT /shop/_doc/1", json!({"state": changes})).await;
+            cursors.push(rig.insist("GET /shop/_changes", "").await.1["cursor"].take());
+        }
+        assert_eq!(rig.insist(&format!("GET /shop/_changes?after={}", text(&cursors[0])), "").await.0, 410);
+        let oldest = rig.get("/shop/_changes").await["changes"].take();
+        assert_eq!((&oldest[0]["_old_source"], &oldest[1]), (&json!({"state": "none"}), &Json::Null));
+    });
+}
+
+#[test]
+fn what_a_switch_defines_anew_is_replaced_whole() {
+    for_seeds(1, shape, async |rig| {
+        let (keyword, color) = (json!({"type": "keyword"}), json!({"properties": {"color": {"type": "keyword"}}}));
+        let analysis = |analyzer| json!({"analysis": {"analyzer": {"own": analyzer}}});
+        let properties = json!({
+            "off": {"type": "object", "enabled": false}, "nested": color, "flat": color,
+            "path": {"type": "nested", "properties": {"kept": keyword, "changed": keyword}},
+        });
+        let settings = analysis(json!({"tokenizer": "standard", "filter": ["lowercase"]}));
+        rig.must("PUT /shop", json!({"settings": settings, "mappings": {"properties": properties}})).await;
+        let mut properties = json!({
+            "off": color, "nested": {"type": "nested", "properties": {"size": keyword}}, "flat": {"type": "flat_object"},
+            "path": {"properties": {"changed": {"type": "long"}}},
+        });
+        let settings = analysis(json!({"tokenizer": "whitespace"}));
+        let dest = json!({"index": "shop-1", "settings": settings, "mappings": {"properties": properties}});
+        let body = json!({"source": {"index": "shop"}, "dest": dest, "delete_source": true});
+        rig.must("POST /_reindex/_switch", body).await;
+        let copy = rig.get("/shop-1").await["shop-1"].take();
+        properties["path"] = json!({"type": "nested", "properties": {"kept": keyword, "changed": {"type": "long"}}});
+        assert_eq!(copy["mappings"]["properties"], properties);
+        assert_eq!(copy["settings"]["index"]["analysis"], settings["analysis"]);
+    });
+}
+
+#[test]
+fn a_throttled_switch_goes_on_following() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        rig.must("PUT /shop/_settings", json!({"changes_retention": "10s"})).await;
+        let task = start(rig, 1, "0.001", true).await;
+        sleep(5 * SECOND).await;
+        let copied = rig.contents("shop-1").await.1.len();
+        rig.must("PUT /shop/_doc/new", "{}").await;
+        sleep(20 * SECOND).await;
+        assert_eq!(rig.contents("shop-1").await.1.len(), copied + 1);
+        finish(rig, &task).await;
+    });
+}
+
+#[test]
+fn a_switch_that_is_refused_for_a_rival_leaves_no_index() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        rig.must("PUT /made-by-hand", "").await;
+        start_slowly(rig).await;
+        for (dest, status) in [("shop-2", 404), ("made-by-hand", 200)] {
+            let body = json!({"source": {"index": "shop"}, "dest": {"index": dest}, "delete_source": true});
+            assert_eq!(rig.insist("POST /_reindex/_switch", &body.to_string()).await.0, 400);
+            assert_eq!(rig.insist(&format!("GET /{dest}"), "").await.0, status);
+        }
+    });
+}
+
+#[test]
+fn a_switch_keeps_the_fractions_of_a_field_that_only_the_copy_maps() {
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop", json!({"mappings": {"dynamic": false}})).await;
+        let line = |id| format!("{}\n{}\n", json!({"index": {"_id": id}}), json!({"price": 10}));
+        rig.must("POST /shop/_bulk", String::from_iter((0..DOCUMENTS).map(line))).await;
+        rig.must("PUT /shop/_doc/last", json!({"price": 2.5})).await;
+        let dest = json!({"index": "shop-1", "mappings": {"dynamic": true}});
+        let body = json!({"source": {"index": "shop"}, "dest": dest, "delete_source": true});
+        let edit = async {
+            for id in 0..20 {
+                rig.must(&format!("DELETE /shop/_doc/{id}"), "").await;
+                rig.must(&format!("PUT /shop/_doc/new-{id}"), json!({"price": 11})).await;
+            }
+        };
+        join(rig.must("POST /_reindex/_switch?requests_per_second=10", body), edit).await;
+        let answer = rig.must("POST /shop/_search", json!({"aggs": {"sum": {"sum": {"field": "price"}}}})).await;
+        assert_eq!(answer["aggregations"]["sum"]["value"], 1522.5);
+    });
+}
+
+/// Does some work again and again, while `shop` is switched a number of times.
+async fn beside_switches(rig: &Rig<'_>, work: impl AsyncFn()) {
+    rig.load("shop", 1).await;
+    let switches = async {
+        for to in 1..=20 {
+            assert_eq!(rig.wait_for(&start(rig, to, "-1", to % 3 > 0).await).await["switched"], true);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = switches => {}
+        () = async { loop { work().await } } => {}
+    }
+}
+
+#[test]
+fn a_setting_that_is_put_through_an_alias_at_its_switch_holds() {
+    for_seeds(1, shape, async |rig| {
+        beside_switches(rig, async || {
+            for (blocks, status) in [(true, 403), (false, 200)] {
+                rig.must("PUT /shop/_settings", json!({"blocks.write": blocks})).await;
+                assert_eq!(rig.insist("PUT /shop/_doc/0", "{}").await.0, status);
+            }
+        })
+        .await
+    });
+}
+
+#[test]
+fn a_delete_by_a_query_that_meets_a_switch_deletes_or_fails() {
+    for_seeds(1, shape, async |rig| {
+        beside_switches(rig, async || {
+            rig.must("PUT /shop/_doc/0", "{}").await;
+            let (status, answer) =
+                rig.send(0, "POST /shop/_delete_by_query?q=*&conflicts=proceed", None, "").await.unwrap();
+            assert!(status != 200 || answer["deleted"] == 1, "{answer}");
+        })
+        .await
+    });
+}
+
+#[test]
+fn two_copies_of_a_keyed_switch_that_arrive_together_both_succeed() {
+    for_seeds(3, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let dest = json!({"index": "shop-1", "mappings": {"properties": {"n": {"type": "double"}}}});
+        let body = json!({"source": {"index": "shop"}, "dest": dest, "delete_source": true}).to_string();
+        let send = async |node| rig.send(node, "POST /_reindex/_switch", Some("key"), &body).await.unwrap().1;
+        let (first, second) = join(send(0), send(1)).await;
+        assert!(first["switched"] == true && first == second, "{first} and {second}");
+    });
+}

@@ -6,6 +6,7 @@
 
 use crate::{Change, Epoch, IndexId, Schema, Seq};
 use bytes::Bytes;
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub struct DocumentChange {
     pub source: Option<Bytes>,
     /// The document before, if there was one and the index keeps those.
     pub old_source: Option<Bytes>,
+    /// If a live reindex has made it, the seq that clients know it by.
+    pub original_seq: Since<9, Option<Seq>>,
 }
 
 impl DocumentChange {

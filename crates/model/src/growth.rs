@@ -59,6 +59,8 @@ pub struct SettingsChange {
     pub settings: BTreeMap<String, Option<String>>,
     /// Whether the settings that an index has been given stay as they are.
     pub preserves_existing: bool,
+    /// The epoch at which its names were resolved. It also reaches the copies that have taken their indexes' places since.
+    pub chosen_at: Since<9, Option<Epoch>>,
 }
 
 impl SettingsChange {
@@ -151,6 +153,9 @@ impl Schema {
         Schema::check_settings(schema.settings.len())?;
         if version >= ClusterVersion::V9 && schema.settings != self.settings {
             self.check_similarities_stay(&schema)?;
+        }
+        if version >= ClusterVersion::V9 && schema.leniency() != self.leniency() {
+            schema.follow_leniency(self)?;
         }
         let limit = if version < ClusterVersion::V8 { Schema::MAX_FIELDS } else { schema.max_fields() };
         for object in change.objects.into_iter().filter(|object| !self.objects.contains(object)) {

@@ -22,6 +22,7 @@ mod head;
 mod keys;
 mod layout;
 pub mod length;
+mod leniency;
 mod memory;
 mod names;
 mod nested;

@@ -429,6 +429,10 @@ impl<V: Visitor> Walk<'_, V> {
             return self.visitor.value(id, field, json).map(|()| true).map_err(|error| unfit(field, &error.reason));
         }
         let (is_lenient, is_strict) = (field.has(&FieldOption::IgnoreMalformed), field.has(&FieldOption::NoCoercion));
+        if is_lenient && cursor.ignores_objects && field.kind != FieldKind::GeoPoint && cursor.shape() == Shape::Object
+        {
+            return cursor.check().map(|()| true);
+        }
         if !(is_lenient || is_strict) || field.kind == FieldKind::GeoPoint || cursor.shape() != Shape::Scalar {
             return Ok(false);
         }

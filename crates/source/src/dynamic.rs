@@ -134,7 +134,7 @@ impl<'a> Discovery<'a> {
             outcome = check_copies(self.known, &[], &schema.objects[before.objects..], &schema.nested);
         }
         let weight = self.weight + schema.weight_beyond(before);
-        let check = || match check_fit(schema, before, source, leave) {
+        let check = || match check_fit(self.version, schema, before, source, leave) {
             Err(error) if !(self.has_precedents && is_too_costly(&error)) => Err(error),
             _ => take_room(self.weight, weight),
         };
@@ -191,7 +191,7 @@ impl<'a> Discovery<'a> {
     /// Finds a source's fault in what is mapped already.
     pub fn check_fit(&self, source: &[u8], leave: Leave) -> Result<(), Error> {
         let schema = self.grown.as_ref().unwrap_or(self.known);
-        check_fit(schema, schema.extent(), source, leave)
+        check_fit(self.version, schema, schema.extent(), source, leave)
     }
 
     /// The outermost paths of a source that the index's mapping lacks, unless they are many. Until one of them is mapped,
@@ -248,12 +248,19 @@ fn may_add(rule: UnknownFields) -> bool {
 }
 
 /// Nobody knows beforehand how many terms a source makes, so it is read again with four times the room until that is enough.
-fn check_fit(schema: &Schema, before: Extent, source: &[u8], leave: Leave) -> Result<(), Error> {
-    let mut max_cost = FIRST_COST;
+fn check_fit(
+    version: ClusterVersion,
+    schema: &Schema,
+    before: Extent,
+    source: &[u8],
+    leave: Leave,
+) -> Result<(), Error> {
+    // What only version 7 refuses is left for a partition to say.
+    let (rules, mut max_cost) = (version.max(ClusterVersion::V8), FIRST_COST);
     loop {
         leave((max_cost / COST_OF_A_BYTE) as usize)?;
         let meter = CostMeter::new(max_cost);
-        let outcome = Analysis::default().read_metered(schema, source, &meter);
+        let outcome = Analysis::default().read_by_rules_of(rules, schema, source, &meter);
         if !meter.is_over() {
             return outcome;
         }
@@ -262,7 +269,7 @@ fn check_fit(schema: &Schema, before: Extent, source: &[u8], leave: Leave) -> Re
             let mut earlier = schema.clone();
             earlier.truncate(before);
             let meter = CostMeter::new(max_cost);
-            let _ = Analysis::default().read_metered(&earlier, source, &meter);
+            let _ = Analysis::default().read_by_rules_of(rules, &earlier, source, &meter);
             return if meter.is_over() { Ok(()) } else { outcome };
         }
         max_cost = (4 * max_cost).min(MAX_DOCUMENT_COST);

@@ -37,23 +37,9 @@ pub(crate) fn new_field(schema: &Schema, name: &str, kind: FieldKind, variety: O
     field.indexed = variety != Some(Variety::Binary);
     field.doc_values &= !matches!(variety, Some(Variety::Binary | Variety::RankFeature | Variety::RankFeatures));
     field.analyzer = (variety == Some(Variety::Completion)).then(|| "simple".into());
-    let is_set = |setting, value| schema.settings.get(setting).is_some_and(|given| given == value);
-    let ignores = may_be_malformed(&field) && is_set("mapping.ignore_malformed", "true");
-    field.options.extend(ignores.then_some(FieldOption::IgnoreMalformed));
-    field.options.extend((is_number(&field) && is_set("mapping.coerce", "false")).then_some(FieldOption::NoCoercion));
+    let switched_on = schema.switches_for(&field).filter(|(_, is_on)| *is_on);
+    field.options.extend(Vec::from_iter(switched_on.map(|(option, _)| option)));
     field
-}
-
-fn is_number(field: &Field) -> bool {
-    use FieldKind::{Double, Float, Integer, Long, UnsignedLong};
-    matches!(field.kind, Integer | Long | UnsignedLong | Float | Double)
-        && !field.variety().is_some_and(Variety::is_structured)
-}
-
-fn may_be_malformed(field: &Field) -> bool {
-    is_number(field)
-        || matches!(field.kind, FieldKind::Date | FieldKind::GeoPoint)
-        || field.variety() == Some(Variety::Ip)
 }
 
 /// Takes a parameter of a field, and tells whether it was one of these.
@@ -62,8 +48,8 @@ pub(crate) fn read_parameter(schema: &Schema, field: &mut Field, parameter: &str
     let unfit = |what| invalid(format!("[{parameter}] on field [{name}] must be {what}, not [{}]", show(value)));
     let (variety, is_text) = (field.variety(), field.kind == FieldKind::Text);
     let switch = match (parameter, variety) {
-        ("ignore_malformed", _) if may_be_malformed(field) => Some((FieldOption::IgnoreMalformed, true)),
-        ("coerce", _) if is_number(field) => Some((FieldOption::NoCoercion, false)),
+        ("ignore_malformed", _) if field.may_be_malformed() => Some((FieldOption::IgnoreMalformed, true)),
+        ("coerce", _) if field.is_plain_number() => Some((FieldOption::NoCoercion, false)),
         ("norms", _) if is_text => Some((FieldOption::NoNorms, false)),
         ("index_phrases", _) if is_text => Some((FieldOption::IndexPhrases, true)),
         ("positive_score_impact", Some(Variety::RankFeature | Variety::RankFeatures)) => {

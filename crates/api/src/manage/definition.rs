@@ -62,6 +62,18 @@ impl Draft {
         Ok(())
     }
 
+    /// Drops from an index's definition what its copy defines anew, so that none of that is filled in.
+    pub fn give_way_to(&mut self, copy: &mut Draft) {
+        let named =
+            copy.settings.keys().filter(|name| name.starts_with("analysis.") || name.starts_with("similarity."));
+        let items = named.filter_map(|name| name.strip_suffix(".type").or_else(|| name.strip_suffix(".tokenizer")));
+        let items = BTreeSet::from_iter(items);
+        self.settings.retain(|name, _| name.rsplit_once('.').is_none_or(|(item, _)| !items.contains(item)));
+        if let Some((old, new)) = self.mappings.as_mut().zip(copy.mappings.as_mut()) {
+            drop_replaced(old, new);
+        }
+    }
+
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
         let is_upgraded = rules >= AnalysisRules::V8;
         let Draft { mut settings, mappings, mut aliases, is_restored, has_prefixes } = self;
@@ -200,6 +212,25 @@ fn fill_object(own: &mut Json, template: Json, kind: TemplateKind, shapes_must_a
         }
     }
     Ok(())
+}
+
+/// Drops the fields that `new` names. An object that it gives no `type` or `enabled` only leads to some, and keeps its type.
+fn drop_replaced(old: &mut Json, new: &mut Json) {
+    let (Some(Json::Object(old)), Some(Json::Object(new))) = (old.get_mut("properties"), new.get_mut("properties"))
+    else {
+        return;
+    };
+    undot(new);
+    old.retain(|name, old| {
+        let Some(new) = new.get_mut(name) else { return true };
+        let only_leads = new.is_object() && new.get("type").or(new.get("enabled")).is_none();
+        let stays = only_leads && is_object(old) && old["enabled"] != false;
+        if stays {
+            drop_replaced(old, new);
+            old.get("type").into_iter().for_each(|kind| new["type"] = kind.clone());
+        }
+        stays
+    });
 }
 
 /// The objects that one side has only as the beginnings of dotted names, which the other does not share.

@@ -5,7 +5,7 @@ use super::selection::Selection;
 use super::{aliases, idle_options, settings, templates};
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
-use epochal_compat::ClusterVersion;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::json::Object;
@@ -102,6 +102,7 @@ pub async fn create_like(request: &Request<'_>, name: &str, differences: Option<
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
     like.settings.remove(settings::ANALYSIS_RULES);
+    like.give_way_to(&mut draft);
     draft.fill_from(like, TemplateKind::Composable)?;
     draft.has_prefixes = idle_options::has_prefixes(request).await?;
     let Request { gateway, deadline, .. } = *request;
@@ -302,7 +303,8 @@ async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool)
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     let terms = request.terms()?;
     let chosen = read_as(&mut request, Some(expression), |it| it, |_, index| (index.id, index.name.clone()));
-    let (ids, names) = match chosen.await?.value {
+    let chosen = chosen.await?;
+    let (ids, names) = match chosen.value {
         Ok(chosen) => chosen.into_iter().unzip(),
         Err(failure) => return refuse_unless_applied(&request, terms.key, failure).await.map(|()| Vec::new()),
     };
@@ -313,7 +315,7 @@ async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool)
         return Ok(names);
     }
     let settings = [(Schema::CLOSED.into(), is_closed.then(|| "true".into()))].into();
-    let change = SettingsChange { settings, preserves_existing: false };
+    let change = SettingsChange { settings, preserves_existing: false, chosen_at: Since(Some(chosen.epoch)) };
     request.gateway.change_settings(ids, change, terms, request.deadline.left()).await?;
     Ok(names)
 }

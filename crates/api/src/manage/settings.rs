@@ -4,6 +4,7 @@ use super::{definition, indexes};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::warnings::Warnings;
+use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_dsl::params::parse_duration;
@@ -353,14 +354,14 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
 
     let chosen =
         indexes::read_as(&mut request, expression, |all| all, |_, index| (index.id, index.shards, index.name.clone()))
-            .await?
-            .value;
+            .await?;
+    let (epoch, chosen) = (chosen.epoch, chosen.value);
     let names = chosen.iter().flatten().map(|(.., name)| name.clone()).collect();
     let chosen = chosen.and_then(|chosen| {
         let unchanged = |(id, own, _)| shards.is_none_or(|asked| asked == own).then_some(id);
         chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
     });
-    let change = SettingsChange { settings: kept, preserves_existing };
+    let change = SettingsChange { settings: kept, preserves_existing, chosen_at: Since(Some(epoch)) };
     let with_analysis = |schema: &Schema| {
         // Stored documents were indexed by the rules that the index has.
         let rules = schema.analyzers.rules().filter(|_| !schema.is_blank()).unwrap_or(rules);
@@ -382,7 +383,7 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
             request.gateway.change_settings(ids, change, terms, time).await.map_err(Failure::from)
         }
         Ok(ids) => {
-            let among = Remapped::Among(BTreeSet::from_iter(ids));
+            let among = Remapped::Among(BTreeSet::from_iter(ids), epoch);
             request.gateway.remap_all(among, with_analysis, terms, time).await.map_err(Failure::from)
         }
         Err(failure) => indexes::refuse_unless_applied(&request, terms.key, failure).await,

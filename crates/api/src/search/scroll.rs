@@ -144,8 +144,10 @@ impl Scroll {
             let Some((name, slices)) = chosen.value? else { return Ok(None) };
             let is_for_any = is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await?;
             let name = (!is_for_any).then_some(name.as_str());
-            let opened =
-                request.gateway.open_pin_of_scroll(name, slices, now, keep_alive, request.deadline.left()).await;
+            let opened = request
+                .gateway
+                .open_pin_of_scroll(name, slices, body.chooses_writes, now, keep_alive, request.deadline.left())
+                .await;
             let pin = match opened {
                 // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
                 Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => {
@@ -467,7 +469,10 @@ fn render(
 }
 
 fn pin_of(id: &str) -> Result<Pin> {
-    id.get(..PIN_CHARACTERS).and_then(|pin| pins::decode(pin).ok()).ok_or_else(not_an_id)
+    id.get(..PIN_CHARACTERS)
+        .and_then(|pin| pins::decode(pin).ok())
+        .filter(|pin| !pin.chooses_writes())
+        .ok_or_else(not_an_id)
 }
 
 fn decode(id: &str) -> Option<Id> {

@@ -43,6 +43,7 @@ impl Abridger {
         }
         let is_link_known = |added| self.links_since[&added].1 <= known;
         let mut abridged = Catalog {
+            switches: catalog.switches.clone(),
             pins: catalog.pins.clone(),
             entries: catalog.entries.clone(),
             links: catalog.links.iter().filter(|link| !is_link_known(link.added)).cloned().collect(),

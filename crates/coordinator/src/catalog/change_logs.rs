@@ -18,6 +18,17 @@ pub struct ChangeLog {
     pub(crate) retention: Duration,
     /// The index that a live reindex is copying these changes to.
     pub(crate) mirror: Since<9, Option<IndexId>>,
+    /// Whether only jobs follow the index, and its settings ask for no changes.
+    pub(crate) is_paused: Since<9, bool>,
+    /// The last epoch in which that has ended.
+    pub(crate) resumed: Since<9, Epoch>,
+}
+
+impl ChangeLog {
+    /// It has every change after this epoch as the index's settings have asked for it, unless they ask for none.
+    pub fn floor_of_feed(&self) -> Option<Epoch> {
+        (!self.is_paused.0).then_some(self.floor.max(self.resumed.0))
+    }
 }
 
 impl Catalog {

@@ -10,6 +10,7 @@ mod postings;
 mod room;
 mod rules;
 mod scripts;
+mod switches;
 
 pub(crate) use abridged::Abridger;
 pub use abridged::Omitted;
@@ -21,6 +22,7 @@ pub(crate) use room::OWN_WEIGHT;
 pub use room::{Limits, MappingRoom};
 pub(crate) use rules::FormerRules;
 pub(crate) use scripts::FormerScript;
+pub(crate) use switches::Switched;
 
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Conversion, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, WallTime};
@@ -67,6 +69,8 @@ pub struct Catalog {
     pub repositories_changed: Since<8, Epoch>,
     /// Oldest first.
     pub(crate) former_scripts: Since<9, Arc<Vec<FormerScript>>>,
+    /// Oldest first.
+    pub(crate) switches: Since<9, Vec<Switched>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +103,25 @@ pub struct Pin {
     pub epoch: Epoch,
     /// Tells apart the pins of one epoch, and cannot be guessed.
     pub token: u64,
+}
+
+impl Pin {
+    /// The highest 16 bits of a token tell, since every cluster version keeps a token from the pin's first epoch on.
+    const CHOOSES_WRITES: u64 = 0xb19e;
+
+    /// Makes a token of a random number.
+    pub fn token(random: u64, chooses_writes: bool) -> u64 {
+        match chooses_writes {
+            true => Pin::CHOOSES_WRITES << 48 | random << 16 >> 16,
+            false if random >> 48 == Pin::CHOOSES_WRITES => random ^ 1 << 63,
+            false => random,
+        }
+    }
+
+    /// Whether a write by a query has opened it, which would be left half done if a client closed it.
+    pub fn chooses_writes(self) -> bool {
+        self.token >> 48 == Pin::CHOOSES_WRITES
+    }
 }
 
 /// An open pin.

@@ -27,6 +27,8 @@ pub(crate) struct Link {
     pub index: IndexId,
     pub added: Epoch,
     pub removed: Option<Epoch>,
+    /// If it has taken the place of a namesake, the epoch since which its index has had that name without a break.
+    pub first_added: Since<9, Option<Epoch>>,
 }
 
 impl Link {
@@ -174,6 +176,15 @@ impl Catalog {
                 Vec::from_iter(several.iter().map(|entry| entry.index.name.as_str())).join(", ")
             ))),
         }
+    }
+
+    /// Whether a name is known to have meant an index at an epoch, which may be too old to be read.
+    pub fn has_meant(&self, name: &str, index: IndexId, epoch: Epoch) -> bool {
+        let has_lasted = |link: &Link| {
+            let is_in_span = link.first_added.0.is_some_and(|first| (first..link.added).contains(&epoch));
+            is_in_span && link.index == index && link.alias.name == name
+        };
+        self.index_at(name, epoch).map_or_else(|_| self.links.iter().any(has_lasted), |meant| meant.id == index)
     }
 
     /// Where writes to a name go now.
@@ -419,16 +430,25 @@ impl Catalog {
         Catalog::check_new_alias(name, is_of_an_index, progress.version)?;
         let ids = self.ids_fitting(indexes, progress.version)?;
         progress.refuse_doomed(ids.iter())?;
-        let &mut Progress { epoch, ref mut is_old, ref mut hashes, .. } = progress;
-        let mut had_it = BTreeSet::new();
+        let &mut Progress { epoch, version, ref mut is_old, ref mut hashes, .. } = progress;
+        let (mut had_it, mut first_added) = (BTreeSet::new(), BTreeMap::new());
         self.unlink(epoch, &ids, hashes.candidates(name), |place, link| {
             let is_namesake = link.alias.name == *name;
             had_it.extend((is_namesake && std::mem::take(&mut is_old[place])).then_some(link.index));
+            if is_namesake && link.removed.is_none_or(|removed| removed == epoch) && version >= ClusterVersion::V9 {
+                first_added.insert(link.index, link.first_added.0.unwrap_or(link.added));
+            }
             is_namesake
         });
         is_old.extend(ids.iter().map(|id| had_it.contains(id)));
         hashes.add(name, ids.len());
-        let link = |index| Link { alias: alias.clone(), index, added: epoch, removed: None };
+        let link = |index| Link {
+            alias: alias.clone(),
+            index,
+            added: epoch,
+            removed: None,
+            first_added: Since(first_added.get(&index).copied()),
+        };
         self.links.extend(ids.into_iter().map(link));
         Ok(())
     }
@@ -540,7 +560,13 @@ fn missing(aliases: &str) -> Error {
 
 #[test]
 fn the_aliases_of_a_restore_are_counted_apart_from_version_7() {
-    let link = |name: String| Link { alias: Alias::new(name, None), index: IndexId(1), added: Epoch(1), removed: None };
+    let link = |name: String| Link {
+        alias: Alias::new(name, None),
+        index: IndexId(1),
+        added: Epoch(1),
+        removed: None,
+        first_added: Since(None),
+    };
     let (plain, own) = (link("live".into()), link("~".repeat(43)));
     let mut catalog = Catalog { links: vec![plain.clone(); MAX_ALIASES], ..Catalog::default() };
     catalog.links.push(own.clone());

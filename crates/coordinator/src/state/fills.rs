@@ -96,7 +96,7 @@ impl State {
             {
                 let takes_writes = takes_writes.map(|takes| takes && !writers.contains(name));
                 let alias = Alias { takes_writes, ..alias.clone() };
-                links.push(Link { alias, index: index.id, added, removed: None });
+                links.push(Link { alias, index: index.id, added, removed: None, first_added: Default::default() });
             }
         }
     }

@@ -95,7 +95,8 @@ impl State {
         // What is under way must begin again for these too.
         let has_other_rules = is_at_8
             && (schema.analyzers != old.schema.analyzers || schema.write_block() != old.schema.write_block())
-            || schema.is_closed() != old.schema.is_closed();
+            || schema.is_closed() != old.schema.is_closed()
+            || self.roster.cluster_version >= ClusterVersion::V9 && schema.leniency() != old.schema.leniency();
         let has_new_rules = schema.unknown_fields != old.schema.unknown_fields
             || schema.unknown_fields_in != old.schema.unknown_fields_in
             || schema.templates != old.schema.templates

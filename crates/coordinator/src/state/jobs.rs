@@ -4,13 +4,13 @@
 //! No answer depends on the lease. It only keeps two gateways from doing the same work.
 
 use super::{Draft, State};
-use crate::catalog::Limits;
+use crate::catalog::{LATEST, Limits};
 use crate::job::{
     Followed, JOB_LEASE, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
 };
 use crate::proposal::{Bookmark, Intent, Outcome};
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime};
+use epochal_model::{AliasChange, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -125,6 +125,9 @@ impl State {
         let new = match new.filter(|_| id.is_none()) {
             Some(new) if self.jobs.0.has_room_for(&new, key) => Some(new),
             Some(NewJob { must_be_recorded: true, .. }) => {
+                if let Some(JobEffect::CopyToNew(_, destination)) = effect {
+                    self.discard_if_unused(destination, draft);
+                }
                 let reason = "there is no room for another task with a request of this size; wait for some to end";
                 return Err(ErrorKind::Overloaded.because(reason));
             }
@@ -230,6 +233,9 @@ impl State {
                 self.edit_catalog();
                 Ok(())
             }
+            JobEffect::CopyToNew(source, destination) => self
+                .take_effect(id, JobEffect::Follow(Followed::Copied(source, destination)), draft)
+                .inspect_err(|_| self.discard_if_unused(destination, draft)),
             JobEffect::HoldWrites(..) => Ok(()),
             JobEffect::Switch(switch) => {
                 self.check_writers(switch.source)?;
@@ -255,6 +261,18 @@ impl State {
                 self.release_changes(id, through);
                 Ok(())
             }
+        }
+    }
+
+    fn discard_if_unused(&mut self, index: IndexId, draft: &Draft) {
+        let is_used = self.next_seqs.get(&index).is_some_and(|&next| next > 0)
+            || draft.shares.iter().any(|share| share.index == index)
+            || self.catalog.aliases_at(LATEST).any(|(_, aliased)| aliased == index)
+            || self.mirrors().into_iter().any(|(source, mirror)| source == index || mirror == index)
+            || self.check_writers(index).is_err();
+        if !is_used && let Ok(name) = self.name_of(index) {
+            // One that has been made read-only stays.
+            let _ = self.change_aliases(vec![AliasChange::DeleteIndex(name)]);
         }
     }
 

@@ -26,6 +26,7 @@ impl State {
     }
 
     /// Changes the settings of some indexes, and of their mirrors. A write block would stop the copying, so it waits for the switch.
+    /// If that has overtaken the change, the copy gets all of it, and the source keeps the block that it was given.
     pub(super) fn change_mirrored_settings(
         &mut self,
         indexes: &[IndexId],
@@ -33,16 +34,19 @@ impl State {
         limits: Limits,
         draft: &mut Draft,
     ) -> Result<Outcome, Error> {
-        let mirrors = self.mirrors();
-        let mirrors = Vec::from_iter(indexes.iter().filter_map(|source| mirrors.get(source).copied()));
-        if mirrors.is_empty() {
+        let successor =
+            |&index: &IndexId| change.chosen_at.0.map_or(index, |epoch| self.catalog.successor(index, epoch));
+        let mut others = Vec::from_iter(indexes.iter().copied().filter(|index| successor(index) != *index));
+        let (indexes, mirrors) = (&Vec::from_iter(indexes.iter().map(successor)), self.mirrors());
+        others.extend(indexes.iter().filter_map(|source| mirrors.get(source)));
+        if others.is_empty() {
             return self.change_settings(indexes, change, limits, draft);
         }
         let mut carried = change.clone();
         carried.settings.retain(|name, _| !Schema::WRITE_BLOCKS.contains(&name.as_str()));
         let before = (self.catalog.clone(), draft.indexes.clone());
         self.change_settings(indexes, change, limits, draft)?;
-        self.change_settings(&mirrors, &carried, limits, draft).inspect_err(|_| (self.catalog, draft.indexes) = before)
+        self.change_settings(&others, &carried, limits, draft).inspect_err(|_| (self.catalog, draft.indexes) = before)
     }
 
     /// Refuses to give a mirror an alias, which would lead clients to an index that lacks documents.
@@ -76,7 +80,7 @@ impl State {
         let settings = self.catalog.entry(source).into_iter().flat_map(|entry| &entry.index.schema.settings);
         let blocks = settings.filter(|(name, value)| Schema::WRITE_BLOCKS.contains(&name.as_str()) && *value == "true");
         let settings = BTreeMap::from_iter(blocks.map(|(name, value)| (name.clone(), Some(value.clone()))));
-        let change = SettingsChange { settings, preserves_existing: false };
+        let change = SettingsChange { settings, ..SettingsChange::default() };
         self.change_settings(&[mirror], &change, Limits::Waived, draft).map(drop)
     }
 

@@ -266,6 +266,7 @@ impl State {
             self.carry_new_fields(&mut draft);
             dropped.extend(self.follow_indexes());
         }
+        self.pass_seqs_to_mirrors();
         let recorded = Since(self.record_changes(&mut draft));
         self.record_revision(unrevised);
 

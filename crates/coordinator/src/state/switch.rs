@@ -1,8 +1,9 @@
 //! The end of a live reindex: one epoch in which a copy takes the place of its source.
 
 use super::{Draft, State};
-use crate::catalog::{LATEST, Limits};
+use crate::catalog::{LATEST, Limits, Switched};
 use crate::job::Switch;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Alias, AliasChange, Error, ErrorKind, IndexId, Schema, SettingsChange};
 
 impl State {
@@ -31,7 +32,7 @@ impl State {
         let (catalog, written) = (self.catalog.clone(), draft.indexes.clone());
         // A write that names the old index itself would be lost to all who read the new one.
         let settings = [(Schema::WRITE_BLOCKS[0].into(), Some("true".into()))].into();
-        let block = SettingsChange { settings, preserves_existing: false };
+        let block = SettingsChange { settings, ..SettingsChange::default() };
         let outcome = self.hand_over(source, destination, draft);
         let outcome = outcome.and_then(|()| self.change_settings(&[source], &block, Limits::Waived, draft));
         let outcome = outcome.and_then(|_| self.change_aliases(changes));
@@ -39,8 +40,21 @@ impl State {
             (self.catalog, draft.indexes) = (catalog, written);
         } else {
             self.pass_seqs_of(source, destination);
+            if self.roster.cluster_version >= ClusterVersion::V9 {
+                let epoch = self.sealed;
+                self.edit_catalog().note_switch(Switched { epoch, source, destination });
+            }
         }
         outcome.map(drop)
+    }
+
+    /// Keeps each mirror's seqs from falling behind its source's, so that no copy has a `_seq_no` above its own seq.
+    pub(super) fn pass_seqs_to_mirrors(&mut self) {
+        for (source, mirror) in self.mirrors() {
+            if self.name_of(mirror).is_ok() {
+                self.pass_seqs_of(source, mirror);
+            }
+        }
     }
 
     /// Clients know the copies by the source's seqs, so no later version may get one of those.
@@ -53,7 +67,7 @@ impl State {
         }
     }
 
-    fn name_of(&self, id: IndexId) -> Result<String, Error> {
+    pub(super) fn name_of(&self, id: IndexId) -> Result<String, Error> {
         let index = self.catalog.current().find(|index| index.id == id);
         let deleted = || ErrorKind::IndexNotFound.because("one of the two indexes was deleted after the request began");
         index.map(|index| index.name.clone()).ok_or_else(deleted)

@@ -613,3 +613,32 @@ fn updates_that_race_for_a_document_have_all_that_they_store_indexed() {
         assert_eq!(Vec::from_iter(source.as_object().unwrap().keys().map(found)), [1, 1], "{source}");
     }
 }
+
+#[test]
+fn a_change_of_leniency_is_obeyed_by_mapped_fields_or_refused() {
+    let server = Server::start();
+    let client = server.client();
+    let mappings = json!({"properties": {"stock": {"type": "long"}}});
+    client.put("/shop", json!({"settings": {"mapping.coerce": false}, "mappings": mappings})).ok();
+    for (name, stock) in [("mapping.coerce", "5"), ("mapping.ignore_malformed", "many")] {
+        client.put(&format!("/shop/_doc/{stock}"), json!({"stock": stock})).expect(400);
+        client.put("/shop/_settings", json!({name: true})).ok();
+        client.put(&format!("/shop/_doc/{stock}"), json!({"stock": stock})).ok();
+        client.put("/shop/_settings", json!({name: false})).expect(400);
+    }
+    assert_eq!(properties(&client, "shop"), mappings["properties"]);
+    assert_eq!(client.get("/shop/_count?q=stock:5").ok()["count"], 1);
+}
+
+#[test]
+fn an_object_is_left_out_like_any_other_malformed_value() {
+    let server = Server::start();
+    let client = server.client();
+    client
+        .put("/shop", json!({"mappings": {"properties": {"stock": {"type": "long", "ignore_malformed": true}}}}))
+        .ok();
+    for (stock, count) in [(json!([{}, 3]), 1), (json!({"count": 3}), 0)] {
+        client.put("/shop/_doc/1", json!({"stock": stock, "title": "Oak"})).ok();
+        assert_eq!(client.get("/shop/_count?q=stock:3").ok()["count"], count);
+    }
+}

@@ -113,3 +113,19 @@ fn a_document_that_is_restored_into_many_groups_leaves_small_nodes_within_their_
         assert_eq!(found, if tag == 7 { json!([[9, 1.0], [7, 0.0], [5, 0.0]]) } else { json!([[9, 1.0]]) });
     }
 }
+
+#[test]
+fn a_switch_copies_more_large_documents_than_may_wait_at_its_gateway() {
+    let cluster = Cluster::start_with(&["--memory", "768M"]);
+    let client = cluster.client(0);
+    client.put("/manuals", json!({"mappings": {"properties": {"manual": {"type": "binary"}}}})).ok();
+    let manual = json!({"manual": "QUJD".repeat(7 << 18)});
+    for id in 0..8 {
+        let put = || client.put(&format!("/manuals/_doc/{id}?timeout=25s"), manual.clone()).status < 300;
+        wait_until("it is taken", put);
+    }
+    let request = json!({"source": {"index": "manuals"}, "dest": {"index": "copy"}, "delete_source": true});
+    client.post("/_reindex/_switch?wait_for_completion=false", request).ok();
+    wait_until("it has switched", || client.get("/copy/_alias/manuals").status == 200);
+    assert_eq!(client.get("/copy/_count").ok()["count"], 8);
+}

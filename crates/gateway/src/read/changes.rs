@@ -52,9 +52,14 @@ impl Reader {
         self.catalog.change_log(index).map(|log| log.floor)
     }
 
+    /// The same for clients, who are not given what was recorded only for a job.
+    pub fn floor_of_feed(&self, index: IndexId) -> Option<Epoch> {
+        self.catalog.change_log(index)?.floor_of_feed()
+    }
+
     /// Whether a name is known to have meant an index at an earlier epoch.
     pub fn has_meant(&self, name: &str, index: IndexId, epoch: Epoch) -> bool {
-        self.catalog.index_at(name, epoch).is_ok_and(|meant| meant.id == index)
+        self.catalog.has_meant(name, index, epoch)
     }
 
     /// It fails with [`ErrorKind::ChangesGone`] if the position is below the floor, or the index is not followed.
@@ -68,6 +73,12 @@ impl Reader {
             return Err(self.outlive());
         }
         Ok(page)
+    }
+
+    /// The same for clients, who have [their own floor](Self::floor_of_feed).
+    pub async fn feed(&self, wanted: WantedChanges) -> Result<ChangePage, Error> {
+        check_floor(self.floor_of_feed(wanted.index), wanted)?;
+        self.changes(wanted).await
     }
 
     async fn read_log(&self, log: &ChangeLog, wanted: WantedChanges) -> Result<ChangePage, Error> {
@@ -151,10 +162,15 @@ impl Reader {
 
 /// The log that has all of some changes.
 fn log_with(catalog: &Catalog, wanted: WantedChanges) -> Result<&ChangeLog, Error> {
+    let log = catalog.change_log(wanted.index);
+    check_floor(log.map(|log| log.floor), wanted).map(|()| log.expect("it has a floor"))
+}
+
+fn check_floor(floor: Option<Epoch>, wanted: WantedChanges) -> Result<(), Error> {
     let asked = wanted.from.epoch;
-    let reason = match catalog.change_log(wanted.index) {
-        Some(log) if log.floor <= asked => return Ok(log),
-        Some(log) => format!("the changes after epoch {asked} are no longer kept, but only those after {}", log.floor),
+    let reason = match floor {
+        Some(floor) if floor <= asked => return Ok(()),
+        Some(floor) => format!("the changes after epoch {asked} are no longer kept, but only those after {floor}"),
         None => "the index's changes are not being recorded".into(),
     };
     Err(ErrorKind::ChangesGone.because(reason))

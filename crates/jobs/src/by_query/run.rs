@@ -404,15 +404,19 @@ impl Run<'_> {
         self.step.key_of_batch(name, &ids)
     }
 
-    fn count(&self, index: &str, WriteOutcome { id, epoch, result, .. }: WriteOutcome, counts: &mut Counts) {
+    fn count(&self, index: &str, WriteOutcome { id, epoch, result, aliased, .. }: WriteOutcome, counts: &mut Counts) {
         counts.epoch = Some(epoch);
         match result {
             Ok(Written { change: Change::Created, .. }) => counts.created += 1,
             Ok(Written { change: Change::Deleted, .. }) => counts.deleted += 1,
             Ok(_) => counts.updated += 1,
             Err(mut error) => {
-                // A match whose index has been deleted has changed, like one that was deleted by itself.
-                if error.kind == ErrorKind::IndexNotFound && !matches!(self.job.task, Task::Copy(_)) {
+                // A match whose index has been deleted has changed, like one that was deleted by itself. But if the name
+                // has become an alias, as by a switch, the match may live on in a copy.
+                if error.kind == ErrorKind::IndexNotFound
+                    && aliased.is_none()
+                    && !matches!(self.job.task, Task::Copy(_))
+                {
                     error.kind = ErrorKind::VersionConflict;
                 }
                 let is_conflict = error.kind == ErrorKind::VersionConflict;

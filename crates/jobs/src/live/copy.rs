@@ -9,7 +9,7 @@ use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Action, Change, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, ErrorKind, Expect,
-    ExternalVersion, Extras, Index, IndexId, Original, PartitionId, Partitioning, Seq, Write,
+    ExternalVersion, Extras, Index, IndexId, Original, PartitionId, Partitioning, Quota, Seq, Write,
 };
 use epochal_platform::in_proportion_to;
 use futures::future::try_join_all;
@@ -50,11 +50,47 @@ pub struct Scan {
     written_by: Epoch,
     /// The unfinished partitions, each with the seq below which it has no such document. `None` before the first step.
     cursors: Option<BTreeMap<PartitionId, Seq>>,
+    /// How far it has looked for [fractions](crate::fractions), once it has had to.
+    #[serde(default)]
+    looked_ahead: Option<BTreeMap<PartitionId, Seq>>,
+    #[serde(default)]
+    fractions: Seen,
 }
 
 impl Scan {
     pub fn of_all_before(written_by: Epoch) -> Scan {
-        Scan { written_by, cursors: None }
+        Scan { written_by, cursors: None, looked_ahead: None, fractions: Seen::default() }
+    }
+
+    /// The part that it has yet to look at, while it looks ahead.
+    fn ahead(&self) -> Option<Scan> {
+        let cursors = self.looked_ahead.clone().filter(|cursors| !cursors.is_empty())?;
+        Some(Scan { cursors: Some(cursors), ..Scan::of_all_before(self.written_by) })
+    }
+
+    /// Moves on past a step's documents, and tells whether they are only looked at. Then it begins again once it has
+    /// seen all, and also takes in those that have changed up to the epoch that is `followed` or partly so.
+    fn pass(
+        &mut self,
+        rest: Option<Scan>,
+        new: &NewNumbers,
+        is_in_doubt: bool,
+        followed: Epoch,
+        partitions: Partitioning,
+    ) -> bool {
+        let rest = rest.and_then(|rest| rest.cursors);
+        if self.ahead().is_some() {
+            self.looked_ahead = rest.or(self.looked_ahead.take());
+        } else {
+            self.cursors = rest.or(self.cursors.take());
+            if !is_in_doubt || self.looked_ahead.is_some() || self.is_finished() {
+                return false;
+            }
+            self.looked_ahead = Some(self.cursors_in(partitions));
+        }
+        self.fractions.note(new);
+        (self.written_by, self.cursors) = (self.written_by.max(followed), None);
+        true
     }
 
     pub fn is_finished(&self) -> bool {
@@ -73,30 +109,38 @@ impl Scan {
     }
 
     /// Under steady edits, many pages have little to copy. At one a step, the scan could fall behind the partitions' ends.
-    async fn next(&self, reader: &Reader, index: &Index, max_bytes: usize) -> std::result::Result<Scanned, Error> {
+    async fn next(
+        &self,
+        reader: &Reader,
+        index: &Index,
+        max_bytes: usize,
+        width: usize,
+    ) -> std::result::Result<Scanned, Error> {
         let began = Instant::now();
-        let (mut scanned, read) = self.next_pages(reader, index, max_bytes).await?;
+        let (mut scanned, read) = self.next_pages(reader, index, max_bytes, width).await?;
         while scanned.documents.len() <= read / 2 && !scanned.rest.is_finished() && began.elapsed() < SCAN_TIME {
-            let (more, _) = scanned.rest.next_pages(reader, index, max_bytes).await?;
+            let (more, _) = scanned.rest.next_pages(reader, index, max_bytes, width).await?;
             scanned.documents.extend(more.documents);
             scanned.rest = more.rest;
         }
         Ok(scanned)
     }
 
-    /// One of each partition. Also gives how many documents those had, with the ones that need no copying.
+    /// One of each of so many partitions. Also gives how many documents those had, with the ones that need no copying.
     async fn next_pages(
         &self,
         reader: &Reader,
         index: &Index,
         max_bytes: usize,
+        width: usize,
     ) -> std::result::Result<(Scanned, usize), Error> {
-        let cursors = self.cursors_in(reader.partitions()?);
+        let mut later = self.cursors_in(reader.partitions()?).into_iter();
+        let cursors = BTreeMap::from_iter(later.by_ref().take(width.max(1)));
         let max_bytes = SCAN_BYTES.min(max_bytes / cursors.len().max(1));
         let pages = cursors.iter().map(|(&partition, &from)| reader.scan_to_mirror(index, partition, from, max_bytes));
         let pages = try_join_all(Vec::from_iter(pages)).await?;
         let unfinished = cursors.keys().zip(&pages).filter_map(|(&partition, page)| Some((partition, page.next?)));
-        let rest = Scan { written_by: self.written_by, cursors: Some(unfinished.collect()) };
+        let rest = Scan { cursors: Some(unfinished.chain(later).collect()), ..Scan::of_all_before(self.written_by) };
         let read = pages.iter().map(|page| page.documents.len()).sum();
         // A document has the same partition in both indexes, so each batch takes from all of the pages.
         let numbered = pages.into_iter().flat_map(|page| page.documents.into_iter().enumerate());
@@ -131,25 +175,29 @@ pub async fn step(
     indexes: &Indexes,
     position: &mut ChangePosition,
     scan: Option<&mut Scan>,
+    width: usize,
 ) -> Result<Copied> {
     let account = step.request().account.part();
     let memory = step.gateway().memory() / 256;
-    let of_rate = step.rate().map_or(usize::MAX, |rate| (rate * BYTES_FOR_A_DOCUMENT) as usize);
     let (from, slice, max_bytes) = (*position, ChangeSlice::WHOLE, MAX_CHANGE_BYTES.min(memory));
     let wanted = WantedChanges { index: indexes.source.1, from, slice, max_count: usize::MAX, max_bytes };
-    let unscanned = scan.as_deref();
+    // The rate limits what is written.
+    let ahead = scan.as_deref().and_then(Scan::ahead);
+    let unscanned = ahead.as_ref().or(scan.as_deref().filter(|_| step.is_within_rate()));
+    let of_rate =
+        step.rate().filter(|_| ahead.is_none()).map_or(usize::MAX, |rate| (rate * BYTES_FOR_A_DOCUMENT) as usize);
     let read = |reader: Reader| async move {
         let source = super::find(&reader, &indexes.source)?;
         let page = reader.changes(wanted).await?;
         // The changes come first, since they are kept only for so long.
         let scanned = match unscanned.filter(|_| !page.has_more) {
-            Some(scan) => Some(scan.next(&reader, &source, MAX_SCAN_BYTES.min(memory).min(of_rate)).await?),
+            Some(scan) => Some(scan.next(&reader, &source, MAX_SCAN_BYTES.min(memory).min(of_rate), width).await?),
             None => None,
         };
-        Ok((source, page, scanned))
+        Ok((source, page, scanned, reader.partitions()?))
     };
     let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
-    let (source, ChangePage { changes, next, has_more }, mut scanned) =
+    let (source, ChangePage { changes, next, has_more }, mut scanned, partitions) =
         step.gateway().read_for(&account, options, read).await?.value;
 
     let documents = scanned.as_mut().map(|it| std::mem::take(&mut it.documents)).unwrap_or_default();
@@ -158,18 +206,33 @@ pub async fn step(
     let mut batches = in_proportion_to(account.charged(), || batches(indexes, changes, documents));
     let writes = Vec::from_iter(batches.iter().flatten().map(|(write, _)| write));
     let new = NewNumbers::of(step, &account, writes).await?;
-    Seen::default().tell(new, &source.schema, batches.iter_mut().flatten().map(|(write, _)| write));
+    let is_in_doubt = new.are_in_doubt(Some(&source.schema));
+    let (rest, followed) =
+        (scanned.as_ref().map(|it| it.rest.clone()), if has_more { next.epoch.next() } else { next.epoch });
+    let mut passed = scan.as_deref().cloned();
+    let only_looks = passed.as_mut().is_some_and(|scan| scan.pass(rest, &new, is_in_doubt, followed, partitions));
+    if only_looks {
+        batches.iter_mut().for_each(|batch| batch.retain(|(write, _)| write.action == Action::Delete));
+    }
+    let mut fractions = passed.as_ref().map(|scan| scan.fractions.clone()).unwrap_or_default();
+    if is_in_doubt {
+        fractions.note(&new);
+    }
+    fractions.tell(new, &source.schema, batches.iter_mut().flatten().map(|(write, _)| write));
     // The scan adds a batch for each partition to an epoch, and the changes go along as fast as they have come.
     let rounds = scanned.as_ref().map_or(1, |it| documents_scanned.div_ceil(BATCH_WRITES * it.width.max(1)).max(1));
-    let at_once = batches.len().div_ceil(rounds).clamp(1, MAX_BATCHES_AT_ONCE);
+    // Its gateway lets only so many bytes of writes wait, and has clients too.
+    let largest = batches.iter().map(|batch| batch.iter().map(|(write, _)| write.action.bytes()).sum()).max();
+    let room = Quota::Bodies.of(step.gateway().memory()) / 2 / BATCH_BYTES.max(largest.unwrap_or(0));
+    let at_once = batches.len().div_ceil(rounds).min(room).clamp(1, MAX_BATCHES_AT_ONCE);
     let created = AtomicU64::new(0);
     let writes = Vec::from_iter(batches.into_iter().map(|batch| write(step, &source, batch, &created)));
     stream::iter(writes).buffer_unordered(at_once).try_collect::<()>().await?;
 
-    step.count(documents_scanned);
+    step.count(if only_looks { 0 } else { documents_scanned });
     *position = next;
-    if let Some((scan, scanned)) = scan.zip(scanned) {
-        *scan = scanned.rest;
+    if let Some((scan, passed)) = scan.zip(passed) {
+        *scan = passed;
     }
     Ok(Copied { created: created.into_inner(), changes: changes_read, has_caught_up: !has_more })
 }

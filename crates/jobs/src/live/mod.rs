@@ -35,6 +35,10 @@ const REST_FOR_A_HOLD: u32 = 10;
 const BETWEEN_STEPS: Duration = Duration::from_millis(100);
 /// After so many steps it asks again whether another task still writes to the source.
 const REST_FOR_A_WRITER: u32 = 10;
+/// While its rate holds the scan back, it follows the changes this often.
+const WHILE_THROTTLED: Duration = Duration::from_millis(500);
+/// No cluster has more partitions.
+const MAX_WIDTH: usize = 256;
 
 pub struct LiveReindex {
     source: String,
@@ -42,6 +46,8 @@ pub struct LiveReindex {
     /// The settings and mappings in which the destination differs from the source.
     differences: Option<Json>,
     deletes_source: bool,
+    /// The most partitions that a step scans. Each gives at least one document, and all of those must fit in the gateway.
+    width: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,6 +67,9 @@ pub struct LiveProgress {
     /// The description of a task that writes to the source, and has to end first.
     #[serde(default)]
     awaited: Option<String>,
+    /// Whether its last step has left changes to follow.
+    #[serde(default)]
+    is_behind: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,6 +101,7 @@ impl Job for LiveReindex {
             source: json::string("index", source.require("index")?)?,
             destination: json::string("index", dest.require("index")?)?,
             deletes_source: body.read("delete_source", json::flag)?.unwrap_or(false),
+            width: MAX_WIDTH,
         };
         [source, dest, body].into_iter().try_for_each(Object::finish)?;
         check_index_name(&job.destination)?;
@@ -115,14 +125,25 @@ impl Job for LiveReindex {
             let epoch = first_seen.filter(|_| like.is_none()).unwrap_or(reader.epoch());
             Ok(((source.name.clone(), source.id), Some(Reading::of(&source, epoch)), like))
         };
-        let (ref source, reading, like) =
-            request.read(options(), |reader| async { own_fault(define(reader)) }).await?.value?;
-        if let Some(like) = like {
-            create_like(&request, &self.destination, self.differences.clone(), like).await?;
-        }
+        let is_at_9 = step.gateway().is_at(ClusterVersion::V9, step.time_left()).await?;
+        let (ref source, reading, may_discard) = loop {
+            let (source, reading, like) =
+                request.read(options(), |reader| async { own_fault(define(reader)) }).await?.value?;
+            let Some(like) = like else { break (source, reading, false) };
+            match create_like(&request, &self.destination, self.differences.clone(), like).await {
+                // Another copy of this request may just have made it, which the next look tells.
+                Err(failure) if failure.is_index_exists() && first_seen.is_some() && !step.time_left().is_zero() => {
+                    sleep(BETWEEN_STEPS).await
+                }
+                created => break created.map(|()| (source, reading, is_at_9))?,
+            }
+        };
         let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader, source).await) };
         let (indexes, total) = request.read(options(), look).await?.value?;
-        step.ask_for(JobEffect::Follow(Followed::Copied(indexes.source.1, indexes.destination.1)));
+        step.ask_for(match may_discard {
+            true => JobEffect::CopyToNew(indexes.source.1, indexes.destination.1),
+            false => JobEffect::Follow(Followed::Copied(indexes.source.1, indexes.destination.1)),
+        });
         let (phase, position) = (Phase::Starting, ChangePosition::default());
         Ok(Stage::Running(LiveProgress {
             indexes,
@@ -134,6 +155,7 @@ impl Job for LiveReindex {
             failed_switches: 0,
             reading,
             awaited: None,
+            is_behind: false,
         }))
     }
 
@@ -174,8 +196,16 @@ impl Job for LiveReindex {
             _ => {}
         }
         let scan = if let Phase::Scanning(scan) = &mut progress.phase { Some(scan) } else { None };
-        let Copied { created, changes, has_caught_up } =
-            copy::step(step, &progress.indexes, &mut progress.position, scan).await?;
+        let copied = copy::step(step, &progress.indexes, &mut progress.position, scan, self.width).await;
+        self.width = match &copied {
+            Err(failure) if failure.is_over_budget() || failure.status == 429 => self.width / 2,
+            _ => MAX_WIDTH.min(self.width + 1),
+        };
+        if self.width > 0 && copied.as_ref().is_err_and(Failure::is_over_budget) {
+            return Ok(None);
+        }
+        let Copied { created, changes, has_caught_up } = copied?;
+        progress.is_behind = !has_caught_up;
         progress.created += created;
         progress.changes += changes;
 
@@ -215,6 +245,12 @@ impl Job for LiveReindex {
             failure.reason += &format!("; [{source}] has not been switched, and [{destination}] can be deleted");
         }
         Stage::ended(failure.into())
+    }
+
+    /// Its rate limits only the scan.
+    fn longest_pause(progress: &LiveProgress) -> Option<Duration> {
+        let may_rest = matches!(progress.phase, Phase::Scanning(_)) && !progress.is_behind;
+        Some(if may_rest { WHILE_THROTTLED } else { Duration::ZERO })
     }
 
     fn progress(&self, progress: &LiveProgress) -> Json {

@@ -6,6 +6,7 @@
 
 use crate::messages::{ChangeBlocks, ReadChanges};
 use bytes::Bytes;
+use epochal_compat::Since;
 use epochal_model::{Change, ColumnId, DocumentChange, Epoch, Recording, Seq};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use serde::{Deserialize, Serialize, Serializer};
@@ -14,6 +15,8 @@ use std::io;
 const EPOCH: ColumnId = ColumnId(0);
 const FIRST_SEQ: ColumnId = ColumnId(1);
 const BYTES: ColumnId = ColumnId(2);
+/// Only a block whose changes are each followed by their [`DocumentChange::original_seq`] has this.
+const HAS_ORIGINALS: ColumnId = ColumnId(3);
 
 pub(super) const TERM_BYTES: usize = size_of::<Seq>();
 /// A block ends with the change that makes it this large.
@@ -52,17 +55,32 @@ pub(super) struct Recorder {
     block: Vec<u8>,
     /// The first and the last of the block.
     seqs: Option<(Seq, Seq)>,
+    has_originals: bool,
 }
 
 impl Recorder {
     pub fn new(recording: Recording, epoch: Epoch) -> Recorder {
-        Recorder { recording, epoch, rows: ChangeWriter::default(), block: Vec::new(), seqs: None }
+        Recorder {
+            recording,
+            epoch,
+            rows: ChangeWriter::default(),
+            block: Vec::new(),
+            seqs: None,
+            has_originals: false,
+        }
     }
 
-    pub fn add(&mut self, mut change: LoggedChange) {
+    pub fn add(&mut self, mut change: LoggedChange, original_seq: Option<Seq>) {
+        if self.has_originals != original_seq.is_some() {
+            self.end_block();
+            self.has_originals = original_seq.is_some();
+        }
         change.old_source.take_if(|_| !self.recording.keeps_old);
         self.seqs = Some((self.seqs.map_or(change.seq, |(first, _)| first), change.seq));
         postcard::to_io(&change, &mut self.block).expect("a vector takes any bytes");
+        if let Some(seq) = original_seq {
+            postcard::to_io(&seq, &mut self.block).expect("a vector takes any bytes");
+        }
         if self.block.len() >= BLOCK_BYTES {
             self.end_block();
         }
@@ -80,6 +98,9 @@ impl Recorder {
         self.rows.number(EPOCH, self.epoch.0 as i64);
         self.rows.number(FIRST_SEQ, first as i64);
         self.rows.number(BYTES, self.block.len() as i64);
+        if self.has_originals {
+            self.rows.number(HAS_ORIGINALS, 1);
+        }
         self.rows.blob(&last.to_be_bytes());
         self.rows.blob(&self.block);
         self.block.clear();
@@ -100,15 +121,31 @@ pub(super) fn read(volume: &Snapshot, request: &ReadChanges) -> io::Result<Chang
         row.blob(&mut blob);
         let blob = Bytes::from(blob);
         let mut rest = &blob[TERM_BYTES..];
+        let has_originals = row.number(HAS_ORIGINALS).is_some();
         while !rest.is_empty() {
             let logged;
             (logged, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
             let LoggedChange { seq, version, change, id, routing, source, old_source } = logged;
+            let mut original_seq = Since(None);
+            if has_originals {
+                let (seq, behind) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+                (original_seq, rest) = (Since(Some(seq)), behind);
+            }
             if seq >= from.seq && slice.has(id) {
                 let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
                 let [source, old_source] = [source, old_source].map(|it| it.map(|json| blob.slice_ref(json)));
                 let (id, epoch) = (id.into(), Epoch(epoch));
-                found.changes.push(DocumentChange { id, epoch, seq, version, change, routing, source, old_source });
+                found.changes.push(DocumentChange {
+                    id,
+                    epoch,
+                    seq,
+                    version,
+                    change,
+                    routing,
+                    source,
+                    old_source,
+                    original_seq,
+                });
             }
         }
     }

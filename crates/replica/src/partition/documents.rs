@@ -24,14 +24,16 @@ const WRITTEN_SEQ: ColumnId = ColumnId(5);
 /// What it [cost](epochal_model::cost) to make the version, which tells what an edit will cost before the blob is read.
 /// Only that of an outgrown version is over the limit of a document.
 const COST: ColumnId = ColumnId(6);
-/// See [`Version::kept_seq`].
+/// See [`KeptSeq::Reissued`].
 const KEPT_SEQ: ColumnId = ColumnId(7);
 /// See [`Stamp::original_epoch`]. A row with this has a `WRITTEN_SEQ` too.
 const ORIGINAL_EPOCH: ColumnId = ColumnId(8);
+/// It is 1 if the `WRITTEN_SEQ` is a [`KeptSeq::Mirrored`]. Other rows lack it.
+const KEEPS_WRITTEN_SEQ: ColumnId = ColumnId(9);
 
 /// All of those.
 pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
-    (0..=ORIGINAL_EPOCH.0).map(ColumnId)
+    (0..=KEEPS_WRITTEN_SEQ.0).map(ColumnId)
 }
 
 /// The ten minutes promised, and some slack.
@@ -47,14 +49,29 @@ const FULL_FETCH_WORK: usize = 2 << 20;
 /// The latest state of an id.
 pub(super) struct Version<'a> {
     pub seq: Seq,
-    /// If cluster version 7 has reissued it: the seq by which groups go on breaking its ties and scoring it at random.
-    /// That is the stamp's, unless version 6 had reissued it before, and so made them go by a later one.
-    pub kept_seq: Option<Seq>,
+    pub kept_seq: Option<KeptSeq>,
     pub stamp: Stamp,
     pub cost: u64,
     pub routing: Option<Cow<'a, [u8]>>,
     /// `None` if it is deleted.
     pub source: Option<Cow<'a, [u8]>>,
+}
+
+/// The seq by which groups break a version's ties and score it at random, if that is not its row's.
+#[derive(Clone, Copy)]
+pub(super) enum KeptSeq {
+    /// From cluster version 7, it is what the groups went by before. That is the stamp's, unless version 6 had reissued the
+    /// document, or version 8 had mirrored it.
+    Reissued(Seq),
+    /// From cluster version 9, a live reindex gives it the stamp's.
+    Mirrored(Seq),
+}
+
+impl KeptSeq {
+    pub fn seq(self) -> Seq {
+        let (KeptSeq::Reissued(seq) | KeptSeq::Mirrored(seq)) = self;
+        seq
+    }
 }
 
 /// What clients know a version by. Reissuing keeps it.
@@ -86,8 +103,10 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
     if let Some(epoch) = version.stamp.original_epoch {
         rows.number(ORIGINAL_EPOCH, epoch.0 as i64);
     }
-    if let Some(kept_seq) = version.kept_seq {
-        rows.number(KEPT_SEQ, kept_seq as i64);
+    match version.kept_seq {
+        Some(KeptSeq::Reissued(seq)) => rows.number(KEPT_SEQ, seq as i64),
+        Some(KeptSeq::Mirrored(_)) => rows.number(KEEPS_WRITTEN_SEQ, 1),
+        None => {}
     }
     rows.number(ID_LENGTH, id.len() as i64);
     rows.blob(id.as_bytes());
@@ -114,7 +133,7 @@ pub(super) struct Stored<'a> {
     row: Row<'a>,
     pub stamp: Stamp,
     pub cost: u64,
-    kept_seq: Option<Seq>,
+    kept_seq: Option<KeptSeq>,
     id_length: usize,
     routing_length: usize,
     deleted_until: Option<LogTime>,
@@ -126,13 +145,14 @@ impl<'a> Stored<'a> {
             row.numbers([VERSION, EPOCH, ID_LENGTH, ROUTING_LENGTH, WRITTEN_SEQ, COST, KEPT_SEQ]);
         let seq = written_seq.map_or(row.seq(), |seq| seq as Seq);
         let original_epoch = written_seq.and_then(|_| row.number(ORIGINAL_EPOCH)).map(|epoch| Epoch(epoch as u64));
+        let mirrored = || original_epoch.and_then(|_| row.number(KEEPS_WRITTEN_SEQ)).map(|_| KeptSeq::Mirrored(seq));
         // No tombstone has a cost. That spares other rows a search of this sparse column.
         let deleted_until = if steps.is_some() { None } else { row.number(DELETED_UNTIL) };
         Stored {
             row,
             stamp: Stamp { number: required(version), seq, epoch: Epoch(required(epoch)), original_epoch },
             cost: cost_of(steps),
-            kept_seq: kept_seq.map(|seq| seq as Seq),
+            kept_seq: kept_seq.map(|seq| KeptSeq::Reissued(seq as Seq)).or_else(mirrored),
             id_length: required(id_length) as usize,
             routing_length: routing_length.unwrap_or(0) as usize,
             deleted_until: deleted_until.map(|until| LogTime(until as u64)),

@@ -7,7 +7,7 @@
 use super::budget::{Bill, Budget, Payer};
 use super::change_log::{LoggedChange, Recorder};
 use super::decision::{Effect, Rules, check_size, decide, mirrors, next_number, routing};
-use super::documents::{Stamp, Stored, Version, store};
+use super::documents::{KeptSeq, Stamp, Stored, Version, store};
 use super::dry_run::DRY_RUN_SEQ;
 use super::panics::{guarded, read_guarded};
 use super::prices::{self, GroupRows, Quote};
@@ -358,7 +358,13 @@ impl<'a> Edit<'a> {
         let width = if is_wide { Width::Wide } else { Width::Usual };
 
         let keeps_seq = item.action == Action::Reissue && self.head.cluster_version.0 >= ClusterVersion::V7;
-        let kept_seq = live.filter(|_| keeps_seq).map(|(old, _)| old.kept_seq.unwrap_or(old.seq));
+        let original = extras.and_then(|extras| extras.original.0);
+        let original_seq = original.filter(|_| self.head.cluster_version.0 >= ClusterVersion::V9).map(|it| it.seq);
+        let kept_seq = match live.filter(|_| keeps_seq) {
+            Some((old, _)) => Some(KeptSeq::Reissued(old.kept_seq.map_or(old.seq, KeptSeq::seq))),
+            // Searches take a row's own seq for an upper bound of this.
+            None => original_seq.filter(|&original| source.is_some() && original <= seq).map(KeptSeq::Mirrored),
+        };
 
         // It has been paid for, so from here on things change: first the postings, and then the row.
         let change = match (live, &source) {
@@ -370,9 +376,6 @@ impl<'a> Edit<'a> {
                 let next = Some((&source[..], &buffers.new));
                 read_guarded(&mut buffers.old, |it| it.read_again(schema, extent(old), old_source, next))?;
                 self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new), width);
-                if let Some(kept_seq) = kept_seq {
-                    self.postings.keep_seq_no(kept_seq);
-                }
                 Change::Updated
             }
             (Some((old, old_source)), None) => {
@@ -382,6 +385,9 @@ impl<'a> Edit<'a> {
             }
             (None, None) => Change::NotFound,
         };
+        if let Some(kept_seq) = kept_seq.filter(|_| source.is_some()) {
+            self.postings.keep_seq_no(kept_seq.seq());
+        }
 
         if let Some(recorder) = &mut self.recorder
             && (change != Change::NotFound || self.head.cluster_version.0 >= ClusterVersion::V9)
@@ -390,7 +396,7 @@ impl<'a> Edit<'a> {
             let old_routing = live.filter(|_| source.is_none()).and_then(|(old, _)| old.routing.as_deref());
             let (routing, source, old_source) =
                 (routing.as_deref().or(old_routing), source.as_deref(), live.map(|it| it.1));
-            recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source });
+            recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source }, original_seq);
         }
         if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq)) {
             self.documents.kill(seq);

@@ -25,6 +25,8 @@ pub struct Cursor<'a> {
     /// Whether a value may have half of a surrogate pair. A key never may, since two would then name one field.
     takes_lone_surrogates: bool,
     drops_final_dots: bool,
+    /// Whether `ignore_malformed` covers an object.
+    pub ignores_objects: bool,
 }
 
 /// The three sorts of value.
@@ -49,7 +51,14 @@ impl<'a> Cursor<'a> {
     pub fn at_object(bytes: &'a [u8]) -> Result<Cursor<'a>, Error> {
         let text =
             simdutf8::compat::from_utf8(bytes).map_err(|error| malformed("invalid UTF-8", error.valid_up_to()))?;
-        let mut cursor = Cursor { text, at: 0, depth: 0, takes_lone_surrogates: true, drops_final_dots: true };
+        let mut cursor = Cursor {
+            text,
+            at: 0,
+            depth: 0,
+            takes_lone_surrogates: true,
+            drops_final_dots: true,
+            ignores_objects: true,
+        };
         cursor.skip_space();
         match cursor.shape() {
             Shape::Object => Ok(cursor),
@@ -62,6 +71,7 @@ impl<'a> Cursor<'a> {
         Cursor {
             takes_lone_surrogates: version >= ClusterVersion::V7,
             drops_final_dots: version >= ClusterVersion::V8,
+            ignores_objects: version >= ClusterVersion::V9,
             ..self
         }
     }
