@@ -26,3 +26,7 @@ The test is `a_field_is_mapped_just_if_a_stored_version_has_had_it`, which cross
 ## What it cost
 
 A request that spells out an unmapped field reads its documents first, each time if the field is never stored. Other requests pay nothing. A write that loses a race after its rehearsal still leaves its fields behind.
+
+## A first attempt that failed
+
+The rehearsal did not know that a patch which changes nothing is stored all the same while a copy replaces documents. So such a patch was guarded, and got a 429 at every try. `copy_overwrites_a_noop_update.py` showed it.

@@ -55,7 +55,7 @@ impl Catalog {
     }
 
     /// See [`EpochHead::being_filled`](epochal_model::EpochHead::being_filled).
-    pub(crate) fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Filling> {
+    pub fn being_filled(&self, is_wanted: impl Fn(IndexId) -> bool) -> BTreeMap<IndexId, Filling> {
         let mut indexes = BTreeMap::<_, Filling>::new();
         for (id, phase, running_since) in self.phases_at(LATEST) {
             // An abandoned fill needs no deletions kept, but partitions must still refuse what its index would ignore.

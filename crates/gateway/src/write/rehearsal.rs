@@ -16,7 +16,7 @@ use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent, MappingRoom, Target};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{
-    Account, Action, Document, Error, ErrorKind, Index, IndexId, Unmappable, Update, Write, WriteOutcome,
+    Account, Action, Document, Epoch, Error, ErrorKind, Index, IndexId, Unmappable, Update, Write, WriteOutcome,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_replica::foresee;
@@ -102,12 +102,15 @@ impl Shared {
         // What the earlier writes make of the documents that are written again.
         let mut changed = BTreeMap::<Key, (Document, Account)>::new();
         let (mut room, mut stretch) = (catalog.room(), Stretch::default());
+        let fillings = catalog.being_filled(|id| indexes.contains_key(&id));
         for (position, id, key, reads_source) in rehearsed {
             let (write, scratch) = (&writes[position as usize], account.part());
             let (discovery, _, index) = indexes.get_mut(&id).expect("its index is one of those that may grow");
             stretch.add(work_to_read(write.action.bytes(), index)).await;
             discovery.keep_fractions(write.extras.as_ref().and_then(|extras| extras.fractions.as_deref()));
-            let mut turn = Turn { write, position, index, version, discovery, room: &mut room, scratch, deadline };
+            let copy_began = fillings.get(&id).and_then(|filling| filling.replaces_before);
+            let mut turn =
+                Turn { copy_began, write, position, index, version, discovery, room: &mut room, scratch, deadline };
             let again = key.filter(|key| last_writes[key] > position);
             if again.is_some() || reads_source || turn.spells_out_a_new_field()? {
                 let found = if let Some(key) = key { present.get(key).await? } else { None };
@@ -138,6 +141,7 @@ struct Turn<'a, 'b> {
     position: u32,
     index: &'a Index,
     version: ClusterVersion,
+    copy_began: Option<Epoch>,
     discovery: &'b mut Discovery<'a>,
     room: &'b mut MappingRoom<'a>,
     scratch: Account,
@@ -256,7 +260,8 @@ impl Turn<'_, '_> {
         let bytes = self.write.action.bytes() + old.map_or(0, Document::bytes);
         let attempt = |limit, work| {
             let meter = CostMeter::new(limit);
-            let new = in_proportion_to(work, || foresee(self.write, old, self.index, self.version, &meter));
+            let new =
+                in_proportion_to(work, || foresee(self.write, old, self.index, self.version, self.copy_began, &meter));
             (!meter.is_over()).then(|| new.map_or(Foreseen::Unchanged, Foreseen::Changed))
         };
         leave(&self.scratch, self.deadline, bytes)?;

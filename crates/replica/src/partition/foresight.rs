@@ -16,22 +16,24 @@ use std::borrow::Cow;
 const BYTES_FOR_A_KEY: usize = 16;
 
 /// The version that a write would make of an old one, unless it would fail or change nothing. Either has no source if it is
-/// a delete's. Whether the source fits its mapping is not looked at.
+/// a delete's. Whether the source fits its mapping is not looked at. A copy may be about to replace the documents from before
+/// `copy_began`.
 pub fn foresee(
     write: &Write,
     old: Option<&Document>,
     index: &Index,
     version: ClusterVersion,
+    copy_began: Option<Epoch>,
     meter: &CostMeter,
 ) -> Option<Document> {
     let id = write.id.as_deref().unwrap_or_default();
     let (action, if_seq, extras) = (write.action.borrowed(), write.if_seq, write.extras.clone());
     let item = ItemRef { position: 0, index: index.id, id, action, if_seq, extras, aliased: None };
-    let stamp = |number, seq| Stamp { number, seq, epoch: Epoch(0), original_epoch: None };
+    let stamp = |number, seq, epoch| Stamp { number, seq, epoch, original_epoch: None };
     let met = old.map(|old| Version {
         seq: old.seq,
         kept_seq: None,
-        stamp: stamp(old.version, old.seq),
+        stamp: stamp(old.version, old.seq, old.epoch),
         cost: 0,
         routing: old.routing.as_ref().map(|routing| routing.as_bytes().into()),
         source: old.source.as_deref().map(Cow::Borrowed),
@@ -39,13 +41,13 @@ pub fn foresee(
     let deletion = match &met {
         Some(met) => met.source.is_none().then_some(met.stamp),
         // A restore or a copy may name one that is kept for it alone.
-        None => if_seq.map(|seq| stamp(0, seq)),
+        None => if_seq.map(|seq| stamp(0, seq, Epoch(0))),
     };
     let extras = write.extras.as_deref();
     let number = next_number(id, met.as_ref(), extras.and_then(|extras| extras.version)).ok()?;
     let rules = Rules {
         version,
-        copy_began: None,
+        copy_began,
         run: &|update, context| run_update(version, update, Context { index: &index.name, ..context }, meter),
     };
     let source = match guarded(|| decide(&item, met.as_ref(), deletion, rules, meter)).ok()? {
@@ -58,7 +60,7 @@ pub fn foresee(
         None => extras.and_then(|extras| extras.routing.clone()),
     };
     // No client can know its seq yet.
-    let (seq, epoch, original_epoch) = (Seq::MAX, Epoch(0), Since(None));
+    let (seq, epoch, original_epoch) = (Seq::MAX, Epoch(u64::MAX), Since(None));
     Some(Document { id: id.into(), version: number, seq, epoch, routing, source, original_epoch })
 }
 
