@@ -265,6 +265,9 @@ pub struct FileWriter {
 }
 
 impl FileWriter {
+    /// So many of the bytes that it has been given may not take their room on the disk yet.
+    pub const MAX_BUFFERED_BYTES: u64 = STEP_BYTES as u64;
+
     /// Makes everything written so far durable. The file's name also needs [`Dir::sync`].
     pub fn sync(&mut self) -> io::Result<()> {
         self.flush()?;

@@ -18,12 +18,22 @@ pub struct Breaks<'a> {
     closed: &'a AtomicBool,
     /// How many times as long as it has worked the job can afford to rest just now.
     leisure: &'a dyn Fn() -> u32,
+    find_room: &'a dyn Fn(u64) -> io::Result<()>,
     resumed: Cell<Duration>,
 }
 
 impl<'a> Breaks<'a> {
     pub fn new(host: &'a Host, closed: &'a AtomicBool, leisure: &'a dyn Fn() -> u32) -> Breaks<'a> {
-        Breaks { host, closed, leisure, resumed: Cell::new(host.now()) }
+        Breaks { host, closed, leisure, find_room: &|_| Ok(()), resumed: Cell::new(host.now()) }
+    }
+
+    /// Has the job ask before it writes any bytes, and stop if that fails.
+    pub fn asking_for_room(self, find_room: &'a dyn Fn(u64) -> io::Result<()>) -> Breaks<'a> {
+        Breaks { find_room, ..self }
+    }
+
+    pub(crate) fn find_room(&self, bytes: usize) -> io::Result<()> {
+        (self.find_room)(bytes as u64)
     }
 
     /// Fails if the store may no longer write.

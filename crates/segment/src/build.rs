@@ -132,7 +132,7 @@ pub fn build<S: Source>(
     let mut dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
     dictionary.out.file.is_uncached = is_cold;
     write_terms(ListWriter::new(&rows, dictionary, style, dir), inputs)?;
-    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness(is_cold))?))
+    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness(is_cold))?).weighed())
 }
 
 fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> io::Result<()> {

@@ -16,6 +16,8 @@
 use super::file::{self, Array, Format, Opened, Output, Soundness};
 use super::lines::{CONTENT_BYTES, Lines, Seed};
 use super::payload::Contents;
+use super::weights::{Sampler, scatter};
+use super::{BLOCK, List, RowId, rows::Rows};
 use crate::codec::{Reader, Shape, bisect, common_prefix, put_short_term, put_term, put_varint};
 use crate::damage::{ensure_intact, evened, is_even};
 use crate::interner::{Key, hash_of};
@@ -232,6 +234,29 @@ impl Dictionary {
             step *= 2;
         }
         bisect(low, pages.min(low + step - 1), begins_by)
+    }
+
+    /// Appends the rows that the [sampled](super::weights) bytes belong to. A term's bytes are those of all its postings alike.
+    pub fn sample_owners(&self, rows: &Rows, sampler: Sampler, owners: &mut Vec<RowId>) {
+        owners.extend(sampler.places(self.file.len(), self.footer.pages.start).filter_map(|position| {
+            let list = List::new(rows, &self.file, self.entry_around(position)?)?;
+            let place = scatter(position, list.len);
+            rows.find(rows.seq_of_posting(list.decode(place / BLOCK, &mut [0; BLOCK])[place % BLOCK]))
+        }));
+    }
+
+    /// The entry that has a byte of the file, in its list or in itself.
+    fn entry_around(&self, position: usize) -> Option<Entry> {
+        let number = bisect(0, self.pages().checked_sub(1)?, |page| self.page_range(page).end <= position);
+        let Range { start, end } = self.page_range(number);
+        self.read_page(number, |mut page, bytes| {
+            loop {
+                let (.., entry) = page.next(bytes)?;
+                if position < if position < start { entry.end } else { end - bytes.len() + page.at } {
+                    return Some(entry);
+                }
+            }
+        })?
     }
 
     /// For tests of damage.

@@ -259,6 +259,7 @@ impl<'a> Output<'a> {
 
     fn write_buffer(&mut self) -> io::Result<()> {
         self.breaks.take()?;
+        self.breaks.find_room(self.buffer.len() / CONTENT_BYTES * LINE_BYTES)?;
         let whole = self.buffer.as_chunks().0;
         self.lines.clear();
         for (contents, number) in whole.iter().zip(self.drained / CONTENT_BYTES..) {

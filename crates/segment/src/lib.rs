@@ -66,6 +66,7 @@ mod stream;
 mod style;
 mod tallies;
 mod term_run;
+mod weights;
 
 pub use arrays::RowArray;
 pub use block::{Decoded, Finder};
@@ -109,6 +110,7 @@ use merged_terms::SegmentTerms;
 use rows::Rows;
 use std::io;
 use std::sync::{Arc, OnceLock};
+use weights::Weights;
 
 /// A row's place in its part. It ascends with the row's seq.
 pub type RowId = u32;
@@ -140,12 +142,15 @@ pub struct Segment {
     /// What the numbers in its features stand for. It serves the older segments of the table too. A salvage has none.
     pub vocabulary: OnceLock<Arc<Vocabulary>>,
     dictionary: Dictionary,
+    weights: Weights,
 }
 
 impl Segment {
     pub fn open(dir: &Dir, id: u64, soundness: Soundness) -> io::Result<Segment> {
         let [rows, terms] = file_names(id);
-        Ok(Segment::new(id, Rows::open(dir, &rows, soundness)?, Dictionary::open(dir, &terms, soundness)?))
+        let segment = Segment::new(id, Rows::open(dir, &rows, soundness)?, Dictionary::open(dir, &terms, soundness)?);
+        // A salvage merges nothing, and must not fail for damage that it can do without reading.
+        Ok(if soundness == Soundness::InPart { segment } else { segment.weighed() })
     }
 
     /// For a salvage that has lost the other file. The rows can be listed, but not found by their terms.
@@ -180,7 +185,17 @@ impl Segment {
             deletes,
             live_docs,
             dictionary,
+            weights: Weights::default(),
         }
+    }
+
+    fn weighed(self) -> Segment {
+        Segment { weights: Weights::sample(&self.rows, &self.dictionary), ..self }
+    }
+
+    /// About what share of its bytes, other than debts, are of these rows.
+    pub fn share_of(&self, rows: &RowSet) -> f64 {
+        self.weights.share_of(rows, self.rows.len())
     }
 
     /// The names and contents of its files.

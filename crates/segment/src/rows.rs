@@ -24,6 +24,7 @@ use super::outliers::Outliers;
 use super::packing::Packing;
 use super::rows_writer::RECORDS_AT_ONCE;
 use super::stream::Stream;
+use super::weights::{Sampler, spread};
 use super::{Allowance, SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, fixed_at, gallop, u64_at, width_of};
@@ -404,6 +405,25 @@ impl Rows {
         start(row)..start(row + 1)
     }
 
+    /// Appends the rows that the [sampled](super::weights) bytes of its blobs, lists and keywords belong to.
+    pub(super) fn sample_owners(&self, sampler: Sampler, owners: &mut Vec<RowId>) {
+        if self.has_blobs() {
+            let end = |row| self.blob_range(row, |at, width| self.file.number(at, width)).end - self.footer.blobs_start;
+            let bytes = end(self.len() - 1);
+            owners.extend(sampler.places(bytes, bytes).map(|place| self.first_ending_after(place, end)));
+        }
+        for cells in self.columns() {
+            if let Some(list) = cells.layout.list() {
+                owners.extend(sampler.places(list.len * list.width, list.len).map(|place| cells.row_of_listed(place)));
+            }
+            cells.sample_owners_of_keywords(sampler, owners);
+        }
+    }
+
+    fn first_ending_after(&self, place: usize, end: impl Fn(RowId) -> usize) -> RowId {
+        bisect(0, self.len() as usize, |row| end(row as RowId) <= place) as RowId
+    }
+
     /// The bytes of its contents, by what they are for.
     pub fn footprint(&self) -> [(&'static str, usize); 3] {
         let records = self.len() as usize * self.record_bits / 8;
@@ -597,6 +617,32 @@ impl<'a> Cells<'a> {
 
     pub fn has_keyword(&self, ordinal: u32, keyword: &[u8]) -> bool {
         (ordinal as usize) < self.distinct() && self.file.read(self.keyword_range(ordinal), |own| own == keyword)
+    }
+
+    /// The row that has the value at this place in its `list`.
+    fn row_of_listed(&self, place: usize) -> RowId {
+        self.rows.first_ending_after(place, |row| self.field(&mut self.window(), row + 1) as usize)
+    }
+
+    /// Nothing leads from a keyword to its rows. So many values are looked at, and chosen among by their lengths.
+    fn sample_owners_of_keywords(&self, sampler: Sampler, owners: &mut Vec<RowId>) {
+        const VALUES_PER_SAMPLE: usize = 8;
+        let Some(last) = self.distinct().checked_sub(1) else { return };
+        let (bytes, list) = (self.keyword_range(last as u32).end - self.keyword_range(0).start, self.layout.list());
+        let values = list.map_or(self.rows.len() as usize, |list| list.len);
+        let (mut window, mut total) = (self.window(), 0);
+        let ends = Vec::from_iter(spread(values.min(VALUES_PER_SAMPLE * sampler.count(bytes)), values).map(|place| {
+            let ordinal = match list {
+                Some(list) => Some(self.layout.bounds.min.wrapping_add_unsigned(list.get_near(&mut window, place))),
+                None => self.single(&mut window, place as RowId),
+            };
+            total += ordinal.map_or(0, |ordinal| self.keyword_range(ordinal as u32).len());
+            (place, total)
+        }));
+        owners.extend(sampler.places(bytes, total).map(|byte| {
+            let (place, _) = ends[ends.partition_point(|&(_, end)| end <= byte)];
+            if list.is_some() { self.row_of_listed(place) } else { place as RowId }
+        }));
     }
 
     fn keyword_range(&self, ordinal: u32) -> Range<usize> {

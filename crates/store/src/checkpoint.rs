@@ -20,6 +20,7 @@ use epochal_segment::damage::Damage;
 use epochal_segment::delete_epochs::Hold;
 use epochal_segment::deletes::RowSet;
 use epochal_segment::{Rewinds, Segment, Soundness};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::{io, sync::Arc};
@@ -39,6 +40,10 @@ pub struct Checkpoint {
 pub struct Settled {
     pub segment: Arc<Segment>,
     pub dead: Arc<RowSet>,
+    /// Their share of its bytes.
+    pub dead_share: f64,
+    /// If a merge of it was given up for want of room, how many times its estimate that had come to.
+    pub overrun: Arc<Mutex<Option<f64>>>,
     pub _hold: Hold,
 }
 
@@ -47,13 +52,17 @@ impl Settled {
     pub fn new(segment: Arc<Segment>, dead: Arc<RowSet>, epoch: Epoch) -> Settled {
         dead.seal();
         segment.settle(&dead, &RowSet::default(), epoch);
-        Settled { _hold: segment.deletes.epochs.hold(epoch), segment, dead }
+        let (dead_share, overrun) = (segment.share_of(&dead), Arc::default());
+        Settled { _hold: segment.deletes.epochs.hold(epoch), segment, dead, dead_share, overrun }
     }
 
     /// Moves on to a later checkpoint.
     pub fn advance(&mut self, dead: RowSet, epoch: Epoch) {
         dead.seal();
         self.segment.settle(&dead, &self.dead, epoch);
+        if dead.len() != self.dead.len() {
+            self.dead_share = self.segment.share_of(&dead);
+        }
         self.dead = Arc::new(dead);
         self._hold = self.segment.deletes.epochs.hold(epoch);
         self.segment.deletes.epochs.forget();

@@ -70,6 +70,9 @@ impl PinnedSnapshot {
         segments.extend(young.iter().map(|young| Settled {
             segment: young.segment.clone(),
             dead: Arc::new(RowSet::of_range(young.born[pin]..young.segment.rows.len())),
+            // Nothing is merged from here.
+            dead_share: 0.0,
+            overrun: Arc::default(),
             _hold: young.hold.clone(),
         }));
         let unborn = young.iter().find(|young| young.born[pin] < young.segment.rows.len());

@@ -36,8 +36,7 @@ impl Store {
 }
 
 fn of_table(index: IndexId, segments: &[Settled]) -> TableUsage {
-    let garbage = |Settled { segment, dead, .. }: &Settled| {
-        let dead_share = f64::from(dead.len()) / f64::from(segment.rows.len().max(1));
+    let garbage = |Settled { segment, dead_share, .. }: &Settled| {
         (segment.bytes().saturating_sub(segment.debt_bytes()) as f64 * dead_share) as u64 + segment.debt_bytes()
     };
     TableUsage {

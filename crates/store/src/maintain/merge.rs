@@ -1,6 +1,7 @@
 //! A merge: joins neighbouring segments into one, without the rows that were dead at the checkpoint.
 
-use super::policy::{Candidate, most_written};
+use super::policy::{Candidate, most_written, overrun};
+use super::room::Room;
 use crate::checkpoint::{Checkpoint, Settled};
 use crate::store::Shared;
 use crate::tuning::merging::{
@@ -9,13 +10,12 @@ use crate::tuning::merging::{
 };
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
-use epochal_platform::DiskClaim;
 use epochal_platform::paging::{MemoryUse, is_memory_crowded, is_memory_tight, release};
 use epochal_segment::Breaks;
 use epochal_segment::deletes::{Handover, RowSet};
 use epochal_segment::{self as segment, Input, Segment, Style};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::{io, ops::Range};
+use std::{cell::RefCell, io, ops::Range};
 
 /// A commit saves the whole checkpoint, which lists every table. If each merge had its own, the work would grow with the
 /// square of their number. So small merges share one, up to this many bytes and this many merges.
@@ -89,7 +89,7 @@ impl Claim {
 
     /// Whether it must take turns with the node's other such merges, for want of memory for their outputs.
     pub(super) fn crowds_memory(&self) -> bool {
-        let sources = Vec::from_iter(self.sources.iter().map(Candidate::of));
+        let sources = self.candidates();
         is_memory_crowded() && !self.is_beside && self.store.policy().is_full_sized(most_written(&sources, &[]))
     }
 
@@ -106,15 +106,20 @@ impl Claim {
         Ok(if is_tight || store.maintenance.spares_bytes.load(Relaxed) { Style::Lean } else { Style::Full })
     }
 
-    /// Room for the result, if the disk has it. A merge can wait, but a log that finds no room
-    /// takes the node out of action.
-    fn room(&self) -> io::Result<Option<DiskClaim>> {
-        let candidates = |segments: &Vec<Settled>| Vec::from_iter(segments.iter().map(Candidate::of));
-        let table = self.store.state.read().checkpoint.tables.get(&self.index).map(candidates).unwrap_or_default();
-        let bytes = (ROOM_FOR_A_BYTE * most_written(&candidates(&self.sources), &table)) as u64;
-        let (claims, free_bytes) = (self.store.host.disk_claims(), self.store.dir.free_bytes()?);
-        self.store.maintenance.spare_bytes.store(claims.spare(free_bytes), Relaxed);
-        Ok(claims.claim(bytes, free_bytes))
+    fn most_written(&self) -> f64 {
+        let checkpoint = self.store.state.read().checkpoint.clone();
+        let table = checkpoint.tables.get(&self.index).into_iter().flatten().map(Candidate::of);
+        most_written(&self.candidates(), &Vec::from_iter(table))
+    }
+
+    fn candidates(&self) -> Vec<Candidate> {
+        self.sources.iter().map(Candidate::of).collect()
+    }
+
+    /// Keeps the merge from being begun again until there is room for so many times what was expected.
+    fn note_overrun(&self, times: f64) {
+        let overrun = times * overrun(&self.candidates());
+        self.sources.iter().for_each(|source| *source.overrun.lock() = Some(overrun));
     }
 }
 
@@ -194,20 +199,29 @@ impl Shared {
     /// Stops at the first merge that the disk has no room for.
     pub(super) fn merge_all(&self, batch: Vec<Claim>) -> io::Result<Vec<Merged>> {
         let mut merged = Vec::new();
-        for claim in batch {
-            let Some(_room) = claim.room()? else { break };
-            merged.push(self.merge(claim)?);
+        for mut claim in batch {
+            let expected = claim.most_written();
+            let Some(room) = Room::claim(self, (ROOM_FOR_A_BYTE * expected) as u64)?.map(RefCell::new) else { break };
+            let outcome = self.merge(&mut claim, &|bytes| room.borrow_mut().take(bytes));
+            match (outcome, room.into_inner().outgrown_at()) {
+                (Err(error), Some(bytes)) if error.kind() == io::ErrorKind::StorageFull => {
+                    tracing::info!(bytes, expected = expected as u64, "a merge is given up for want of room");
+                    claim.note_overrun(bytes as f64 / expected);
+                    break;
+                }
+                (outcome, _) => merged.push((claim, outcome?)),
+            }
         }
         Ok(merged)
     }
 
-    fn merge(&self, mut claim: Claim) -> io::Result<Merged> {
+    fn merge(&self, claim: &mut Claim, find_room: &dyn Fn(u64) -> io::Result<()>) -> io::Result<Arc<Segment>> {
         claim.is_cold = self.options.searched && claim.is_large() && self.lacks_memory_for_merges();
         let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
         // The sooner it ends, the sooner its sources leave memory. At the usual pace, garbage would come faster than it goes.
         let haste = u32::from(claim.crowds_memory() && !MemoryUse::now().is_outgrown());
         let leisure = || self.policy().leisure_with(segments(), claim.max_segments).saturating_sub(haste);
-        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
+        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure).asking_for_room(find_room);
         let inputs = claim.sources.iter().map(|Settled { segment, dead, .. }| Input {
             source: &**segment,
             format: segment.rows.format,
@@ -223,7 +237,7 @@ impl Shared {
         }
         tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), claim.is_cold, "merged segments");
         emit(Event::Merge);
-        Ok((claim, merged))
+        Ok(merged)
     }
 
     /// Commits the merges. If memory is tight, it gives the bytes of that which their sources have left.

@@ -12,6 +12,7 @@ mod flush;
 mod loading;
 mod merge;
 mod policy;
+mod room;
 mod scrub;
 mod vocabularies;
 mod warming;
@@ -241,7 +242,12 @@ impl Shared {
         breaks: &Breaks,
     ) -> io::Result<Arc<Segment>> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
-        segment::build(&self.dir, id, inputs, relative, style, is_cold, breaks).map(Arc::new)
+        let built = segment::build(&self.dir, id, inputs, relative, style, is_cold, breaks);
+        if built.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            // The second file may not have been begun. Whatever is left goes when the store is next opened.
+            segment::file_names(id).iter().for_each(|name| _ = self.dir.remove(name));
+        }
+        built.map(Arc::new)
     }
 
     /// Lets go of the files of pins that have ended.

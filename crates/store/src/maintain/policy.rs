@@ -38,13 +38,15 @@ pub struct Policy {
 }
 
 /// What the policy knows of a segment.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Candidate {
     pub rows: u32,
     pub bytes: f64,
     pub debt_bytes: f64,
-    /// The share of its rows that are dead.
+    /// The share of its other bytes that are of dead rows.
     pub dead_share: f64,
+    /// See [`Settled::overrun`].
+    pub overrun: Option<f64>,
     /// Whether it is being merged already.
     pub claimed: bool,
     /// Whether it is to be left alone, since a pin or a peer's copy would keep its files on a tight disk.
@@ -53,12 +55,13 @@ pub struct Candidate {
 
 impl Candidate {
     /// A segment that is not being merged.
-    pub fn of(Settled { segment, dead, .. }: &Settled) -> Candidate {
+    pub fn of(Settled { segment, dead_share, overrun, .. }: &Settled) -> Candidate {
         Candidate {
             rows: segment.rows.len(),
             bytes: segment.bytes() as f64,
             debt_bytes: segment.debt_bytes() as f64,
-            dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
+            dead_share: *dead_share,
+            overrun: *overrun.lock(),
             claimed: false,
             held: false,
         }
@@ -212,7 +215,13 @@ impl Policy {
 
 /// The bytes that a merge of some of a table's segments may write. Dead terms' counts stay until they meet their debts.
 pub fn most_written(sources: &[Candidate], table: &[Candidate]) -> f64 {
-    sum(sources, Candidate::live_bytes) + sum(sources, Candidate::dead_bytes).min(sum(table, |it| it.debt_bytes))
+    let counts = sum(sources, Candidate::dead_bytes).min(sum(table, |it| it.debt_bytes));
+    overrun(sources) * (sum(sources, Candidate::live_bytes) + counts)
+}
+
+/// How many times their estimate these segments are known to take when they are merged.
+pub fn overrun(sources: &[Candidate]) -> f64 {
+    sources.iter().filter_map(|source| source.overrun).fold(1.0, f64::max)
 }
 
 /// Of the runs of segments that could be merged, the one that is worth most.
@@ -234,8 +243,7 @@ fn sum(segments: &[Candidate], of: impl Fn(&Candidate) -> f64) -> f64 {
 fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_garbage_low() {
     const FLUSH_BYTES: f64 = 3e7;
     const TABLE_BYTES: f64 = 12e9;
-    let segment =
-        |bytes: f64| Candidate { rows: 1, bytes, debt_bytes: 0.0, dead_share: 0.0, claimed: false, held: false };
+    let segment = |bytes: f64| Candidate { rows: 1, bytes, ..Candidate::default() };
     let flushes_to_load = (TABLE_BYTES / FLUSH_BYTES) as usize;
     for policy in [Policy::SEARCHED, Policy::LOOKED_UP] {
         let mut table: Vec<Candidate> = Vec::new();
@@ -260,7 +268,7 @@ fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_g
 
 #[test]
 fn a_large_table_keeps_less_garbage_as_its_disk_fills() {
-    let segment = Candidate { rows: 1, bytes: 2e9, debt_bytes: 0.0, dead_share: 0.06, claimed: false, held: false };
+    let segment = Candidate { rows: 1, bytes: 2e9, dead_share: 0.06, ..Candidate::default() };
     let merges = |room| Policy::SEARCHED.choose(&vec![segment.clone(); 8], room).is_some();
     assert_eq!([8e9, 4.5e9].map(merges), [false, true]);
 }
@@ -269,7 +277,7 @@ fn a_large_table_keeps_less_garbage_as_its_disk_fills() {
 #[test]
 fn on_a_machine_that_is_nearly_full_garbage_merges_and_a_pin_fit_in_what_is_free() {
     const FLUSHES: usize = 180;
-    let segment = |bytes| Candidate { rows: 1, bytes, debt_bytes: 0.0, dead_share: 0.0, claimed: false, held: false };
+    let segment = |bytes| Candidate { rows: 1, bytes, ..Candidate::default() };
     for (policy, table_bytes, total_bytes) in [(Policy::SEARCHED, 16.3e9, 21e9), (Policy::LOOKED_UP, 4.6e9, 16.8e9)] {
         let policy =
             policy.within(MemoryUse { total_bytes: total_bytes as u64, used_bytes: (0.9 * total_bytes) as u64 });
@@ -301,7 +309,7 @@ fn on_a_machine_that_is_nearly_full_garbage_merges_and_a_pin_fit_in_what_is_free
 
 #[test]
 fn the_backlog_of_a_load_is_merged_in_one_lane_and_with_rests() {
-    let segment = |claimed| Candidate { rows: 1, bytes: 1e8, debt_bytes: 0.0, dead_share: 0.0, claimed, held: false };
+    let segment = |claimed| Candidate { rows: 1, bytes: 1e8, claimed, ..Candidate::default() };
     let hurries = |policy: Policy, segments: usize| {
         let table = Vec::from_iter((0..segments).map(|place| segment(place < 9)));
         (

@@ -1,9 +1,10 @@
 //! Merging on a disk that is nearly full.
 
-use super::{OPTIONS, maintain};
-use epochal_model::{EpochHead, IndexId};
+use super::{OPTIONS, maintain, until};
+use epochal_model::{ColumnId, EpochHead, IndexId};
 use epochal_platform::sim::World;
 use epochal_store::{ByHand, ChangeWriter, Options, Store};
+use fastrand::Rng;
 use std::time::Duration;
 
 #[test]
@@ -24,19 +25,13 @@ fn share_left_by_merges(choices: u64, terms: u8) -> f64 {
         let host = machine.boot();
         let store = Store::open(&host, host.dir(), Options { memtable_bytes: 1, ..OPTIONS }).await.unwrap();
         let jobs = ByHand::new(store.clone(), 0);
-        let flush = |changes: ChangeWriter| {
-            let epoch = store.applied().0.next();
-            let head = EpochHead { epoch, horizon: epoch, ..EpochHead::default() };
-            store.apply(&head, &[(IndexId(0), changes.finish())]).unwrap();
-            assert!(jobs.flush().unwrap());
-        };
         // The larger a segment, the more of it is dead, so the best merge is always one that does not fit yet.
         let mut kills = ChangeWriter::default();
         for (seqs, dead_of_20) in [(0..16_000, 15), (16_000..22_000, 14), (22_000..24_000, 13)] {
             let mut changes = ChangeWriter::default();
             for seq in seqs {
                 changes.row(seq);
-                let mut rng = fastrand::Rng::with_seed(seq);
+                let mut rng = Rng::with_seed(seq);
                 let terms = Vec::from_iter((0..terms).map(|term| format!("{term}:{}", rng.u64(..choices))));
                 terms.iter().for_each(|term| changes.term(term.as_bytes(), 1));
                 if seq % 20 < dead_of_20 {
@@ -44,9 +39,9 @@ fn share_left_by_merges(choices: u64, terms: u8) -> f64 {
                     terms.iter().for_each(|term| kills.count(term.as_bytes(), -1));
                 }
             }
-            flush(changes);
+            flush(&jobs, changes);
         }
-        flush(kills);
+        flush(&jobs, kills);
 
         let bytes = || store.export().space().current_bytes;
         let before = bytes();
@@ -54,5 +49,98 @@ fn share_left_by_merges(choices: u64, terms: u8) -> f64 {
         let _task = maintain(&host, &store);
         tokio::time::sleep(Duration::from_secs(60)).await;
         bytes() as f64 / before as f64
+    })
+}
+
+/// Where a large row has its bytes.
+const BULKS: [fn(&mut ChangeWriter, &mut Rng); 5] = [
+    |row, rng| row.blob(&noise(rng, 20_000)),
+    |row, rng| (0..2500).for_each(|_| row.number(ColumnId(1), rng.i64(..))),
+    |row, rng| _ = row.keyword(ColumnId(1), &noise(rng, 20_000)),
+    |row, rng| (0..200).for_each(|_| _ = row.keyword(ColumnId(1), &noise(rng, 100))),
+    |row, rng| (0..10_000_u32).for_each(|term| row.term(&term.to_be_bytes(), rng.u32(1..1000))),
+];
+
+fn noise(rng: &mut Rng, bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|_| rng.u8(..)).collect()
+}
+
+fn flush(jobs: &ByHand, changes: ChangeWriter) {
+    let epoch = jobs.store().applied().0.next();
+    let head = EpochHead { epoch, horizon: epoch, ..EpochHead::default() };
+    jobs.store().apply(&head, &[(IndexId(0), changes.finish())]).unwrap();
+    assert!(jobs.flush().unwrap());
+}
+
+/// One row in 25 is large. Either those are killed or all others, and a share of the table's size is left free. It panics
+/// if a merge fills the disk.
+fn share_left_of_uneven_rows(bulk: fn(&mut ChangeWriter, &mut Rng), kills_large: bool, room: f64) -> f64 {
+    World::run(1, async move |world| {
+        let machine = world.machine("a");
+        let host = machine.boot();
+        let store = Store::open(&host, host.dir(), Options { memtable_bytes: 1, ..OPTIONS }).await.unwrap();
+        let jobs = ByHand::new(store.clone(), 0);
+        let (mut rows, mut kills) = (ChangeWriter::default(), ChangeWriter::default());
+        for seq in 0..1500 {
+            rows.row(seq);
+            if seq % 25 == 0 {
+                bulk(&mut rows, &mut Rng::with_seed(seq));
+            }
+            if (seq % 25 == 0) == kills_large {
+                kills.kill(seq);
+            }
+        }
+        flush(&jobs, rows);
+        flush(&jobs, kills);
+
+        let bytes = || store.export().space().current_bytes as f64;
+        let before = bytes();
+        machine.set_disk_room(Some((room * before) as u64));
+        let _task = maintain(&host, &store);
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        bytes() / before
+    })
+}
+
+#[test]
+fn killing_many_small_rows_starts_no_merge_that_fills_the_disk() {
+    for bulk in BULKS {
+        assert!(share_left_of_uneven_rows(bulk, false, 0.5) <= 1.0);
+    }
+}
+
+#[test]
+fn killing_a_few_large_rows_frees_their_bytes() {
+    let shares = BULKS.map(|bulk| share_left_of_uneven_rows(bulk, true, 0.5));
+    assert!(shares.iter().all(|&share| share < 0.3), "{shares:?}");
+}
+
+/// Each segment has columns of its own, so a row takes several times as much once they are joined.
+#[test]
+fn a_merge_that_outgrows_the_disk_is_given_up_until_there_is_room() {
+    World::run(1, async |world| {
+        let machine = world.machine("a");
+        let host = machine.boot();
+        let store = Store::open(&host, host.dir(), Options { memtable_bytes: 1, ..OPTIONS }).await.unwrap();
+        let (jobs, mut rng) = (ByHand::new(store.clone(), 0), Rng::with_seed(1));
+        for segment in 0..6 {
+            let mut rows = ChangeWriter::default();
+            for row in 0..2000 {
+                rows.row(2000 * u64::from(segment) + row);
+                (0..20).for_each(|column| rows.number(ColumnId(20 * segment + column), rng.i64(..)));
+            }
+            flush(&jobs, rows);
+        }
+        let (segments, files) = (|| store.usage().tables[0].segments, || host.dir().list().unwrap());
+        let before = files();
+        machine.set_disk_room(Some(store.export().space().current_bytes / 2));
+        let _task = maintain(&host, &store);
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert_eq!(files(), before);
+
+        machine.set_disk_room(None);
+        until(|| segments() < 6).await;
+        let last = files().iter().filter_map(|name| name.strip_suffix(".rows")?.parse::<u32>().ok()).max();
+        assert!(last < Some(16), "merges were begun again and again, up to segment {last:?}");
     })
 }
