@@ -4,6 +4,9 @@
 //! starts, which shuts out what was addressed to its earlier incarnations, and when the peer sends a fence, which shuts
 //! out what the peer's earlier incarnations sent. A ticket is told to anyone who shows a wrong one: an incarnation that
 //! has ended cannot hear it, and so a fence that arrives late costs the living no more than a few lost messages.
+//!
+//! But a machine that was replaced under its own address may only be cut off, and hear the new ticket later. So a peer is
+//! also known by the ticket that it issues. Once another has followed it across a fence, it is shut out for good.
 
 use epochal_compat::Since;
 use futures::future::BoxFuture;
@@ -16,6 +19,8 @@ use crate::lag::Lag;
 use crate::seating::{Contact, Seating};
 use crate::tuning::{GREETING_TICKS, SLOW_LINK_RATIO, SLOW_LINK_TICKS, TICK, UNREACHABLE_TICKS};
 use crate::wire::{Envelope, Message, raft_id};
+
+const MAX_RETIRED: usize = 64;
 
 pub struct Links<'a> {
     context: &'a Context,
@@ -30,14 +35,38 @@ pub struct Links<'a> {
     transfers: FuturesUnordered<BoxFuture<'static, (usize, SnapshotStatus)>>,
 }
 
+#[derive(Default)]
 struct Tickets {
     issued: u64,
     held: u64,
+    /// What the peer had issued in its last valid envelope, and whether a fence has come since.
+    last_heard: Option<(u64, bool)>,
+    /// What its last few predecessors had issued.
+    retired: Vec<u64>,
+}
+
+impl Tickets {
+    /// A successor's envelopes need not be valid, since its address may still lead our own to the machine that it replaces.
+    fn hear(&mut self, issued: u64, is_valid: bool) {
+        if let Some((earlier, _)) = self.last_heard.take_if(|&mut (earlier, is_fenced)| is_fenced && earlier != issued)
+        {
+            self.retired.insert(0, earlier);
+            self.retired.truncate(MAX_RETIRED);
+        }
+        if is_valid {
+            self.last_heard = Some((issued, false));
+        }
+    }
 }
 
 impl<'a> Links<'a> {
     pub fn new(context: &'a Context) -> Self {
-        let tickets = context.config.peers.iter().map(|_| Tickets { issued: context.host.random(), held: 0 }).collect();
+        let tickets = context
+            .config
+            .peers
+            .iter()
+            .map(|_| Tickets { issued: context.host.random(), ..Tickets::default() })
+            .collect();
         let lags = context.config.peers.iter().map(|_| Lag::default()).collect();
         let heard_at = vec![None; context.config.peers.len()];
         let told = vec![Contact::Unsure; context.config.peers.len()];
@@ -56,16 +85,18 @@ impl<'a> Links<'a> {
     /// Refuses from now on whatever `peer` has sent so far.
     pub fn fence(&mut self, peer: usize) {
         self.tickets[peer].issued = self.context.host.random();
+        self.tickets[peer].last_heard.iter_mut().for_each(|(_, is_fenced)| *is_fenced = true);
     }
 
     /// Whether the envelope's messages may be acted on.
     pub fn admit(&mut self, envelope: &Envelope) -> bool {
-        if !self.context.is_other(envelope.from) {
+        if !self.context.is_other(envelope.from) || self.tickets[envelope.from].retired.contains(&envelope.issued) {
             return false;
         }
         let tickets = &mut self.tickets[envelope.from];
         tickets.held = envelope.issued;
         let valid = envelope.held == tickets.issued;
+        tickets.hear(envelope.issued, valid);
         if valid {
             self.heard_at[envelope.from] = Some(self.ticks);
             self.hearsay[self.context.third(envelope.from)] = envelope.third.0;
@@ -159,7 +190,7 @@ impl<'a> Links<'a> {
     }
 
     fn envelope(&self, peer: usize, messages: Vec<Message>) -> Envelope {
-        let Tickets { issued, held } = self.tickets[peer];
+        let Tickets { issued, held, .. } = self.tickets[peer];
         Envelope {
             from: self.context.config.me,
             held,

@@ -31,7 +31,7 @@ pub use job::{
     Followed, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
     Switch,
 };
-pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
+pub use messages::{Headroom, Incarnations, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,
     MAX_LEAD_OF_TICK, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share,

@@ -253,6 +253,19 @@ pub struct Watermark {
     pub times_of_day: Since<7, Vec<(Epoch, WallTime)>>,
     /// Unused, like [`ReadWatermark::expired`].
     pub expired: Since<7, Epoch>,
+    /// Whose answers it may be counted with.
+    pub incarnations: Since<9, Incarnations>,
+}
+
+/// By seat, the number of a member's own incarnation, and the latest that it knows of its peers. Zeros say nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Incarnations(pub(crate) [u64; 3]);
+
+impl Incarnations {
+    /// Whether another member knows that the one which has told these, in this seat, has a successor.
+    pub fn is_superseded(&self, seat: usize, other: &Incarnations) -> bool {
+        (1..other.0[seat]).contains(&self.0[seat])
+    }
 }
 
 /// Asks for the roster, if it is newer than this version and has a layout. Until then it changes with each founding
@@ -275,5 +288,6 @@ pub struct Overview {
     pub obstacle: Option<String>,
     /// The seat that is vacant by its log.
     pub vacant_seat: Since<8, Option<usize>>,
+    pub(crate) incarnations: Since<9, Incarnations>,
     pub(crate) roster: Option<Arc<Roster>>,
 }

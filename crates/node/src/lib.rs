@@ -224,7 +224,7 @@ impl Node {
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             if let Some(coordinator) = &self.coordinator {
-                coordinator.rejoined(&joined);
+                coordinator.rejoined(&joined, new);
             }
             if coordinator || documents || terms {
                 watching_space.get_or_insert_with(|| {

@@ -1,8 +1,9 @@
 //! Members of the coordinator that change their addresses. With the right seeds, they must always meet again.
 
-use epochal_model::{Epoch, Member, NodeState, Roles, Size};
+use epochal_gateway::{Gateway, ReadOptions};
+use epochal_model::{Epoch, Error, Member, NodeState, Roles, Schema, Size};
 use epochal_node::{Config, Node};
-use epochal_platform::sim::World;
+use epochal_platform::{Host, sim::World};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -11,10 +12,12 @@ const ZONES: [&str; 3] = ["a", "b", "c"];
 const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Three members, each on a machine that is named after its zone.
+/// Three members, each at first on a machine that is named after its zone.
 struct Members {
     world: World,
+    machines: [&'static str; 3],
     seeds: [String; 3],
+    hosts: [Option<Host>; 3],
     nodes: [Arc<Mutex<Option<Arc<Node>>>>; 3],
 }
 
@@ -35,13 +38,18 @@ impl Members {
             takes_back,
         };
         self.nodes[seat] = Arc::default();
-        let (host, node) = (self.world.machine(zone).boot(), self.nodes[seat].clone());
+        let (host, node) = (self.world.machine(self.machines[seat]).boot(), self.nodes[seat].clone());
         let process = host.clone();
         let start = async move {
             let started = Node::start(&process, config).await.unwrap();
             *node.lock() = Some(started);
         };
         host.spawn(start).detach();
+        self.hosts[seat] = Some(host);
+    }
+
+    fn gateway(&self, seat: usize) -> Process {
+        Process(self.hosts[seat].clone().unwrap(), self.nodes[seat].lock().as_ref().unwrap().gateway().unwrap())
     }
 
     async fn await_serving(&self, when: &str) {
@@ -78,12 +86,38 @@ impl Members {
     }
 }
 
+/// A gateway, which stays in reach of the test once its node has been replaced.
+struct Process(Host, Gateway);
+
+impl Process {
+    async fn run<F: Future<Output: Send> + Send + 'static>(&self, call: impl FnOnce(Gateway) -> F) -> F::Output {
+        let ((sender, outcome), call) = (tokio::sync::oneshot::channel(), call(self.1.clone()));
+        self.0.spawn(async move { drop(sender.send(call.await)) }).detach();
+        outcome.await.unwrap()
+    }
+
+    async fn create(&self, index: &'static str) -> Result<(), Error> {
+        self.run(|it| async move { it.create_index(index, 2, Schema::default(), 10 * SECOND).await.map(drop) }).await
+    }
+
+    async fn sees(&self, index: &'static str) -> Result<bool, Error> {
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: 5 * SECOND };
+        let read = move |reader: epochal_gateway::Reader| async move { Ok(reader.index(index).is_ok()) };
+        self.run(|it| async move { Ok(it.read(options, read).await?.value) }).await
+    }
+
+    async fn leader(&self) -> Option<String> {
+        self.run(|it| async move { it.status().await.leader }).await
+    }
+}
+
 fn play(story: impl AsyncFn(&mut Members)) {
     for seed in 0..6 {
         World::run(seed, async |world| {
             world.shrink_limits(200);
             let seeds = ZONES.map(|zone| format!("{zone}:9300"));
-            let mut members = Members { world, seeds, nodes: Default::default() };
+            let mut members =
+                Members { world, machines: ZONES, seeds, hosts: Default::default(), nodes: Default::default() };
             (0..3).for_each(|seat| members.start(seat, true));
             members.await_serving("to found the cluster").await;
             members.await_snapshot().await;
@@ -143,5 +177,50 @@ fn members_that_move_beside_a_vacant_seat_meet_at_their_new_addresses() {
             moved.iter().for_each(|&seat| members.seeds[seat] = format!("{}:{port}", ZONES[seat]));
             members.cut_power().await;
         }
+    });
+}
+
+fn cut(world: &World, side: &[&str], others: &[&str]) {
+    for (one, other) in side.iter().flat_map(|one| others.iter().map(move |other| (one, other))) {
+        world.cut(one, other);
+        world.cut(other, one);
+    }
+}
+
+/// Replaces c1 under its own address while it is only cut off. Then b1 joins the old machine behind the cut, and finds
+/// that under the address again. Gives the old machine's gateway.
+async fn replace_a_living_member(members: &mut Members) -> Process {
+    let (world, old) = (members.world.clone(), members.gateway(2));
+    world.machine("new");
+    cut(&world, &["c"], &["a", "b", "new"]);
+    sleep(5 * SECOND).await;
+    ["a", "b"].iter().for_each(|asker| world.misdirect(asker, "c", "new"));
+    members.machines[2] = "new";
+    members.start(2, false);
+    members.await_serving("after a replacement").await;
+    world.heal();
+    world.misdirect("a", "c", "new");
+    cut(&world, &["b", "c"], &["a", "new"]);
+    old
+}
+
+#[test]
+fn a_member_that_was_replaced_while_it_was_cut_off_makes_no_read_fresh() {
+    play(async |members| {
+        let old = replace_a_living_member(members).await;
+        members.gateway(0).create("shop").await.unwrap();
+        sleep(10 * SECOND).await;
+        assert_ne!(old.sees("shop").await, Ok(false));
+        assert_ne!(members.gateway(1).sees("shop").await, Ok(false));
+    });
+}
+
+#[test]
+fn a_member_that_was_replaced_while_it_was_cut_off_elects_no_second_leader() {
+    play(async |members| {
+        replace_a_living_member(members).await;
+        sleep(15 * SECOND).await;
+        assert!(members.gateway(0).leader().await.is_some());
+        assert_eq!(members.gateway(1).leader().await, None);
     });
 }

@@ -4,7 +4,7 @@
 //! which it may give [`notice`]. The leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have
 //! fallen silent ([`failure_detector`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to
 //! taking part. At a poison epoch, [`standstill`] keeps reads going, and so do [`renewals`] during an election.
-//! Partitions are told the [`headroom`] on the groups' disks.
+//! Partitions are told the [`headroom`] on the groups' disks. A member that replaces another sees to its [`succession`].
 
 mod backlog;
 mod burden;
@@ -23,6 +23,7 @@ mod renewals;
 mod sealer;
 mod standstill;
 mod stepping_down;
+mod succession;
 mod time_of_day;
 mod version_gate;
 mod watchdog;
@@ -50,7 +51,7 @@ use quorum::QuorumTracker;
 use renewals::Renewals;
 use sealer::Sealer;
 use standstill::Standstill;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 use tokio::sync::watch;
 use watchdog::Watchdog;
 
@@ -82,6 +83,8 @@ pub struct Coordinator {
     failure_detector: FailureDetector,
     /// The first incarnation of this process.
     incarnation: OnceLock<Incarnation>,
+    /// The number of its last.
+    latest_incarnation: AtomicU64,
 }
 
 impl Coordinator {
@@ -112,6 +115,7 @@ impl Coordinator {
             headrooms: Default::default(),
             watchdog: Default::default(),
             incarnation: Default::default(),
+            latest_incarnation: Default::default(),
         });
         host.spawn(this.notice.clone().run(this.ledger.clone())).detach();
         host.spawn(Watchdog::run(this.clone())).detach();
@@ -137,16 +141,6 @@ impl Coordinator {
         host.spawn(this.clone().detect_failures()).detach();
         host.spawn(this.clone().step_down_if_unreachable()).detach();
         this
-    }
-
-    /// Tells the member that its process has registered. Until then it gives nobody a watermark: its own log cannot
-    /// say how much had been sealed before the restart, and nor can a leader that may have been deposed.
-    pub fn rejoined(&self, joined: &Joined) {
-        self.incarnation.get_or_init(|| joined.incarnation);
-        self.consensus.admit();
-        self.ledger
-            .progress
-            .send_modify(|progress| progress.rejoined_at = progress.rejoined_at.or(Some(joined.sealed)));
     }
 
     /// How this member is doing.
@@ -352,6 +346,7 @@ impl Coordinator {
             omitted,
             times_of_day: Since(state.times_of_day(first)),
             expired: Since::default(),
+            incarnations: self.incarnations(&state),
         })
     }
 
@@ -384,7 +379,9 @@ impl Coordinator {
     async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {
         // Until this member knows its cluster, the asker may be of another.
         let roster = self.rpc.cluster().and_then(|_| newer_roster(&self.ledger.state.lock(), roster));
+        let incarnations = self.incarnations(&self.ledger.state.lock());
         Overview {
+            incarnations,
             progress: self.progress(),
             leading: self.leader() == Some(self.me),
             obstacle: self.obstacle(),

@@ -15,7 +15,7 @@ mod tests;
 use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_compat::Since;
-use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark};
+use epochal_coordinator::{Catalog, Client, Incarnations, ReadWatermark, Roster, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
@@ -436,6 +436,7 @@ impl Watermarks {
         let mut calls = FuturesUnordered::new();
         let mut lowest = Epoch(u64::MAX);
         let mut highest = Epoch(0);
+        let mut told = [Incarnations::default(); 3];
         // Many reads share the cost of a third call, and are spared waiting for the slowest member.
         let is_shared = asker == Asker::Round && (self.waves.are_full() || self.speculates());
         let mut to_ask = if is_shared { members.len() } else { needed };
@@ -454,11 +455,18 @@ impl Watermarks {
                 let Some(watermark) = reply else { continue };
                 lowest = lowest.min(watermark.epoch);
                 highest = highest.max(watermark.epoch);
+                told[member] = watermark.incarnations.0;
                 match asker {
                     Asker::Round => self.hear(watermark),
                     Asker::Waiter => self.coordinator.learn_roster(watermark.roster),
                 }
                 silent.retain(|&other| other != member);
+                // A machine that has been replaced may still answer, and lacks what its successor has confirmed.
+                for seat in 0..members.len() {
+                    if told.iter().any(|other| told[seat].is_superseded(seat, other)) && !silent.contains(&seat) {
+                        silent.push(seat);
+                    }
+                }
                 // The answer may have brought the first roster, and with it the true number of members.
                 if members.len() - silent.len() >= self.coordinator.majority() {
                     if let Some(&outrun) = silent.first().filter(|&&member| Some(member) != spare) {

@@ -1,0 +1,25 @@
+# R6: A member that was replaced while it was only cut off gave old answers as fresh
+
+An independent test of recovery cut c1 off, and gave its DNS name to a new c1. The cut then moved, so that the old c1 reached b1, and the new one a1. The latter two acknowledged writes, and the former two answered without them.
+
+## The cause
+
+A gateway knew a member only by its seat, name and address, and both machines had all three. So there were two majorities with no process in common.
+
+Raft had the same mistake. A ticket is told to whoever is at the peer's address, so a b1 that still found the old machine there elected a second leader with it.
+
+## The fix
+
+- From cluster version 9, each watermark names its member's own incarnation, and the latest that it knows of its peers. A gateway counts no answer that another shows to be superseded.
+- A member with a new directory gives no watermark until both peers have applied its registration (`coordinator/server/succession.rs`). So whichever of them the old machine meets can tell.
+- At any version, a member refuses Raft's messages from a process once another has followed it across a fence (`consensus/links.rs`).
+
+Having the old node stop itself once it hears of its successor would have left the reads before that, and those of other gateways that reach it.
+
+The tests are `a_member_that_was_replaced_while_it_was_cut_off_makes_no_read_fresh` and `a_member_that_was_replaced_while_it_was_cut_off_elects_no_second_leader`.
+
+It costs three numbers in each watermark. If a second member dies in the moment after a replacement has registered, reads wait until its seat is vacant.
+
+## What is left
+
+A member whose seat was vacant has not heard of the replacement, and one that restarts forgets which tickets it has retired. `docs/guarantees.md` keeps the assumption for those two cases.
