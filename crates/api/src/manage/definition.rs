@@ -25,6 +25,8 @@ pub struct Draft {
     pub is_restored: bool,
     /// Whether the cluster is known to be at a version that obeys `index_prefixes`.
     pub has_prefixes: bool,
+    /// Those that its template's analyzers were defined under.
+    pub rules: Option<AnalysisRules>,
 }
 
 pub struct Definition {
@@ -42,6 +44,7 @@ impl Draft {
             aliases: body.read("aliases", aliases::parse_all)?.unwrap_or_default(),
             is_restored: false,
             has_prefixes: false,
+            rules: None,
         })
     }
 
@@ -49,6 +52,7 @@ impl Draft {
     pub fn fill_from(&mut self, mut template: Draft, kind: TemplateKind) -> Result<()> {
         template.settings.append(&mut self.settings);
         self.settings = template.settings;
+        self.rules = template.rules;
         template.aliases.retain(|alias| self.aliases.iter().all(|own| own.name != alias.name));
         self.aliases.append(&mut template.aliases);
         if let Some(mappings) = template.mappings {
@@ -76,7 +80,7 @@ impl Draft {
 
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
         let is_upgraded = rules >= AnalysisRules::V8;
-        let Draft { mut settings, mappings, mut aliases, is_restored, has_prefixes } = self;
+        let Draft { mut settings, mappings, mut aliases, is_restored, has_prefixes, rules: inherited } = self;
         aliases::drop_routings(aliases.iter_mut().filter(|_| !has_prefixes), warnings);
         aliases.iter().filter(|_| !is_upgraded).try_for_each(Alias::check_for_version_7)?;
         // It could not be filled otherwise.
@@ -93,6 +97,8 @@ impl Draft {
         // An operator may make an index by hand from its definition in a backup.
         if is_restored || settings.contains_key(settings::ANALYSIS_RULES) {
             rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
+        } else {
+            rules = inherited.unwrap_or(rules);
         }
         let is_closed = is_restored && settings.remove(Schema::CLOSED).is_some();
         let mut obstacles = Obstacles::default();

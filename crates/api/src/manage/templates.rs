@@ -106,7 +106,8 @@ pub async fn draft_for(request: &Request<'_>, index: &str) -> Result<Option<(Tem
     let Some(template) = IndexTemplate::choose(&templates, index) else { return Ok(None) };
     let mut shown = definition_of(request, template)?;
     let parts = if template.kind == TemplateKind::Composable { shown["template"].take() } else { shown };
-    Ok(Some((template.kind, Draft::take(&mut Object::new("template", parts)?)?)))
+    let draft = Draft::take(&mut Object::new("template", parts)?)?;
+    Ok(Some((template.kind, Draft { rules: template.schema.analyzers.rules(), ..draft })))
 }
 
 pub async fn get(mut request: Request<'_>, kind: TemplateKind, names: Option<&str>) -> Result<Reply> {

@@ -65,3 +65,20 @@ fn a_backup_with_the_new_rules_waits_for_the_upgrade() {
     let reply = server.client().with_header("Epochal-Restoring", "true").put("/shop", saved);
     refused(reply, 400, "illegal_argument_exception", "finish the cluster's upgrade");
 }
+
+#[test]
+fn a_template_keeps_its_rules_through_an_upgrade_until_it_is_put_again() {
+    let mut server = Server::start_at(ClusterVersion::V7);
+    let template = json!({"index_patterns": ["shop-*"], "template": definition()});
+    server.client().put("/_index_template/shops", template.clone()).ok();
+    server.upgrade();
+    let client = server.client();
+    client.put("/shop-requested", json!({})).ok();
+    fill(&client, "shop-written");
+    client.put("/_index_template/shops", template).ok();
+    client.put("/shop-later", json!({})).ok();
+    for (index, count) in [("shop-written", 2), ("shop-requested", 2), ("shop-later", 1)] {
+        fill(&client, index);
+        assert_eq!(counts(&client, index), [count; 2], "{index}");
+    }
+}
