@@ -255,3 +255,25 @@ fn a_damaged_node_that_was_removed_between_two_incarnations_says_that_it_was_rem
         });
     }
 }
+
+/// No group can catch up while the partitions lack their majorities.
+#[test]
+fn a_groups_move_gives_way_to_the_rebuild_of_partitions_that_it_waits_for() {
+    let (gateway, absent, dead, added) = (0, 3, 5, 6);
+    let shape = Shape::new(["gc dt", "gc dt", "gc dt +dt"]).with_sets(4);
+    Simulation::run(0, shape, async |simulation @ Simulation { cluster, .. }| {
+        let mut client = simulation.client();
+        client.write(gateway).await.unwrap();
+        let status = cluster.status(gateway).await.unwrap();
+        let mut members = status.nodes.into_iter().map(|node| node.member);
+        let name = members.find(|it| it.zone == "c" && it.roles.terms).unwrap().name;
+        cluster.rebuild_after(30 * SECOND).await;
+        let _outage = cluster.impose(&[absent, dead], &[Down]);
+        sleep(5 * SECOND).await;
+        cluster.switch_on(added);
+        cluster
+            .await_status(gateway, |it| it.nodes.iter().any(|it| it.member.name == name && it.holds.is_empty()))
+            .await;
+        client.write(gateway).await.unwrap();
+    });
+}

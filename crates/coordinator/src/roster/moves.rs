@@ -17,6 +17,7 @@
 //! Moves are planned here too, by the replicated state, so that a change of leader interrupts nothing.
 
 use super::{Membership, Roster, SpaceReport};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Epoch, Layout, Member, NodeId, Order, Policy, ReplicaSet, Roles};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -193,6 +194,7 @@ impl Roster {
         for zone in 0..self.zones().len() {
             while let Some(next) =
                 (partitionings.iter().find_map(|sets| self.next_move(zone, sets, |roles| roles.documents)))
+                    .or_else(|| self.make_way(zone, &partitionings))
                     .or_else(|| groupings.iter().find_map(|sets| self.next_move(zone, sets, |roles| roles.terms)))
             {
                 assert_ne!(next.from, next.to, "a move goes to another node");
@@ -200,6 +202,24 @@ impl Roster {
                 self.moves.push(next);
             }
         }
+    }
+
+    /// Calls off the moves of groups that keep a partition on a node which is not fit, and gives that partition's move. A group
+    /// catches up only once every partition has a majority, so it may be waiting for that very move.
+    fn make_way(&mut self, zone: usize, partitionings: &[Vec<ReplicaSet>]) -> Option<Move> {
+        let can_wait = |it: &Move| matches!(it.set, ReplicaSet::Group(_)) && it.handed_over.is_none();
+        if self.cluster_version < ClusterVersion::V9 || !self.moves.iter().any(can_wait) {
+            return None;
+        }
+        let all = self.moves.clone();
+        self.moves.retain(|it| !can_wait(it));
+        let mut wanted = partitionings.iter().filter_map(|sets| self.next_move(zone, sets, |roles| roles.documents));
+        let next = wanted.find(|it| !self.is_fit(it.from));
+        let is_in_the_way = |it: &Move| {
+            can_wait(it) && next.is_some_and(|next| it.to == next.to || it.from == next.from && !self.is_lost(it.from))
+        };
+        self.moves = all.into_iter().filter(|it| !is_in_the_way(it)).collect();
+        next
     }
 
     pub(super) fn is_fit(&self, node: NodeId) -> bool {
