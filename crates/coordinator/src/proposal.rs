@@ -155,6 +155,8 @@ pub enum Intent {
         token: u64,
         /// What `now` is to mean under it.
         now: WallTime,
+        /// The other indexes that it keeps readable if they are deleted. Without a list, it keeps them all.
+        others: Since<9, Option<Vec<IndexId>>>,
     },
     /// Change the settings of all of these indexes that still exist, or of none. From version 7.
     ChangeSettings(Vec<IndexId>, SettingsChange),

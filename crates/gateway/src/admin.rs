@@ -322,14 +322,15 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.open_pin_of_scroll(Some(index), crate::OldSlices::default(), false, now, keep_alive, timeout).await
+        self.open_pin_of_scroll(Some((index, Vec::new())), crate::OldSlices::default(), false, now, keep_alive, timeout)
+            .await
     }
 
-    /// The same for a scroll. Without an index, it is for whichever there are in that epoch, and outlives them. For that, the
-    /// cluster must be at version 8.
+    /// The same for a scroll, whose other indexes stay readable even if they are deleted. Without any, it is for whichever there
+    /// are in that epoch, and outlives them. For that, the cluster must be at version 8.
     pub async fn open_pin_of_scroll(
         &self,
-        index: Option<&str>,
+        indexes: Option<(&str, Vec<IndexId>)>,
         slices: crate::OldSlices,
         chooses_writes: bool,
         now: WallTime,
@@ -337,8 +338,12 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<Pin, Error> {
         let token = Pin::token(slices.token(self.0.host.random()), chooses_writes);
-        let intent = match index {
-            Some(index) => Intent::OpenPointInTime { index: index.into(), keep_alive, token, now },
+        let intent = match indexes {
+            Some((index, others)) => {
+                let others =
+                    Since((self.0.coordinator.roster().cluster_version >= ClusterVersion::V9).then_some(others));
+                Intent::OpenPointInTime { index: index.into(), keep_alive, token, now, others }
+            }
             None => Intent::OpenScroll { keep_alive, token, now },
         };
         self.open_clients_pin(intent, keep_alive, timeout).await

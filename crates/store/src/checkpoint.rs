@@ -9,6 +9,7 @@
 //!
 //! The first two are written by `Dir::save`, with its version and checksum. Replacing the manifest is the only step
 //! that changes what the store would open as. All that it names is durable before, and nothing is removed until after.
+//! A pin's record is replaced only to take out tables that nobody reads any more, so it suits the old manifest as well.
 
 use crate::RowId;
 use crate::pinned::{PinnedSnapshot, Young};
@@ -145,6 +146,12 @@ impl Export {
         self.space
     }
 
+    /// Has the next [`save`] write that record again.
+    pub(crate) fn without_record_of(&self, pinned: &PinnedSnapshot) -> Export {
+        let name = pinned_name(pinned.epoch);
+        Export { files: self.files.iter().filter(|(own, _)| *own != name).cloned().collect(), ..*self }
+    }
+
     /// Removes the files of this export that its successor does not have.
     pub(crate) fn retire(&self, dir: &Dir, successor: &Export) -> io::Result<()> {
         successor.remove_others(dir, self.files.iter().map(|(name, _)| name))
@@ -191,7 +198,7 @@ pub fn save(
     before: &Export,
 ) -> io::Result<Export> {
     dir.sync()?;
-    for pinned in pinned_snapshots.values().filter(|pinned| pinned.epoch > before.epoch) {
+    for pinned in pinned_snapshots.values().filter(|pinned| before.file(&pinned_name(pinned.epoch)).is_none()) {
         dir.save(&pinned_name(pinned.epoch), &PinnedRecord::of(pinned))?;
     }
     dir.save(
@@ -365,9 +372,9 @@ impl Opener<'_> {
     fn checkpoint(&mut self, Record { epoch, time, tables }: Record) -> io::Result<Arc<Checkpoint>> {
         let mut checkpoint = Checkpoint { epoch, time, tables: BTreeMap::new() };
         for (index, records) in tables {
+            let table = checkpoint.tables.entry(index).or_default();
             for (name, dead) in records {
-                let segment = self.segment(name)?;
-                checkpoint.tables.entry(index).or_default().push(Settled::new(segment, dead, epoch));
+                table.push(Settled::new(self.segment(name)?, dead, epoch));
             }
         }
         Ok(Arc::new(checkpoint))

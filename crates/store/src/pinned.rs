@@ -24,7 +24,7 @@ pub struct PinnedSnapshot {
     pub epoch: Epoch,
     /// Ascending. Some may have ended.
     pub pins: Vec<Epoch>,
-    /// The checkpoint before the generation.
+    /// The checkpoint before the generation. A table that has been dropped since is there without any segment.
     pub base: Arc<Checkpoint>,
     pub young: BTreeMap<IndexId, Vec<Arc<Young>>>,
 }
@@ -62,11 +62,27 @@ impl Rewind {
 }
 
 impl PinnedSnapshot {
-    /// An index at one of the pins.
+    /// The same without these tables, if it has any of them. Their files can then go.
+    pub fn without(&self, dropped: &[IndexId]) -> Option<PinnedSnapshot> {
+        let has = |index: &&IndexId| self.base.tables.contains_key(index) || self.young.contains_key(index);
+        let mut dropped = dropped.iter().filter(has).peekable();
+        dropped.peek()?;
+        let (mut base, mut young) = (Checkpoint::clone(&self.base), self.young.clone());
+        for index in dropped {
+            base.tables.insert(*index, Vec::new());
+            young.remove(index);
+        }
+        Some(PinnedSnapshot { epoch: self.epoch, pins: self.pins.clone(), base: Arc::new(base), young })
+    }
+
+    /// An index at one of the pins, unless it has been dropped. A read that is under way must not take it for empty then.
     pub fn table(&self, index: IndexId, epoch: Epoch) -> Option<Arc<Table>> {
         let pin = self.pins.binary_search(&epoch).ok()?;
         let young = self.young.get(&index).cloned().unwrap_or_default();
-        let mut segments = self.base.tables.get(&index).cloned().unwrap_or_default();
+        let mut segments = match self.base.tables.get(&index) {
+            Some(segments) if segments.is_empty() => return None,
+            segments => segments.cloned().unwrap_or_default(),
+        };
         segments.extend(young.iter().map(|young| Settled {
             segment: young.segment.clone(),
             dead: Arc::new(RowSet::of_range(young.born[pin]..young.segment.rows.len())),

@@ -17,7 +17,7 @@ use epochal_dsl::json;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{OldSlices, Pin, PinUse, Read, ReadOptions, Reader};
-use epochal_model::{Account, Epoch, Error, ErrorKind, Index, Total, Value, WallTime};
+use epochal_model::{Account, Epoch, Error, ErrorKind, Index, IndexId, Total, Value, WallTime};
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -141,12 +141,12 @@ impl Scroll {
             let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
             let choose = |reader| async move { own_fault(what_to_pin(&reader, body, now)) };
             let chosen = request.read(options, choose).await?;
-            let Some((name, slices)) = chosen.value? else { return Ok(None) };
+            let Some((name, others, slices)) = chosen.value? else { return Ok(None) };
             let is_for_any = is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await?;
-            let name = (!is_for_any).then_some(name.as_str());
+            let indexes = (!is_for_any).then_some((name.as_str(), others));
             let opened = request
                 .gateway
-                .open_pin_of_scroll(name, slices, body.chooses_writes, now, keep_alive, request.deadline.left())
+                .open_pin_of_scroll(indexes, slices, body.chooses_writes, now, keep_alive, request.deadline.left())
                 .await;
             let pin = match opened {
                 // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
@@ -273,14 +273,15 @@ impl Scroll {
 }
 
 /// An alias of one index is pinned by its own name, which the coordinator looks up in the very epoch that it pins.
-fn what_to_pin(reader: &Reader, body: &SearchBody, now: WallTime) -> Result<Option<(String, OldSlices)>> {
-    let Some(index) = body.indexes(reader)?.into_iter().next() else { return Ok(None) };
+fn what_to_pin(reader: &Reader, body: &SearchBody, now: WallTime) -> Result<Option<(String, Vec<IndexId>, OldSlices)>> {
+    let indexes = body.indexes(reader)?;
+    let Some((index, others)) = indexes.split_first() else { return Ok(None) };
     let name = match &body.target {
         Target::Index(name) if reader.index(name).is_ok() => name,
         _ => &index.name,
     };
     let slices = if body.is_sliced() { reader.old_slices_of(index.id, now) } else { OldSlices::default() };
-    Ok(Some((name.clone(), slices)))
+    Ok(Some((name.clone(), others.iter().map(|other| other.id).collect(), slices)))
 }
 
 fn ended() -> Error {

@@ -286,16 +286,18 @@ impl State {
         }
     }
 
-    pub(super) fn drop_unreadable_indexes(&mut self, pinned: &BTreeSet<Epoch>) -> Vec<IndexId> {
+    pub(super) fn drop_unreadable_indexes(&mut self) -> Vec<IndexId> {
+        let keeps = |pin, index| self.kept_by_pins.0.get(pin).is_none_or(|kept| kept.contains(&index));
         let unreadable = |entry: &&Entry| {
             entry.deleted.is_some_and(|deleted| deleted <= self.horizon)
-                && !pinned.iter().any(|&epoch| entry.exists_at(epoch))
+                && !self.pin_deadlines.keys().any(|pin| entry.exists_at(pin.epoch) && keeps(pin, entry.index.id))
         };
         let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
         for id in &dropped {
             // Each edit raises the catalog's version, which members of the last release must count alike.
             let catalog = self.prune_catalog();
             catalog.entries.retain(|entry| entry.index.id != *id);
+            catalog.links.retain(|link| link.index != *id);
             catalog.conversions.0.remove(id);
             self.next_seqs.remove(id);
         }

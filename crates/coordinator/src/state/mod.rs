@@ -106,6 +106,8 @@ pub(crate) struct State {
     fill_deadlines: Since<8, BTreeMap<u64, LogTime>>,
     jobs: Since<8, Jobs>,
     volumes: Since<8, Volumes>,
+    /// For the pins that do not keep every deleted index of their epoch, those that they do.
+    kept_by_pins: Since<9, BTreeMap<Pin, Vec<IndexId>>>,
     revisions: Since<9, Option<revisions::Revisions>>,
 }
 
@@ -287,7 +289,7 @@ impl State {
             horizon: self.horizon,
             pinned: pinned.contains(&self.sealed),
             unpinned: pinned_before.difference(&pinned).copied().collect(),
-            dropped: [self.drop_unreadable_indexes(&pinned), dropped].concat(),
+            dropped: [self.drop_unreadable_indexes(), dropped].concat(),
             being_filled,
             recorded,
         };
@@ -417,8 +419,10 @@ impl State {
                 let opened = self.time_of_day().filter(|_| index.is_none());
                 self.open_pin(index.as_deref(), false, keep_alive, token, opened)
             }
-            Intent::OpenPointInTime { index, keep_alive, token, now } => {
-                self.open_pin(Some(&index), false, keep_alive, token, Some(now))
+            Intent::OpenPointInTime { index, keep_alive, token, now, others } => {
+                let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now))?;
+                self.kept_by_pins.0.extend(others.0.map(|others| (Pin { epoch: self.sealed, token }, others)));
+                Ok(opened)
             }
             Intent::OpenScroll { keep_alive, token, now } => self.open_pin(None, true, keep_alive, token, Some(now)),
             Intent::Attach(pin, text) => self.attach(pin, text),

@@ -104,6 +104,7 @@ impl State {
         let open = self.pin_deadlines.remove(&pin).is_some();
         if open {
             self.attachments.0.remove(&pin);
+            self.kept_by_pins.0.remove(&pin);
             self.edit_catalog().pins.retain(|info| info.pin != pin);
         }
         open

@@ -174,6 +174,22 @@ fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
 }
 
 #[test]
+fn a_point_in_time_keeps_another_index_only_if_it_has_named_that() {
+    for (others, dropped) in [(vec![], &[INDEX][..]), (vec![INDEX], &[])] {
+        let (mut state, minute) = (cluster(), Duration::from_secs(60));
+        decide(&mut state, 1, Intent::CreateIndex("small".into(), Sharding::default(), Schema::default(), Vec::new()));
+        let (index, others) = ("small".into(), Since(Some(others)));
+        decide(
+            &mut state,
+            2,
+            Intent::OpenPointInTime { index, keep_alive: 9 * minute, token: 7, now: WallTime(0), others },
+        );
+        decide(&mut state, 3, Intent::DeleteIndex("things".into()));
+        assert_eq!(pass(&mut state, minute).dropped, dropped);
+    }
+}
+
+#[test]
 fn dropping_an_index_raises_the_catalogs_version_by_one_as_in_the_last_release() {
     let mut state = cluster();
     decide(&mut state, 1, Intent::DeleteIndex("things".into()));

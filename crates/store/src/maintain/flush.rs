@@ -67,8 +67,11 @@ impl Shared {
         let (manifest, mut checkpoint) = self.begin_commit();
         checkpoint.tables.retain(|index, _| !generation.dropped.contains(index));
         let epoch = generation.epoch;
-        let pinned =
-            (!pins.is_empty()).then(|| PinnedSnapshot { epoch, pins, base: Arc::new(checkpoint.clone()), young });
+        let pinned = (!pins.is_empty()).then(|| {
+            let mut base = checkpoint.clone();
+            base.tables.extend(generation.dropped.iter().map(|&index| (index, Vec::new())));
+            PinnedSnapshot { epoch, pins, base: Arc::new(base), young }
+        });
         checkpoint.epoch = epoch;
         checkpoint.time = generation.time;
 

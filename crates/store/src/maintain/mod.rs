@@ -284,11 +284,18 @@ impl Shared {
         self.verify_deletes(&checkpoint, flushed);
         // A new pinned snapshot stays even if its pins have just ended, so that its files are retired like any others.
         pinned_snapshots.retain(|_, pinned| pinned.is_pinned(&pins));
+        let mut saved = before.clone();
+        for pinned in pinned_snapshots.values_mut() {
+            if let Some(smaller) = flushed.and_then(|generation| pinned.without(&generation.dropped)) {
+                saved = saved.without_record_of(pinned);
+                *pinned = Arc::new(smaller);
+            }
+        }
         pinned_snapshots.extend(pinned.flatten().map(|pinned| (pinned.epoch, Arc::new(pinned))));
         // After a failed sync, a later one proves nothing, so no other lane may commit.
         let closed = &self.maintenance.closed;
         check_open(closed)?;
-        let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pinned_snapshots), &before)
+        let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pinned_snapshots), &saved)
             .inspect_err(|_| closed.store(true, Relaxed))?;
         tracing::debug!(epoch = checkpoint.epoch.0, pinned_snapshots = pinned_snapshots.len(), "saved a checkpoint");
         emit(Event::Checkpoint);

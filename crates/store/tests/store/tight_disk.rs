@@ -1,9 +1,9 @@
 //! Merging on a disk that is nearly full.
 
 use super::{OPTIONS, maintain, until};
-use epochal_model::{ColumnId, EpochHead, IndexId};
+use epochal_model::{ColumnId, Epoch, EpochHead, IndexId};
 use epochal_platform::sim::World;
-use epochal_store::{ByHand, ChangeWriter, Options, Store};
+use epochal_store::{ByHand, ChangeWriter, Options, Store, Unreadable};
 use fastrand::Rng;
 use std::time::Duration;
 
@@ -142,5 +142,36 @@ fn a_merge_that_outgrows_the_disk_is_given_up_until_there_is_room() {
         until(|| segments() < 6).await;
         let last = files().iter().filter_map(|name| name.strip_suffix(".rows")?.parse::<u32>().ok()).max();
         assert!(last < Some(16), "merges were begun again and again, up to segment {last:?}");
+    })
+}
+
+#[test]
+fn a_pin_keeps_no_files_of_a_table_that_is_dropped() {
+    World::run(1, async |world| {
+        let (machine, options) = (world.machine("a"), Options { memtable_bytes: 1, ..OPTIONS });
+        let host = machine.boot();
+        let jobs = ByHand::new(Store::open(&host, host.dir(), options).await.unwrap(), 0);
+        let (large, small, pin) = (IndexId(0), IndexId(1), Epoch(2));
+        for epoch in (1..=4).map(Epoch) {
+            let changes = [(large, 100_000), (small, 10)].map(|(index, bytes)| {
+                let mut row = ChangeWriter::default();
+                row.row(epoch.0);
+                row.blob(&noise(&mut Rng::with_seed(epoch.0), bytes));
+                (index, row.finish())
+            });
+            let dropped = Vec::from_iter((epoch == Epoch(4)).then_some(large));
+            let head = EpochHead { epoch, horizon: epoch, pinned: epoch == pin, dropped, ..EpochHead::default() };
+            jobs.store().apply(&head, &changes).unwrap();
+            assert!(jobs.flush().unwrap());
+        }
+        let bytes: u64 = host.dir().list().unwrap().iter().map(|name| host.dir().len(name).unwrap()).sum();
+        assert!(bytes < 10_000, "{bytes} bytes are left");
+
+        let refusals = |store: &Store| [large, small].map(|index| store.snapshot(index, pin).err());
+        assert_eq!(refusals(jobs.store()), [Some(Unreadable::Collected), None]);
+        machine.power_cut();
+        let host = machine.boot();
+        let reopened = Store::open(&host, host.dir(), options).await.unwrap();
+        assert_eq!(refusals(&reopened), [Some(Unreadable::Collected), None]);
     })
 }
