@@ -4,6 +4,7 @@
 //! the room that clients' writes need.
 
 use super::TIMEOUT;
+use super::disk_pace::DiskPace;
 use super::reissue::{Old, Unfinished, reissue_old};
 use crate::{Gateway, deadline};
 use epochal_coordinator::Intent;
@@ -17,6 +18,7 @@ const IDLE: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(gateway: &Gateway) {
     let mut last_obstacle = None;
+    let mut pace = DiskPace::default();
     loop {
         sleep(if last_obstacle.is_some() { SPELL } else { IDLE }).await;
         let Ok(view) = gateway.0.watermarks.good_enough().await else { continue };
@@ -39,18 +41,23 @@ pub(super) async fn run(gateway: &Gateway) {
             if last_obstacle.is_some() {
                 break;
             }
-            if let Err(error) = convert(gateway, index, conversion, until).await {
+            if let Err(error) = convert(gateway, index, conversion, (until, &mut pace)).await {
                 tracing::debug!("the conversion of [{}] is put off: {error}", index.name);
             }
         }
     }
 }
 
-async fn convert(gateway: &Gateway, index: &Index, conversion: Conversion, until: Instant) -> Result<(), Error> {
+async fn convert(
+    gateway: &Gateway,
+    index: &Index,
+    conversion: Conversion,
+    limits: (Instant, &mut DiskPace),
+) -> Result<(), Error> {
     let old = Old { below: conversion.end, since: conversion.since, groups: index.groups.count };
     let mut unfinished = Unfinished::from(gateway, conversion.done)?;
     // What has been done counts even if the rest fails.
-    let outcome = reissue_old(gateway, index, old, &mut unfinished, Some(until)).await;
+    let outcome = reissue_old(gateway, index, old, &mut unfinished, Some(limits)).await;
     let done = unfinished.first().unwrap_or(conversion.end);
     if done > conversion.done {
         gateway.0.decide(Intent::AdvanceConversion(index.id, done), deadline(TIMEOUT)).await?;

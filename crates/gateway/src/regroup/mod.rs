@@ -8,9 +8,10 @@
 //! - [`fill`] reissues each index's documents into the new groups, and has its searches switched to them.
 //! - [`transfer`] has the documents sent to the new partitions.
 //! - [`convert`] likewise reissues the documents from before an upgrade. Both use [`reissue`].
-//! - [`duty_cycle`] keeps them all from taking too much.
+//! - [`duty_cycle`] keeps them all from taking too much time, and [`disk_pace`] a conversion from taking too much room.
 
 mod convert;
+mod disk_pace;
 mod duty_cycle;
 mod fill;
 mod reissue;

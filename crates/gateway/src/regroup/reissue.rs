@@ -3,7 +3,7 @@
 //! No version below that seq is made from the epoch `since` on. So a stretch of seqs that has no live one
 //! at any such epoch never has one again, and looks at different epochs add up to a proof.
 
-use super::{TIMEOUT, duty_cycle::DutyCycle};
+use super::{TIMEOUT, disk_pace::DiskPace, duty_cycle::DutyCycle};
 use crate::{Gateway, ReadOptions, Reader, no_majority};
 use epochal_model::{Epoch, Error, Index, IndexId, PartitionId, ReplicaSet, Seq, Write};
 use epochal_replica::Hedge;
@@ -44,19 +44,26 @@ impl Unfinished {
     }
 }
 
-/// Goes on until none is left, or until a time.
+/// Goes on until none is left, or with `limits` until a time or until the disks have no more room to spare.
 pub(super) async fn reissue_old(
     gateway: &Gateway,
     index: &Index,
     old: Old,
     Unfinished(unfinished): &mut Unfinished,
-    until: Option<Instant>,
+    mut limits: Option<(Instant, &mut DiskPace)>,
 ) -> Result<(), Error> {
     let mut duty_cycle = DutyCycle::default();
-    while !unfinished.is_empty() && until.is_none_or(|until| Instant::now() < until) {
+    while !unfinished.is_empty() {
+        let wanted = BATCH_FOR_A_GROUP * usize::from(old.groups);
+        let allowed = match &mut limits {
+            None => Some(wanted),
+            Some((until, _)) if Instant::now() >= *until => None,
+            Some((_, pace)) => pace.allow(gateway, wanted).await,
+        };
+        let Some(allowed) = allowed else { break };
         let began = Instant::now();
         let options = ReadOptions { min_epoch: Some(old.since), pin: None, timeout: TIMEOUT };
-        let batch = if duty_cycle.wants_probe() { 1 } else { BATCH_FOR_A_GROUP * usize::from(old.groups) };
+        let batch = if duty_cycle.wants_probe() { 1 } else { allowed };
         let lists = gateway.read(options, |reader| list_old(reader, index.id, old, unfinished, batch)).await?.value;
         unfinished.clear();
         let mut ids_to_reissue = Vec::new();

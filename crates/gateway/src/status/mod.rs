@@ -181,6 +181,13 @@ impl Gateway {
         obstacle_to_converting(&roster, &self.healths(&roster, roster.members().map(|(node, _)| node).collect()).await)
     }
 
+    /// The least that any node's disk can spare for a conversion. `None` if one has nothing.
+    pub(crate) async fn room_for_converting(&self) -> Option<u64> {
+        let roster = self.0.coordinator.roster();
+        let healths = self.healths(&roster, roster.members().map(|(node, _)| node).collect()).await;
+        healths.values().map(room_for_converting).min()?
+    }
+
     /// Of those that answer in time.
     async fn healths(&self, roster: &Roster, nodes: Vec<NodeId>) -> BTreeMap<NodeId, Health> {
         let health = |peer| async move {
@@ -223,10 +230,14 @@ fn best_informed(overviews: Vec<Option<Overview>>) -> Option<Progress> {
 }
 
 /// It stops well before a disk is down to its reserve, since clients' writes would then be refused on its account.
+fn room_for_converting(health: &Health) -> Option<u64> {
+    health.disk.map_or(Some(u64::MAX), |disk| disk.free_bytes.checked_sub(disk.reserve_bytes + disk.reserve_bytes / 4))
+}
+
 fn obstacle_to_converting(roster: &Roster, healths: &BTreeMap<NodeId, Health>) -> Option<String> {
     healths.iter().find_map(|(&node, health)| {
         let name = &roster.present(node)?.name;
-        if health.disk.is_some_and(|disk| disk.free_bytes < disk.reserve_bytes + disk.reserve_bytes / 4) {
+        if room_for_converting(health).is_none() {
             return Some(format!("{name} has too little room on its disk"));
         }
         (health.state == NodeState::CatchingUp).then(|| format!("{name} is catching up"))
