@@ -3,7 +3,7 @@
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
 use epochal_model::{Action, Error, Expect, Partitioning, ReplicaSet, Schema, UnknownFields, Write};
-use epochal_sim::Condition::{Down, Frozen};
+use epochal_sim::Condition::{Down, Frozen, Mute};
 use epochal_sim::Landmark::{self, ParcelSpoilt, PartitionsSwitched};
 use epochal_sim::{Cluster, FIRST_REPARTITIONING_SEED, Shape, Simulation, sweep};
 use futures::future::try_join_all;
@@ -190,4 +190,15 @@ fn large_writes_do_not_wait_for_a_transfer() {
 #[test]
 fn a_transfer_outruns_writes_that_take_most_of_what_the_memory_allows() {
     repartition_under_writes(80, document_of(HEAVY_BYTES));
+}
+
+#[test]
+fn another_gateway_goes_on_if_the_first_answers_but_cannot_reach_the_coordinator() {
+    let shape = Shape::new(["g cdt"; 3]).with_sets(2).with_ordered_partitions();
+    Simulation::run(0, shape, async |simulation @ Simulation { cluster, .. }| {
+        simulation.client().write(2).await.unwrap();
+        let _mute = cluster.impose(&[0], &[Mute(cluster.shape.coordinators())]);
+        cluster.repartition(2, 3).await.unwrap().unwrap();
+        cluster.await_status(2, |status| status.partitionings == [Partitioning { first: 2, count: 3 }]).await;
+    });
 }

@@ -4,20 +4,21 @@
 //! done: each change is one proposal, and is right whatever others have been made. A successor needs no hand-over,
 //! since the catalog says what is unfinished.
 //!
+//! - [`election`] chooses that gateway.
 //! - [`watch`] samples the traffic, and proposes the placements that `epochal-heat` advises.
 //! - [`sweep`] empties the placements that those have superseded.
 //! - [`work`] is every gateway's record of what its searches read.
 
+mod election;
 mod sweep;
 mod watch;
 mod work;
 
 pub(crate) use work::{ReadWork, Work};
 
-use crate::status::ReadHealth;
-use crate::{Gateway, Shared, deadline};
+use crate::{Gateway, deadline};
 use epochal_coordinator::Intent;
-use epochal_model::{Error, Field, IndexId, NodeState, Term, WordHash};
+use epochal_model::{Error, Field, IndexId, Term, WordHash};
 use futures::future::join3;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,8 +70,9 @@ impl Gateway {
 
     pub(crate) async fn tend_hot_terms(self) {
         self.0.coordinator.laid_out(0).await;
+        let election = election::Election::default();
         let until = async |in_charge| {
-            while self.0.is_in_charge().await != in_charge {
+            while election.is_won(&self.0).await != in_charge {
                 sleep(ELECT_EVERY).await;
             }
         };
@@ -83,22 +85,5 @@ impl Gateway {
                 _ = join3(watch::run(&self, &rates), sweep::run(&self, &rates), self.tend_sets()) => {}
             }
         }
-    }
-}
-
-impl Shared {
-    /// Whether none of the gateways before this one in the roster is running. One that is catching up can do the job.
-    async fn is_in_charge(&self) -> bool {
-        let roster = self.coordinator.roster();
-        for (node, _) in roster.members().filter(|(_, member)| member.roles.gateway) {
-            if self.rpc.is_me(roster.peer(node)) {
-                return true;
-            }
-            let health = timeout(PATIENCE, self.rpc.call(roster.peer(node), &ReadHealth)).await;
-            if matches!(health, Ok(Ok(health)) if !matches!(health.state, NodeState::Failed(_))) {
-                return false;
-            }
-        }
-        false
     }
 }
