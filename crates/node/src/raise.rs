@@ -57,7 +57,10 @@ impl Node {
                         self.client.order(Order::FinishUpgrade, Some(roster.version), Instant::now() + TIMEOUT).await;
                 }
                 Err(obstacle) if obstacle != last_logged => {
-                    tracing::warn!("this node serves nothing until all nodes have started on this build: {obstacle}");
+                    tracing::warn!(
+                        "this node serves nothing until all nodes have started on this build: {obstacle}. \
+                         Only the old build can remove a node"
+                    );
                     last_logged = obstacle;
                 }
                 Err(_) => {}

@@ -35,7 +35,7 @@ use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
-use crate::{Incarnation, Joined, Roster, Seat};
+use crate::{Incarnation, Roster, Seat};
 use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Seating, Standing};
 use epochal_events::{Event, emit};
@@ -214,7 +214,10 @@ impl Coordinator {
                 None => Command::Register(registration),
             },
             Operation::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
-            Operation::Change(change) => Command::Change(change),
+            Operation::Change(change) => match version_gate::check(&change, &self.ledger.state.lock().roster) {
+                Ok(()) => Command::Change(change),
+                Err(reason) => return Answer::Changed(Err(reason)),
+            },
         };
         match self.consensus.propose(command).await {
             Ok(Applied::Answer(answer)) => answer,
