@@ -54,12 +54,16 @@ struct Partitions {
     partitionings: Vec<epochal_model::Partitioning>,
     wanted: Option<u16>,
     repartitioning: bool,
+    obstacle: Option<String>,
 }
 
 impl Partitions {
     /// How their number is changing, if it is.
     fn change(&self) -> Option<String> {
         let newest = self.partitionings.last()?.count;
+        if let Some(obstacle) = &self.obstacle {
+            return Some(format!("the {newest} new partitions wait for their documents, since {obstacle}"));
+        }
         match self.wanted {
             _ if self.repartitioning => Some(format!("the documents are being sent to {newest} new partitions")),
             Some(wanted) => {

@@ -42,6 +42,8 @@ pub struct Status {
     pub wanted_partitions: Option<u16>,
     /// Whether the newest partitions are still being filled.
     pub is_repartitioning: bool,
+    /// What that waits for, if it does.
+    pub repartitioning_obstacle: Option<String>,
     /// The groups, oldest first. There are several groupings only while their number changes.
     pub groupings: Vec<Grouping>,
     /// How many groups there should be, if the newest do not suit the term nodes.

@@ -68,6 +68,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
             "partitionings": status.partitionings,
             "wanted": status.wanted_partitions,
             "repartitioning": status.is_repartitioning,
+            "obstacle": status.repartitioning_obstacle,
         },
         "groups": {
             "groupings": status.groupings,

@@ -561,3 +561,17 @@ fn a_conversion_stops_short_of_the_reserve() {
         cluster.await_status(GATEWAY, |status| status.has_all_shards && status.converting.is_empty()).await;
     });
 }
+
+#[test]
+fn a_repartitioning_names_the_one_disk_that_it_waits_for() {
+    let shape = Shape::new(["gcdt"; 3]).with_sets(2).with_ordered_partitions();
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        fill(cluster).await;
+        cluster.repartition(GATEWAY, 3).await.unwrap().unwrap();
+        let tight = cluster.impose(&[2], &[DiskNearlyFull]);
+        let status = cluster.await_status(1, |status| status.repartitioning_obstacle.is_some()).await;
+        assert_eq!(status.repartitioning_obstacle.unwrap(), "c0 has too little room on its disk");
+        cluster.lift(tight);
+        assert_eq!(cluster.await_repartitioned(1).await.repartitioning_obstacle, None);
+    });
+}

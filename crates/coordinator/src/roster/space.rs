@@ -85,11 +85,14 @@ impl Roster {
         )))
     }
 
-    /// Whether a node that is getting new partitions is short of space. No majority excuses it, since the transfer can wait.
-    pub fn lacks_room_for_transfer(&self) -> bool {
-        let newest = self.layout.iter().flat_map(|layout| layout.newest_partitions().replicas.iter().flatten());
-        !self.blocking_writes.is_empty()
-            || newest.copied().any(|node| self.is_short_of_space(node) && !self.is_lost(node))
+    /// Why new partitions are not being filled, if that is for want of space. No majority excuses a node that is getting some,
+    /// since the transfer can wait.
+    pub fn obstacle_to_repartitioning(&self) -> Option<String> {
+        let layout = self.layout.as_ref().filter(|layout| layout.partitions_being_filled().is_some())?;
+        let receivers = layout.newest_partitions().replicas.iter().flatten();
+        let mut short = receivers.filter(|&&node| self.is_short_of_space(node) && !self.is_lost(node));
+        let name = &self.member(*short.next().or(self.blocking_writes.first())?).name;
+        Some(format!("{name} has too little room on its disk"))
     }
 
     fn names(&self, nodes: &[NodeId]) -> String {

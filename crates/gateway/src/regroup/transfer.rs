@@ -20,9 +20,15 @@ const MAX_STRETCH: usize = 64;
 const IDLE: Duration = Duration::from_millis(200);
 
 pub(super) async fn run(gateway: &Gateway) {
+    let mut last_obstacle = None;
     loop {
         sleep(IDLE).await;
         let roster = gateway.0.coordinator.roster();
+        let obstacle = roster.obstacle_to_repartitioning();
+        if let Some(obstacle) = obstacle.as_ref().filter(|_| obstacle != last_obstacle) {
+            tracing::warn!("the repartitioning must wait: {obstacle}");
+        }
+        last_obstacle = obstacle;
         let Some(to) = roster.layout.as_ref().and_then(|layout| layout.partitions_being_filled()) else { continue };
         if let Err(error) = fill(gateway, to).await {
             tracing::debug!("the transfer to {to} is put off: {error}");
@@ -37,8 +43,8 @@ async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
     let mut stretch = 1;
     let mut left = advance(gateway, None).await?;
     while let Some((index, before)) = left {
-        if gateway.0.coordinator.roster().lacks_room_for_transfer() {
-            return Err(ErrorKind::DisksFull.because("some disk is short of space"));
+        if let Some(obstacle) = gateway.0.coordinator.roster().obstacle_to_repartitioning() {
+            return Err(ErrorKind::DisksFull.because(obstacle));
         }
         let began = Instant::now();
         let is_probe = duty_cycle.wants_probe();

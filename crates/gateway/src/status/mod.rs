@@ -162,6 +162,7 @@ impl Gateway {
             partitionings: roster.layout.iter().flat_map(|it| &it.partitionings).map(|it| it.partitions).collect(),
             wanted_partitions: roster.wanted_partitions(),
             is_repartitioning: roster.layout.as_ref().and_then(Layout::partitions_being_filled).is_some(),
+            repartitioning_obstacle: roster.obstacle_to_repartitioning(),
             groupings,
             wanted_groups: roster.wanted_groups(),
             regrouping,
