@@ -124,3 +124,18 @@ fn an_evacuation_needs_a_known_zone_three_other_nodes_and_cluster_version_8() {
         });
     }
 }
+
+#[test]
+fn a_member_that_lacks_the_only_peer_with_a_vote_names_the_cure() {
+    Simulation::run(0, Shape::new(["gc dt"; 3]), async |Simulation { cluster, .. }| {
+        let pause = cluster.impose(&LOST, &[Frozen]);
+        let status = cluster.await_status(2, |status| status.vacant_seat.is_some()).await;
+        assert_eq!(status.obstacles, [""; 0]);
+        sleep(SECOND).await;
+        let loss = cluster.impose(&[0], &[Down]);
+        cluster.lift(pause);
+        cluster.await_status(2, |status| status.obstacles.iter().any(|it| it.contains("--lost-for-good"))).await;
+        cluster.lift(loss);
+        cluster.await_status(2, |status| status.obstacles.is_empty() && status.vacant_seat.is_none()).await;
+    });
+}

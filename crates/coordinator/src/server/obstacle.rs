@@ -1,8 +1,8 @@
-//! Tells operators why a member takes no part, and what cures that.
+//! Tells operators why a member takes no part or finds no leader, and what cures that.
 
 use super::Coordinator;
 use super::ledger::Reached;
-use epochal_consensus::Obstacle;
+use epochal_consensus::{Obstacle, Standing};
 
 impl Coordinator {
     /// In words that stand alone, for the log of any node and for the status.
@@ -21,14 +21,16 @@ impl Coordinator {
                 [seat] if has_state => format!(
                     "{waiting}. Start that one with its disk. Any other way loses acknowledged writes if the disk of \
                      either running member is an older copy. If that is certainly not so, start that one with an empty \
-                     disk, or start {me} once with `--without-seed {}`",
+                     disk, or start {me} once with `--without-seed {}`. If its own seat is vacant, that is not enough: \
+                     the status then says what is",
                     self.seeds[seat]
                 ),
                 [_] => format!("{waiting}. Start that one with its disk, since the disk at {me} is empty"),
                 _ => format!("{waiting}. Start them, with their disks"),
             }
         };
-        Some(match self.consensus.obstacle()? {
+        let Some(obstacle) = self.consensus.obstacle() else { return self.lack_of_votes(address) };
+        Some(match obstacle {
             Obstacle::Silent { peers, has_state } => {
                 let silent = Vec::from_iter(peers.iter().copied().map(address)).join(" and ");
                 let mismatches = peers.iter().filter_map(|&seat| self.rpc.mismatch(&self.members[seat]));
@@ -50,6 +52,24 @@ impl Coordinator {
                      back, or accept the loss with `epochal salvage`"
                 )
             }
+        })
+    }
+
+    /// Beside a seat without a vote, a member that takes part can still do nothing without the third.
+    fn lack_of_votes(&self, address: impl Fn(usize) -> String) -> Option<String> {
+        let excluded = self.consensus.seating().excluded().filter(|&seat| seat != self.me)?;
+        let partner = (0..self.members.len()).find(|seat| ![self.me, excluded].contains(seat))?;
+        let is_stuck = *self.standing.borrow() == Standing::Following(None)
+            && self.watchdog.misses_leader(self.host.now())
+            && !self.rpc.is_responsive(&self.members[partner]);
+        let ([me, excluded, awaited], seed) = ([self.me, excluded, partner].map(address), &self.seeds[partner]);
+        is_stuck.then(|| {
+            format!(
+                "the coordinator's member at {me} waits for {awaited}, since the seat of {excluded} is vacant and has no \
+                 vote. Start {awaited} with its disk. Any other way loses acknowledged writes if the disk at {me} is an \
+                 older copy. If that is certainly not so, start {awaited} with an empty disk. Or else make sure that it \
+                 never runs again with its own, and start another member once with `--without-seed {seed} --lost-for-good`"
+            )
         })
     }
 
