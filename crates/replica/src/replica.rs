@@ -14,6 +14,7 @@ use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Wal, off_the_workers};
 use epochal_store::{Commons, Damage, Options, Snapshot, Store, Unreadable, lacks_manifest};
 use parking_lot::Mutex;
+use std::sync::atomic::AtomicBool;
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -38,6 +39,8 @@ pub(crate) struct Replica {
     pub hurry_until: Mutex<Duration>,
     /// Of the epochs by which it is behind, while it is far behind.
     pub countdown: Countdown,
+    /// Whether it was far behind as it began to apply its latest epoch.
+    pub is_lagging: AtomicBool,
     /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
     pub gap: Mutex<Option<String>>,
     /// That of the last epoch which a partition has applied since it was opened.
@@ -110,6 +113,7 @@ impl Replica {
             logged_at_start: logged,
             jobs: Jobs::new(host),
             hurry_until: Mutex::default(),
+            is_lagging: AtomicBool::new(false),
             countdown: Countdown::default(),
             gap: Mutex::default(),
             fingerprint: Mutex::default(),

@@ -1,8 +1,9 @@
 //! What a replica that is behind may cost the network, and its peers.
 
 use epochal_model::{Action, Error, Expect, NodeState, Schema, UnknownFields, Write};
-use epochal_sim::Condition::{DiskRoom, Down, SlowDisk, SlowNetwork};
+use epochal_sim::Condition::{DiskRoom, Down, Frozen, SlowDisk, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
+use futures::future::{join, join_all};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -22,7 +23,11 @@ async fn create_index(cluster: &Cluster) {
 }
 
 async fn write(cluster: &Cluster, id: usize) -> Result<(), Error> {
-    let action = Action::Index(format!(r#"{{"pad":"{}"}}"#, "x".repeat(DOCUMENT_BYTES)).into());
+    write_bytes(cluster, id, DOCUMENT_BYTES).await
+}
+
+async fn write_bytes(cluster: &Cluster, id: usize, bytes: usize) -> Result<(), Error> {
+    let action = Action::Index(format!(r#"{{"pad":"{}"}}"#, "x".repeat(bytes)).into());
     let write = Write {
         index: JUNK.into(),
         expect: Expect::Index,
@@ -76,4 +81,44 @@ fn the_log_that_is_kept_for_a_slow_replica_gives_way_before_writes_are_refused()
             cluster.lift(cramped);
         });
     }
+}
+
+#[test]
+fn a_replica_that_has_just_caught_up_takes_writes_at_once() {
+    let shape = Shape::new(["g c dt"; 3]).with_sets(1).with_memory(768 << 20);
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        let writes = join_all((0..1000).map(async |number| {
+            sleep(number * SECOND / 25).await;
+            let began = tokio::time::Instant::now();
+            write(cluster, 0).await.unwrap();
+            began.elapsed()
+        }));
+        let faults = async {
+            cluster.hold(&[LAGGARD], &[Frozen], 30 * SECOND).await;
+            sleep(SECOND / 2).await;
+            assert!(cluster.comes_to_serve(LAGGARD).await);
+            cluster.hold(&PEERS[..1], &[Down], 6 * SECOND).await;
+        };
+        let longest = join(writes, faults).await.0.into_iter().max().unwrap();
+        assert!(longest < SECOND / 2, "a write took {longest:?}");
+    });
+}
+
+#[test]
+fn bulks_that_failed_in_an_outage_take_no_room_from_those_after_it() {
+    let shape = Shape::new(["gc d t"; 3]).with_sets(4).with_memory(768 << 20);
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        let outage = cluster.impose(&PEERS, &[Down]);
+        sleep(10 * SECOND).await;
+        let retries = (0..40).map(async |number| {
+            sleep(number * SECOND).await;
+            write_bytes(cluster, 0, 1 << 20).await.unwrap_err();
+        });
+        join_all(retries).await;
+        cluster.lift(outage);
+        cluster.await_serving().await;
+        write_bytes(cluster, 0, 1 << 20).await.unwrap();
+    });
 }

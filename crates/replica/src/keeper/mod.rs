@@ -33,6 +33,7 @@ use epochal_compat::Since;
 use epochal_coordinator::Incarnation;
 use epochal_model::{Epoch, ReplicaSet};
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -254,6 +255,7 @@ impl Keeper<'_> {
             }
             let sealed = self.sealed();
             let began = host.now();
+            self.replica.is_lagging.store(self.replica.is_far_behind(sealed), Relaxed);
             self.apply_guarded(record, sealed).await?;
             let (room, took) = ((began - fetched).as_micros(), (host.now() - began).as_micros());
             tracing::trace!(target: "epochs", set = %self.set, epoch = self.next_epoch().0, bytes, room, took, "applied");

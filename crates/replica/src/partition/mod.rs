@@ -191,8 +191,8 @@ impl Partition {
         let parcels = packer.map(Packer::pack).transpose()?.unwrap_or_default();
 
         // All that was made stays in memory until the horizon passes it, so new slices have to wait for it. But what is
-        // replayed at a start is passed soon.
-        if self.replica.durable().is_some() {
+        // replayed at a start or caught up on is passed soon, and the peers have held it to their rate.
+        if self.replica.durable().is_some() && !self.replica.is_lagging.load(Relaxed) {
             // What is counted takes five times its size in memory. A block of changes takes only its size, and a distinct
             // keyword far more.
             let counted = |(table, rows): &(IndexId, Bytes)| rows.len() / if table.is_volume() { 5 } else { 1 };
