@@ -176,11 +176,6 @@ pub struct Node {
 }
 
 impl Node {
-    /// Whether it is part of any majority.
-    pub fn is_needed(&self) -> bool {
-        !self.holds.is_empty() || self.is_member()
-    }
-
     /// Whether it is one of the coordinator's three.
     pub fn is_member(&self) -> bool {
         self.roles.iter().any(|role| role == "coordinator")

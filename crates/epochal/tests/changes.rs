@@ -130,6 +130,29 @@ fn a_lost_zone_is_evacuated_so_that_one_more_node_may_fail_and_later_gets_its_re
 }
 
 #[test]
+fn a_data_node_is_restarted_and_replaced_beside_the_dead_member_of_an_evacuated_zone() {
+    let cluster = Cluster::start(6);
+    let client = cluster.client(0);
+    let ledger = Ledger::create(&client);
+    ledger.write_and_find(&client);
+    cluster.kill(2);
+    cluster.kill(5);
+    stdout(cluster.run(&["nodes", "evacuate", "c"]));
+    stdout(cluster.run(&["cluster", "restart", "a2"]));
+    cluster.kill(4);
+    stdout(cluster.run(&["cluster", "replace", "b2"]));
+    assert_refused(cluster.run(&["cluster", "restart", "b1"]), "c1 in zone c is unreachable");
+    ledger.verify(&client);
+}
+
+#[test]
+fn starting_a_cluster_again_drops_no_snapshot_folder_in_silence() {
+    let cluster = Cluster::start_with(&["--snapshot-folder", "/srv/snapshots"]);
+    stdout(cluster.run(&["cluster", "up", "--snapshot-folder", "/srv/snapshots"]));
+    assert_refused(cluster.run(&["cluster", "up", "--snapshot-folder", "/srv/others"]), "[snapshots]");
+}
+
+#[test]
 fn a_dead_coordinator_is_replaced_at_its_address_or_at_another() {
     let cluster = Cluster::start(3);
     let client = cluster.client(0);

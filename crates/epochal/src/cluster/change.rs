@@ -152,8 +152,10 @@ impl Cluster {
             // After an evacuation, it has peers in its own zone too.
             let held = status.node(&node.name).map_or(&[][..], |it| &it.holds);
             let is_peer = |other: &Node| other.name != node.name && other.holds.iter().any(|set| held.contains(set));
+            let is_member = node.roles.contains(&Role::Coordinator);
+            let is_needed = |other: &Node| !other.holds.is_empty() || is_member && other.is_member();
             let mut others =
-                status.nodes.iter().filter(|other| other.zone != node.zone && other.is_needed() || is_peer(other));
+                status.nodes.iter().filter(|other| other.zone != node.zone && is_needed(other) || is_peer(other));
             match others.find(|other| other.state != "serving") {
                 Some(other) => bail!("{} in zone {} is {}", other.name, other.zone, other.state),
                 None => Ok(()),

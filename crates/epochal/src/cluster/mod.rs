@@ -18,6 +18,7 @@ pub use start::{SERVE_TIMEOUT, tail_of_log};
 use crate::client::Client;
 use crate::security::Security;
 use crate::settings::{Sets, Settings};
+use crate::stores::Stores;
 use anyhow::{Context, Result, ensure};
 use directory::{Directory, Entry, Lock, Remote};
 use epochal_node::cluster_in;
@@ -84,6 +85,15 @@ impl Cluster {
             "this cluster was made with other flags for security; it is now set by the files in {}",
             path.join("config").display()
         );
+        if !shape.snapshots.is_empty() {
+            let stores = shape.snapshots.absolute()?;
+            let has_them = |own: &Stores| stores.clone().or(own.clone()) == *own;
+            ensure!(
+                cluster.settings()?.iter().all(|(_, node)| has_them(&node.snapshots)),
+                "to change a cluster's --snapshot-folder or --s3-clients, set `folders` or `s3_clients` under [snapshots] \
+                 in its config/*.toml"
+            );
+        }
         let count = cluster.names().count();
         let first = cluster.urls().into_iter().next().unwrap_or_default();
         let Shape { nodes, port, .. } = *shape;
