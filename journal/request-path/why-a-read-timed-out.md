@@ -22,7 +22,7 @@ The read also keeps how long it waited for its epoch, for its turn, and for its 
 
 **What it gets wrong.**
 
-- The check is of all sets. A costly count gets a 503 while a partition that it does not need is wholly down.
+- The check is of all sets. A costly count gets a 503 while a partition that it does not need is wholly down. [That has since been mended](../bugs/v8-r24-a-count-blamed-a-set-that-it-did-not-need.md).
 - It is made from the gateway. If two groups cannot reach each other in any zone, while the gateway reaches both, the search gets a 429.
 - With a `timeout` of some tens of milliseconds, a frozen set may not be found out in time.
 

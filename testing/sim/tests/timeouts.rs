@@ -70,3 +70,12 @@ fn too_much_work_is_the_reads_own_fault_beside_a_dead_zone_and_after_an_outage()
         cluster.lift(down);
     });
 }
+
+#[test]
+fn a_read_does_not_blame_sets_that_it_has_not_needed() {
+    play(async |cluster| {
+        let _down = cluster.impose(&cluster.shape.having(|roles| roles.documents), &[Condition::Down]);
+        let _slow = cluster.impose(&cluster.shape.having(|roles| roles.terms), &[Condition::SlowSteps(5 * SECOND)]);
+        assert_eq!(read(cluster, 3 * SECOND).await, Err(Error::timed_out()));
+    });
+}

@@ -8,6 +8,7 @@ use epochal_replica::messages::{Fetch, Wanted};
 use epochal_replica::{Hedge, Phase};
 use futures::future::{BoxFuture, try_join_all};
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Keeps each request's work, and the size of its reply, within bounds.
 pub(super) const MAX_DOCUMENTS_IN_A_FETCH: usize = 256;
@@ -58,6 +59,7 @@ impl Reader {
         }
         let versions = Vec::from_iter(hits.iter().map(|hit| (partitions.partition_of(hit.slot), hit.seq)));
         let _step = self.attempt.turn.step(1).await?;
+        self.attempt.needs.partitions.store(true, Relaxed);
         let fetch = async {
             let Some(leaves) = leaves else {
                 let page = || FetchPage { index: index.id, epoch: self.epoch, filter: filter.clone(), versions };

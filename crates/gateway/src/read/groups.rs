@@ -8,6 +8,7 @@ use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, Index, Searc
 use epochal_replica::messages::{Insistence, Origin, RunStep, StepReply};
 use epochal_replica::{Hedge, Phase};
 use epochal_search::{Answer, Groups, Limits, Plan, Step};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -59,6 +60,7 @@ impl Groups for IndexAtEpoch<'_> {
                 true => Hedge::SoonIfSilent,
                 false => Hedge::Soon,
             };
+            self.reader.attempt.needs.groups.store(true, Relaxed);
             let reply = self.reader.gateway.routes.run_step(&mut request, hedge).await;
             let StepReply { answer, timing, work } = reply.ok_or_else(|| self.reader.outlive())?;
             timeline.add_work(work);

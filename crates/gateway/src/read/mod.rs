@@ -130,6 +130,8 @@ struct Attempt {
     outlived: AtomicBool,
     /// The stored scripts of the epoch, if they have changed since.
     scripts: std::sync::OnceLock<epochal_model::StoredScripts>,
+    /// Shared by all attempts of the read.
+    needs: Arc<overdue::Needs>,
 }
 
 /// What a read may spend, over all of its attempts.
@@ -343,6 +345,7 @@ impl Gateway {
             timeline,
             outlived: AtomicBool::new(false),
             scripts: Default::default(),
+            needs: resources.progress.lock().needs.clone(),
         });
         let gateway = self.0.clone();
         let catalog = view.catalog.clone();
@@ -684,6 +687,7 @@ impl Reader {
     where
         R: epochal_platform::rpc::Request<Reply = Result<T, Refusal>>,
     {
+        self.attempt.needs.of_kind(set).store(true, Relaxed);
         self.gateway.routes.ask(set, request, hedge).await.ok_or_else(|| self.outlive())
     }
 

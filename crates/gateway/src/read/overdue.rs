@@ -2,12 +2,14 @@
 //!
 //! Clients send the second kind again and shun the gateway, which would only multiply the first. The read itself cannot
 //! tell them apart, since a step that is slow looks just like one that waits for another group. So when a read has used
-//! two thirds of its time, the gateway has the health of every replica set checked.
+//! two thirds of its time, the gateway has the health of every replica set checked. It blames one only if
+//! the read has asked some set of that kind.
 
 use crate::read::{ReadOptions, Resources};
 use crate::{Gateway, Shared, punctual};
 use epochal_model::{Epoch, Error, ErrorKind, Layout, ReplicaSet};
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeSet, pin::Pin, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -27,9 +29,22 @@ pub(crate) struct Health {
 
 impl Health {
     /// What was found before a read began says nothing of it.
-    fn set_out_of_reach(&self, began: Instant) -> Option<ReplicaSet> {
+    fn set_out_of_reach(&self, began: Instant, needs: &Needs) -> Option<ReplicaSet> {
         self.checked.filter(|&at| at + MIN_CHECK_INTERVAL >= began)?;
-        self.out_of_reach.first().copied()
+        self.out_of_reach.iter().copied().find(|&set| needs.of_kind(set).load(Relaxed))
+    }
+}
+
+/// The kinds of set that a read has asked. A group may ask any other on its behalf.
+#[derive(Default)]
+pub(super) struct Needs {
+    pub partitions: AtomicBool,
+    pub groups: AtomicBool,
+}
+
+impl Needs {
+    pub fn of_kind(&self, set: ReplicaSet) -> &AtomicBool {
+        if matches!(set, ReplicaSet::Group(_)) { &self.groups } else { &self.partitions }
     }
 }
 
@@ -47,6 +62,7 @@ pub(super) enum Activity {
 pub(super) struct Progress {
     /// That of its latest attempt.
     epoch: Option<Epoch>,
+    pub needs: Arc<Needs>,
     activity: Activity,
     since: Instant,
     spent: [Duration; 3],
@@ -54,7 +70,13 @@ pub(super) struct Progress {
 
 impl Progress {
     pub fn new() -> Progress {
-        Progress { epoch: None, activity: Activity::Waiting, since: Instant::now(), spent: Default::default() }
+        Progress {
+            epoch: None,
+            needs: Arc::default(),
+            activity: Activity::Waiting,
+            since: Instant::now(),
+            spent: Default::default(),
+        }
     }
 
     pub fn begin_attempt(&mut self, epoch: Epoch) {
@@ -107,7 +129,7 @@ impl Gateway {
         };
         let mut progress = progress.lock();
         let lacks_epoch = progress.epoch.is_none() && min_epoch > Some(self.0.watermarks.last_epoch());
-        match (progress.main_activity(), self.0.health.lock().set_out_of_reach(began)) {
+        match (progress.main_activity(), self.0.health.lock().set_out_of_reach(began, &progress.needs)) {
             (Activity::Waiting, _) if !self.is_connected() => unavailable("no majority of the coordinator is in reach"),
             (Activity::Waiting, _) if timeout <= ORDINARY_WAIT && !lacks_epoch => Error::timed_out(),
             (Activity::Waiting, _) => unavailable("the epoch is not yet visible, or the coordinator is slow to answer"),
