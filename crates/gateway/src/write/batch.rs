@@ -32,7 +32,7 @@ use std::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// How long a batch waits for a silent relay. Half of each is more than the usual wait, so few batches ping it.
 const STAGING_PATIENCE: Duration = Duration::from_millis(100);
@@ -159,7 +159,7 @@ impl BatchTask {
             let (roster, stagers) = match staged.unwrap_or_else(|_| Err(not_sealed().into())) {
                 Ok(staged) => staged,
                 Err(why) => {
-                    self.unstage(sliced);
+                    self.unstage(&sliced);
                     return Err(why);
                 }
             };
@@ -196,12 +196,18 @@ impl BatchTask {
                     self.gateway.coordinator.learn_roster(Some(roster));
                     self.reopen_claims();
                 }
-                Err(Unanswered::NeverSealed) => return Err(not_sealed().into()),
+                Err(Unanswered::NeverSealed) => {
+                    self.unstage(&sliced);
+                    return Err(not_sealed().into());
+                }
                 Err(Unanswered::PutOff(wait)) => {
-                    self.unstage(sliced);
+                    self.unstage(&sliced);
                     return Err(Unsealed::PutOff(wait));
                 }
-                Err(Unanswered::Unknown) => return Err(outcome_unknown().into()),
+                Err(Unanswered::Unknown) => {
+                    self.call_off(&sliced);
+                    return Err(outcome_unknown().into());
+                }
             }
         }
     }
@@ -214,19 +220,48 @@ impl BatchTask {
 
     /// Only for a batch of which no proposal can be sealed. Left to their deadline, the slices of those that time out in a flood
     /// would take all the room, and later batches would time out for want of it.
-    fn unstage(&self, Sliced { id: batch, slices, .. }: Sliced) {
-        let gateway = self.gateway.clone();
-        let sizes = Vec::from_iter(slices.into_iter().map(|(partition, slice)| (partition, slice.len())));
-        let tell = async move {
-            sleep(UNSTAGE_AFTER).await;
+    fn unstage(&self, sliced: &Sliced) {
+        self.gateway.host.spawn(self.unstaging(sliced)).detach();
+    }
+
+    /// For a batch that may yet be sealed. Log time stands still in an outage, so the slices of all retries would outlast it together.
+    /// An id is decided only once, so if an empty proposal gets in under the batch's, the batch never will.
+    fn call_off(&self, sliced: &Sliced) {
+        // There can be thousands of those, and they take little room.
+        if sliced.is_small() {
+            return;
+        }
+        let (gateway, unstaging) = (self.gateway.clone(), self.unstaging(sliced));
+        let empty = Proposal::new(sliced.id, sliced.deadline, Intent::Nothing);
+        let call_off = async move {
+            let verdict = loop {
+                gateway.watermarks.confirm(gateway.watermarks.last_epoch().next()).await;
+                if let Ok(verdict) = gateway.coordinator.propose(empty.clone(), Instant::now() + UNSTAGE_AFTER).await {
+                    break verdict;
+                }
+                if gateway.watermarks.last_time() > empty.deadline {
+                    return;
+                }
+            };
+            if matches!(verdict, Verdict::Decided(Decision { outcome: Ok(Outcome::Done), .. })) {
+                unstaging.await;
+            }
+        };
+        self.gateway.host.spawn(call_off).detach();
+    }
+
+    fn unstaging(&self, sliced: &Sliced) -> impl Future<Output = ()> + use<> {
+        let (gateway, batch, due) = (self.gateway.clone(), sliced.id, Instant::now() + UNSTAGE_AFTER);
+        let sizes = Vec::from_iter(sliced.slices.iter().map(|(&partition, slice)| (partition, slice.len())));
+        async move {
+            sleep_until(due).await;
             let roster = gateway.coordinator.roster();
             for (partition, bytes) in sizes {
                 for &node in roster.replicas(ReplicaSet::Partition(partition)) {
                     drop(send(&gateway.rpc, roster.peer(node), bytes, &Unstage { partition, batch }));
                 }
             }
-        };
-        self.gateway.host.spawn(tell).detach();
+        }
     }
 
     /// Only for a batch that was turned away. A request that cannot be aimed fails alone, and leaves it.
