@@ -3,7 +3,7 @@
 
 use crate::Bookmark;
 use bytes::Bytes;
-use epochal_model::{Epoch, Error, IndexId, WallTime};
+use epochal_model::{Epoch, Error, FillChange, IndexId, IndexTemplate, StoredScripts, WallTime};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
@@ -94,6 +94,17 @@ pub enum JobEffect {
     /// [Follow](JobEffect::Follow) the first index to copy it to the second, which the job has made. If the job is refused,
     /// delete that again, unless somebody has come to use it. From cluster version 9.
     CopyToNew(IndexId, IndexId),
+    /// Finish a restore's fills, and have its templates and scripts replace their namesakes. From cluster version 9.
+    Reveal(FillChange, Arc<GlobalState>),
+}
+
+/// What a backup holds beside its indexes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GlobalState {
+    /// Of both kinds.
+    pub templates: Vec<Arc<IndexTemplate>>,
+    /// The stored ones.
+    pub scripts: StoredScripts,
 }
 
 /// The indexes whose changes a job reads.

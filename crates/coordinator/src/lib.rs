@@ -28,8 +28,8 @@ pub use catalog::{
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::{Config as Seat, VACATE_AFTER};
 pub use job::{
-    Followed, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
-    Switch,
+    Followed, GlobalState, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep,
+    NewJob, RunId, Switch,
 };
 pub use messages::{Headroom, Incarnations, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{

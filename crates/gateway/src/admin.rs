@@ -216,6 +216,17 @@ impl Gateway {
         self.0.define(intent, terms, &self.due(terms.key, timeout)).await.map(drop)
     }
 
+    /// Refuses the templates and the scripts of a backup, unless all of them could be restored now.
+    pub async fn check_global_state(&self, saved: &crate::GlobalState, timeout: Duration) -> Result<(), Error> {
+        let version =
+            if self.is_at(ClusterVersion::V9, timeout).await? { ClusterVersion::V9 } else { ClusterVersion::V8 };
+        let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        let restored = view.catalog.global_state_with(saved, version)?;
+        let [old, new] =
+            [&view.catalog.templates, &restored.templates].map(|all| all.iter().map(|it| it.weight()).sum());
+        check_growth(&view.catalog, (0, usize::saturating_sub(new, old)), self.memory())
+    }
+
     /// Forgets index templates.
     pub async fn delete_templates(
         &self,
@@ -605,10 +616,6 @@ fn not_pinned() -> Error {
 
 /// What is restored may pass the limits on weight, but not what a node with so much memory can hold.
 fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(), Error> {
-    /// While the catalog changes, a node has some eight copies of it.
-    const MEMORY_FOR_A_BYTE: usize = 16;
-    /// All of it must fit in one frame.
-    const MAX_WEIGHT: usize = 512 << 20;
     let (mappings, templates) = match intent {
         Intent::CreateIndex(_, _, schema, _) | Intent::CreateToFill(_, _, schema, _) => (schema.weight_in_memory(), 0),
         // A restore repeats all of a mapping to add to it.
@@ -629,6 +636,15 @@ fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(),
         }
         _ => (0, 0),
     };
+    check_growth(catalog, (mappings, templates), memory)
+}
+
+/// The same, given how much weight is added.
+fn check_growth(catalog: &Catalog, (mappings, templates): (usize, usize), memory: usize) -> Result<(), Error> {
+    /// While the catalog changes, a node has some eight copies of it.
+    const MEMORY_FOR_A_BYTE: usize = 16;
+    /// All of it must fit in one frame.
+    const MAX_WEIGHT: usize = 512 << 20;
     let most = (memory / MEMORY_FOR_A_BYTE).min(MAX_WEIGHT);
     let weight = catalog.weight_to_restore(mappings, templates);
     if weight > most.max(catalog.weight_to_restore(0, 0)) {

@@ -29,8 +29,8 @@ pub use admin::{Remapped, Terms};
 pub use admission::Work;
 pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, MAX_ALIASES, Pin, PinInfo};
 pub use epochal_coordinator::{
-    Followed, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
-    Switch,
+    Followed, GlobalState, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep,
+    NewJob, RunId, Switch,
 };
 pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
 pub use epochal_replica::{Phase, Timing};

@@ -4,7 +4,7 @@ use crate::Step;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::Pin;
+use epochal_gateway::{JobInfo, Pin, Work};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value as Json;
 use std::time::Duration;
@@ -21,6 +21,8 @@ pub trait Job: Sized + Send + Sync + 'static {
     const REPLAYS: bool = false;
     /// Whether it may run without a record, for as long as it is quick or the cluster is before version 8.
     const MAY_BE_UNRECORDED: bool = false;
+    /// Its steps wait while its gateway turns such requests away.
+    const GIVES_WAY_TO: Option<Work> = Some(Work::Write);
 
     /// What the kind needs of its node, such as settings.
     type Context: Send + Sync + 'static;
@@ -30,6 +32,11 @@ pub trait Job: Sized + Send + Sync + 'static {
     /// Reads the request, when that arrives and again whenever the job is resumed. The runner has taken
     /// `wait_for_completion` and `requests_per_second`.
     fn parse(context: &Self::Context, request: &mut Request<'_>) -> Result<Self>;
+
+    /// Whether this gateway should take over a job that has no lease.
+    fn is_fit(&mut self, _task: &JobInfo) -> impl Future<Output = bool> + Send {
+        async { true }
+    }
 
     /// For operators.
     fn description(&self) -> String;

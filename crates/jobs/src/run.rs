@@ -110,7 +110,7 @@ impl<J: Job> Run<J> {
     async fn advance(&mut self, standing: J::Cursor, refusals: u32) -> Result<Next<J::Cursor>> {
         let of_job = J::longest_pause(&standing);
         let is_unlisted = self.step.key.is_some() && !self.step.is_on_record();
-        self.step.take_turn(of_job.or(is_unlisted.then_some(RENEWAL))).await;
+        self.step.take_turn(of_job.or(is_unlisted.then_some(RENEWAL)), J::GIVES_WAY_TO).await;
         if of_job.is_none() && !self.step.is_within_rate() {
             return Ok(Next { stage: Stage::Running(standing), progress: None, is_provisional: J::REPLAYS });
         }
@@ -156,7 +156,7 @@ impl<J: Job> Run<J> {
             }
         };
         self.step.stuck_since = None;
-        let progress = Some(self.progress(&cursor));
+        let progress = Some(self.progress(if let Some(Stage::Running(next)) = &stage { next } else { &cursor }));
         let is_provisional = lacks_batch || matches!(stage, Some(Stage::New));
         Ok(Next { stage: stage.unwrap_or(Stage::Running(cursor)), progress, is_provisional })
     }
@@ -279,7 +279,10 @@ impl<J: Job> Run<J> {
 async fn heartbeat(gateway: Gateway, job: JobId, run: RunId, news: watch::Sender<News>) {
     loop {
         sleep(HEARTBEAT).await;
-        if let Ok(JobState { job: Some(job), .. }) = gateway.change_job(job, JobChange::Hold(run), JOB_LEASE).await {
+        let lets_go = news.borrow().lets_go;
+        if !lets_go
+            && let Ok(JobState { job: Some(job), .. }) = gateway.change_job(job, JobChange::Hold(run), JOB_LEASE).await
+        {
             news.send_modify(|news| news.job = Some(job));
         }
     }

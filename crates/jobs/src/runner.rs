@@ -141,7 +141,10 @@ async fn resume<J: Job>(context: Arc<J::Context>, gateway: Gateway, info: JobInf
     account.charge(request.body.len())?;
     let sender = (key.owner.0.unwrap_or_default(), key.application.0);
     let sent = Sent::new(gateway.clone(), request, sender, account, deadline)?;
-    let job = J::parse(&context, &mut sent.whole()?)?;
+    let mut job = J::parse(&context, &mut sent.whole()?)?;
+    if !job.is_fit(&info).await {
+        return Ok(());
+    }
     let id = RunId(gateway.host().random());
     let state = gateway.change_job(info.id, JobChange::Hold(id), JOB_LEASE).await?;
     if state.job.as_ref().is_some_and(|job| job.run == Some(id)) {

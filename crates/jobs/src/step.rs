@@ -80,6 +80,8 @@ pub(crate) struct News {
     /// Whether it waits out failures, and so no longer ends with its client's `timeout`.
     pub is_patient: bool,
     pub job: Option<JobInfo>,
+    /// Whether it lets its lease run out.
+    pub lets_go: bool,
 }
 
 /// A job's surroundings during a step.
@@ -203,6 +205,15 @@ impl Step {
         self.be_patient();
     }
 
+    /// Waits for something that this gateway lacks. Meanwhile another that [is fit](crate::Job::is_fit) may take the job over.
+    pub async fn without_lease<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        self.news.send_modify(|news| news.lets_go = true);
+        let outcome = wait.await;
+        self.news.send_modify(|news| news.lets_go = false);
+        self.be_patient();
+        outcome
+    }
+
     /// Counts documents against `requests_per_second`.
     pub fn count(&mut self, documents: usize) {
         self.last.1 += documents as u64;
@@ -284,7 +295,7 @@ impl Step {
 
     /// Waits until the next step is within the rate, but no longer than `longest`. Then waits until the gateway has room for
     /// it beside its clients' requests.
-    pub(crate) async fn take_turn(&mut self, longest: Option<Duration>) {
+    pub(crate) async fn take_turn(&mut self, longest: Option<Duration>, work: Option<Work>) {
         let (mut news, end) = (self.news.subscribe(), Instant::now() + longest.unwrap_or(LONGEST_WAIT));
         while Instant::now() < self.next_turn().min(end) && !self.is_cancelled() {
             let began = Instant::now();
@@ -293,7 +304,7 @@ impl Step {
         }
         if self.is_patient() {
             self.be_patient();
-            while let Err(overloaded) = self.gateway().admit(Work::Write)
+            while let Some(Err(overloaded)) = work.map(|work| self.gateway().admit(work))
                 && self.wait_out(overloaded.into()).await.is_ok()
             {}
             self.be_patient();

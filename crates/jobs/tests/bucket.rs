@@ -26,6 +26,9 @@ pub struct Bucket {
     dice: Arc<Mutex<fastrand::Rng>>,
     failures_in_1000: Arc<AtomicU32>,
     delay: Arc<Mutex<Duration>>,
+    /// The node that calls it through this clone, and one whose calls all fail.
+    caller: Option<usize>,
+    cut_off: Arc<Mutex<Option<usize>>>,
 }
 
 impl Bucket {
@@ -33,8 +36,16 @@ impl Bucket {
 
     pub fn new(seed: u64) -> Bucket {
         let dice = Arc::new(fastrand::Rng::with_seed(seed).into());
-        let (files, trap, lost_listings, failures_in_1000, delay) = Default::default();
-        Bucket { files, trap, lost_listings, dice, failures_in_1000, delay }
+        let (files, trap, lost_listings, failures_in_1000, delay, cut_off) = Default::default();
+        Bucket { files, trap, lost_listings, dice, failures_in_1000, delay, caller: None, cut_off }
+    }
+
+    pub fn seen_by(&self, node: usize) -> Bucket {
+        Bucket { caller: Some(node), ..self.clone() }
+    }
+
+    pub fn cut_off(&self, node: usize) {
+        *self.cut_off.lock() = Some(node);
     }
 
     /// Has so many of each thousand requests lost, and as many of the replies.
@@ -98,7 +109,8 @@ impl Bucket {
         let longest = if self.dice.lock().u32(..100) == 0 { 2000 } else { 20 };
         let time = Duration::from_millis(self.dice.lock().u64(..longest)) + *self.delay.lock();
         tokio::time::sleep(time).await;
-        match self.dice.lock().u32(..1000) < self.failures_in_1000.load(Relaxed) {
+        let is_cut_off = self.caller.is_some() && self.caller == *self.cut_off.lock();
+        match self.dice.lock().u32(..1000) < self.failures_in_1000.load(Relaxed) || is_cut_off {
             true => Err(Error::Generic { store: Bucket::NAME, source: "the connection was lost".into() }),
             false => Ok(()),
         }

@@ -39,6 +39,11 @@ pub struct Rig<'a> {
 
 /// Plays a story for each of a few seeds, or of as many as `SEEDS` says.
 pub fn for_seeds(usual: u64, shape: impl Fn() -> Shape, story: impl AsyncFn(&Rig)) {
+    for_seeds_within(LIMIT, usual, shape, story);
+}
+
+/// The same, for a story that takes longer.
+pub fn for_seeds_within(limit: Duration, usual: u64, shape: impl Fn() -> Shape, story: impl AsyncFn(&Rig)) {
     for seed in 0..std::env::var("SEEDS").map_or(usual, |count| count.parse().unwrap()) {
         Simulation::run(seed, shape(), async |simulation| {
             let offset: u64 = std::env::var("SEED_OFFSET").map_or(0, |offset| offset.parse().unwrap());
@@ -55,7 +60,7 @@ pub fn for_seeds(usual: u64, shape: impl Fn() -> Shape, story: impl AsyncFn(&Rig
             tokio::select! {
                 biased;
                 never = rig.start_runners() => match never {},
-                told = timeout(LIMIT, story(&rig)) => told.expect("the story ends"),
+                told = timeout(limit, story(&rig)) => told.expect("the story ends"),
             }
         });
     }
@@ -78,7 +83,7 @@ impl Rig<'_> {
             for node in self.cluster.shape.gateways().into_iter().filter(|it| !self.runners.borrow().contains_key(it)) {
                 let mut jobs = None;
                 let life = self.cluster.run_on(node, |gateway| {
-                    let open_buckets = [(Bucket::NAME.into(), Arc::new(self.bucket.clone()) as _)].into();
+                    let open_buckets = [(Bucket::NAME.into(), Arc::new(self.bucket.seen_by(node)) as _)].into();
                     jobs =
                         Some(Snapshots::start(Jobs::start(&gateway), Settings { open_buckets, ..Settings::default() }));
                     pending()

@@ -2,12 +2,15 @@
 
 mod global_state;
 mod history;
+mod stops;
 mod stores;
 
 use crate::bucket::Bucket;
 use crate::changes::shape;
 use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Contents, Sellers, reshape};
+use epochal_compat::{ClusterVersion, Supported};
+use epochal_sim::Shape;
 use futures::future::{join, join3};
 use object_store::ObjectStoreExt;
 use serde_json::{Value as Json, json};
@@ -15,6 +18,10 @@ use std::cell::Cell;
 use tokio::time::{Instant, sleep};
 
 const DOCUMENTS: usize = 60;
+
+fn shape_at_version_8() -> Shape {
+    shape().of_build(Supported { newest: ClusterVersion::V8, ..Supported::BUILD })
+}
 
 async fn add_vault(rig: &Rig<'_>) {
     let settings = json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "30s"});
@@ -26,6 +33,13 @@ async fn add_vault(rig: &Rig<'_>) {
 async fn add_hourly_vault(rig: &Rig<'_>) {
     let settings = json!({"bucket": Bucket::NAME, "continuous": true});
     rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+    await_coverage(rig, 0).await;
+}
+
+/// The same, so that this gateway runs the backup.
+async fn add_vault_at_gateway_0(rig: &Rig<'_>) {
+    let definition = json!({"type": "s3", "settings": {"bucket": Bucket::NAME, "continuous": true}});
+    rig.send(0, "PUT /_snapshot/vault", None, &definition.to_string()).await.unwrap();
     await_coverage(rig, 0).await;
 }
 

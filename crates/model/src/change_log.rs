@@ -103,6 +103,8 @@ impl Schema {
     pub const CHANGES: &str = "changes";
     /// The setting for how long they are kept. Its value is a number of seconds, with an `s`.
     pub const CHANGES_RETENTION: &str = "changes_retention";
+    /// Its default, and for how long changes wait for a continuous backup in any case.
+    pub const USUAL_CHANGES_RETENTION: Duration = Duration::from_secs(10 * 60);
 
     /// Whether the changes are to have the old documents, unless the settings ask for no changes.
     pub fn wanted_changes(&self) -> Option<bool> {
@@ -112,6 +114,6 @@ impl Schema {
     /// For how long changes are kept, in log time.
     pub fn changes_retention(&self) -> Duration {
         let seconds = self.settings.get(Schema::CHANGES_RETENTION).and_then(|it| it.strip_suffix('s')?.parse().ok());
-        Duration::from_secs(seconds.unwrap_or(10 * 60))
+        seconds.map_or(Schema::USUAL_CHANGES_RETENTION, Duration::from_secs)
     }
 }

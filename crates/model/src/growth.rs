@@ -299,6 +299,12 @@ impl Schema {
     /// The one of those that also keeps an index from being deleted, and its definition from changing.
     pub const READ_ONLY: &str = "blocks.read_only";
 
+    /// Those that it has.
+    pub fn write_blocks(&self) -> Vec<String> {
+        let has = |name: &&str| self.settings.get(*name).is_some_and(|value| value == "true");
+        Schema::WRITE_BLOCKS.into_iter().filter(has).map(String::from).collect()
+    }
+
     /// One of those that it has.
     #[inline]
     pub fn write_block(&self) -> Option<&'static str> {

@@ -14,14 +14,14 @@ use crate::{Snapshots, alarm, create, delete};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{Followed, JobEffect, JobInfo};
+use epochal_gateway::{Followed, JobEffect, JobInfo, Work};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const BETWEEN_SEGMENTS: Duration = Duration::from_secs(1);
 /// After a snapshot that has failed, the next begins no sooner.
@@ -30,6 +30,8 @@ const BETWEEN_TRIES: Time = 30_000;
 const BETWEEN_RELEASES: Duration = Duration::from_secs(10);
 /// It looks this often whether it still has a snapshot to go on from.
 const BETWEEN_CHECKS: Duration = Duration::from_secs(5);
+/// When a store is back for all, the gateway that has been waiting for it has so long to go on.
+const HEAD_START: Duration = Duration::from_secs(5);
 
 pub struct Continuous {
     snapshots: Snapshots,
@@ -69,6 +71,8 @@ pub struct Progress {
 
 impl Job for Continuous {
     const KIND: &'static str = epochal_jobs::CONTINUOUS_BACKUP;
+    /// It must keep up with whatever is acknowledged.
+    const GIVES_WAY_TO: Option<Work> = None;
 
     type Context = Snapshots;
     type Cursor = Progress;
@@ -88,6 +92,18 @@ impl Job for Continuous {
         })
     }
 
+    async fn is_fit(&mut self, task: &JobInfo) -> bool {
+        if status(task, "error").is_null() {
+            return true;
+        } else if !self.snapshots.probing.lock().insert(self.run) {
+            return false;
+        }
+        let is_fit = !self.lacks_its_store().await;
+        sleep(HEAD_START).await;
+        self.snapshots.probing.lock().remove(&self.run);
+        is_fit
+    }
+
     fn description(&self) -> String {
         description(&self.repository, self.run)
     }
@@ -100,8 +116,11 @@ impl Job for Continuous {
     async fn advance(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
         sleep_until(self.next_turn).await;
         self.next_turn = Instant::now() + BETWEEN_SEGMENTS;
-        let all = Repository::all(step.gateway(), step.time_left()).await?;
-        let Some(repository) = all.into_iter().find(|it| it.name == self.repository && it.run == self.run) else {
+        if progress.error.is_some() && step.without_lease(self.await_store(progress.epoch)).await {
+            // To keep the cursor tells whether the job is still this gateway's.
+            return Ok(None);
+        }
+        let Some(repository) = self.definition(step.time_left()).await? else {
             return Ok(Some(Stage::ended(Reply::ok(&json!({"saved_epoch": progress.epoch})))));
         };
         let Some(stream) = progress.stream.clone() else {
@@ -217,6 +236,34 @@ impl Progress {
 }
 
 impl Continuous {
+    /// `None` once it is to end.
+    async fn definition(&self, timeout: Duration) -> Result<Option<Repository>> {
+        let all = Repository::all(&self.snapshots.gateway, timeout).await?;
+        Ok(all.into_iter().find(|it| it.name == self.repository && it.run == self.run))
+    }
+
+    /// Whether it has a store, to which this gateway cannot write.
+    async fn lacks_its_store(&self) -> bool {
+        let Ok(Some(repository)) = self.definition(BETWEEN_CHECKS).await else { return false };
+        let Snapshots { settings, gateway, .. } = &self.snapshots;
+        async { repository.open(settings, gateway).await?.probe().await }.await.is_err()
+    }
+
+    /// Waits until this gateway can write to the store, or another has saved more. Tells whether it has had to.
+    async fn await_store(&self, saved: Epoch) -> bool {
+        let mut has_waited = false;
+        while self.lacks_its_store().await {
+            has_waited = true;
+            alarm::repeat();
+            let tasks = running_tasks(&self.snapshots.gateway, BETWEEN_CHECKS).await.unwrap_or_default();
+            if tasks.get(&self.description()).is_some_and(|task| status(task, "saved_epoch") != saved.0) {
+                break;
+            }
+            sleep(BETWEEN_SEGMENTS).await;
+        }
+        has_waited
+    }
+
     async fn see_to_snapshots(
         &mut self,
         step: &Step,

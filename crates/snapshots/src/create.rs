@@ -18,9 +18,9 @@ use epochal_api::shared::{Selection, count_documents};
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
-use epochal_gateway::{Pin, PinUse, ReadOptions, Reader};
+use epochal_gateway::{Pin, PinUse, ReadOptions, Reader, Work};
 use epochal_jobs::{Job, Stage, Step};
-use epochal_model::{Document, Epoch, Index, IndexId, PartitionId, Seq};
+use epochal_model::{Document, Epoch, ErrorKind, Index, IndexId, PartitionId, Seq};
 use epochal_platform::in_proportion_to;
 use futures::stream::{FuturesOrdered, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,7 @@ struct Moved {
 
 impl Job for Create {
     const KIND: &'static str = "cluster:admin/snapshot/create";
+    const GIVES_WAY_TO: Option<Work> = Some(Work::Read);
 
     type Context = Arc<Settings>;
     type Cursor = Progress;
@@ -145,7 +146,7 @@ impl Job for Create {
         step.note_pin(pin);
         let (started, this, copies) = (store.now(), &*self, gateway.copies());
         let survey = |reader: Reader| async move { own_fault(this.survey(&reader, copies).await) };
-        let (definitions, indexes, partitions) = step.request().read(at(pin, step), survey).await?.value?;
+        let (definitions, indexes, partitions) = step.request().read(at(pin, step.time_left()), survey).await?.value?;
 
         let uuid = format!("{:016x}{:016x}", gateway.host().random(), gateway.host().random());
         let head = Head {
@@ -164,7 +165,7 @@ impl Job for Create {
             streams: is_anchored.then_some(streams),
         };
         let write = async {
-            let begun = announce(&store, head, &indexes).await?;
+            let begun = announce(&store, head, pin, &indexes).await?;
             Result::Ok((begun, store.put_json(&folder(&uuid), &definitions).await?))
         };
         let (begun, definitions) = tokio::select! {
@@ -315,6 +316,27 @@ pub fn description(repository: &str, name: &str) -> String {
     format!("snapshot [{repository}:{name}]")
 }
 
+/// The UUIDs of this cluster's snapshots that nobody is taking any more, although they tell of no failure.
+pub async fn without_a_run(request: &Request<'_>, repository: &str, begun: &[Begun]) -> Result<BTreeSet<String>> {
+    let Request { gateway, deadline, .. } = *request;
+    let mut unpinned = Vec::new();
+    for Begun { head, pin, failure, .. } in begun {
+        if failure.is_some() || gateway.cluster() != Some(head.cluster) {
+            continue;
+        } else if let Some(pin) = *pin {
+            match gateway.read(at(pin, deadline.left()), |_| async { Ok(()) }).await {
+                Ok(_) => continue,
+                Err(error) if error.kind == ErrorKind::PinMissing => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        unpinned.push(head);
+    }
+    let tasks = running_tasks(gateway, deadline.left()).await?;
+    unpinned.retain(|head| !tasks.contains_key(&description(repository, &head.name)));
+    Ok(unpinned.into_iter().map(|head| head.uuid.clone()).collect())
+}
+
 /// A snapshot as OpenSearch shows it, given its manifest or else why it has failed, if it has.
 pub fn describe(head: &Head, end: std::result::Result<&Manifest, Option<&str>>) -> Json {
     let (ended, count) = (end.map_or(0, |it| it.ended), head.index_names.len());
@@ -364,18 +386,18 @@ fn folder(uuid: &str) -> String {
     format!("objects/{uuid}")
 }
 
-fn at(pin: Pin, step: &Step) -> ReadOptions {
-    ReadOptions { min_epoch: None, pin: Some(PinUse { pin, keep_alive: None }), timeout: step.time_left() }
+fn at(pin: Pin, timeout: Duration) -> ReadOptions {
+    ReadOptions { min_epoch: None, pin: Some(PinUse { pin, keep_alive: None }), timeout }
 }
 
 /// Chooses the parent, and keeps sweeps from its objects.
-async fn announce(store: &Store, head: Head, indexes: &[(IndexId, Option<u64>)]) -> Result<Begun> {
+async fn announce(store: &Store, head: Head, pin: Pin, indexes: &[(IndexId, Option<u64>)]) -> Result<Begun> {
     // The newest of those that have the most of these indexes.
     let shared = |it: &Manifest| indexes.iter().filter(|(id, _)| it.indexes.contains_key(id)).count();
     let manifests = store.roots().await?.manifests.into_iter();
     let parent = manifests.filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
     let anchor = head.is_anchored.then(|| anchor_path(&head.name, &head.uuid));
-    let (path, mut begun) = (begun_path(&head.name, &head.uuid), Begun { head, parent, failure: None });
+    let (path, mut begun) = (begun_path(&head.name, &head.uuid), Begun { head, parent, failure: None, pin: Some(pin) });
     store.replace_root(&path, &begun).await?;
     if let Some(anchor) = anchor {
         store.replace_root(&anchor, &json!({})).await?;
@@ -435,12 +457,13 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
                 Ok((page.documents, page.next, index))
             };
             let account = shared.request().account.part();
-            let (mut documents, next, index) = shared.gateway().read_for(&account, at(pin, shared), scan).await?.value;
+            let (mut documents, next, index) =
+                shared.gateway().read_for(&account, at(pin, shared.time_left()), scan).await?.value;
             account.overdraw(3 * documents.iter().map(Document::bytes).sum::<usize>());
             from = next.unwrap_or(below);
             pages += 1;
             let (store, folder) = (store.clone(), folder.clone());
-            let (gateway, options) = (shared.gateway().clone(), at(pin, shared));
+            let (gateway, options) = (shared.gateway().clone(), at(pin, shared.time_left()));
             let save = async move {
                 let old = download(&store, pieces).await?;
                 account.overdraw(old.iter().map(|(_, text)| text.len()).sum());

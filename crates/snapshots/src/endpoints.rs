@@ -13,12 +13,13 @@ use crate::store::{IF_ABSENT, Store};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{MoreEndpoints, Route, route};
+use epochal_api::shared::indexes::refuse_unless_applied;
 use epochal_api::shared::{Cell, Table};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
-use epochal_gateway::{Gateway, JobInfo};
+use epochal_gateway::{Bookmark, Gateway, JobInfo};
 use epochal_jobs::{Job, Jobs};
-use epochal_model::Pattern;
+use epochal_model::{IdempotencyKey, Pattern};
 use futures::future::{BoxFuture, FutureExt};
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Uri};
@@ -38,6 +39,8 @@ pub struct Snapshots {
     pub(crate) gateway: Gateway,
     /// The earliest time that a continuous backup was last seen to have reached.
     pub(crate) covered_until: Arc<Mutex<Option<Time>>>,
+    /// The continuous backups whose stores it is trying, to see whether it should take them over.
+    pub(crate) probing: Arc<Mutex<BTreeSet<u64>>>,
     pub(crate) settings: Arc<Settings>,
 }
 
@@ -81,8 +84,8 @@ impl MoreEndpoints for Snapshots {
 impl Snapshots {
     /// Has a runner resume this crate's jobs too.
     pub fn start(jobs: Jobs, settings: Settings) -> Snapshots {
-        let (gateway, covered_until) = (jobs.gateway().clone(), Arc::default());
-        let snapshots = Snapshots { jobs: jobs.clone(), gateway, covered_until, settings: Arc::new(settings) };
+        let (gateway, covered_until, probing) = (jobs.gateway().clone(), Arc::default(), Arc::default());
+        let snapshots = Snapshots { jobs: jobs.clone(), gateway, covered_until, probing, settings: Arc::new(settings) };
         let context = Arc::new(snapshots.settings.clone());
         jobs.add_kind::<Create>(context.clone());
         jobs.add_kind::<Restore>(context.clone());
@@ -104,11 +107,14 @@ impl Snapshots {
         request.params.ignore(TIMEOUTS);
         request.params.finish()?;
         let mut repository = Repository::parse(name, request.object("repository")?)?;
-        let Request { gateway, deadline, .. } = request;
+        let (Request { gateway, deadline, .. }, key) = (&request, request.key_of_whole()?);
         gateway.require_version_8("[_snapshot]", deadline.left()).await?;
         let old = Repository::all(gateway, deadline.left()).await?;
         let old = old.into_iter().find(|it| it.name == name && it.place == repository.place);
-        repository.identity = Some(self.check(&request, &repository, old.as_ref()).await?);
+        repository.identity = match self.check(&request, &repository, old.as_ref()).await {
+            Ok(identity) => Some(identity),
+            Err(failure) => return refuse_unless_applied(&request, key, failure).await.map(|()| acknowledged()),
+        };
 
         let tasks = running_tasks(gateway, deadline.left()).await?;
         let running = old.map(|it| it.run).filter(|&run| tasks.contains_key(&continuous::description(name, run)));
@@ -116,12 +122,12 @@ impl Snapshots {
             repository.run = running.unwrap_or(gateway.host().random() >> 1 | 1);
         }
         let definition = serde_json::to_string(&repository).expect("it serializes").into();
-        gateway.set_repository(name.into(), Some(definition), None, deadline.left()).await?;
+        gateway.set_repository(name.into(), Some(definition), key, deadline.left()).await?;
         if repository.is_continuous && running.is_none() {
             // The definition stands, so if this fails, the supervisors start it.
             let _ = self.start_backup(&repository).await;
         }
-        Ok(Reply::ok(&json!({"acknowledged": true})))
+        Ok(acknowledged())
     }
 
     /// Gives the store's identity. One that is registered is never set up again, since it may only be unmounted.
@@ -168,16 +174,18 @@ impl Snapshots {
         request.params.ignore(TIMEOUTS);
         request.finish_without_body()?;
         let store = Repository::find(&request, name).await?.open(&self.settings, request.gateway).await?;
-        // In this order, so that a snapshot that ends meanwhile is not taken for dead.
-        let tasks = running_tasks(request.gateway, request.deadline.left()).await?;
-        let roots = store.roots().await?;
+        let mut roots = store.roots().await?;
+        let dead = create::without_a_run(&request, name, &roots.begun).await?;
+        if !dead.is_empty() {
+            // They may have succeeded meanwhile.
+            roots = store.roots().await?;
+        }
         let wants_current = snapshots == "_current";
         let chosen = choose_snapshots(&store, &roots, if wants_current { "*" } else { snapshots }, ignores_missing)?;
 
         let mut shown = BTreeMap::new();
         for begun in &roots.begun {
-            let is_own = request.gateway.cluster() == Some(begun.head.cluster);
-            let is_dead = is_own && !tasks.contains_key(&create::description(name, &begun.head.name));
+            let is_dead = dead.contains(&begun.head.uuid);
             let failure =
                 begun.failure.as_deref().or(is_dead.then_some("its task has ended; the gateway's log says why"));
             shown.insert(begun.head.name.as_str(), create::describe(&begun.head, Err(failure)));
@@ -276,10 +284,29 @@ async fn get_repositories(mut request: Request<'_>, names: &str) -> Result<Reply
 
 /// Their files stay.
 async fn delete_repositories(mut request: Request<'_>, names: &str) -> Result<Reply> {
-    for repository in choose_repositories(&mut request, names).await? {
-        request.gateway.set_repository(repository.name, None, None, request.deadline.left()).await?;
+    let Request { gateway, deadline, owner, application, .. } = request;
+    let key = request.key_of_whole()?;
+    let mut doomed = match choose_repositories(&mut request, names).await {
+        Err(failure) if failure.status == 404 => None,
+        chosen => Some(Vec::from_iter(chosen?.into_iter().map(|it| it.name))),
+    };
+    // All copies of the request keep to the choice of the first, and delete each of those once.
+    if let Some(key) = key {
+        let choice = Bookmark { state: json!(doomed).to_string().into(), ..Bookmark::default() };
+        let first = gateway.bookmark(choice, key, deadline.left()).await?;
+        doomed = serde_json::from_slice(&first.state).map_err(|_| Failure::panic())?;
     }
-    Ok(Reply::ok(&json!({"acknowledged": true})))
+    for name in doomed.ok_or_else(|| repository::missing(names))? {
+        let own = key.map(|key| IdempotencyKey::new(format!("{} {name}", key.key).as_bytes(), &[]));
+        gateway
+            .set_repository(name, None, own.map(|it| it.of(owner).of_application(application)), deadline.left())
+            .await?;
+    }
+    Ok(acknowledged())
+}
+
+fn acknowledged() -> Reply {
+    Reply::ok(&json!({"acknowledged": true}))
 }
 
 /// The names that an expression stands for, or else a part of it that names nothing.
@@ -325,12 +352,15 @@ pub fn segment(name: &str) -> impl Display {
     utf8_percent_encode(name, NON_ALPHANUMERIC)
 }
 
+pub fn headers_of_a_restore() -> HeaderMap {
+    HeaderMap::from_iter([(HeaderName::from_static("epochal-restoring"), HeaderValue::from_static("true"))])
+}
+
 /// Sends a job's own request to an endpoint of this gateway, as a restore.
 pub async fn call(job: Request<'_>, more: &dyn MoreEndpoints, method: &str, url: &str, body: &Json) -> Result<()> {
     let line: Option<(Method, Uri)> = method.parse().ok().zip(url.parse().ok());
     let (method, uri) = line.ok_or_else(Failure::panic)?;
-    let headers =
-        HeaderMap::from_iter([(HeaderName::from_static("epochal-restoring"), HeaderValue::from_static("true"))]);
+    let headers = headers_of_a_restore();
     let (params, account) = (Params::parse(uri.query().unwrap_or_default())?, job.account.part());
     let (body, warnings) = (body.to_string().into(), Default::default());
     let request = Request {

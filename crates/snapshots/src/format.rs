@@ -20,7 +20,7 @@
 
 use epochal_api::{backup_definition, backup_page, backup_scripts, backup_templates};
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::Reader;
+use epochal_gateway::{Pin, Reader};
 use epochal_model::{Document, Epoch, Index, IndexId, PartitionId, Seq};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
@@ -96,6 +96,9 @@ pub struct Begun {
     pub head: Head,
     pub parent: Option<Manifest>,
     pub failure: Option<String>,
+    /// While this is open, the snapshot is running, even if it has no task yet.
+    #[serde(default)]
+    pub pin: Option<Pin>,
 }
 
 /// An index's documents in a snapshot.
@@ -188,6 +191,9 @@ pub struct Interior {
     pub times: Vec<(Epoch, Time)>,
     /// From this time to its own, it is not known which epoch was the last.
     pub untimed: Option<Time>,
+    /// The indexes whose aliases have changed in it, if it does not have those of each epoch.
+    #[serde(default)]
+    pub realiased: BTreeSet<IndexId>,
 }
 
 /// A definition as it was just before an epoch, or `None` if there was none.
@@ -230,6 +236,9 @@ pub struct Definition {
     pub is_unfinished: bool,
     /// A restore had yet to reveal it, so it serves only for a later epoch.
     pub is_hidden: bool,
+    /// The settings that are given last, since it could not be filled under them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub write_blocks: Vec<String>,
 }
 
 impl Definitions {
@@ -238,7 +247,10 @@ impl Definitions {
         let define = |index: &Arc<Index>| {
             let body = backup_definition(index, reader.aliases(), copies).to_string();
             let (is_unfinished, is_hidden) = (unfinished.contains(&index.id), reader.is_hidden(index));
-            (index.name.clone(), Definition { id: index.id, body, is_unfinished, is_hidden })
+            (
+                index.name.clone(),
+                Definition { id: index.id, body, is_unfinished, is_hidden, write_blocks: index.schema.write_blocks() },
+            )
         };
         let indexes = indexes.iter().map(define).collect();
         let global =

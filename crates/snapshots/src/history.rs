@@ -92,7 +92,10 @@ fn print(revision: &Revision, epoch: Epoch, copies: usize) -> Vec<Former> {
             Arc::make_mut(&mut index).schema.truncate(extent);
         }
         let body = backup_definition(&index, aliases.iter().map(|alias| (alias, index.id)), copies).to_string();
-        (index.name.clone(), Definition { id: index.id, body, is_unfinished, is_hidden })
+        (
+            index.name.clone(),
+            Definition { id: index.id, body, is_unfinished, is_hidden, write_blocks: index.schema.write_blocks() },
+        )
     };
     let indexes = revision.indexes.iter().map(|(id, former)| Former::Index(*id, former.clone().map(define)));
     let templates = revision.templates.iter().map(|(kind, name, former)| {

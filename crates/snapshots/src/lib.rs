@@ -30,5 +30,5 @@ mod store;
 mod supervisor;
 
 pub use endpoints::Snapshots;
-pub use mappings::{restore_rules, suspend_limits, suspend_rules};
+pub use mappings::{last_settings, restore_rules, suspend_limits, suspend_rules};
 pub use settings::{S3Client, Settings};

@@ -39,6 +39,12 @@ pub fn suspend_limits(definition: &Json) -> (Map<String, Json>, Option<Json>) {
     (settings, (!later.is_empty()).then(|| later.into()))
 }
 
+/// The changes of settings that complete a filled index, in order.
+pub fn last_settings(definition: &Json, write_blocks: &[String]) -> Vec<Json> {
+    let blocks = (!write_blocks.is_empty()).then(|| write_blocks.iter().map(|name| (name, true)).collect());
+    suspend_limits(definition).1.into_iter().chain(blocks).collect()
+}
+
 fn objects_in(json: &Json) -> usize {
     json.as_object().map_or(0, |object| 1 + object.values().map(objects_in).sum::<usize>())
 }

@@ -13,6 +13,7 @@ use epochal_model::{
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// While nothing changes, a segment says so this often, in milliseconds.
@@ -61,6 +62,8 @@ struct Survey {
     lacks_changes: bool,
     /// `None` if the coordinator does not know them.
     replacements: Option<Replacements>,
+    /// See [`Interior::realiased`].
+    realiased: BTreeSet<IndexId>,
     times: Option<Vec<(Epoch, LogTime)>>,
     keeps_history: bool,
 }
@@ -81,8 +84,10 @@ impl Survey {
 
         let is_cut_short = |index| reader.floor_of_changes(index) > Some(after);
         let is_lost = indexes.iter().any(|index| is_cut_short(index.id));
-        let lacks_changes = reader.indexes_with_changes().any(is_cut_short);
-        let mut logs = std::collections::BTreeSet::from_iter(reader.indexes_with_changes());
+        let (realiased, had_brief_index) =
+            if revisions.is_none() { reader.renamings_after(after) } else { Default::default() };
+        let lacks_changes = had_brief_index || reader.indexes_with_changes().any(is_cut_short);
+        let mut logs = BTreeSet::from_iter(reader.indexes_with_changes());
         let unchanged = indexes.iter().map(|it| it.id).filter(|it| !logs.contains(it)).collect();
         logs.retain(|&index| !is_cut_short(index));
         let known = indexes.iter().chain(replacements.iter().flat_map(|it| it.deleted.values()));
@@ -95,6 +100,7 @@ impl Survey {
             is_lost,
             lacks_changes,
             replacements,
+            realiased,
             times: history.times,
             keeps_history: reader.cluster_version() >= ClusterVersion::V9,
         })
@@ -149,6 +155,7 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
     let is_quiet = known.is_some()
         && changes.is_empty()
         && !lacks_changes
+        && survey.realiased.is_empty()
         && survey.replacements.as_ref().is_none_or(Replacements::is_empty);
     // Log time never runs fast, so with this lead no epoch seems earlier than it was.
     let lead = survey.times.iter().flatten().last().map(|(_, newest)| now - newest.0 as Time);
@@ -160,7 +167,7 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         None => store.put_text(&format!("changes/{stream}/definitions"), text).await?.0,
     };
     let are_unchanged = known.is_some() || previous.as_ref().is_some_and(|it| it.definitions == definitions);
-    let is_exact = !lacks_changes && (survey.replacements.is_some() || are_unchanged);
+    let is_exact = !lacks_changes && (survey.replacements.is_some() || are_unchanged && survey.realiased.is_empty());
     let replaced = match &survey.replacements {
         Some(replacements) if is_exact => replacements.save(store, &folder, step.gateway().copies()).await?,
         _ => Vec::new(),
@@ -180,7 +187,8 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         Some(Interior { series: (first, place), .. }) if is_exact && untimed.is_none() => (first, place + 1),
         _ => (after, 0),
     };
-    let interior = Some(Interior { series, is_exact, lacks_changes, replaced, times, untimed });
+    let interior =
+        Some(Interior { series, is_exact, lacks_changes, replaced, times, untimed, realiased: survey.realiased });
     let segment = Segment { after, epoch, time, definitions, changes, interior };
     if store.create_root(&path, &segment).await? {
         let last = Last { after: Some(after), looked, lead };

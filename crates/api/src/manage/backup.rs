@@ -87,6 +87,9 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
             if unfinished.contains(&index.id) {
                 saved["unfinished"] = true.into();
             }
+            if index.schema.write_block().is_some() {
+                saved["write_blocks"] = index.schema.write_blocks().into();
+            }
             all.insert(index.name.clone(), saved);
         }
         Ok(json!({"partitions": reader.partitions()?.count, "indexes": all, "templates": templates(reader.templates()),

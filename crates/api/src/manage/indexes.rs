@@ -75,6 +75,7 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     let Request { gateway, deadline, .. } = request;
     let definition = async {
         if !ignores_templates && let Some((kind, template)) = templates::draft_for(&request, name).await? {
+            draft.has_prefixes &= template.has_prefixes;
             draft.fill_from(template, kind)?;
         }
         draft.finish(gateway.copies(), rules, request.warnings)

@@ -8,7 +8,9 @@ use crate::request::Request;
 use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_model::{ErrorKind, IndexTemplate, Pattern, TemplateKind, check_alias_name, check_index_name};
+use epochal_model::{
+    AnalysisRules, ErrorKind, IndexTemplate, Pattern, TemplateKind, check_alias_name, check_index_name,
+};
 use serde_json::{Map, Value as Json, json};
 use std::sync::Arc;
 
@@ -18,6 +20,14 @@ const MAX_PATTERN_BYTES: usize = 255;
 const WORK_FOR_A_BYTE: usize = 30;
 
 pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Result<Reply> {
+    let must_be_new = request.params.flag("create")?.unwrap_or(false);
+    let template = read(&mut request, kind, name).await?;
+    request.gateway.put_template(template, must_be_new, request.terms()?, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+/// The template that a request is to store.
+pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> Result<IndexTemplate> {
     check_index_name(name).map_err(|error| Failure::bad_request("invalid_index_template_exception", error.reason))?;
     let mut body = request.object("index template")?;
     let patterns = json::strings("index_patterns", body.require("index_patterns")?)?;
@@ -41,15 +51,14 @@ pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Re
         }
     };
     body.finish()?;
-    let must_be_new = request.params.flag("create")?.unwrap_or(false);
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
-    draft.has_prefixes = super::idle_options::has_prefixes(&request).await?;
+    draft.has_prefixes = super::idle_options::has_prefixes(request).await?;
     let rules = request.analysis_rules().await?;
-    // A template is shown as it was sent, so only a refusal can tell that it is from an older build.
-    draft.is_restored =
-        request.is_restoring() && draft.clone().finish(request.gateway.copies(), rules, &Warnings::default()).is_err();
+    if request.is_restoring() {
+        draft = as_it_was_taken(draft, request.gateway.copies(), rules);
+    }
     let Definition { sharding, schema, aliases, common_filters } =
         draft.finish(request.gateway.copies(), rules, request.warnings)?;
     aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
@@ -62,8 +71,16 @@ pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Re
     if !request.is_restoring() {
         template.check_size()?;
     }
-    request.gateway.put_template(template, must_be_new, request.terms()?, request.deadline.left()).await?;
-    Ok(Reply::ok(&json!({"acknowledged": true})))
+    Ok(template)
+}
+
+/// A template is kept as it was sent, so only a refusal can tell that it is from an older build. This has it read in the
+/// newest way that takes it.
+fn as_it_was_taken(draft: Draft, copies: usize, rules: AnalysisRules) -> Draft {
+    let ways = [(draft.has_prefixes, false), (draft.has_prefixes, true), (false, false), (false, true)];
+    let mut drafts =
+        ways.into_iter().map(|(has_prefixes, is_restored)| Draft { has_prefixes, is_restored, ..draft.clone() });
+    drafts.find(|it| it.clone().finish(copies, rules, &Warnings::default()).is_ok()).unwrap_or(draft)
 }
 
 fn take_composable(body: &mut Object, shown: &mut Json) -> Result<(u64, Draft)> {
@@ -107,7 +124,9 @@ pub async fn draft_for(request: &Request<'_>, index: &str) -> Result<Option<(Tem
     let mut shown = definition_of(request, template)?;
     let parts = if template.kind == TemplateKind::Composable { shown["template"].take() } else { shown };
     let draft = Draft::take(&mut Object::new("template", parts)?)?;
-    Ok(Some((template.kind, Draft { rules: template.schema.analyzers.rules(), ..draft })))
+    let has_prefixes = super::idle_options::has_prefixes(request).await?;
+    let draft = Draft { rules: template.schema.analyzers.rules(), has_prefixes, ..draft };
+    Ok(Some((template.kind, as_it_was_taken(draft, request.gateway.copies(), request.analysis_rules().await?))))
 }
 
 pub async fn get(mut request: Request<'_>, kind: TemplateKind, names: Option<&str>) -> Result<Reply> {

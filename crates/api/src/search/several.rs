@@ -142,7 +142,10 @@ fn merge<T>(texts: &[Vec<u8>], meter: Meter, work: impl FnOnce(&[&Json]) -> Resu
     let cost = WORK_FOR_A_BYTE * texts.iter().map(Vec::len).sum::<usize>();
     meter.spend(cost)?;
     meter.in_turn(cost, || {
-        let parts = Vec::from_iter(texts.iter().map(|text| serde_json::from_slice(text).unwrap_or(Json::Null)));
+        let parts = texts.iter().map(|text| serde_json::from_slice(&epochal_source::without_lone_surrogates(text)));
+        let parts = parts.collect::<serde_json::Result<Vec<Json>>>().map_err(|error| {
+            Failure::illegal(format!("the aggregations of several indexes cannot be added up: {error}"))
+        })?;
         work(&Vec::from_iter(&parts))
     })?
 }

@@ -155,6 +155,21 @@ impl Grounds {
 }
 
 impl Catalog {
+    /// The indexes whose aliases have changed after one epoch and up to another, as far as those can still be read.
+    pub fn realiased(&self, after: Epoch, through: Epoch) -> BTreeSet<IndexId> {
+        let is_within = |epoch| after < epoch && epoch <= through;
+        self.links
+            .iter()
+            .filter(|it| is_within(it.added) || it.removed.is_some_and(is_within))
+            .map(|it| it.index)
+            .collect()
+    }
+
+    /// Likewise, whether an index was both made and deleted.
+    pub fn had_brief_index(&self, after: Epoch, through: Epoch) -> bool {
+        self.entries.iter().any(|it| after < it.created && it.deleted.is_some_and(|deleted| deleted <= through))
+    }
+
     /// Every alias at an epoch, with its index.
     pub fn aliases_at(&self, epoch: Epoch) -> impl Iterator<Item = (&Alias, IndexId)> {
         self.links.iter().filter(move |link| link.exists_at(epoch)).map(|link| (&link.alias, link.index))

@@ -143,7 +143,10 @@ impl Tally<'_> {
                 template.weight() + WEIGHT_OF_WEIGHING + patterns(template) * others
             }
             Intent::Attach(_, text) => text.len(),
-            Intent::KeepStep(step) => step.new.as_ref().map_or(0, |new| new.request.body.len()),
+            Intent::KeepStep(step) => match &step.effect {
+                Some(crate::JobEffect::Reveal(_, saved)) => saved.templates.iter().map(|it| it.weight()).sum(),
+                _ => step.new.as_ref().map_or(0, |new| new.request.body.len()),
+            },
             _ => 0,
         }
     }

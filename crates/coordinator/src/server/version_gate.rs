@@ -48,6 +48,7 @@ pub(super) fn check(change: &Change, roster: &Roster) -> Result<(), String> {
 fn first_version(intent: &Intent) -> ClusterVersion {
     use Intent::*;
     match intent {
+        KeepStep(step) if matches!(step.effect, Some(crate::JobEffect::Reveal(..))) => ClusterVersion::V9,
         Write(_)
         | CreateIndex(..)
         | DeleteIndex(_)

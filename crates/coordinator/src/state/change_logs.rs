@@ -1,14 +1,15 @@
 //! Begins and drops the volumes of the [change logs](epochal_model::DocumentChange).
 //!
 //! A volume's rows have the seqs of its index, and it is allotted the same ones, so a repartitioning takes it along
-//! like an index. No reader can hold up a write, or keep a change beyond the retention. A job can only let it go sooner.
+//! like an index. No reader can hold up a write, or keep a change beyond the retention. A job can let it go sooner. What a
+//! continuous backup has yet to save is kept for at least the usual retention, since one index's gap would be that of all.
 
 use super::{Draft, State};
 use crate::catalog::{ChangeLog, Entry};
 use crate::job::JobId;
 use crate::proposal::{Outcome, Share};
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Epoch, IndexId, LogTime, Recording};
+use epochal_model::{Epoch, IndexId, LogTime, Recording, Schema};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -101,9 +102,12 @@ impl State {
 
     /// Raises the floors. Gives the tables to drop.
     pub(super) fn expire_volumes(&mut self) -> Vec<IndexId> {
-        let now = self.time();
+        let (now, saved) = (self.time(), self.saved_by_backups());
         let count = |log: &ChangeLog| {
-            let is_over = |volume: Volume| volume.is_unwanted || volume.last_written.1 + log.retention < now;
+            let is_over = |Volume { last_written: (epoch, time), is_unwanted, .. }| {
+                let wait = saved.filter(|&saved| saved < epoch).map(|_| Schema::USUAL_CHANGES_RETENTION);
+                is_unwanted || time + log.retention.max(wait.unwrap_or_default()) < now
+            };
             log.volumes.iter().rposition(|(table, _)| is_over(self.volumes.0.kept[table])).map(|last| last + 1)
         };
         let expired = self.catalog.change_logs.0.iter().filter_map(|(&index, log)| Some((index, count(log)?)));

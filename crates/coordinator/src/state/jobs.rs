@@ -42,6 +42,8 @@ struct Job {
     request: Option<Arc<JobRequest>>,
     follows: Option<Followed>,
     writes_to: Since<9, Vec<IndexId>>,
+    /// It needs no change up to this epoch.
+    released: Since<9, Epoch>,
 }
 
 impl PartialEq for Job {
@@ -190,6 +192,12 @@ impl State {
         self.jobs.0.running.values().any(|job| matches!(job.follows, Some(Followed::All)))
     }
 
+    /// The epoch after which a continuous backup may have yet to save changes. From cluster version 9.
+    pub(super) fn saved_by_backups(&self) -> Option<Epoch> {
+        let backups = self.jobs.0.running.values().filter(|job| matches!(job.follows, Some(Followed::All)));
+        backups.map(|job| job.released.0).min().filter(|_| self.roster.cluster_version >= ClusterVersion::V9)
+    }
+
     pub(super) fn followers(&self, index: IndexId) -> impl Iterator<Item = JobId> {
         let follows = move |job: &&Job| match job.follows {
             Some(Followed::Copied(source, _)) => source == index,
@@ -257,7 +265,11 @@ impl State {
                 }
                 Ok(())
             }
+            JobEffect::Reveal(finish, saved) => self.reveal(finish, &saved),
             JobEffect::Release(through) => {
+                if self.roster.cluster_version >= ClusterVersion::V9 {
+                    self.jobs.0.running.entry(id).and_modify(|job| job.released = Since(through));
+                }
                 self.release_changes(id, through);
                 Ok(())
             }
@@ -302,6 +314,7 @@ impl State {
             request: Some(request),
             follows: None,
             writes_to: Since::default(),
+            released: Since::default(),
         };
         self.jobs.0.running.insert(id, job);
         self.count_jobs();

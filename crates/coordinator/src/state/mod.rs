@@ -9,6 +9,7 @@ mod change_logs;
 mod conversions;
 mod copies;
 mod fills;
+mod global_state;
 mod indexes;
 mod jobs;
 mod keys;

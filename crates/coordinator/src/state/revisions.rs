@@ -134,7 +134,7 @@ fn has_only_grown(old: &Arc<Index>, new: &Arc<Index>, epoch: Epoch) -> bool {
 }
 
 /// The keys whose values differ, each with its old value.
-fn replaced<'a, K: Ord + Clone, V: PartialEq + Clone>(
+pub(super) fn replaced<'a, K: Ord + Clone, V: PartialEq + Clone>(
     old: &'a BTreeMap<K, V>,
     new: &'a BTreeMap<K, V>,
 ) -> impl Iterator<Item = (K, Option<V>)> {

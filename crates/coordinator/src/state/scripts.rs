@@ -4,7 +4,7 @@ use super::State;
 use crate::catalog::{Catalog, FormerScript, is_readable};
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Epoch, Error, ErrorKind};
+use epochal_model::{Epoch, Error, ErrorKind, StoredScripts};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// Of all together. They go to every gateway with each change of the catalog.
@@ -42,20 +42,25 @@ impl State {
             Some(source) => scripts.insert(id.clone(), source),
             None => scripts.remove(&id),
         };
-        if scripts.iter().map(|(id, source)| BYTES_FOR_EACH + id.len() + source.len()).sum::<usize>() > MAX_BYTES {
-            return refuse("the stored scripts are limited to 512 KB in all; delete some");
-        }
+        check_size(&scripts)?;
         if self.roster.cluster_version >= ClusterVersion::V9 && replaced.as_ref() != scripts.get(&id) {
-            self.keep_script(id, replaced)?;
+            self.check_room_for_former_scripts()?;
+        }
+        self.set_scripts(scripts);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn set_scripts(&mut self, scripts: StoredScripts) {
+        if self.roster.cluster_version >= ClusterVersion::V9 {
+            let old = self.catalog.scripts.0.clone();
+            super::revisions::replaced(&old, &scripts).for_each(|(id, source)| self.keep_script(id, source));
         }
         let sealed = self.sealed;
         let catalog = self.edit_catalog();
         (catalog.scripts, catalog.scripts_changed) = (Since(scripts.into()), Since(sealed));
-        Ok(Outcome::Done)
     }
 
-    /// Keeps what an id stood for until this epoch.
-    fn keep_script(&mut self, id: String, source: Option<Arc<str>>) -> Result<(), Error> {
+    fn check_room_for_former_scripts(&self) -> Result<(), Error> {
         let former = &self.catalog.former_scripts.0;
         let bytes = |it: &FormerScript| BYTES_FOR_EACH + it.id.len() + it.source.as_deref().map_or(0, str::len);
         if former.iter().map(bytes).sum::<usize>() > MAX_FORMER_BYTES {
@@ -65,10 +70,14 @@ impl State {
                 MAX_FORMER_BYTES >> 20
             )));
         }
-        let since = former.iter().rfind(|it| it.id == id).map_or(Epoch(0), |it| it.until);
+        Ok(())
+    }
+
+    /// Keeps what an id stood for until this epoch.
+    fn keep_script(&mut self, id: String, source: Option<Arc<str>>) {
+        let since = self.catalog.former_scripts.0.iter().rfind(|it| it.id == id).map_or(Epoch(0), |it| it.until);
         let kept = FormerScript { id, source, since, until: self.sealed };
         Arc::make_mut(&mut self.edit_catalog().former_scripts.0).push(kept);
-        Ok(())
     }
 
     pub(super) fn drop_unreadable_scripts(&mut self, pinned: &BTreeSet<Epoch>) {
@@ -78,4 +87,11 @@ impl State {
             Arc::make_mut(&mut self.prune_catalog().former_scripts.0).retain(readable);
         }
     }
+}
+
+pub(super) fn check_size(scripts: &StoredScripts) -> Result<(), Error> {
+    if scripts.iter().map(|(id, source)| BYTES_FOR_EACH + id.len() + source.len()).sum::<usize>() > MAX_BYTES {
+        return Err(ErrorKind::IllegalArgument.because("the stored scripts are limited to 512 KB in all; delete some"));
+    }
+    Ok(())
 }

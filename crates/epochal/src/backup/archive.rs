@@ -71,6 +71,9 @@ pub struct SavedIndex {
     /// A restore or a copy had suspended its rules for unknown fields, so the definition lacks them.
     #[serde(default, rename = "unfinished", skip_serializing_if = "std::ops::Not::not")]
     pub is_unfinished: bool,
+    /// The definition leaves out these settings, since the index could not be filled under them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub write_blocks: Vec<String>,
 }
 
 /// By numbers that grow with time.

@@ -8,7 +8,7 @@ use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_model::FillPhase;
-use epochal_snapshots::{restore_rules, suspend_limits, suspend_rules};
+use epochal_snapshots::{last_settings, restore_rules, suspend_limits, suspend_rules};
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -181,8 +181,8 @@ fn restore(
         } else {
             put_rules_back(gateways, job, own, &definition["mappings"])?;
         }
-        if let (_, Some(limits)) = suspend_limits(definition) {
-            own.ask(gateways, "PUT", "_settings", &limits.to_string())?;
+        for settings in last_settings(definition, &index.write_blocks) {
+            own.ask(gateways, "PUT", "_settings", &settings.to_string())?;
         }
         own.report_deleted(gateways, arrived)?;
         if arrived != *documents {

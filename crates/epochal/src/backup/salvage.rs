@@ -251,7 +251,14 @@ fn save(
         let definition = epochal_api::backup_definition(index, aliases, COPIES);
         let is_unfinished = remains.catalog.unfinished_at(remains.sealed).contains(&index.id);
         let (documents, files, earlier_mappings) = Default::default();
-        let saved = SavedIndex { definition, documents, files, earlier_mappings, is_unfinished };
+        let saved = SavedIndex {
+            definition,
+            documents,
+            files,
+            earlier_mappings,
+            is_unfinished,
+            write_blocks: index.schema.write_blocks(),
+        };
         manifest.indexes.insert(index.name.clone(), saved);
     }
     let mut sums = BTreeMap::new();

@@ -51,6 +51,12 @@ impl Reader {
         self.gateway.coordinator.history_after(after, self.epoch, self.catalog.version).await
     }
 
+    /// What is known even without a history, of the last seconds after an epoch: the indexes whose aliases have changed, and
+    /// whether one was both made and deleted.
+    pub fn renamings_after(&self, after: Epoch) -> (std::collections::BTreeSet<epochal_model::IndexId>, bool) {
+        (self.catalog.realiased(after, self.epoch), self.catalog.had_brief_index(after, self.epoch))
+    }
+
     /// The indexes whose logs may hold changes. Some may have been deleted.
     pub fn indexes_with_changes(&self) -> impl Iterator<Item = epochal_model::IndexId> {
         self.catalog.indexes_with_changes()

@@ -71,7 +71,7 @@ fn epochs_whose_changes_went_with_a_deleted_index_are_neither_listed_nor_restore
         rig.must("PUT /brief", json!({"settings": {"changes": "after", "changes_retention": "5s"}})).await;
         let epoch = rig.must("PUT /brief/_doc/1", json!({})).await["_epoch"].as_u64().unwrap();
         rig.must("DELETE /brief", "").await;
-        sleep(40 * SECOND).await;
+        sleep(epochal_model::Schema::USUAL_CHANGES_RETENTION + 40 * SECOND).await;
         rig.bucket.fail(0);
         sleep(10 * SECOND).await;
         let last = rig.contents("shop").await.0;
@@ -90,9 +90,7 @@ fn epochs_whose_changes_went_with_a_deleted_index_are_neither_listed_nor_restore
 fn a_time_in_an_outage_gives_the_writes_of_that_time() {
     for_seeds(2, shape, async |rig| {
         rig.load("shop", 1).await;
-        let definition = json!({"type": "s3", "settings": {"bucket": Bucket::NAME, "continuous": true}});
-        rig.send(0, "PUT /_snapshot/vault", None, &definition.to_string()).await.unwrap();
-        await_coverage(rig, 0).await;
+        add_vault_at_gateway_0(rig).await;
         rig.bucket.fail(1000);
         let mut moments = Vec::new();
         for id in 0..4 {
@@ -135,5 +133,53 @@ fn a_replay_that_is_taken_over_writes_each_change_under_its_own_mapping() {
         rig.cluster.hold(&[0], &[Condition::Down], SECOND).await;
         rig.wait_for(&task).await;
         assert_eq!(rig.get("/copy/_count?q=size:7").await["count"], 2);
+    });
+}
+
+#[test]
+fn a_change_that_is_undone_at_once_is_restored_or_before_version_9_refused() {
+    for (shape, must_restore) in [(shape as fn() -> Shape, true), (shape_at_version_8, false)] {
+        for_seeds(1, shape, async |rig| {
+            rig.load("shop", 1).await;
+            add_hourly_vault(rig).await;
+            for path in ["/shop/_alias/brief", "/brief"] {
+                // Both changes come before the next segment.
+                let held = rig.bucket.trap("PUT log", 0).await.unwrap();
+                rig.bucket.disarm();
+                rig.must(&format!("PUT {path}"), "").await;
+                let epoch = rig.contents("shop").await.0;
+                rig.must(&format!("DELETE {path}"), "").await;
+                held.send(Ok(())).unwrap();
+                sleep(10 * SECOND).await;
+                let last = rig.contents("shop").await.0;
+                rig.until("the backup goes on", async || is_listed(rig, last).await).await;
+
+                rig.must("DELETE /shop", "").await;
+                let body = json!({"epoch": epoch, "indices": "shop,brief*"}).to_string();
+                let (status, _) = rig.insist("POST /_snapshot/vault/_restore?wait_for_completion=true", &body).await;
+                assert_eq!([status == 200, is_listed(rig, epoch).await], [must_restore; 2], "{path}");
+                match must_restore {
+                    true => _ = rig.must(&format!("DELETE {path}"), "").await,
+                    false => rig.load("shop", 1).await,
+                }
+            }
+            remove_vault(rig).await;
+        });
+    }
+}
+
+#[test]
+fn the_epoch_of_a_snapshot_without_the_global_state_is_restored_with_it() {
+    for_seeds(1, shape, async |rig| {
+        add_hourly_vault(rig).await;
+        rig.must("PUT /_index_template/logs", json!({"index_patterns": ["logs-*"]})).await;
+        let taken = run(rig, "PUT /_snapshot/vault/bare", json!({"include_global_state": false})).await.unwrap();
+        let epoch = taken["snapshot"]["epoch"].as_u64().unwrap();
+        await_coverage(rig, epoch).await;
+        rig.must("DELETE /_index_template/logs", "").await;
+        let body = json!({"epoch": epoch, "indices": "-*", "include_global_state": true});
+        run(rig, "POST /_snapshot/vault/_restore", body).await.unwrap();
+        rig.get("/_index_template/logs").await;
+        remove_vault(rig).await;
     });
 }

@@ -1,18 +1,40 @@
-//! Restores the templates and the stored scripts, one in each step.
+//! Restores the templates and the stored scripts. The coordinator takes all of them as it reveals the indexes.
 //!
-//! They have no hidden phase, so clients may write them meanwhile. A step writes one only if it is still as the step before
-//! saw it. So a step that is taken again does not undo what a client has stored since its first try.
+//! Before cluster version 9, they are checked together, and then written one in each step. Clients may write them meanwhile.
+//! A step writes one only if it is still as the step before saw it. So a step that is taken again does not undo what a client
+//! has stored since its first try.
 
 use super::send;
-use crate::endpoints::segment;
+use crate::endpoints::{headers_of_a_restore, segment};
 use crate::format::Definitions;
 use crate::segments::fresh;
 use crate::store::sha256;
+use epochal_api::request::Request;
+use epochal_api::shared::read_template;
 use epochal_dsl::failure::Result;
-use epochal_gateway::Reader;
+use epochal_gateway::{GlobalState, Reader};
 use epochal_jobs::Step;
+use epochal_model::TemplateKind;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
+
+/// Fails unless the cluster could take all of them now.
+pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
+    let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
+    let mut templates = Vec::new();
+    for template in saved.templates.as_array().into_iter().flatten() {
+        let kind = if template["api"] == "_template" { TemplateKind::Legacy } else { TemplateKind::Composable };
+        let (headers, account) = (&headers_of_a_restore(), &step.request().account.part());
+        let (body, warnings) = (template["definition"].to_string().into(), &Default::default());
+        let mut request = Request { headers, account, body, warnings, ..step.request() };
+        templates.push(read_template(&mut request, kind, &text(&template["name"])).await?.into());
+    }
+    let scripts = saved.scripts.as_object().into_iter().flatten();
+    let scripts = scripts.map(|(id, body)| (id.clone(), text(&body["script"]["source"]).into())).collect();
+    let state = GlobalState { templates, scripts };
+    step.gateway().check_global_state(&state, step.time_left()).await?;
+    Ok(state)
+}
 
 /// The one that is to be written next.
 #[derive(Clone, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use epochal_dsl::failure::Result;
 use epochal_jobs::Step;
 use epochal_json::Raw;
 use epochal_model::{
-    Account, Action, Epoch, ErrorKind, Expect, ExternalVersion, Extras, FillToken, Write, WriteOutcome,
+    Account, Action, Epoch, Error, ErrorKind, Expect, ExternalVersion, Extras, FillToken, Write, WriteOutcome,
 };
 use epochal_platform::in_proportion_to;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,8 +23,9 @@ const BATCH_BYTES: usize = 128 << 10;
 pub const BATCHES_AT_ONCE: usize = 64;
 const PIECES_AT_ONCE: usize = 8;
 const SPANS_FOR_A_STEP: usize = 64;
-/// How often a batch that a busy cluster has refused is sent, before the whole step is taken again.
-const TRIES: u32 = 8;
+const BYTES_FOR_A_STEP: usize = 32 << 20;
+/// Between the tries of a batch that a busy cluster refuses.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// An index is loaded once for each earlier mapping that its documents name, and then for all the other documents.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -68,17 +69,36 @@ pub async fn snapshot(step: &mut Step, plan: &mut Plan, at: Position, count: &mu
         Some(mapping) => plan.map(step, at.index, mapping).await?,
         None => plan.map_as_in(step, at.index, &plan.manifest.definitions.clone()).await?,
     }
-    let pieces = list.spans.iter().skip(at.span).take(SPANS_FOR_A_STEP).flat_map(|span| &span.pieces);
+    let spans = spans_for_a_step(list.spans.get(at.span..).unwrap_or_default(), step.rate());
+    let largest = spans.iter().map(|span| span.text_bytes).max().unwrap_or(0);
+    let at_once = (room(step) / largest.max(1)).clamp(1, PIECES_AT_ONCE);
+    let pieces = spans.iter().flat_map(|span| &span.pieces);
     let loads = Vec::from_iter(pieces.map(|piece| load_piece(step, &plan.store, plan.token(at.index), piece, number)));
-    let loaded: Vec<usize> = stream::iter(loads).buffer_unordered(PIECES_AT_ONCE).try_collect().await?;
+    let loaded: Vec<usize> = stream::iter(loads).buffer_unordered(at_once).try_collect().await?;
     step.count(loaded.iter().sum());
     *count += loaded.iter().sum::<usize>() as u64;
-    let span = at.span + SPANS_FOR_A_STEP;
+    let span = at.span + spans.len();
     Ok(Some(if span < list.spans.len() {
         Position { span, ..at }
     } else {
         Position { list: at.list + 1, span: 0, ..at }
     }))
+}
+
+/// How many bytes of documents may be on their way at once.
+pub fn room(step: &Step) -> usize {
+    step.gateway().memory() / 64
+}
+
+/// A step takes no further span once it has a second's worth of `requests_per_second`.
+fn spans_for_a_step(rest: &[Span], rate: Option<f32>) -> &[Span] {
+    let (mut bytes, mut documents) = (0, 0);
+    let has_enough = |span: &Span| {
+        bytes += span.text_bytes;
+        documents += span.pieces.iter().map(|piece| piece.documents).sum::<u64>();
+        bytes >= BYTES_FOR_A_STEP || rate.is_some_and(|rate| documents as f32 >= rate)
+    };
+    &rest[..rest.iter().position(has_enough).map_or(rest.len(), |last| last + 1).min(SPANS_FOR_A_STEP)]
 }
 
 async fn load_piece(
@@ -126,26 +146,39 @@ pub async fn write_all(step: &Step, writes: Vec<Write>, at_once: usize) -> Resul
 }
 
 async fn write_batch(step: &Step, batch: Vec<Write>) -> Result<()> {
-    let (gateway, mut tries) = (step.gateway(), 1);
-    let mut backoff = epochal_platform::Backoff(Duration::from_millis(40), Duration::MAX);
-    let outcomes = loop {
-        let account = step.request().account.part();
-        match gateway.write_for(&account, batch.clone(), step.fresh_key(), step.time_left()).await {
-            Err(error) if error.kind == ErrorKind::Overloaded && tries < TRIES => {
-                tokio::time::sleep(backoff.pause()).await;
-                tries += 1;
-            }
-            Err(error) if error.kind == ErrorKind::OverBudget => break Vec::new(),
-            outcomes => break outcomes?,
-        }
+    let (gateway, unlimited) = (step.gateway(), Account::unlimited());
+    let send = || async {
+        gateway.write_for(&step.request().account.part(), batch.clone(), step.fresh_key(), step.time_left()).await
+    };
+    let outcomes = match until_admitted(step, send).await {
+        Err(error) if error.kind == ErrorKind::OverBudget => Vec::new(),
+        outcomes => outcomes?,
     };
     let is_done = |place: usize| outcomes.get(place).is_some_and(|outcome| outcome.result.is_ok());
     // Some cluster has accepted each, so one that is refused is sent alone, and is held to no limit on its cost.
     for (_, write) in batch.into_iter().enumerate().filter(|&(place, _)| !is_done(place)) {
-        let outcomes = gateway.restore(&Account::unlimited(), write, step.fresh_key(), step.time_left()).await?;
+        let outcomes =
+            until_admitted(step, || gateway.restore(&unlimited, write.clone(), step.fresh_key(), step.time_left()))
+                .await?;
         for WriteOutcome { id, result, .. } in outcomes {
             result.map_err(|error| error.kind.because(format!("the document [{id}] cannot be restored: {error}")))?;
         }
     }
     Ok(())
+}
+
+/// Its own siblings may hold the room that a batch lacks. If it failed, the step would send all of them again.
+async fn until_admitted<T, F>(step: &Step, send: impl Fn() -> F) -> std::result::Result<T, Error>
+where
+    F: Future<Output = std::result::Result<T, Error>>,
+{
+    let mut backoff = epochal_platform::Backoff(Duration::from_millis(40), LONGEST_PAUSE);
+    let may_wait = || step.time_left() > 2 * LONGEST_PAUSE && !step.is_cancelled();
+    loop {
+        match send().await {
+            Err(error) if error.kind == ErrorKind::Overloaded && may_wait() => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(backoff.pause()).await;
+    }
 }

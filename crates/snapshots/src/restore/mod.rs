@@ -11,18 +11,20 @@ mod replay;
 
 use crate::endpoints::{call, segment};
 use crate::format::*;
-use crate::mappings::{has_only_grown, in_terms_of, restore_rules, suspend_limits, suspend_rules};
+use crate::mappings::{has_only_grown, in_terms_of, last_settings, restore_rules, suspend_limits, suspend_rules};
 use crate::repository::{Repository, names_in};
 use crate::segments::fresh;
 use crate::store::{Store, fault};
 use crate::{Settings, alarm};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
-use epochal_gateway::{Gateway, Reader};
+use epochal_gateway::{Gateway, JobEffect, Reader};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::{Epoch, Error, ErrorKind, FillChange, FillPhase, FillToken, IndexId, Pattern, check_index_name};
+use epochal_platform::Task;
 use moment::{Moment, Origin};
 use regex::Regex;
 use serde::{Deserialize, Serialize};
@@ -30,7 +32,6 @@ use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::Instant;
 
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
@@ -63,7 +64,8 @@ struct Plan {
     /// The last that each index has been given.
     mappings: BTreeMap<usize, Json>,
     job: u64,
-    renewed: Option<Instant>,
+    /// Keeps the lease of the fills, also while a step waits for its turn.
+    renewal: Option<Task>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,6 +99,8 @@ enum Phase {
     Revealing,
     /// Why it has failed.
     Discarding(u16, String),
+    /// It has asked for [`JobEffect::Reveal`].
+    Revealed,
 }
 
 impl Job for Restore {
@@ -142,6 +146,7 @@ impl Job for Restore {
             let are_all_known =
                 !self.indexes.is_empty() && self.indexes.iter().all(|it| later.indexes.contains_key(it));
             if origin.may_lack_an_index && !are_all_known
+                || self.choose(&later, true)?.iter().any(|(_, it)| origin.realiased.contains(&it.id))
                 || !have_only_grown(&self.choose(&earlier, true)?, &self.choose(&later, true)?)?
                 || self.has_global_state && (earlier.templates, earlier.scripts) != (later.templates, later.scripts)
             {
@@ -159,6 +164,9 @@ impl Job for Restore {
                 "cannot restore index [{name}] because an index or an alias of that name exists; delete it, or give a \
                  [rename_pattern] and a [rename_replacement]"
             )));
+        }
+        if self.has_global_state {
+            global_state::read(step, &plan.definitions).await?;
         }
         let total = chosen.iter().filter_map(|(_, it)| plan.manifest.indexes.get(&it.id)).map(|it| it.documents).sum();
         let (count, made, phase) = (chosen.len(), Vec::new(), Phase::Creating);
@@ -189,10 +197,7 @@ impl Job for Restore {
         }
         // After a failure it is read anew, since it may no longer know what the indexes have been given.
         let mut plan = self.plan.take().expect("it has just been made");
-        if plan.renewed.is_none_or(|last| last.elapsed() > RENEW_EVERY) {
-            change_fills(step, FillChange::Renew(plan.job)).await?;
-            plan.renewed = Some(Instant::now());
-        }
+        plan.renewal.get_or_insert_with(|| step.gateway().host().spawn(renew(step.gateway().clone(), progress.job)));
         progress.phase = match progress.phase.clone() {
             Phase::Creating if progress.made.len() < progress.count => {
                 progress.made.push(self.create(step, &plan, progress.made.len()).await?);
@@ -218,13 +223,23 @@ impl Job for Restore {
             Phase::Closing(place) if place < progress.count => {
                 close(step, &plan, place).await.map(|()| Phase::Closing(place + 1))?
             }
-            Phase::Closing(_) => {
-                if self.has_global_state {
-                    progress.next_global =
-                        global_state::put_next(step, &plan.definitions, progress.next_global.clone()).await?;
+            Phase::Closing(_) if !self.has_global_state => Phase::Revealing,
+            Phase::Closing(_) => 'global: {
+                if progress.next_global.is_none() {
+                    let saved = global_state::read(step, &plan.definitions).await?;
+                    if step.gateway().is_at(ClusterVersion::V9, step.time_left()).await? {
+                        step.ask_for(JobEffect::Reveal(plan.finish(), saved.into()));
+                        break 'global Phase::Revealed;
+                    }
                 }
+                progress.next_global =
+                    global_state::put_next(step, &plan.definitions, progress.next_global.clone()).await?;
                 if progress.next_global.is_some() { Phase::Closing(progress.count) } else { Phase::Revealing }
             }
+            Phase::Revealed => match step.effect().map_err(Failure::from) {
+                Ok(_) => return Ok(Some(succeeded(&plan, progress))),
+                Err(failure) => return Ok(Some(self.give_up(progress, failure))),
+            },
             Phase::Revealing | Phase::Discarding(..) => return reveal(step, &plan, progress).await.map(Some),
         };
         self.plan = Some(plan);
@@ -233,11 +248,12 @@ impl Job for Restore {
 
     fn cancel(&self, step: &Step, progress: &Progress) -> Option<Stage<Progress>> {
         let cancelled = Failure::bad_request("task_cancelled_exception", "it was cancelled");
-        (!matches!(progress.phase, Phase::Revealing | Phase::Discarding(..)))
-            .then(|| self.fail(step, progress, cancelled))
+        (progress.next_global.is_none()
+            && !matches!(progress.phase, Phase::Revealing | Phase::Revealed | Phase::Discarding(..)))
+        .then(|| self.fail(step, progress, cancelled))
     }
 
-    fn fail(&self, _: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
+    fn fail(&self, step: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
         match &progress.phase {
             Phase::Discarding(status, reason) => {
                 self.failed(*status, &format!("{reason}; delete the hidden indexes that GET /_epochal/fills lists"))
@@ -245,13 +261,12 @@ impl Job for Restore {
             Phase::Revealing if failure.is_outcome_unknown() || [429, 503].contains(&failure.status) => {
                 Stage::Running(progress.clone())
             }
-            _ => {
-                alarm::raise(format_args!("the {} has failed: {}", self.description(), failure.reason));
-                Stage::Running(Progress {
-                    phase: Phase::Discarding(failure.status, failure.reason),
-                    ..progress.clone()
-                })
+            // Only its answer needs the store.
+            Phase::Revealed if step.effect().is_ok() => {
+                let reason = format!("all is restored, but the indexes cannot be listed: {}", failure.reason);
+                Stage::ended(fault(&self.repository, reason).into())
             }
+            _ => self.give_up(progress, failure),
         }
     }
 
@@ -259,7 +274,7 @@ impl Job for Restore {
         let phase = match progress.phase {
             Phase::Creating | Phase::Loading(_) => "loading",
             Phase::Replaying(_) => "replaying",
-            Phase::Closing(_) | Phase::Revealing => "revealing",
+            Phase::Closing(_) | Phase::Revealing | Phase::Revealed => "revealing",
             Phase::Discarding(..) => "discarding",
         };
         json!({"phase": phase, "total": progress.total, "created": progress.documents, "changes": progress.changes})
@@ -278,7 +293,7 @@ impl Restore {
         let manifest = manifest.filter(|it| it.head.uuid == origin.uuid).ok_or_else(deleted)?;
         let definitions = Definitions::at(&store, origin.epoch, &origin.definitions, &origin.replaced).await?;
         let chosen = self.choose(&definitions, self.ignores_missing)?;
-        Ok(Plan { store, manifest, definitions, chosen, passing: None, mappings: BTreeMap::new(), job, renewed: None })
+        Ok(Plan { store, manifest, definitions, chosen, passing: None, mappings: BTreeMap::new(), job, renewal: None })
     }
 
     fn choose(&self, definitions: &Definitions, ignores_missing: bool) -> Result<Vec<(String, Definition)>> {
@@ -323,6 +338,13 @@ impl Restore {
         look_up(step, &token).await?.ok_or_else(|| created.err().unwrap_or(Error::no_such_index(name).into()))
     }
 
+    fn give_up(&self, progress: &Progress, failure: Failure) -> Stage<Progress> {
+        alarm::raise(format_args!("the {} has failed: {}", self.description(), failure.reason));
+        let harm =
+            if progress.next_global.is_some() { "; some templates or scripts may have been replaced" } else { "" };
+        Stage::Running(Progress { phase: Phase::Discarding(failure.status, failure.reason + harm), ..progress.clone() })
+    }
+
     fn refusal(&self, reason: &str) -> Failure {
         Failure::bad_request("snapshot_restore_exception", format!("[{}] {reason}", self.repository))
     }
@@ -358,6 +380,13 @@ impl Plan {
         FillToken { job: self.job, number: 2 * place as u32 }
     }
 
+    /// The change that reveals its indexes.
+    fn finish(&self) -> FillChange {
+        let tokens = Vec::from_iter((0..self.chosen.len()).map(|place| last(self.token(place))));
+        let unfinished = tokens.iter().zip(&self.chosen).filter(|(_, it)| it.1.is_unfinished).map(|it| *it.0).collect();
+        FillChange::Finish { tokens, gives_aliases: true, unfinished }
+    }
+
     /// Gives an index a mapping, without its rules for unknown fields.
     async fn map(&mut self, step: &Step, place: usize, mapping: &Json) -> Result<()> {
         if self.mappings.get(&place) != Some(mapping) {
@@ -391,6 +420,7 @@ fn have_only_grown(earlier: &[(String, Definition)], later: &[(String, Definitio
     for ((_, earlier), (_, later)) in earlier.iter().zip(later) {
         let (old, new) = (earlier.json()?, later.json()?);
         have &= (earlier.id, &old["aliases"], &old["settings"]) == (later.id, &new["aliases"], &new["settings"])
+            && earlier.write_blocks == later.write_blocks
             && has_only_grown(&old["mappings"], &new["mappings"]);
     }
     Ok(have)
@@ -414,8 +444,23 @@ async fn change_fills(step: &Step, change: FillChange) -> Result<()> {
     Ok(fenced(step).change_fills(change, None, step.time_left()).await?)
 }
 
+async fn renew(gateway: Gateway, job: u64) {
+    loop {
+        // The lease outlasts many failures.
+        let _ = gateway.for_request(Duration::ZERO).change_fills(FillChange::Renew(job), None, RENEW_EVERY).await;
+        tokio::time::sleep(RENEW_EVERY).await;
+    }
+}
+
 async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
     let (token, saved) = (last(plan.token(place)), &plan.chosen[place].1);
+    let look = |reader: Reader| async move {
+        Ok(reader.index(&token.to_string()).is_ok_and(|index| index.schema.write_block().is_some()))
+    };
+    // Then an earlier try has done all of it, and a block may refuse the same again.
+    if !saved.write_blocks.is_empty() && step.request().read(fresh(step), look).await?.value {
+        return Ok(());
+    }
     // One that was unfinished stays so, and must not stay hidden.
     let phase = if saved.is_unfinished { FillPhase::RulesSuspended } else { FillPhase::Hidden };
     change_fills(step, FillChange::Advance(plan.token(place), token, phase)).await?;
@@ -423,16 +468,14 @@ async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
     let mappings = &definition["mappings"];
     let mappings = if saved.is_unfinished { suspend_rules(mappings).0 } else { restore_rules(mappings) };
     send(step, &format!("/{token}/_mapping"), &mappings).await?;
-    if let (_, Some(limits)) = suspend_limits(&definition) {
-        send(step, &format!("/{token}/_settings"), &limits).await?;
+    for settings in last_settings(&definition, &saved.write_blocks) {
+        send(step, &format!("/{token}/_settings"), &settings).await?;
     }
     Ok(())
 }
 
 async fn reveal(step: &Step, plan: &Plan, progress: &Progress) -> Result<Stage<Progress>> {
-    let tokens = Vec::from_iter((0..progress.count).map(|place| last(plan.token(place))));
-    let unfinished = tokens.iter().zip(&plan.chosen).filter(|(_, it)| it.1.is_unfinished).map(|it| *it.0).collect();
-    if let Err(failure) = change_fills(step, FillChange::Finish { tokens, gives_aliases: true, unfinished }).await {
+    if let Err(failure) = change_fills(step, plan.finish()).await {
         // An earlier try may have done it.
         let look = |reader: Reader| async move {
             let revealed = reader.indexes().into_iter().filter(|it| !reader.is_hidden(it));
@@ -442,12 +485,16 @@ async fn reveal(step: &Step, plan: &Plan, progress: &Progress) -> Result<Stage<P
             return Err(failure);
         }
     }
+    Ok(succeeded(plan, progress))
+}
+
+fn succeeded(plan: &Plan, progress: &Progress) -> Stage<Progress> {
     let names = Vec::from_iter(plan.chosen.iter().map(|(name, _)| name));
     let shards = json!({"total": names.len(), "failed": 0, "successful": names.len()});
     let Origin { snapshot, epoch, .. } = &progress.origin;
-    Ok(Stage::ended(Reply::ok(
+    Stage::ended(Reply::ok(
         &json!({"snapshot": {"snapshot": snapshot, "epoch": epoch, "indices": names, "shards": shards}}),
-    )))
+    ))
 }
 
 async fn discard(step: &Step, progress: &Progress) -> Result<()> {
@@ -460,6 +507,11 @@ async fn discard(step: &Step, progress: &Progress) -> Result<()> {
         Ok(Vec::from_iter(own))
     };
     for name in step.request().read(fresh(step), look).await?.value {
+        let look =
+            |reader: Reader| std::future::ready(Ok(reader.index(&name).is_ok_and(|it| it.schema.is_read_only())));
+        if step.request().read(fresh(step), look).await?.value {
+            send(step, &format!("/{}/_settings", segment(&name)), &json!({"blocks.read_only": null})).await?;
+        }
         match fenced(step).delete_index(&name, None, step.time_left()).await {
             Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error.into()),
             _ => {}

@@ -5,7 +5,7 @@ use crate::format::*;
 use crate::store::Store;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
-use epochal_model::Epoch;
+use epochal_model::{Epoch, IndexId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -33,6 +33,9 @@ pub struct Origin {
     /// Whether the epoch may have had one that is in neither the earlier definitions nor the later.
     #[serde(default)]
     pub may_lack_an_index: bool,
+    /// Those whose aliases at the epoch are not known.
+    #[serde(default)]
+    pub realiased: BTreeSet<IndexId>,
 }
 
 impl Moment {
@@ -97,12 +100,17 @@ impl Coverage {
         let Some(place) = self.afters.partition_point(|&after| after < epoch).checked_sub(1) else {
             return Ok(Origin::of(base));
         };
-        let first = self.afters.partition_point(|&after| after <= base.head.epoch) - 1;
         let last = self.segment(store, place).await?;
+        let is_exact = last.interior.as_ref().is_some_and(|it| it.is_exact);
+        // Clients may delete their own snapshots at any time, whereas the retention waits for a restore.
+        let base =
+            self.bases.iter().rfind(|it| is_exact && it.head.epoch <= epoch && it.head.is_automatic()).unwrap_or(base);
+        let first = self.afters.partition_point(|&after| after <= base.head.epoch) - 1;
         let log = (base.head.epoch < epoch).then(|| (self.stream.clone(), self.afters[first]));
-        let replaced = last.interior.as_ref().map(|it| it.replaced.clone()).unwrap_or_default();
-        let origin = Origin { epoch, definitions: last.definitions.clone(), log, replaced, ..Origin::of(base) };
-        if epoch == last.epoch || last.interior.as_ref().is_some_and(|it| it.is_exact) {
+        let (replaced, realiased) = last.interior.clone().map(|it| (it.replaced, it.realiased)).unwrap_or_default();
+        let origin =
+            Origin { epoch, definitions: last.definitions.clone(), log, replaced, realiased, ..Origin::of(base) };
+        if epoch == last.epoch || is_exact {
             return Ok(origin);
         }
         let (since, earlier) = match place == 0 || place == first && base.head.has_global_state {
@@ -139,6 +147,7 @@ impl Origin {
             doubt: None,
             replaced: Vec::new(),
             may_lack_an_index: false,
+            realiased: BTreeSet::new(),
         }
     }
 }

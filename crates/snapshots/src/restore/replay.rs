@@ -5,7 +5,7 @@
 //!
 //! A mapping cannot be taken back, and a step may be taken again. So a step ends before any index needs a second one.
 
-use super::load::{BATCHES_AT_ONCE, Line, write_all};
+use super::load::{BATCHES_AT_ONCE, Line, room, write_all};
 use super::{Origin, Plan};
 use crate::format::*;
 use crate::store::Store;
@@ -92,7 +92,7 @@ async fn write_until_remapped(
     rest: &mut BoxStream<'_, Result<Stretch>>,
     count: &mut u64,
 ) -> Result<Option<Stretch>> {
-    let max_bytes = step.gateway().host().limit(MAX_WAITING_BYTES.min(step.gateway().memory() / 64));
+    let max_bytes = step.gateway().host().limit(MAX_WAITING_BYTES.min(room(step)));
     let room = Arc::new(Semaphore::new(max_bytes));
     let (lanes, ends): (Vec<_>, Vec<_>) = (0..LANES).map(|_| unbounded_channel()).unzip();
     let deal = async move {

@@ -102,3 +102,22 @@ fn the_backups_that_the_last_release_could_not_restore_are_restored() {
     assert_whole();
     assert_eq!(client.get("/in-mapping/_count?q=red").ok()["count"], 1);
 }
+
+#[test]
+fn an_index_is_restored_with_its_write_blocks() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
+    client.put("/shop/_doc/1", json!({"title": "oak"})).ok();
+    client.put("/shop/_alias/live", json!({})).ok();
+    client.put("/shop/_settings", json!({"blocks.write": true, "blocks.read_only": true})).ok();
+    let (before, backup) = (contents(client), folder.path().join("backup"));
+    take(client, "all");
+    run("backup", &backup, client);
+    for restore in [&(|| run("restore", &backup, client)) as &dyn Fn(), &|| restore_all(client, "vault")] {
+        client.put("/shop/_settings", json!({"blocks.read_only": false})).ok();
+        delete_all(client);
+        restore();
+        assert_eq!(contents(client), before);
+        client.put("/live/_doc/2", json!({})).expect(403);
+    }
+}

@@ -1,0 +1,204 @@
+//! Backups and restores go on, and say so, whatever their pace and whatever happens around them.
+
+use super::*;
+use crate::rig::for_seeds_within;
+use epochal_gateway::Work;
+use epochal_model::Fill;
+use epochal_sim::Condition;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use std::collections::BTreeSet;
+
+async fn write(rig: &Rig<'_>, index: &str) -> u64 {
+    rig.must(&format!("POST /{index}/_doc"), json!({})).await["_epoch"].as_u64().unwrap()
+}
+
+async fn saved_epoch(rig: &Rig<'_>) -> Option<u64> {
+    rig.get("/_tasks?group_by=none&detailed&actions=*continuous").await["tasks"][0]["status"]["saved_epoch"].as_u64()
+}
+
+fn as_copy() -> Json {
+    json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"})
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_the_store_leaves_the_backup_to_one_that_can() {
+    for_seeds(2, shape, async |rig| {
+        add_vault_at_gateway_0(rig).await;
+        rig.bucket.cut_off(0);
+        rig.shunned.set(Some(0));
+        await_coverage(rig, write(rig, "shop").await).await;
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn a_short_retention_of_a_feed_tears_no_gap_and_holds_again_once_the_changes_are_saved() {
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop", json!({"settings": {"changes": "after", "changes_retention": "5s"}})).await;
+        add_hourly_vault(rig).await;
+        rig.bucket.fail(1000);
+        let epoch = write(rig, "shop").await;
+        sleep(30 * SECOND).await;
+        rig.bucket.fail(0);
+        await_coverage(rig, epoch).await;
+        assert_eq!(restore(rig, Err(epoch)).await.unwrap().1.len(), 1);
+        rig.until("the feed has expired", async || rig.insist("GET /shop/_changes?after=0", "").await.0 == 410).await;
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn the_backup_goes_on_while_idle_indexes_are_deleted() {
+    for_seeds(1, shape, async |rig| {
+        const IDLE: usize = 60;
+        write(rig, "busy").await;
+        for number in 0..IDLE {
+            rig.must(&format!("PUT /idle{number}"), "").await;
+        }
+        add_hourly_vault(rig).await;
+        rig.bucket.slow_down(SECOND / 2);
+        let epoch = write(rig, "busy").await;
+        for number in 0..IDLE {
+            rig.must(&format!("DELETE /idle{number}"), "").await;
+            sleep(SECOND / 3).await;
+        }
+        assert!(saved_epoch(rig).await >= Some(epoch));
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn the_retention_spares_what_a_slow_restore_is_reading() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let settings =
+            json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "10s", "retention": "15s"});
+        rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+        await_coverage(rig, 0).await;
+        await_coverage(rig, write(rig, "shop").await).await;
+        run(rig, "POST /_snapshot/vault/_restore?requests_per_second=0.02", as_copy()).await.unwrap();
+        assert_eq!(rig.contents("copy").await.1, rig.contents("shop").await.1);
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn a_restore_keeps_its_indexes_while_it_waits_for_longer_than_their_lease() {
+    for_seeds_within(2 * Fill::LEASE, 1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        add_plain_vault(rig).await;
+        take(rig, "nightly").await;
+        let rate = 1.0 / (Fill::LEASE + 120 * SECOND).as_secs_f64();
+        let task =
+            rig.must(&format!("POST /_snapshot/vault/nightly/_restore?requests_per_second={rate}"), as_copy()).await;
+        sleep(Fill::LEASE).await;
+        rig.wait_for(&task).await;
+        assert_eq!(rig.contents("copy").await.1, rig.contents("shop").await.1);
+    });
+}
+
+#[test]
+fn a_snapshot_is_listed_as_running_at_each_of_its_uploads() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        add_plain_vault(rig).await;
+        for skipped in 1..5 {
+            let (trap, name) = (rig.bucket.trap("PUT ", skipped), skipped.to_string());
+            let look = async {
+                let _held = trap.await.unwrap();
+                assert_eq!(rig.get(&format!("/_snapshot/vault/{name}")).await["snapshots"][0]["state"], "IN_PROGRESS");
+            };
+            join(take(rig, &name), look).await;
+        }
+    });
+}
+
+#[test]
+fn the_backup_keeps_up_while_its_gateway_turns_writes_away() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        add_vault_at_gateway_0(rig).await;
+        let gateway = rig.cluster.run_on(0, std::future::ready).unwrap().await.unwrap();
+        let slow = rig.cluster.impose(&[0, 1, 2], &[Condition::SlowDisk(SECOND / 4)]);
+        let (began, mut writes, mut refusals) = (Instant::now(), FuturesUnordered::new(), 0);
+        let flood = async {
+            // As the HTTP server would, for clients that take every place as soon as it is free. They change
+            // nothing, since the simulation's pages are too small for so many changes.
+            while began.elapsed() < 40 * SECOND {
+                match gateway.admit(Work::Write) {
+                    Ok(()) => writes.push(rig.send(0, "PUT /shop/_create/0", None, "{}")),
+                    Err(_) => refusals += 1,
+                }
+                while let Some(Some(_)) = writes.next().now_or_never() {}
+                sleep(SECOND / 1000).await;
+            }
+        };
+        let watch = async {
+            let mut saved = BTreeSet::new();
+            while began.elapsed() < 40 * SECOND {
+                saved.extend(saved_epoch(rig).await);
+                rig.send(1, "POST /shop/_doc", None, "{}").await;
+            }
+            saved.len()
+        };
+        let segments = join(flood, watch).await.1;
+        println!("{segments} segments, beside {refusals} refusals");
+        assert!(refusals > 10_000 && segments > 15);
+        rig.cluster.lift(slow);
+        writes.count().await;
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn a_late_copy_of_a_keyed_request_undoes_no_later_definition() {
+    for_seeds(1, shape, async |rig| {
+        let plain = json!({"type": "s3", "settings": {"bucket": Bucket::NAME}}).to_string();
+        let send_all = async || {
+            for (line, body) in
+                [("PUT /_snapshot/vault", &*plain), ("DELETE /_snapshot/vault", ""), ("DELETE /_snapshot/*", "")]
+            {
+                assert_eq!(rig.send(1, line, Some(&line.replace(' ', "")), body).await.unwrap().0, 200, "{line}");
+            }
+        };
+        rig.load("shop", 1).await;
+        send_all().await;
+        add_hourly_vault(rig).await;
+        send_all().await;
+        await_coverage(rig, write(rig, "shop").await).await;
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn the_restore_of_an_epoch_outlasts_the_deletion_of_a_clients_snapshot() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        add_hourly_vault(rig).await;
+        run(rig, "PUT /_snapshot/vault/own", json!({})).await.unwrap();
+        await_coverage(rig, write(rig, "shop").await).await;
+        let task = rig.must("POST /_snapshot/vault/_restore?requests_per_second=1", as_copy()).await;
+        rig.must("DELETE /_snapshot/vault/own", "").await;
+        rig.wait_for(&task).await;
+        assert_eq!(rig.contents("copy").await.1, rig.contents("shop").await.1);
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn large_documents_are_restored_into_small_nodes() {
+    for_seeds(
+        1,
+        || Shape::new(["gcdt"; 3]).with_sets(1).with_memory(768 << 20),
+        async |rig| {
+            add_plain_vault(rig).await;
+            rig.must("PUT /shop", json!({"mappings": {"dynamic": false}})).await;
+            for id in 0..12 {
+                rig.must(&format!("PUT /shop/_doc/{id}?timeout=60s"), json!({"text": "x".repeat(5_000_000)})).await;
+            }
+            take(rig, "large").await;
+            run(rig, "POST /_snapshot/vault/large/_restore", as_copy()).await.unwrap();
+            assert_eq!(rig.get("/copy/_count").await["count"], 12);
+        },
+    );
+}
