@@ -72,7 +72,7 @@ impl Lookup {
         }
         let mut fields = Vec::new();
         if let Some(names) = stored_fields.as_ref().filter(|_| index.schema.iter().any(|(_, field)| field.stored)) {
-            for whole in reader.get(&index, &self.ids, &SourceFilter::All).await? {
+            for whole in reader.get_as_shown(&index, &self.ids, &SourceFilter::All).await? {
                 let source = whole.and_then(|whole| whole.source).unwrap_or_default();
                 fields.push(stored_values(&index, &source, names, meter)?);
             }

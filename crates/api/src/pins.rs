@@ -6,7 +6,7 @@ use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::parse_duration;
-use epochal_gateway::{Pin, PinInfo, PinUse, ReadOptions, Reader};
+use epochal_gateway::{Pin, PinInfo, PinPurpose, PinUse, ReadOptions, Reader};
 use epochal_model::Epoch;
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -37,7 +37,11 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     body.finish()?;
     request.params.finish()?;
     check(&request, index, min_epoch, None).await?;
-    let pin = request.gateway.open_pin(index, request.deadline.now, keep_alive, request.deadline.left()).await?;
+    let purpose = PinPurpose { application: request.application, ..PinPurpose::default() };
+    let pin = request
+        .gateway
+        .open_pin_for(purpose, Some((index, Vec::new())), request.deadline.now, keep_alive, request.deadline.left())
+        .await?;
     // The name may stand for something else in the epoch that was pinned. A pin that has ended already shows nothing.
     if let Err(failure) = check(&request, index, None, Some(PinUse { pin, keep_alive: None })).await
         && !failure.is_pin_missing()

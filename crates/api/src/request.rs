@@ -12,6 +12,7 @@ use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -61,6 +62,8 @@ pub struct Request<'a> {
     pub owner: u64,
     /// The one that its API key names.
     pub application: Application,
+    /// Whether its sender has every right.
+    pub is_admin: bool,
     /// The URL's parameters that have not been taken yet.
     pub params: Params<'a>,
     /// Its body, decompressed.
@@ -193,12 +196,19 @@ impl<'a> Request<'a> {
 }
 
 /// When a request must be answered, counted from the arrival of its head at this machine.
-#[derive(Clone)]
 pub struct Deadline {
     arrived: Instant,
     /// When it arrived, by the wall clock. A fresh read's `now` is no earlier.
     pub now: WallTime,
     timeout: OnceLock<Duration>,
+    /// How large a write is known to be.
+    bytes: AtomicUsize,
+}
+
+impl Clone for Deadline {
+    fn clone(&self) -> Deadline {
+        Deadline { timeout: self.timeout.clone(), bytes: self.bytes.load(Relaxed).into(), ..*self }
+    }
 }
 
 /// The failure of a survey of the nodes that timed out.
@@ -211,12 +221,12 @@ impl Deadline {
     pub fn start(unread: Duration) -> Deadline {
         let began = Instant::now();
         let now = WallTime(jiff::Timestamp::now().as_millisecond());
-        Deadline { arrived: began.checked_sub(unread).unwrap_or(began), now, timeout: OnceLock::new() }
+        Deadline { arrived: began.checked_sub(unread).unwrap_or(began), now, timeout: OnceLock::new(), bytes: 0.into() }
     }
 
     /// For work that begins at this moment, on behalf of a request that arrived at some time of day.
     pub fn at(now: WallTime) -> Deadline {
-        Deadline { arrived: Instant::now(), now, timeout: OnceLock::new() }
+        Deadline { arrived: Instant::now(), now, timeout: OnceLock::new(), bytes: 0.into() }
     }
 
     /// The first call wins, so that the URL overrides the body.
@@ -224,16 +234,15 @@ impl Deadline {
         self.timeout.get_or_init(|| timeout.min(MAX_TIMEOUT));
     }
 
-    /// Sets a longer timeout for a large write, unless it has one.
+    /// Lengthens the default timeout of a write that has at least so many bytes.
     pub fn allow_for(&self, bytes: usize) {
-        if bytes >= BYTES_FOR_A_SECOND {
-            self.set(DEFAULT_TIMEOUT + Duration::from_secs((bytes / BYTES_FOR_A_SECOND) as u64));
-        }
+        self.bytes.fetch_max(bytes, Relaxed);
     }
 
     /// How much longer the work may take.
     pub fn left(&self) -> Duration {
-        let timeout = self.timeout.get().copied().unwrap_or(DEFAULT_TIMEOUT);
+        let more = Duration::from_secs((self.bytes.load(Relaxed) / BYTES_FOR_A_SECOND) as u64);
+        let timeout = self.timeout.get().copied().unwrap_or(DEFAULT_TIMEOUT + more);
         timeout.saturating_sub(self.arrived.elapsed() + TIME_TO_REPLY.min(timeout / 10))
     }
 

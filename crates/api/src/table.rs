@@ -5,6 +5,7 @@ use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use serde_json::{Map, json};
 
+const JSON_TYPES: [&str; 2] = ["application/json", "application/vnd.opensearch+json"];
 const UNITS: [&str; 5] = ["b", "kb", "mb", "gb", "tb"];
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +37,9 @@ pub struct Table<const N: usize> {
 
 impl<const N: usize> Table<N> {
     pub fn new(heads: [&'static str; N], request: &mut Request<'_>) -> Result<Table<N>> {
+        let accepted = request.headers.get(hyper::header::ACCEPT).and_then(|it| it.to_str().ok()?.split(';').next());
+        let accepts_json =
+            accepted.is_some_and(|it| JSON_TYPES.iter().any(|json| it.trim().eq_ignore_ascii_case(json)));
         let params = &mut request.params;
         params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
         let column = |name: &str| {
@@ -54,7 +58,7 @@ impl<const N: usize> Table<N> {
             order: params.take("s").map_or(Ok(Vec::new()), |keys| keys.split(',').map(key).collect::<Result<_>>())?,
             unit: params.parsed("bytes", &UNITS.join(", "), |unit| UNITS.iter().position(|known| *known == unit))?,
             with_heads: params.flag("v")?.unwrap_or(false),
-            as_json: params.parsed("format", &"text or json", is_json)?.unwrap_or(false),
+            as_json: params.parsed("format", &"text or json", is_json)?.unwrap_or(accepts_json),
         };
         if table.shown.len().max(table.order.len()) > N {
             return Err(Failure::illegal(format!("[h] and [s] may each name at most {N} columns")));

@@ -421,7 +421,10 @@ impl Client {
     /// What each member knows, if it answers in time.
     pub async fn overviews(&self, patience: Duration) -> Vec<Option<Overview>> {
         let request = ReadOverview(self.roster().version);
-        let calls = self.members.iter().map(|member| timeout(patience, self.rpc.call(member, &request)));
+        let calls = self
+            .members
+            .iter()
+            .map(|member| timeout(self.rpc.patience_with(member, patience), self.rpc.call(member, &request)));
         let overviews: Vec<_> = join_all(calls).await.into_iter().map(|reply| reply.ok()?.ok()).collect();
         overviews.iter().flatten().for_each(|overview| self.learn_roster(overview.roster.clone()));
         overviews

@@ -39,12 +39,14 @@ pub struct Proposal {
     pub limits: Since<7, Limits>,
     /// How it depends on a client's idempotency key. A [`Batch`] has its own keys.
     pub key: Since<7, Option<Box<KeyUse>>>,
+    /// The limited API key whose writes need this index or these fields.
+    pub needed_by: Since<9, Option<Arc<epochal_model::ApiKey>>>,
 }
 
 impl Proposal {
     /// An ordinary one.
     pub fn new(id: ProposalId, deadline: LogTime, intent: Intent) -> Proposal {
-        Proposal { id, deadline, intent, limits: Since::default(), key: Since(None) }
+        Proposal { id, deadline, intent, limits: Since::default(), key: Since(None), needed_by: Since(None) }
     }
 }
 
@@ -157,6 +159,8 @@ pub enum Intent {
         now: WallTime,
         /// The other indexes that it keeps readable if they are deleted. Without a list, it keeps them all.
         others: Since<9, Option<Vec<IndexId>>>,
+        /// See [`PinInfo::holder`](crate::PinInfo::holder).
+        holder: Since<9, Option<epochal_model::Application>>,
     },
     /// Change the settings of all of these indexes that still exist, or of none. From version 7.
     ChangeSettings(Vec<IndexId>, SettingsChange),
@@ -192,6 +196,8 @@ pub enum Intent {
         token: u64,
         /// What `now` is to mean under it.
         now: WallTime,
+        /// See [`PinInfo::holder`](crate::PinInfo::holder).
+        holder: Since<9, Option<epochal_model::Application>>,
     },
     /// Keeps a script under an id, or without a source forgets it. From cluster version 8 on.
     /// If the flag is set, it is refused where it would replace another script.

@@ -7,6 +7,11 @@ use std::{borrow::Cow, time::Duration};
 /// No endpoint knows nearly so many.
 const MAX_PARAMS: usize = 64;
 
+/// The names and values in the query part of a URL. As in OpenSearch, a `;` parts them just as an `&` does.
+pub fn pairs(query: &str) -> impl Iterator<Item = (Cow<'_, str>, Cow<'_, str>)> {
+    query.split(';').flat_map(|part| form_urlencoded::parse(part.as_bytes()))
+}
+
 /// The parameters that have not been taken yet.
 #[derive(Default)]
 pub struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
@@ -19,7 +24,7 @@ impl<'a> Params<'a> {
             return Err(Failure::illegal("a parameter of the URL is not UTF-8"));
         }
         let mut params = Params(Vec::new());
-        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+        for (name, value) in pairs(query) {
             if params.0.len() == MAX_PARAMS {
                 return Err(Failure::illegal(format!("the URL has more than {MAX_PARAMS} parameters")));
             }

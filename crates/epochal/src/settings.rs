@@ -32,7 +32,7 @@ pub struct Settled {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// A TOML file with any of the settings from --name to --insecure-http, the last three under [security] and the two before under [snapshots]. Flags override it
+    /// A TOML file with any of the settings from --name to --allow-host, the last four under [security] and the two before under [snapshots]. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]

@@ -372,3 +372,18 @@ fn a_gateway_that_starts_without_a_majority_refuses_nothing_for_good() {
     let script = json!({"lang": "painless", "source": "ctx._source.n += 1"});
     client.put("/_scripts/add?timeout=200ms", json!({"script": script})).expect(503);
 }
+
+#[test]
+fn surveys_do_not_wait_long_for_a_frozen_node() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    client.get("/_nodes/_all/http").ok();
+    cluster.freeze(2);
+    // A node that has only just fallen silent is given 300 ms.
+    wait_until("health is told in time", || client.get("/_cluster/health?timeout=250ms").status == 200);
+    wait_until("a client that sniffs is told of the others in time", || {
+        client.get("/_nodes/_all/http?timeout=70ms").json["_nodes"]["total"] == 2
+    });
+    cluster.thaw(2);
+    wait_until("it is listed again", || client.get("/_nodes/_all/http").json["_nodes"]["total"] == 3);
+}

@@ -721,3 +721,86 @@ fn a_request_that_was_begun_before_its_key_was_revoked_can_neither_write_nor_rea
     assert_eq!(status(&mut waiting), "401");
     admin.get("/shop/_doc/2").expect(404);
 }
+
+/// A cluster, its admin, and a client with an added key.
+fn with_added_key(definition: serde_json::Value) -> ((Cluster, Secrets), Client, Client) {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let admin = secrets.client(&cluster, "admin");
+    let added = with_password(&secrets.stranger(&cluster), &add_key(&admin, "partner", definition));
+    ((cluster, secrets), admin, added)
+}
+
+#[test]
+fn one_application_cannot_take_all_the_points_in_time() {
+    let ((cluster, secrets), admin, partner) = with_added_key(json!({"indexes": ["shop"]}));
+    admin.put("/shop/_doc/1?timeout=25s", json!({})).ok();
+    let open = |client: &Client, path: &str| client.send("POST", &format!("/shop/{path}=1h&timeout=25s"), "").status;
+    let paths = ["_search/point_in_time?keep_alive", "_search?scroll"];
+    let opened = paths.into_iter().cycle().take_while(|path| open(&partner, path) == 200).count();
+    assert_eq!((opened, paths.map(|path| open(&partner, path))), (200, [429; 2]));
+    let other = with_password(&secrets.stranger(&cluster), &add_key(&admin, "other", json!({})));
+    assert_eq!(open(&other, paths[0]), 200);
+    assert_eq!(admin.post("/shop/_update_by_query", json!({})).ok()["updated"], 1);
+}
+
+#[test]
+fn one_limited_key_cannot_take_all_the_room_for_fields() {
+    let (_cluster, admin, partner) = with_added_key(json!({"right": "write", "indexes": ["partner-*"]}));
+    let wide = serde_json::Value::from_iter((0..900).map(|number| (format!("{number:x<240}"), 1)));
+    let write = |client: &Client, index: &str| client.post(&format!("/{index}/_doc?timeout=25s"), wide.clone());
+    let refusal = (0..60).map(|day| write(&partner, &format!("partner-{day}"))).find(|it| it.status != 201).unwrap();
+    write(&admin, "shop").ok();
+    assert!(refusal.text.contains("whole share"), "{}", refusal.text);
+}
+
+#[test]
+fn a_limited_key_is_shown_nothing_that_a_mapping_leaves_out_of_the_source() {
+    let (_cluster, admin, partner) = with_added_key(json!({"indexes": ["shop"]}));
+    let properties = json!({"note": {"type": "text", "store": true}, "parts": {"type": "nested"}});
+    admin
+        .put("/shop?timeout=25s", json!({"mappings": {"_source": {"excludes": ["*note"]}, "properties": properties}}))
+        .ok();
+    let part = json!({"note": "oak secret", "name": "oak public"});
+    admin.put("/shop/_doc/1", json!({"note": "oak secret", "name": "oak public", "parts": [part]})).ok();
+    let asked = json!({"_source": false, "fields": ["*"], "highlight": {"fields": {"*": {}}}});
+    let nested = json!({"path": "parts", "query": {"match": {"parts.note": "oak"}}, "inner_hits": asked});
+    for (method, path, body) in [
+        ("POST", "_search?q=oak", asked.to_string()),
+        ("POST", "_search", json!({"_source": false, "query": {"nested": nested}}).to_string()),
+        ("POST", "_search", json!({"script_fields": {"all": {"script": "params._source"}}}).to_string()),
+        ("GET", "_doc/1?stored_fields=note,_source", String::new()),
+    ] {
+        let shown = |client: &Client| {
+            let answer = client.send(method, &format!("/shop/{path}"), &body).ok().to_string();
+            ["public", "secret"].map(|word| answer.contains(word))
+        };
+        assert_eq!([shown(&admin), shown(&partner)], [[true, true], [true, false]], "{path} {body}");
+    }
+}
+
+#[test]
+fn an_added_key_is_answered_within_its_timeout_without_a_majority() {
+    let ((cluster, _secrets), _, partner) = with_added_key(json!({}));
+    [1, 2].into_iter().for_each(|node| cluster.freeze(node));
+    let began = std::time::Instant::now();
+    let (reply, took) = (partner.get("/_search?timeout=100ms"), began.elapsed());
+    [1, 2].into_iter().for_each(|node| cluster.thaw(node));
+    assert!(reply.status == 503 && took.as_secs() < 2, "{} after {took:?}", reply.status);
+}
+
+#[test]
+fn only_an_admin_rethrottles_a_switch_and_a_limited_key_starts_no_task() {
+    let ((cluster, secrets), admin, partner) = with_added_key(json!({"right": "write", "indexes": ["shop"]}));
+    admin.post_lines("/shop/_bulk?timeout=25s", (0..3000).flat_map(|_| [json!({"index": {}}), json!({})])).ok();
+    admin.put("/shop/_alias/front", json!({})).ok();
+    let copy = json!({"source": {"index": "shop"}, "dest": {"index": "next"}});
+    for path in ["/_reindex", "/shop/_update_by_query", "/shop/_delete_by_query"] {
+        partner.post(path, copy.clone()).expect(403);
+    }
+    let task =
+        admin.post("/_reindex/_switch?wait_for_completion=false&requests_per_second=1", copy).ok()["task"].take();
+    let path = format!("/_reindex/{}/_rethrottle?requests_per_second=2", task.as_str().unwrap());
+    secrets.client(&cluster, "write").send("POST", &path, "").expect(403);
+    admin.send("POST", &path, "").ok();
+}

@@ -5,11 +5,12 @@ use crate::write::patience::{Patience, too_late};
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{
-    Bookmark, Catalog, Decision, Intent, KeyUse, Limits, Outcome, Proposal, Target, Unanswered, Verdict,
+    Bookmark, Catalog, Decision, Intent, KeyUse, Limits, Outcome, Proposal, Target, UNCLAIMED_PIN_LIFE, Unanswered,
+    Verdict,
 };
 use epochal_model::{
-    Alias, AliasChange, Analyzers, Epoch, Error, ErrorKind, Fill, FillChange, IdempotencyKey, IndexId, IndexTemplate,
-    LogTime, MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime,
+    Alias, AliasChange, Analyzers, ApiKey, Application, Epoch, Error, ErrorKind, Fill, FillChange, IdempotencyKey,
+    IndexId, IndexTemplate, LogTime, MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime,
 };
 use futures::future::BoxFuture;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -22,6 +23,17 @@ pub struct Terms {
     pub limits: Limits,
     /// With one, it is applied only once, however often it is sent.
     pub key: Option<IdempotencyKey>,
+}
+
+/// For whom and for what a client's pin is opened.
+#[derive(Default)]
+pub struct PinPurpose {
+    /// The one whose share it counts against.
+    pub application: Application,
+    /// How a scroll is sliced.
+    pub slices: crate::OldSlices,
+    /// Whether it is that of a write by a query.
+    pub chooses_writes: bool,
 }
 
 /// Until when a change may be proposed, and under which key.
@@ -333,35 +345,48 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.open_pin_of_scroll(Some((index, Vec::new())), crate::OldSlices::default(), false, now, keep_alive, timeout)
-            .await
+        self.open_pin_for(PinPurpose::default(), Some((index, Vec::new())), now, keep_alive, timeout).await
     }
 
-    /// The same for a scroll, whose other indexes stay readable even if they are deleted. Without any, it is for whichever there
+    /// The same for any purpose. A scroll's other indexes stay readable even if they are deleted. Without any, it is for whichever there
     /// are in that epoch, and outlives them. For that, the cluster must be at version 8.
-    pub async fn open_pin_of_scroll(
+    pub async fn open_pin_for(
         &self,
+        PinPurpose { application, slices, chooses_writes }: PinPurpose,
         indexes: Option<(&str, Vec<IndexId>)>,
-        slices: crate::OldSlices,
-        chooses_writes: bool,
         now: WallTime,
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
+        let (began, by) = (Instant::now(), deadline(timeout));
+        let has_share = !application.may_be(Application::named(Application::DEFAULT_NAME))
+            && self.0.is_at(ClusterVersion::V9, by).await?;
+        let holder = Since(has_share.then_some(application));
         let token = Pin::token(slices.token(self.0.host.random()), chooses_writes);
         let intent = match indexes {
             Some((index, others)) => {
                 let others =
                     Since((self.0.coordinator.roster().cluster_version >= ClusterVersion::V9).then_some(others));
-                Intent::OpenPointInTime { index: index.into(), keep_alive, token, now, others }
+                Intent::OpenPointInTime { index: index.into(), keep_alive, token, now, others, holder }
             }
-            None => Intent::OpenScroll { keep_alive, token, now },
+            None => Intent::OpenScroll { keep_alive, token, now, holder },
         };
-        self.open_clients_pin(intent, keep_alive, timeout).await
+        let pin = self.open_clients_pin(intent, keep_alive, by).await?;
+        if keep_alive <= UNCLAIMED_PIN_LIFE {
+            return Ok(pin);
+        }
+        match self.0.renew(pin, keep_alive, by).await {
+            // Unless it has lapsed, somebody has closed it or deleted its index, as they might have a moment later.
+            Ok(is_open) if is_open || began.elapsed() < UNCLAIMED_PIN_LIFE => Ok(pin),
+            _ => {
+                self.abandon_pin(pin, Duration::ZERO).await;
+                Err(not_pinned())
+            }
+        }
     }
 
-    async fn open_clients_pin(&self, intent: Intent, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
-        let (this, by) = (self.0.clone(), deadline(timeout));
+    async fn open_clients_pin(&self, intent: Intent, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
+        let this = self.0.clone();
         let undone_by = (by + HOUSEKEEPING_TIMEOUT).max(deadline(keep_alive));
         let mut opening = Box::pin(async move { this.open_pin(intent, undone_by).await });
         if let Ok(opened) = timeout_at(by, &mut opening).await {
@@ -535,9 +560,16 @@ impl Shared {
                     return Err(too_late());
                 }
                 let fence = due.fence.as_deref().map(|&key| KeyUse::UnlessClaimed(self.as_known(key)));
-                self.propose_at(time, intent, limits, key.map(|key| KeyUse::Claim(self.as_known(key))).or(fence), by)
-                    .await?
-                    .outcome
+                self.propose_at(
+                    time,
+                    intent,
+                    limits,
+                    key.map(|key| KeyUse::Claim(self.as_known(key))).or(fence),
+                    None,
+                    by,
+                )
+                .await?
+                .outcome
             }
         }
     }
@@ -555,7 +587,7 @@ impl Shared {
         key: Option<KeyUse>,
         deadline: Instant,
     ) -> Result<Decision, Error> {
-        self.propose_at(self.log_time(deadline).await?, intent, limits, key, deadline).await
+        self.propose_at(self.log_time(deadline).await?, intent, limits, key, None, deadline).await
     }
 
     pub(crate) async fn log_time(&self, deadline: Instant) -> Result<LogTime, Error> {
@@ -568,6 +600,7 @@ impl Shared {
         intent: Intent,
         limits: Limits,
         key: Option<KeyUse>,
+        needed_by: Option<Arc<ApiKey>>,
         deadline: Instant,
     ) -> BoxFuture<'_, Result<Decision, Error>> {
         Box::pin(async move {
@@ -577,6 +610,7 @@ impl Shared {
                 intent,
                 limits: Since(limits),
                 key: Since(key.map(Box::new)),
+                needed_by: Since(needed_by.filter(|_| self.coordinator.roster().cluster_version >= ClusterVersion::V9)),
             };
             match self.coordinator.propose(proposal, deadline).await {
                 Ok(Verdict::Decided(decision)) => {

@@ -25,7 +25,7 @@ mod watermark;
 mod waves;
 mod write;
 
-pub use admin::{Remapped, Terms};
+pub use admin::{PinPurpose, Remapped, Terms};
 pub use admission::Work;
 pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, MAX_ALIASES, Pin, PinInfo};
 pub use epochal_coordinator::{

@@ -44,7 +44,14 @@ fn only_a_pin_that_was_given_its_time_tells_one() {
     let read = |token, newest, days: i64| {
         let (pin, index) = (crate::Pin { epoch: Epoch(1), token }, Some(epochal_model::IndexId(1)));
         let keep_alive = std::time::Duration::new(300, 999_999);
-        let info = PinInfo { pin, index, keep_alive, opened: Default::default(), is_of_scroll: Default::default() };
+        let info = PinInfo {
+            pin,
+            index,
+            keep_alive,
+            opened: Default::default(),
+            is_of_scroll: Default::default(),
+            holder: Default::default(),
+        };
         time_of(1, &info, Epoch(newest), WallTime(OPENED + days * 86_400_000))
     };
     // Also by a clock that is behind, and after a year of an idle cluster's epochs.

@@ -2,7 +2,7 @@
 
 use crate::access::KeyId;
 use crate::aside::Aside;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use epochal_api::request::Deadline;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_model::{ErrorKind, Quota, cost::MAX_SOURCE_BYTES};
@@ -24,6 +24,10 @@ const LINGER: Duration = Duration::from_secs(10);
 const GZIP_SLICE_BYTES: usize = 512;
 /// For how long a body is inflated in one turn.
 const GZIP_STRETCH: Duration = Duration::from_millis(5);
+
+/// How often a write that is still arriving is given the time for what has come of it.
+const PAUSE_BETWEEN_MEASURES: Duration = Duration::from_millis(250);
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Counts the bytes of the bodies in memory.
 pub struct Budget {
@@ -80,11 +84,17 @@ pub struct Upload {
     rest: Option<Incoming>,
     /// False while the client waits for a `100 Continue`, which the first read sends.
     under_way: bool,
+    /// Whether it has more time for its size.
+    is_of_write: bool,
 }
 
 impl Upload {
-    pub fn new(headers: &HeaderMap, body: Incoming) -> Upload {
-        Upload { rest: Some(body).filter(|body| !body.is_end_stream()), under_way: !headers.contains_key(EXPECT) }
+    pub fn new(headers: &HeaderMap, body: Incoming, is_of_write: bool) -> Upload {
+        Upload {
+            rest: Some(body).filter(|body| !body.is_end_stream()),
+            under_way: !headers.contains_key(EXPECT),
+            is_of_write,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -105,34 +115,53 @@ impl Upload {
         deadline: &Deadline,
         note_end: impl FnOnce(),
     ) -> Result<(Bytes, Charge<'a>)> {
-        let gzip = is_gzip(headers)?;
-        let mut charge = budget.charge(key);
-        let late = |_| ErrorKind::Unavailable.because("the request's body did not arrive within its [timeout]");
-        let mut body =
-            timeout(deadline.left_beside(self.declared_bytes()), self.collect(&mut charge)).await.map_err(late)??;
-        note_end();
-        if gzip && !body.is_empty() {
-            body = Box::pin(gunzip(&body, &mut charge, aside, deadline)).await?;
+        let mut inflater = is_gzip(headers)?.then(Inflater::new);
+        let (mut body, mut charge, declared) = (Vec::new(), budget.charge(key), self.declared_bytes());
+        loop {
+            let left = deadline.left_beside(declared.max(body.len()));
+            let stretch = timeout(left.min(PAUSE_BETWEEN_MEASURES), self.collect(&mut body, declared, &mut charge));
+            if let Ok(collected) = stretch.await {
+                break collected?;
+            } else if left <= PAUSE_BETWEEN_MEASURES {
+                let reason = "the request's body did not arrive within its [timeout]";
+                return Err(ErrorKind::Unavailable.because(reason).into());
+            } else if self.is_of_write {
+                if let Some(inflater) = &mut inflater {
+                    Box::pin(inflater.catch_up(&body, false, &mut charge, aside, deadline)).await?;
+                }
+                deadline.allow_for(inflater.as_ref().map_or(body.len(), |inflater| inflater.body.len()));
+            }
         }
-        Ok((body.into(), charge))
+        note_end();
+        if let Some(mut inflater) = inflater.filter(|_| !body.is_empty()) {
+            Box::pin(inflater.catch_up(&body, true, &mut charge, aside, deadline)).await?;
+            body = inflater.body;
+        }
+        if self.is_of_write {
+            deadline.allow_for(body.len());
+        }
+        let mut body = Bytes::from(body);
+        if body.starts_with(BYTE_ORDER_MARK) {
+            body.advance(BYTE_ORDER_MARK.len());
+        }
+        Ok((body, charge))
     }
 
-    async fn collect(&mut self, charge: &mut Charge<'_>) -> Result<Vec<u8>> {
-        let Some(rest) = &mut self.rest else { return Ok(Vec::new()) };
-        let declared = rest.size_hint().lower();
-        if declared > charge.budget.for_one as u64 {
+    /// Adds the rest of the body to what has come. It loses nothing if it is dropped.
+    async fn collect(&mut self, body: &mut Vec<u8>, declared: usize, charge: &mut Charge<'_>) -> Result<()> {
+        let Some(rest) = &mut self.rest else { return Ok(()) };
+        if declared > charge.budget.for_one {
             return Err(charge.budget.too_large());
         }
         self.under_way = true;
-        let mut body = Vec::new();
         while let Some(frame) = rest.frame().await {
             let frame = frame.map_err(|error| Failure::illegal(format!("the request's body is broken: {error}")))?;
             let more = frame.data_ref().map_or(&[][..], |data| data);
-            make_room(&mut body, more.len(), declared as usize);
-            charge.append(&mut body, more)?;
+            make_room(body, more.len(), declared);
+            charge.append(body, more)?;
         }
         self.rest = None;
-        Ok(body)
+        Ok(())
     }
 }
 
@@ -165,37 +194,59 @@ fn is_gzip(headers: &HeaderMap) -> Result<bool> {
     }
 }
 
-/// What a byte costs to inflate is not known beforehand: it may become a thousand, or be an empty block, which makes
-/// nothing and takes as long. So the work is cut up by the input and by the clock.
-async fn gunzip(compressed: &[u8], charge: &mut Charge<'_>, aside: &Aside, deadline: &Deadline) -> Result<Vec<u8>> {
-    let broken = |error| Failure::illegal(format!("the request's body is not valid gzip: {error}"));
-    let late = || ErrorKind::TimedOut.because("the request's body was not decompressed within its [timeout]");
-    let mut decoder = MultiGzDecoder::new(Vec::new());
-    let mut slices = compressed.chunks(GZIP_SLICE_BYTES);
-    let mut body = Vec::new();
-    // Tells whether it has come to the end.
-    let mut stretch = || -> Result<bool> {
-        let began = Instant::now();
-        loop {
-            let slice = slices.next();
-            match slice {
-                Some(slice) => decoder.write_all(slice).map_err(broken)?,
-                None => decoder.try_finish().map_err(broken)?,
-            }
-            charge.append(&mut body, decoder.get_ref())?;
-            decoder.get_mut().clear();
-            if slice.is_none() || began.elapsed() > GZIP_STRETCH {
-                return Ok(slice.is_none());
-            }
-        }
-    };
-    let mut is_done = compressed.len() <= GZIP_SLICE_BYTES && stretch()?;
-    while !is_done {
-        // Here the request is dropped if its client has gone.
-        tokio::task::yield_now().await;
-        is_done = aside.take_turn(deadline, &mut stretch).await.ok_or_else(late)??;
+/// Decompresses a body, in as many instalments as its caller likes.
+struct Inflater {
+    decoder: MultiGzDecoder<Vec<u8>>,
+    /// How many compressed bytes it has been through.
+    read: usize,
+    body: Vec<u8>,
+}
+
+impl Inflater {
+    fn new() -> Box<Inflater> {
+        Box::new(Inflater { decoder: MultiGzDecoder::new(Vec::new()), read: 0, body: Vec::new() })
     }
-    Ok(body)
+
+    /// What a byte costs to inflate is not known beforehand: it may become a thousand, or be an empty block, which makes
+    /// nothing and takes as long. So the work is cut up by the input and by the clock.
+    async fn catch_up(
+        &mut self,
+        compressed: &[u8],
+        is_whole: bool,
+        charge: &mut Charge<'_>,
+        aside: &Aside,
+        deadline: &Deadline,
+    ) -> Result<()> {
+        let broken = |error| Failure::illegal(format!("the request's body is not valid gzip: {error}"));
+        let late = || ErrorKind::TimedOut.because("the request's body was not decompressed within its [timeout]");
+        let Inflater { decoder, read, body } = self;
+        let compressed = &compressed[std::mem::replace(read, compressed.len())..];
+        let mut slices = compressed.chunks(GZIP_SLICE_BYTES);
+        // Tells whether it has come to the end.
+        let mut stretch = || -> Result<bool> {
+            let began = Instant::now();
+            loop {
+                let slice = slices.next();
+                match slice {
+                    Some(slice) => decoder.write_all(slice).map_err(broken)?,
+                    None if is_whole => decoder.try_finish().map_err(broken)?,
+                    None => {}
+                }
+                charge.append(body, decoder.get_ref())?;
+                decoder.get_mut().clear();
+                if slice.is_none() || began.elapsed() > GZIP_STRETCH {
+                    return Ok(slice.is_none());
+                }
+            }
+        };
+        let mut is_done = compressed.len() <= GZIP_SLICE_BYTES && stretch()?;
+        while !is_done {
+            // Here the request is dropped if its client has gone.
+            tokio::task::yield_now().await;
+            is_done = aside.take_turn(deadline, &mut stretch).await.ok_or_else(late)??;
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -214,7 +265,11 @@ mod tests {
         let deadline = Deadline::start(Duration::ZERO);
         deadline.set(Duration::MAX);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        runtime.block_on(gunzip(compressed, &mut budget.charge(KeyId::ANYONE), &Aside::default(), &deadline))
+        let (mut inflater, mut charge) = (Inflater::new(), budget.charge(KeyId::ANYONE));
+        for (arrived, is_whole) in [(&compressed[..compressed.len() / 3], false), (compressed, true)] {
+            runtime.block_on(inflater.catch_up(arrived, is_whole, &mut charge, &Aside::default(), &deadline))?;
+        }
+        Ok(inflater.body)
     }
 
     #[test]

@@ -13,13 +13,14 @@ use std::net::IpAddr;
 const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 const SEC_FETCH_DEST: HeaderName = HeaderName::from_static("sec-fetch-dest");
 
-/// Refuses a request that came by a name that anybody could have registered.
-pub fn check_host(headers: &HeaderMap) -> Result<()> {
+/// Refuses a request that came by a name that anybody could have registered, unless the operator has allowed it.
+pub fn check_host(headers: &HeaderMap, allowed: &[String]) -> Result<()> {
+    let is_allowed = |host: &str| is_local(host) || allowed.iter().any(|name| name.eq_ignore_ascii_case(host));
     match text(headers, HOST) {
-        Some(host) if !host.parse().is_ok_and(|authority: Authority| is_local(authority.host())) => {
+        Some(host) if !host.parse().is_ok_and(|authority: Authority| is_allowed(authority.host())) => {
             Err(forbidden(format!(
                 "the Host [{host}] is refused, since a web page could have pointed that name here; use localhost or \
-                 an IP address, or start the node with --secrets or --insecure"
+                 an IP address, or start the node with --allow-host or --secrets"
             )))
         }
         _ => Ok(()),
@@ -57,7 +58,7 @@ pub fn check_origin(method: &Method, uri: &Uri, headers: &HeaderMap) -> Result<(
 
 /// It is the one thing that a GET does which lasts.
 fn opens_scroll(uri: &Uri) -> bool {
-    form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()).any(|(name, _)| name == "scroll")
+    epochal_dsl::params::pairs(uri.query().unwrap_or_default()).any(|(name, _)| name == "scroll")
 }
 
 /// A page can leave out neither header. PowerShell calls itself Mozilla too, but asks for no language.
@@ -105,8 +106,16 @@ mod tests {
 
     #[test]
     fn only_a_host_that_public_dns_cannot_name_is_local() {
-        let is_allowed = |host| check_host(&headers(&format!("Host: {host}"))).is_ok();
-        for host in ["localhost:9200", "LOCALHOST.", "shop.localhost", "127.0.0.2:9200", "[::1]:9200", "laptop"] {
+        let is_allowed = |host| check_host(&headers(&format!("Host: {host}")), &["search.example".into()]).is_ok();
+        for host in [
+            "localhost:9200",
+            "LOCALHOST.",
+            "shop.localhost",
+            "127.0.0.2:9200",
+            "[::1]:9200",
+            "laptop",
+            "Search.example:80",
+        ] {
             assert!(is_allowed(host), "{host}");
         }
         for host in ["evil.example:9200", "localhost.evil.example", "127.0.0.1.nip.io", "evil.", "a.notlocalhost", "é"]

@@ -3,6 +3,7 @@
 //! The kernel tells only when a socket's latest bytes came. Those may belong to a later request, or have waited in the
 //! sender's kernel for room here. So bytes are dated by the last time before them that their socket was seen empty.
 
+use crate::impatient::Impatient;
 use epochal_platform::{is_backed_up, is_drained, since_arrival};
 use parking_lot::Mutex;
 use std::os::fd::{AsRawFd, RawFd};
@@ -83,7 +84,10 @@ pub struct Dated<'a> {
 impl<'a> Dated<'a> {
     pub fn around(stream: &'a mut TcpStream, dates: &'a Dates) -> impl AsyncRead + AsyncWrite + Unpin {
         let (half, writer) = stream.split();
-        tokio::io::join(Dated { half, dates, next_look: Box::pin(sleep(PAUSE_BETWEEN_LOOKS)), is_idle: false }, writer)
+        tokio::io::join(
+            Dated { half, dates, next_look: Box::pin(sleep(PAUSE_BETWEEN_LOOKS)), is_idle: false },
+            Impatient::around(writer),
+        )
     }
 }
 

@@ -4,6 +4,7 @@
 //! its verdict changes. hyper reads on only once it has handed over every whole head that it has. So whenever it hands
 //! one over, the verdict is of that request's own first line.
 
+use crate::escaping::Escaper;
 use bytes::{Buf, Bytes};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -53,7 +54,8 @@ impl Scanner {
 pub struct FragmentWatch<'a, S> {
     stream: S,
     scanner: Scanner,
-    /// What followed a change of the verdict in one read.
+    escaper: Escaper,
+    /// What followed a change of the verdict in one read, or has grown by being escaped.
     held_back: Bytes,
     has_fragment: &'a AtomicBool,
 }
@@ -61,26 +63,36 @@ pub struct FragmentWatch<'a, S> {
 impl<'a, S> FragmentWatch<'a, S> {
     /// `has_fragment` holds for a request at the moment when hyper hands that over.
     pub fn around(stream: S, has_fragment: &'a AtomicBool) -> Self {
-        FragmentWatch { stream, scanner: Scanner::default(), held_back: Bytes::new(), has_fragment }
+        FragmentWatch {
+            stream,
+            scanner: Scanner::default(),
+            escaper: Escaper::default(),
+            held_back: Bytes::new(),
+            has_fragment,
+        }
     }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for FragmentWatch<'_, S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let FragmentWatch { stream, scanner, held_back, has_fragment } = self.get_mut();
+        let FragmentWatch { stream, scanner, escaper, held_back, has_fragment } = self.get_mut();
         has_fragment.store(scanner.verdict, Relaxed);
         if held_back.is_empty() {
             let start = buffer.filled().len();
             *held_back = Bytes::new();
             ready!(Pin::new(stream).poll_read(cx, buffer))?;
-            let end = start + scanner.scan(&buffer.filled()[start..]);
-            *held_back = Bytes::copy_from_slice(&buffer.filled()[end..]);
-            buffer.set_filled(end);
-        } else {
-            let length = scanner.scan(&held_back[..held_back.len().min(buffer.remaining())]);
-            buffer.put_slice(&held_back[..length]);
-            held_back.advance(length);
+            let Some(escaped) = escaper.escape(&buffer.filled()[start..]) else {
+                let end = start + scanner.scan(&buffer.filled()[start..]);
+                *held_back = Bytes::copy_from_slice(&buffer.filled()[end..]);
+                buffer.set_filled(end);
+                return Poll::Ready(Ok(()));
+            };
+            *held_back = escaped.into();
+            buffer.set_filled(start);
         }
+        let length = scanner.scan(&held_back[..held_back.len().min(buffer.remaining())]);
+        buffer.put_slice(&held_back[..length]);
+        held_back.advance(length);
         Poll::Ready(Ok(()))
     }
 }

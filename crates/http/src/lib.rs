@@ -11,7 +11,9 @@ mod body;
 mod browser;
 mod connections;
 mod dating;
+mod escaping;
 mod fragments;
+mod impatient;
 mod keys;
 mod server;
 

@@ -25,7 +25,7 @@ use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
 use epochal_snapshots::{Settings, Snapshots};
 use futures::future::{BoxFuture, FutureExt};
-use hyper::header::{CONNECTION, CONTENT_ENCODING, HeaderValue};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::os::fd::{AsRawFd, RawFd};
@@ -47,6 +47,8 @@ const URL_EXPANSION: usize = 40;
 pub enum Access {
     /// Whoever is on this machine. It listens on loopback, and has no keys.
     Loopback,
+    /// Whoever reaches it by one of these names, or by one that no web page can have. It has no keys.
+    Named(Vec<String>),
     /// Whoever reaches it, by any name.
     Open,
     /// Whoever has a key.
@@ -105,7 +107,7 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
     let mut listener = Listener::new(listener);
     let keys = match &access {
         Access::Guarded(guard) => guard.keys.count() + keys::SHARES,
-        Access::Loopback | Access::Open => 1,
+        Access::Loopback | Access::Named(_) | Access::Open => 1,
     };
     let connections = Connections::new(gateway.memory(), keys);
     let budget = Budget::new(gateway.memory(), keys);
@@ -161,7 +163,7 @@ impl Server {
     fn guard(&self) -> Option<&Guard> {
         match &self.access {
             Access::Guarded(guard) => Some(guard),
-            Access::Loopback | Access::Open => None,
+            Access::Loopback | Access::Named(_) | Access::Open => None,
         }
     }
 
@@ -261,23 +263,24 @@ impl Server {
         pretty: &mut bool,
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
-        let upload = Upload::new(&head.headers, body);
-        let (Caller { key, owner, application, .. }, added) =
+        let upload = Upload::new(&head.headers, body, work == Some(Work::Write));
+        // The timeout covers the look-up of a key, but a stranger is told of no fault in its URL.
+        let params = Params::parse(head.uri.query().unwrap_or_default()).and_then(|mut params| {
+            params.duration("timeout")?.into_iter().for_each(|timeout| deadline.set(timeout));
+            Ok(params)
+        });
+        let (Caller { key, owner, application, right }, added) =
             self.let_in(&head, upload.is_empty(), visit, work, deadline).await?;
         if head.extensions.get::<HadFragment>().is_some() {
             return Err(Failure::illegal("a request's URL must not contain [#]; write it as [%23]"));
         }
         self.check_cluster(&head)?;
         work.map_or(Ok(()), |work| self.gateway.admit(work))?;
-        let mut params = Params::parse(head.uri.query().unwrap_or_default())?;
+        let mut params = params?;
         *pretty = params.flag("pretty")?.unwrap_or(false);
         let filter = params.take("filter_path").as_deref().map(FilterPath::parse).transpose()?;
         params.ignore(&["human", "error_trace"]);
-        if let Some(timeout) = params.duration("timeout")? {
-            deadline.set(timeout);
-        }
-        // A compressed bulk's size is known only once it has been inflated.
-        if work == Some(Work::Write) && !head.headers.contains_key(CONTENT_ENCODING) {
+        if work == Some(Work::Write) {
             deadline.allow_for(upload.declared_bytes());
         }
         // To start it now would only add to the load, and might leave its outcome unknown.
@@ -313,6 +316,7 @@ impl Server {
             headers: &head.headers,
             owner,
             application,
+            is_admin: right == Right::Admin,
             line: (&head.method, &head.uri),
             params,
             body,
@@ -373,8 +377,10 @@ impl Server {
         work: Option<Work>,
         deadline: &Deadline,
     ) -> Result<(Caller, Option<AddedKey>)> {
-        if matches!(self.access, Access::Loopback) {
-            browser::check_host(&head.headers)?;
+        match &self.access {
+            Access::Loopback => browser::check_host(&head.headers, &[])?,
+            Access::Named(names) => browser::check_host(&head.headers, names)?,
+            Access::Open | Access::Guarded(_) => {}
         }
         browser::check_origin(&head.method, &head.uri, &head.headers)?;
         let (caller, added) = match self.guard() {

@@ -59,6 +59,7 @@ impl Sent {
             line: (&self.line.0, &self.line.1),
             owner: self.owner,
             application: self.application,
+            is_admin: false,
             params: Params::default(),
             body: Bytes::new(),
             account: &self.account,

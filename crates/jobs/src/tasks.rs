@@ -118,6 +118,12 @@ fn is_cancellable(job: &JobInfo) -> bool {
 pub async fn rethrottle(mut request: Request<'_>, name: &str, kind: &str) -> Result<Reply> {
     let rate = take_rate(&mut request.params)?.ok_or_else(|| Failure::invalid("requests_per_second must be set"))?;
     request.finish_without_body()?;
+    // The kind of a switch begins with that of a plain reindex.
+    if !request.is_admin
+        && look_up(&request, id_of(name)?, false).await?.kind == <crate::live::LiveReindex as crate::Job>::KIND
+    {
+        return Err(Failure::new(403, "security_exception", "only an admin may rethrottle a reindex with a switch"));
+    }
     let job = change(&request, id_of(name)?, kind, JobChange::Rethrottle(rate)).await?;
     Ok(Reply::ok(&by_node(&[job], true)))
 }

@@ -218,6 +218,7 @@ async fn answer(
         line: (&method, &uri),
         owner: 0,
         application: Application::UNKNOWN,
+        is_admin: true,
         params,
         body: body.into(),
         account: &account,

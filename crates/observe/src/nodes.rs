@@ -4,8 +4,7 @@ use super::cluster::{API_VERSION, CLUSTER_NAME};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_model::{ErrorKind, Member, NodeState, Pattern};
-use futures::future::join;
+use epochal_model::{ErrorKind, Member, Pattern};
 use hyper::header::HOST;
 use serde_json::{Map, Value as Json, json};
 
@@ -39,13 +38,12 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
         _ => return Err(Failure::illegal(format!("[_nodes/{}] is not supported; see [/metrics]", parts.join("/")))),
     };
     let patterns = patterns(names, own_name)?;
-    let survey = join(request.gateway.shared_status(), request.gateway.http_addresses());
-    let (status, addresses) = request.deadline.hear_nodes(survey).await?;
+    let sniffs = parts.last() == Some(&"http");
+    let (all, addresses) = request.deadline.hear_nodes(request.gateway.nodes(sniffs)).await?;
     // A client that sniffs keeps only the gateways that it is told of, and a refusal leaves it those that it has.
-    let members = || status.nodes.iter().filter(|node| node.member.roles.coordinator);
-    let is_with_majority =
-        2 * members().filter(|node| node.state != NodeState::Unreachable).count() > members().count();
-    if status.nodes.is_empty() || parts.last() == Some(&"http") && !is_with_majority {
+    let members = || all.iter().filter(|(member, _)| member.roles.coordinator);
+    let is_with_majority = 2 * members().filter(|(_, answers)| *answers).count() > members().count();
+    if all.is_empty() || sniffs && !is_with_majority {
         return Err(ErrorKind::Unavailable
             .because("this gateway cannot tell which nodes there are, as it hears no majority of the coordinator")
             .into());
@@ -55,19 +53,18 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
     let is_direct = reached_by.zip(addresses.get(own_name)).is_some_and(|(used, own)| is_same_address(used, own));
 
     // Its answer would have no address at all.
-    let is_itself_listed =
-        status.nodes.iter().any(|it| it.member.name == own_name && it.state != NodeState::Unreachable);
-    if parts.last() == Some(&"http") && !is_itself_listed {
+    let is_itself_listed = all.iter().any(|(member, answers)| member.name == own_name && *answers);
+    if sniffs && !is_itself_listed {
         return Err(ErrorKind::Unavailable.because("this gateway is not among the cluster's nodes").into());
     }
 
     let mut nodes = Map::new();
-    for node in &status.nodes {
-        let name = &node.member.name;
-        if node.state == NodeState::Unreachable || !patterns.iter().any(|pattern| pattern.fits(name)) {
+    for (member, answers) in &all {
+        let name = &member.name;
+        if !answers || !patterns.iter().any(|pattern| pattern.fits(name)) {
             continue;
         }
-        let mut description = describe_member(&node.member);
+        let mut description = describe_member(member);
         let published = addresses.get(name).filter(|_| is_direct).map(String::as_str);
         if let Some(address) = if name == own_name { reached_by } else { published } {
             description["http"] = json!({"bound_address": [address], "publish_address": address});

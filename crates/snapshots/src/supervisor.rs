@@ -70,6 +70,7 @@ impl Snapshots {
             line: (&Method::PUT, &uri),
             owner: 0,
             application: Application::UNKNOWN,
+            is_admin: true,
             params: Params::parse(uri.query().unwrap_or_default())?,
             body: Default::default(),
             account: &self.gateway.pool().open(),

@@ -152,7 +152,11 @@ impl<'a> Likeness<'a> {
                 Some(document) => document.to_string().into_bytes().into(),
                 None => {
                     let id = json::string("_id", item.require("_id")?)?;
-                    let found = reader.get(other, std::slice::from_ref(&id), &SourceFilter::All).await?.pop().flatten();
+                    let found = reader
+                        .get_as_shown(other, std::slice::from_ref(&id), &SourceFilter::All)
+                        .await?
+                        .pop()
+                        .flatten();
                     sample.ids.insert(id);
                     found.and_then(|document| document.source).unwrap_or_else(|| "{}".into())
                 }

@@ -126,6 +126,7 @@ async fn send(gateway: Gateway, method: Method, path: &'static str, body: String
         line: (&method, &http::Uri::from_static(path)),
         owner: 0,
         application: Default::default(),
+        is_admin: true,
         params: Params::parse("").unwrap(),
         body: body.into(),
         account: &gateway.pool().open(),

@@ -29,15 +29,16 @@ pub async fn of_hits(
         && (fields.is_some() || body.fields.scripts.is_some() || !inner_hits.is_empty());
     let fetched = if must_fetch { fetch(searcher, found, &SourceFilter::All).await? } else { Vec::new() };
     let whole_documents = if must_fetch { &fetched } else { documents };
+    let visible = &*searcher.reader.as_shown(searcher.index, whole_documents)?;
     let mut shown = vec![None; documents.len()];
     if let Some(fields) = fields {
-        for (shown, whole) in shown.iter_mut().zip(whole_documents) {
+        for (shown, whole) in shown.iter_mut().zip(visible) {
             *shown = fields.of(whole.source.as_deref().unwrap_or_default(), meter)?;
             tokio::task::consume_budget().await;
         }
     }
     if let Some(scripts) = &body.fields.scripts {
-        Box::pin(super::scripts::add_fields(scripts.clone(), searcher, whole_documents, &mut shown)).await?;
+        Box::pin(super::scripts::add_fields(scripts.clone(), searcher, visible, &mut shown)).await?;
     }
     let shows_id = body.fields.include_id();
     for ((out, shown), Document { id, .. }) in extras.iter_mut().zip(shown).zip(documents) {

@@ -208,8 +208,10 @@ impl Listing<'_> {
             let own = self.source[self.locations[object.number].span.clone()].trim_ascii();
             meter.spend(3 * (opening.len() + own.len()) + self.document.id.len())?;
             let source = Bytes::from([&opening, own, b"}"].concat());
-            extras.push(self.extras(list, object, &source).await?);
-            documents.push(Document { source: Some(source), ..self.document.clone() });
+            let whole = [Document { source: Some(source), ..self.document.clone() }];
+            let document = reader.as_shown(self.searcher.index, &whole)?[0].clone();
+            extras.push(self.extras(list, object, document.source.as_deref().unwrap_or_default(), own.len()).await?);
+            documents.push(document);
         }
         let highlights = match &list.highlighter {
             Some(highlighter) => highlighter.apply_to_all(reader, &documents).await?,
@@ -240,7 +242,8 @@ impl Listing<'_> {
         Ok(answer)
     }
 
-    async fn extras(&self, list: &List<'_>, object: NestedObject<'_>, source: &[u8]) -> Result<Vec<u8>> {
+    /// `source` is what may be shown of an object that has so many `bytes` in all.
+    async fn extras(&self, list: &List<'_>, object: NestedObject<'_>, source: &[u8], bytes: usize) -> Result<Vec<u8>> {
         let meter = meter_of(self.searcher.reader);
         let mut out = Vec::new();
         self.write_identity(object.number, &mut out);
@@ -250,7 +253,7 @@ impl Listing<'_> {
         let mut matched = BTreeSet::new();
         for (name, query) in &list.named {
             let matches = || matches_object(query, object, meter.deadline.left());
-            if meter.in_turn(source.len().saturating_mul(list.scans), matches)?? {
+            if meter.in_turn(bytes.saturating_mul(list.scans), matches)?? {
                 meter.spend(2 * escaped_len(name))?;
                 matched.insert(name);
             }

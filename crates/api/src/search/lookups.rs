@@ -48,7 +48,7 @@ async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
         return Err(Failure::illegal("the [path] of a lookup must be that of one field"));
     }
     let filter = SourceFilter::Paths { includes: vec![path.clone()], excludes: Vec::new() };
-    let found = reader.get(&*indexes::find(reader, &index)?, &[id], &filter).await?.pop().flatten();
+    let found = reader.get_as_shown(&*indexes::find(reader, &index)?, &[id], &filter).await?.pop().flatten();
     let Some(source) = found.and_then(|document| document.source) else { return Ok(Vec::new()) };
     // Each value is kept with what is left of the path.
     let (mut open, mut values) = (vec![(json::parse_search(&source, meter_of(reader))?, &path[..])], Vec::new());

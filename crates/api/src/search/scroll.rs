@@ -16,7 +16,7 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
-use epochal_gateway::{OldSlices, Pin, PinUse, Read, ReadOptions, Reader};
+use epochal_gateway::{OldSlices, Pin, PinPurpose, PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Account, Epoch, Error, ErrorKind, Index, IndexId, Total, Value, WallTime};
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
@@ -144,10 +144,8 @@ impl Scroll {
             let Some((name, others, slices)) = chosen.value? else { return Ok(None) };
             let is_for_any = is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await?;
             let indexes = (!is_for_any).then_some((name.as_str(), others));
-            let opened = request
-                .gateway
-                .open_pin_of_scroll(indexes, slices, body.chooses_writes, now, keep_alive, request.deadline.left())
-                .await;
+            let purpose = PinPurpose { application: request.application, slices, chooses_writes: body.chooses_writes };
+            let opened = request.gateway.open_pin_for(purpose, indexes, now, keep_alive, request.deadline.left()).await;
             let pin = match opened {
                 // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
                 Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => {

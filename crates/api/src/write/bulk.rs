@@ -31,17 +31,22 @@ struct Metadata<'a> {
     index: Option<String>,
     #[serde(borrow, rename = "_id")]
     id: Option<Raw<'a>>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     if_seq_no: Option<u64>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     if_primary_term: Option<u64>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     version: Option<i128>,
     version_type: Option<VersionType>,
     routing: Option<Raw<'a>>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     require_alias: Option<bool>,
     pipeline: Option<String>,
     op_type: Option<String>,
     #[serde(rename = "_source")]
     source: Option<Json>,
     #[serde(rename = "retry_on_conflict")]
+    #[serde(default, deserialize_with = "super::lenient::read")]
     _retries: Option<u64>,
 }
 

@@ -186,10 +186,15 @@ struct UpdateBody<'a> {
     script: Option<Raw<'a>>,
     #[serde(borrow, rename = "_source")]
     source: Option<Raw<'a>>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     doc_as_upsert: Option<bool>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     scripted_upsert: Option<bool>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     detect_noop: Option<bool>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     if_seq_no: Option<u64>,
+    #[serde(default, deserialize_with = "super::lenient::read")]
     if_primary_term: Option<u64>,
 }
 

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod item;
+mod lenient;
 mod shown;
 
 pub(crate) use item::MAX_ROUTING_BYTES;

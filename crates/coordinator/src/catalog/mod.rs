@@ -10,6 +10,7 @@ mod postings;
 mod room;
 mod rules;
 mod scripts;
+mod shares;
 mod switches;
 
 pub(crate) use abridged::Abridger;
@@ -22,6 +23,7 @@ pub(crate) use room::OWN_WEIGHT;
 pub use room::{Limits, MappingRoom};
 pub(crate) use rules::FormerRules;
 pub(crate) use scripts::FormerScript;
+pub(crate) use shares::is_fair;
 pub(crate) use switches::Switched;
 
 use epochal_compat::{ClusterVersion, Since};
@@ -137,6 +139,8 @@ pub struct PinInfo {
     pub opened: Since<7, Option<WallTime>>,
     /// Whether it is a client's though it has no index, and so outlives the deletion of any.
     pub is_of_scroll: Since<8, bool>,
+    /// The application whose share it counts against. The default one has no limit but that of all.
+    pub holder: Since<9, Option<epochal_model::Application>>,
 }
 
 impl PinInfo {

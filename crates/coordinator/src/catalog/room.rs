@@ -3,8 +3,8 @@
 //! Each gateway fetches all of them whenever the catalog changes, and a mapping travels with every epoch that writes to
 //! its index. Only what adds weight is refused, so a cluster that is over a limit still serves, and can be tidied.
 
-use super::{Catalog, Entry, MAX_INDEXES};
-use epochal_model::{Error, ErrorKind, IndexTemplate};
+use super::{Catalog, Entry, MAX_INDEXES, is_fair};
+use epochal_model::{ApiKey, Error, ErrorKind, IndexTemplate};
 use serde::{Deserialize, Serialize};
 
 /// Every index may have this much, which is some fifty fields, whatever the others have taken.
@@ -30,6 +30,10 @@ pub struct MappingRoom<'a> {
     catalog: &'a Catalog,
     /// How much of the shared weight is taken, once a mapping has needed any.
     taken: Option<usize>,
+    /// The limited key that they grow for.
+    key: Option<&'a ApiKey>,
+    /// Like `taken`, for the indexes of that key.
+    own: Option<usize>,
 }
 
 impl MappingRoom<'_> {
@@ -51,6 +55,17 @@ impl MappingRoom<'_> {
                 SHARED_WEIGHT.saturating_sub(*taken) >> 10
             )));
         }
+        if let Some(key) = self.key {
+            let covered = self.catalog.current().filter(|index| key.covers(&index.name));
+            let own = self.own.get_or_insert_with(|| covered.map(|index| shared_part(index.schema.weight())).sum());
+            if !is_fair(*own + wanted, SHARED_WEIGHT - *taken - wanted) {
+                return Err(ErrorKind::IllegalArgument.because(
+                    "the indexes of this API key have their whole share of the room for mappings; delete some, or use \
+                     fewer fields or a [flat_object]",
+                ));
+            }
+            *own += wanted;
+        }
         *taken += wanted;
         Ok(())
     }
@@ -59,7 +74,12 @@ impl MappingRoom<'_> {
 impl Catalog {
     /// The room that its mappings leave.
     pub fn room(&self) -> MappingRoom<'_> {
-        MappingRoom { catalog: self, taken: None }
+        self.room_for(None)
+    }
+
+    /// The same, or as much of it as the writes of a limited key may take.
+    pub fn room_for<'a>(&'a self, key: Option<&'a ApiKey>) -> MappingRoom<'a> {
+        MappingRoom { catalog: self, taken: None, key, own: None }
     }
 
     /// Refuses a template that would pass the limit, unless it replaces one that weighs as much.

@@ -26,7 +26,7 @@ mod templates;
 mod writes;
 
 pub use keys::{KEY_SLACK, KEY_TTL, LONGEST_KEY_TTL, RETRY_TIME};
-pub use pins::{PIN_GRACE, PIN_REFUSAL};
+pub use pins::{PIN_GRACE, PIN_REFUSAL, UNCLAIMED_PIN_LIFE};
 
 use crate::catalog::{Catalog, Limits, Pin};
 use crate::proposal::*;
@@ -344,7 +344,8 @@ impl State {
     }
 
     /// Decides a proposal, at most once however often it comes.
-    fn judge(&mut self, Proposal { id, deadline, intent, limits, key }: Proposal, draft: &mut Draft) -> Verdict {
+    fn judge(&mut self, proposal: Proposal, draft: &mut Draft) -> Verdict {
+        let Proposal { id, deadline, intent, limits, key, needed_by } = proposal;
         if deadline < self.time() {
             return Verdict::Expired;
         }
@@ -355,6 +356,8 @@ impl State {
             return Verdict::Decided(decision.clone());
         }
         let limits = if self.roster.cluster_version >= ClusterVersion::V7 { limits.0 } else { Limits::Waived };
+        let excess = needed_by.0.and_then(|key| self.catalog.check_share(&key, &intent).err());
+        let intent = excess.map_or(intent, Intent::Refuse);
         let outcome = match (intent, key.0.map(|key| *key)) {
             (Intent::Write(batch), _) => match self.write(id, batch, draft) {
                 Ok(outcome) => Ok(outcome),
@@ -418,14 +421,16 @@ impl State {
             Intent::OpenPin { index, keep_alive, token } => {
                 // A read that is slow enough to need a pin may outlast its epoch's place among the times of day.
                 let opened = self.time_of_day().filter(|_| index.is_none());
-                self.open_pin(index.as_deref(), false, keep_alive, token, opened)
+                self.open_pin(index.as_deref(), false, keep_alive, token, opened, None)
             }
-            Intent::OpenPointInTime { index, keep_alive, token, now, others } => {
-                let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now))?;
+            Intent::OpenPointInTime { index, keep_alive, token, now, others, holder } => {
+                let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now), holder.0)?;
                 self.kept_by_pins.0.extend(others.0.map(|others| (Pin { epoch: self.sealed, token }, others)));
                 Ok(opened)
             }
-            Intent::OpenScroll { keep_alive, token, now } => self.open_pin(None, true, keep_alive, token, Some(now)),
+            Intent::OpenScroll { keep_alive, token, now, holder } => {
+                self.open_pin(None, true, keep_alive, token, Some(now), holder.0)
+            }
             Intent::Attach(pin, text) => self.attach(pin, text),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));

@@ -1,14 +1,18 @@
 //! Opens, renews and closes pins. Their deadlines are in log time, so every member expires them in the same epoch.
 
 use super::State;
-use crate::catalog::{Pin, PinInfo};
+use crate::catalog::{Pin, PinInfo, is_fair};
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Epoch, Error, ErrorKind, LogTime, WallTime};
+use epochal_model::{Application, Epoch, Error, ErrorKind, LogTime, WallTime};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Clients may have this many open, and gateways as many again for their own reads.
 pub(super) const MAX_PINS: usize = 300;
+/// So many of the clients' are for the default application alone.
+const RESERVED_PINS: usize = 20;
+/// From version 9, a client's pin lasts no longer until it is first renewed, since its id may never have reached anybody.
+pub const UNCLAIMED_PIN_LIFE: Duration = Duration::from_secs(30);
 /// Of the attachments of all pins.
 pub(super) const MAX_ATTACHED_BYTES: usize = 16 << 20;
 /// Stores once compared epochs by their low 32 bits, and the rule outlived that.
@@ -26,6 +30,7 @@ impl State {
         keep_alive: Duration,
         token: u64,
         opened: Option<WallTime>,
+        holder: Option<Application>,
     ) -> Result<Outcome, Error> {
         let index = index.map(|name| self.catalog.index_at(name, self.sealed)).transpose()?.map(|index| index.id);
         let is_clients = index.is_some() || is_of_scroll;
@@ -34,12 +39,28 @@ impl State {
             let reason = format!("the old versions that points in time keep press on the space of {set}; close some");
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        if self.catalog.pins.iter().filter(|info| info.is_clients() == is_clients).count() >= MAX_PINS {
+        let open = self.catalog.pins.iter().filter(|info| info.is_clients() == is_clients).count();
+        if open >= MAX_PINS {
             return Err(ErrorKind::Overloaded.because(format!("{MAX_PINS} points in time are open; close some")));
         }
+        let (own, left) =
+            (self.catalog.pins.iter().filter(|info| info.holder.0 == holder).count(), MAX_PINS - open - 1);
+        if holder.is_some() && (left < RESERVED_PINS || !is_fair(own + 1, left)) {
+            let reason = format!("this application has {own} points in time, which is its whole share; close some");
+            return Err(ErrorKind::Overloaded.because(reason));
+        }
         let pin = Pin { epoch: self.sealed, token };
-        self.pin_deadlines.insert(pin, self.time() + keep_alive + PIN_GRACE);
-        let info = PinInfo { pin, index, keep_alive, opened: Since(opened), is_of_scroll: Since(is_of_scroll) };
+        let must_be_claimed = is_clients && self.roster.cluster_version >= ClusterVersion::V9;
+        let life = if must_be_claimed { keep_alive.min(UNCLAIMED_PIN_LIFE) } else { keep_alive };
+        self.pin_deadlines.insert(pin, self.time() + life + PIN_GRACE);
+        let info = PinInfo {
+            pin,
+            index,
+            keep_alive,
+            opened: Since(opened),
+            is_of_scroll: Since(is_of_scroll),
+            holder: Since(holder),
+        };
         self.edit_catalog().pins.push(info);
         Ok(Outcome::Opened(pin))
     }

@@ -182,8 +182,16 @@ fn a_point_in_time_keeps_another_index_only_if_it_has_named_that() {
         decide(
             &mut state,
             2,
-            Intent::OpenPointInTime { index, keep_alive: 9 * minute, token: 7, now: WallTime(0), others },
+            Intent::OpenPointInTime {
+                index,
+                keep_alive: 9 * minute,
+                token: 7,
+                now: WallTime(0),
+                others,
+                holder: Since(None),
+            },
         );
+        assert!(state.renew(Pin { epoch: state.sealed, token: 7 }, 9 * minute));
         decide(&mut state, 3, Intent::DeleteIndex("things".into()));
         assert_eq!(pass(&mut state, minute).dropped, dropped);
     }
@@ -528,4 +536,17 @@ fn the_log_keeps_a_replaced_members_old_machine_out_before_anything_is_committed
     };
     assert_eq!([objection("n0:1", 3), objection("elsewhere:1", 4), objection("moved:1", 4)], [None, None, None]);
     assert!(objection("n0:1", 4).unwrap().contains("replaced by the node at elsewhere:1"));
+}
+
+#[test]
+fn a_pin_that_is_never_renewed_lapses_soon_whatever_its_keep_alive() {
+    let (mut state, day) = (cluster(), Duration::from_secs(86_400));
+    let [_, Ok(Outcome::Opened(claimed))] =
+        [1, 2].map(|number| decide(&mut state, number, opening(Some("things"), day)).outcome)
+    else {
+        panic!()
+    };
+    assert!(state.renew(claimed, day));
+    (0..2).for_each(|_| drop(pass(&mut state, UNCLAIMED_PIN_LIFE)));
+    assert!(state.catalog.pins.iter().map(|info| info.pin).eq([claimed]));
 }

@@ -50,6 +50,10 @@ pub struct Security {
     #[arg(long, requires = "secrets")]
     #[serde(skip_serializing_if = "Not::not")]
     pub insecure_http: bool,
+    /// A name by which clients without keys may reach this node, such as a proxy's. Other public names are then refused, even with --insecure. May be repeated
+    #[arg(long = "allow-host", value_name = "NAME")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_hosts: Vec<String>,
 }
 
 /// What a node's ports are protected with.
@@ -59,9 +63,11 @@ pub struct Protection {
 }
 
 impl Security {
-    /// These go together, so any flag replaces all that the file says.
+    /// All but the names go together, so any of those flags replaces all that the file says of them.
     pub fn or(self, other: Security) -> Security {
-        if self == Security::default() { other } else { self }
+        let allowed_hosts = if self.allowed_hosts.is_empty() { &other } else { &self }.allowed_hosts.clone();
+        let has_flag = self.secrets.is_some() || self.insecure || self.insecure_http;
+        Security { allowed_hosts, ..if has_flag { self } else { other } }
     }
 
     /// The same, for a process in any working directory.
@@ -80,13 +86,15 @@ impl Security {
 
     /// For a node that listens on these addresses, and that other nodes know as `advertised`.
     pub fn protect(&self, listen: &str, http: Option<&str>, advertised: &str) -> Result<Protection> {
+        let named_or =
+            |usual| if self.allowed_hosts.is_empty() { usual } else { Access::Named(self.allowed_hosts.clone()) };
         let Some(dir) = &self.secrets else {
             ensure!(!self.insecure_http, "`insecure_http` goes with `secrets`");
             if self.insecure {
-                return Ok(Protection { nodes: None, clients: Access::Open });
+                return Ok(Protection { nodes: None, clients: named_or(Access::Open) });
             }
             http.into_iter().chain([listen]).try_for_each(ensure_loopback)?;
-            return Ok(Protection { nodes: None, clients: Access::Loopback });
+            return Ok(Protection { nodes: None, clients: named_or(Access::Loopback) });
         };
         ensure!(!self.insecure, "`secrets` and `insecure` contradict each other");
         let hosts = dir.join(HOSTS);
@@ -105,8 +113,11 @@ impl Security {
                 let keys = Keys::parse(&read(API_KEYS)?).map_err(|complaint| anyhow!("{API_KEYS}: {complaint}"))?;
                 anyhow::Ok(Guard { tls: tls.clone(), keys })
             };
-            let clients =
-                if http.is_some() && self.guards_clients() { Access::Guarded(guard()?) } else { Access::Open };
+            let clients = if http.is_some() && self.guards_clients() {
+                Access::Guarded(guard()?)
+            } else {
+                named_or(Access::Open)
+            };
             anyhow::Ok(Protection { nodes: Some(tls), clients })
         };
         load().with_context(|| format!("the host's secrets in {}", dir.display()))

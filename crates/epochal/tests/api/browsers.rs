@@ -54,3 +54,13 @@ fn a_web_page_cannot_open_a_scroll() {
     image_over_plain_http.get("/shop/_search").ok();
     mozilla.get("/shop/_search?scroll=1m").ok();
 }
+
+#[test]
+fn the_name_of_a_proxy_can_be_allowed_and_then_no_other_is() {
+    let cluster = crate::harness::Cluster::start_with(&["--nodes", "3", "--allow-host", "search.example"]);
+    let (_gateway, insecure) = cluster.start_gateway_with(&["--insecure", "--allow-host", "search.example"]);
+    for client in [cluster.client(0), insecure] {
+        client.with_header("Host", "search.example:443").get("/").ok();
+        refused(client.with_header("Host", "evil.example").get("/"), 403, FORBIDDEN, "--allow-host");
+    }
+}

@@ -33,3 +33,26 @@ fn no_condition_of_a_write_is_dropped_in_silence() {
         assert_eq!(warned, [false, false, true], "{path}");
     }
 }
+
+#[test]
+fn a_bulk_may_quote_its_numbers_and_flags_and_begin_with_a_byte_order_mark() {
+    let (_server, client) = shop();
+    let lines = r#"{"index": {"_id": "a", "version": "9007199254740993", "version_type": "external", "require_alias": "false"}}
+        {}
+        {"delete": {"_id": "b", "version": 5.0, "version_type": "external", "if_seq_no": null}}
+        {"update": {"_id": "c", "retry_on_conflict": "3"}}
+        {"doc": {}, "doc_as_upsert": "true"}"#;
+    let items = client.send("POST", "/shop/_bulk", format!("\u{feff}{lines}\n")).ok()["items"].take();
+    let versions = [&items[0]["index"], &items[1]["delete"], &items[2]["update"]].map(|item| &item["_version"]);
+    assert_eq!(versions, [9007199254740993u64, 5, 1]);
+    let fraction = json!({"delete": {"_id": "a", "version": 5.5, "version_type": "external"}});
+    refused(client.post_lines("/shop/_bulk", [fraction]), 400, "illegal_argument_exception", "[5.5]");
+}
+
+#[test]
+fn a_table_is_json_for_whoever_accepts_just_that() {
+    let (_server, client) = shop();
+    let table = |accepted, more| client.with_header("Accept", accepted).get(&format!("/_cat/indices?h=index{more}"));
+    assert_eq!(table("application/json", "").ok(), json!([{"index": "shop"}]));
+    assert_eq!([table("application/json", "&format=text").text, table("*/*", "").text], ["shop\n"; 2]);
+}

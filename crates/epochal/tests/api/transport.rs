@@ -273,3 +273,41 @@ fn a_keyed_write_that_was_held_up_in_its_senders_socket_for_longer_than_a_keys_s
     assert_eq!([statuses_on(&idle), statuses_on(&slow)], [[201]; 2]);
     assert_eq!(count(&client), 2);
 }
+
+#[test]
+fn a_url_may_have_raw_signs_and_semicolons() {
+    let (_server, client) = shop();
+    let mut stream = connect(address(&client));
+    let requests = [
+        with_body("PUT /shop/_doc/a>b", "", r#"{"title": "GET /a>b HTTP/1.1", "price": 1}"#),
+        with_body("PUT /shop/_doc/dear?refresh;op_type=create", "", r#"{"price": 9}"#),
+        with_body("POST /shop/_delete_by_query?q=price:>5;conflicts=proceed", "Connection: close\r\n", ""),
+    ];
+    stream.write_all(requests.concat().as_bytes()).unwrap();
+    assert_eq!(statuses_on(&stream), [201, 201, 200]);
+    assert_eq!((count(&client), &client.get("/shop/_source/a%3Eb").ok()["title"]), (1, &json!("GET /a>b HTTP/1.1")));
+}
+
+#[test]
+fn a_chunked_or_compressed_bulk_has_more_time_for_its_size() {
+    let (_server, client) = shop();
+    let bulk = format!("{{\"index\":{{}}}}\n{{}}\n{}\n", " ".repeat(40 << 20));
+    let compressed = gzip(bulk.as_bytes());
+    let sendings = [
+        ("Transfer-Encoding: chunked".into(), format!("{:x}\r\n{bulk}\r\n0\r\n\r\n", bulk.len()).into_bytes()),
+        (format!("Content-Encoding: gzip\r\nContent-Length: {}", compressed.len()), compressed),
+    ];
+    let unfinished = sendings.each_ref().map(|(headers, body): &(String, _)| {
+        let (mut stream, (most, rest)) = (connect(address(&client)), body.split_at(body.len() - 5));
+        write!(stream, "POST /shop/_bulk HTTP/1.1\r\nConnection: close\r\n{headers}\r\n\r\n").unwrap();
+        stream.write_all(most).unwrap();
+        (stream, rest)
+    });
+    // A small bulk has five seconds.
+    std::thread::sleep(Duration::from_millis(5500));
+    for (mut stream, rest) in unfinished {
+        stream.write_all(rest).unwrap();
+        assert_eq!(statuses_on(&stream), [200]);
+    }
+    assert_eq!(count(&client), 2);
+}

@@ -198,8 +198,12 @@ impl Gateway {
                 reply => reply,
             }
         };
-        let healths = nodes.iter().map(|&node| timeout(PATIENCE, health(roster.peer(node))));
+        let healths = nodes
+            .iter()
+            .map(|&node| timeout(self.0.rpc.patience_with(roster.peer(node), PATIENCE), health(roster.peer(node))));
         let healths = join_all(healths.collect::<Vec<_>>()).await;
+        let late = nodes.iter().zip(&healths).filter(|(_, health)| health.is_err());
+        late.for_each(|(&node, _)| self.0.rpc.suspect(roster.peer(node)));
         nodes.into_iter().zip(healths).filter_map(|(node, health)| Some((node, health.ok()?.ok()?))).collect()
     }
 

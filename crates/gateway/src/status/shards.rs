@@ -64,7 +64,9 @@ impl Shared {
     async fn postings_read(&self) -> BTreeMap<(IndexId, u32), u64> {
         let roster = self.coordinator.roster();
         let gateways = roster.members().filter(|(_, member)| member.roles.gateway);
-        let calls = gateways.map(|(node, _)| timeout(PATIENCE, self.rpc.call(roster.peer(node), &ReadWork)));
+        let calls = gateways.map(|(node, _)| {
+            timeout(self.rpc.patience_with(roster.peer(node), PATIENCE), self.rpc.call(roster.peer(node), &ReadWork))
+        });
         let mut read = BTreeMap::new();
         for (index, by_shard) in join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().flatten().flatten() {
             (0..).zip(by_shard).for_each(|(shard, postings)| *read.entry((index, shard)).or_default() += postings);

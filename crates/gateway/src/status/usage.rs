@@ -61,7 +61,10 @@ impl Gateway {
     pub async fn usage(&self) -> Vec<ReplicaUsage> {
         let roster = self.0.coordinator.roster();
         let asked = roster.members().map(|(node, member)| {
-            let reply = timeout(PATIENCE, self.0.rpc.call(roster.peer(node), &ReadUsage));
+            let reply = timeout(
+                self.0.rpc.patience_with(roster.peer(node), PATIENCE),
+                self.0.rpc.call(roster.peer(node), &ReadUsage),
+            );
             async move {
                 let replicas = reply.await.ok().and_then(Result::ok).unwrap_or_default();
                 replicas.into_iter().map(|(set, usage)| ReplicaUsage { node: member.name.clone(), set, usage })

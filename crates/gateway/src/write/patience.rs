@@ -85,6 +85,7 @@ impl Patience {
                 return;
             }
             let proposal = Proposal {
+                needed_by: Default::default(),
                 key: Since(Some(Box::new(KeyUse::UnlessClaimed(gateway.as_known(self.key))))),
                 ..Proposal::new(gateway.new_id(), proposal_deadline(view.time), Intent::Nothing)
             };

@@ -73,6 +73,7 @@ impl Shared {
         writes: &[Write],
         view: &View,
         targets: &mut Targets,
+        limits: Option<&epochal_model::ApiKey>,
         account: &Account,
         deadline: Deadline,
     ) -> Result<Vec<Intent>, Error> {
@@ -101,7 +102,7 @@ impl Shared {
         let mut present = Present::new(self, view, keys, with_sources, account.part()).await;
         // What the earlier writes make of the documents that are written again.
         let mut changed = BTreeMap::<Key, (Document, Account)>::new();
-        let (mut room, mut stretch) = (catalog.room(), Stretch::default());
+        let (mut room, mut stretch) = (catalog.room_for(limits), Stretch::default());
         let fillings = catalog.being_filled(|id| indexes.contains_key(&id));
         for (position, id, key, reads_source) in rehearsed {
             let (write, scratch) = (&writes[position as usize], account.part());

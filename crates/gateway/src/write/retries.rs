@@ -7,11 +7,12 @@ use crate::admin::outcome_unknown;
 use crate::write::patience::{Keyed, too_late};
 use crate::{Shared, punctual};
 use epochal_coordinator::{Decision, Intent, KeyUse, Limits, Outcome};
-use epochal_model::{Epoch, Error, IdempotencyKey, Partitioning, ReplicaSet, Write, WriteOutcome};
+use epochal_model::{ApiKey, Epoch, Error, IdempotencyKey, Partitioning, ReplicaSet, Write, WriteOutcome};
 use epochal_replica::messages::{ItemResult, Kept, ReadKeptResults};
 use epochal_replica::{Hedge, ids};
 use futures::future::join_all;
 use std::pin::pin;
+use std::sync::Arc;
 use tokio::time::Instant;
 
 /// Why a request goes no further.
@@ -38,14 +39,21 @@ pub(crate) struct Retry {
 
 impl Shared {
     /// Proposes something on behalf of a write, unless that has been applied already.
-    pub(super) async fn prepare(&self, intent: Intent, keyed: Option<&Keyed>, by: Instant) -> Result<(), Stop> {
+    pub(super) async fn prepare(
+        &self,
+        intent: Intent,
+        keyed: Option<&Keyed>,
+        limits: Option<&Arc<ApiKey>>,
+        by: Instant,
+    ) -> Result<(), Stop> {
         let time = self.log_time(by).await?;
         if keyed.is_some_and(|it| !it.patience.lasts(self, time)) {
             return Err(too_late().into());
         }
         let key = keyed.map(|it| self.as_known(it.key));
-        let Decision { epoch: retried, outcome } =
-            self.propose_at(time, intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), by).await?;
+        let Decision { epoch: retried, outcome } = self
+            .propose_at(time, intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), limits.cloned(), by)
+            .await?;
         match (outcome?, key) {
             (Outcome::Needless(first, application), Some(key)) => {
                 Err(Stop::Applied(Retry { key: key.of_application(application.0), first, retried }))

@@ -69,7 +69,7 @@ impl Shared {
         if keyed.is_none() {
             return refusal.into();
         }
-        match self.prepare(Intent::Refuse(refusal.clone()), keyed, by).await {
+        match self.prepare(Intent::Refuse(refusal.clone()), keyed, None, by).await {
             Err(Stop::Refused(Error { kind: ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, .. })) | Ok(()) => {}
             Err(stop) => return stop,
         }

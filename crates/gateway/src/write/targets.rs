@@ -141,7 +141,7 @@ impl Shared {
                 survey(&view.catalog, version, writes, &uncreatable, &account.part(), by).await?;
             let is_settled = fresh || targets.refusals.is_empty() && targets.may_grow.is_empty();
             if fresh && needs.is_empty() && !targets.may_grow.is_empty() {
-                let rehearsed = self.rehearse(writes, &view, &mut targets, account, by);
+                let rehearsed = self.rehearse(writes, &view, &mut targets, limits.map(Arc::as_ref), account, by);
                 needs = timeout_at(deadline, Box::pin(rehearsed)).await.map_err(|_| out_of_time())??;
             }
             if needs.is_empty() && is_settled {
@@ -152,7 +152,7 @@ impl Shared {
             while fresh && !needs.is_empty() {
                 let mut has_room = until_full(MAX_BYTES_IN_A_WAVE);
                 let wave = needs.iter().take_while(|need| has_room(need)).count();
-                let provisions = needs.drain(..wave).map(|need| self.provide(need, keyed, deadline));
+                let provisions = needs.drain(..wave).map(|need| self.provide(need, keyed, limits, deadline));
                 for refusal in join_all(provisions.collect::<Vec<_>>()).await {
                     uncreatable.extend(refusal?);
                 }
@@ -168,10 +168,11 @@ impl Shared {
         &self,
         need: Intent,
         keyed: Option<&Keyed>,
+        limits: Option<&Arc<ApiKey>>,
         deadline: Instant,
     ) -> Result<Option<(String, Error)>, Stop> {
         let new_index = if let Intent::CreateIndex(name, ..) = &need { Some(name.clone()) } else { None };
-        let error = match self.prepare(need, keyed, deadline).await {
+        let error = match self.prepare(need, keyed, limits, deadline).await {
             Err(Stop::Refused(error)) => error,
             outcome => return outcome.map(|()| None),
         };
@@ -180,7 +181,9 @@ impl Shared {
                 .because("not applied: its index or fields could not be created in time")
                 .into()),
             ErrorKind::IndexExists | ErrorKind::BadIndexName => Ok(None),
-            ErrorKind::IllegalArgument | ErrorKind::BadAliasName => Ok(new_index.map(|name| (name, error))),
+            ErrorKind::IllegalArgument | ErrorKind::BadAliasName | ErrorKind::Blocked => {
+                Ok(new_index.map(|name| (name, error)))
+            }
             _ => Err(error.into()),
         }
     }

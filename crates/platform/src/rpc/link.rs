@@ -44,6 +44,8 @@ pub struct Link {
     calls: Mutex<Calls>,
     next_call: AtomicU64,
     responsive: AtomicBool,
+    /// When it last ceased to be.
+    fell_silent: Mutex<Option<Instant>>,
     /// When the present connection was made, if there is one.
     connected_at: Mutex<Option<Instant>>,
     /// For how many milliseconds that may stay silent, if it has just been [doubted](Link::doubt). Otherwise 0.
@@ -74,6 +76,7 @@ impl Link {
             calls: Mutex::default(),
             next_call: AtomicU64::new(0),
             responsive: AtomicBool::new(true),
+            fell_silent: Mutex::new(None),
             connected_at: Mutex::default(),
             grace: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
@@ -134,9 +137,23 @@ impl Link {
     }
 
     pub fn suspect(&self) {
-        if self.responsive.swap(false, Relaxed) {
+        if self.fall_silent() {
             self.ping();
         }
+    }
+
+    /// Tells whether it was responsive until now.
+    fn fall_silent(&self) -> bool {
+        let mut fell_silent = self.fell_silent.lock();
+        let was_responsive = self.responsive.swap(false, Relaxed);
+        if was_responsive {
+            *fell_silent = Some(Instant::now());
+        }
+        was_responsive
+    }
+
+    pub fn silence(&self) -> Duration {
+        self.fell_silent.lock().filter(|_| !self.is_responsive()).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Takes note that another lane to the peer has failed at some time, and is connected again. The peer may have restarted
@@ -161,7 +178,7 @@ impl Link {
     /// Fails every call so far and forgets their frames. New calls fail too if the link is left `down`.
     fn fail(&self, error: Error, down: Option<Arc<str>>) {
         let mut calls = self.calls.lock();
-        self.responsive.store(false, Relaxed);
+        self.fall_silent();
         let failed = std::mem::replace(&mut *calls, Calls { down, ..Calls::default() });
         self.outbox.clear();
         drop(calls);

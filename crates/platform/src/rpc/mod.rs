@@ -367,6 +367,16 @@ impl Rpc {
         self.0.links.read().get(peer).is_none_or(|link| link.is_responsive())
     }
 
+    /// Whether a peer has not been [responsive](Rpc::is_responsive) for a second, and so is more than slow.
+    pub fn has_long_been_silent(&self, peer: &Peer) -> bool {
+        self.0.links.read().get(peer).is_some_and(|link| link.silence().as_secs() >= 1)
+    }
+
+    /// How long to wait for a peer, in asking all of them something.
+    pub fn patience_with(&self, peer: &Peer, usual: std::time::Duration) -> std::time::Duration {
+        if self.has_long_been_silent(peer) { usual / 4 } else { usual }
+    }
+
     /// How many bytes a peer has answered with so far. Unlike [`Rpc::is_responsive`], this shows that it is alive however
     /// often it is suspected.
     pub fn bytes_from(&self, peer: &Peer) -> u64 {
