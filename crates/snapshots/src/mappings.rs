@@ -7,7 +7,7 @@ use serde_json::{Map, Value as Json, json};
 /// An address or a `search_as_you_type` has multi-fields that no mapping shows.
 const MOST_FIELDS_FOR_A_DEFINITION: usize = 4;
 /// How the names of the settings begin that are final, or that a mapping is read by.
-const NEEDED_AT_ONCE: [&str; 7] = [
+const NEEDED_AT_ONCE: [&str; 8] = [
     "analysis",
     "mapping.coerce",
     "mapping.ignore_malformed",
@@ -15,13 +15,14 @@ const NEEDED_AT_ONCE: [&str; 7] = [
     "number_of_shards",
     "similarity.default.",
     "split_hot_terms",
+    Schema::CLOSED,
 ];
 
 /// The settings to fill an index under, given its saved definition, and the change that then gives it its own, if it needs
 /// one. Its documents and its fields may be from before its limits were lowered. The other `mapping` settings are its
 /// fields' defaults, which a saved mapping does not repeat.
 pub fn suspend_limits(definition: &Json) -> (Map<String, Json>, Option<Json>) {
-    let saved = flatten_settings("settings", definition["settings"].clone()).unwrap_or_default();
+    let saved = flatten_settings("settings", definition["settings"]["index"].clone()).unwrap_or_default();
     let family = |name: &str| name.split('.').next().unwrap_or_default().to_owned();
     // Earlier releases saved them.
     let mut settings = Map::from_iter(saved.into_iter().filter(|it| !SETTINGS_LEFT_BEHIND.contains(&&*family(&it.0))));

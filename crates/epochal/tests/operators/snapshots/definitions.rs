@@ -121,3 +121,22 @@ fn an_index_is_restored_with_its_write_blocks() {
         client.put("/live/_doc/2", json!({})).expect(403);
     }
 }
+
+#[test]
+fn a_wide_and_closed_index_is_restored_with_all_of_its_analyzers() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
+    // No setting's name may be longer.
+    let analyzer = |number| (format!("analysis.analyzer.{number:a>292}.tokenizer"), "standard");
+    let fields = Value::from_iter((0..300).map(|number| (format!("f{number}"), json!({"type": "long"}))));
+    let definition = json!({"settings": Value::from_iter((0..64).map(analyzer)), "mappings": {"properties": fields}});
+    client.put("/shop", definition).ok();
+    client.put("/shop/_settings", json!({"blocks.write": true})).ok();
+    client.send("POST", "/shop/_close", "").ok();
+    let settings = || client.get("/shop/_settings?filter_path=-*.*.*.uuid").ok();
+    let before = settings();
+    take(client, "all");
+    client.delete("/shop").ok();
+    restore_all(client, "vault");
+    assert_eq!(settings(), before);
+}

@@ -3,6 +3,7 @@
 use super::continuous::{restore_at, wait_until_covered};
 use super::*;
 use std::io::Write;
+use std::net::TcpListener;
 use std::process::Command;
 
 const SECRET: &str = "not-a-real-secret";
@@ -110,13 +111,33 @@ fn a_client_without_keys_keeps_its_node_from_starting() {
     }
 }
 
-#[test]
-fn a_store_that_never_answers_is_refused_within_the_timeout() {
-    let (silent, dir) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), TempDir::new().unwrap());
-    let (path, address) = (dir.path().join("clients.toml"), silent.local_addr().unwrap());
+/// A node whose store is whatever the test answers.
+fn with_own_endpoint() -> (Single, TcpListener) {
+    let (listener, dir) = (TcpListener::bind("127.0.0.1:0").unwrap(), TempDir::new().unwrap());
+    let (path, address) = (dir.path().join("clients.toml"), listener.local_addr().unwrap());
     let keys = format!("access_key = 'tester'\nsecret_key = '{SECRET}'");
     std::fs::write(&path, format!("[default]\nendpoint = 'http://{address}'\n{keys}")).unwrap();
-    let Single { client, .. } = &Single::start("--s3-clients", &path);
+    (Single::start("--s3-clients", &path), listener)
+}
+
+#[test]
+fn a_call_is_tried_again_more_than_seven_times() {
+    let (single, listener) = with_own_endpoint();
+    std::thread::spawn(move || {
+        for status in ["503 Slow Down"; 10].into_iter().chain(["403 Forbidden"]) {
+            let (mut link, _) = listener.accept().unwrap();
+            link.peek(&mut [0]).unwrap();
+            write!(link, "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").unwrap();
+            let _ = std::io::copy(&mut link, &mut std::io::sink());
+        }
+    });
+    let answer = single.client.put("/_snapshot/vault", bucket(json!({}))).expect(500);
+    assert!(reason(&answer).contains("403 Forbidden"), "{answer}");
+}
+
+#[test]
+fn a_store_that_never_answers_is_refused_within_the_timeout() {
+    let (Single { client, .. }, _silent) = &with_own_endpoint();
     assert!(
         reason(&client.put("/_snapshot/vault?timeout=2s", bucket(json!({}))).expect(500)).contains("has not answered")
     );
