@@ -67,7 +67,7 @@ impl<'a> Reader<'a> {
         read: impl FnOnce(&mut serde_json::Deserializer<SliceRead<'a>>, V) -> Result<V::Value>,
     ) -> Result<V::Value> {
         let mut input = serde_json::Deserializer::from_slice(match self.next_value()? {
-            [b'"', digits @ .., b'"'] if self.is_at_key => digits,
+            [b'"', digits @ .., b'"'] if self.is_at_key && !digits.contains(&b' ') => digits,
             text => text,
         });
         read(&mut input, visitor).and_then(|value| input.end().map(|()| value))
