@@ -141,7 +141,8 @@ impl Schema {
                 let reason = "[analysis] cannot be changed once an index has fields or dynamic templates";
                 return Err(ErrorKind::IllegalArgument.because(reason));
             }
-            self.check_analyzers(&analyzers)?;
+            let updated = if version >= ClusterVersion::V9 { &change.updated_fields.0[..] } else { &[] };
+            self.check_analyzers(&analyzers, updated)?;
             schema.analyzers = analyzers;
         }
         for (name, value) in change.settings {
@@ -202,8 +203,9 @@ impl Schema {
     }
 
     /// Refuses analyzers that would make other words of stored documents, whose postings could then never be removed, or
-    /// that lack one which a field is searched with.
-    fn check_analyzers(&self, new: &Analyzers) -> Result<(), Error> {
+    /// that lack one which a field is searched with once some are `updated`.
+    fn check_analyzers(&self, new: &Analyzers, updated: &[Field]) -> Result<(), Error> {
+        let updated = BTreeMap::from_iter(updated.iter().map(|field| (&field.name, field)));
         let is_keyword = |field: &Field| field.kind == FieldKind::Keyword;
         let default = |field: &Field| (field.kind == FieldKind::Text).then_some("default");
         let mut checked = BTreeSet::new();
@@ -222,7 +224,7 @@ impl Schema {
             }
             let is_gone =
                 |name: &&str| self.analyzers.pipeline(name, false).is_some() && new.pipeline(name, false).is_none();
-            if let Some(name) = field.search_analyzer().filter(is_gone) {
+            if let Some(name) = updated.get(&field.name).unwrap_or(&field).search_analyzer().filter(is_gone) {
                 return refuse(format!("is searched with [{name}]"));
             }
         }

@@ -125,7 +125,7 @@ impl Snapshots {
         gateway.set_repository(name.into(), Some(definition), key, deadline.left()).await?;
         if repository.is_continuous && running.is_none() {
             // The definition stands, so if this fails, the supervisors start it.
-            let _ = self.start_backup(&repository).await;
+            let _ = self.start_backup(&repository, "").await;
         }
         Ok(acknowledged())
     }

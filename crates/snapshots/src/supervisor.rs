@@ -17,6 +17,14 @@ use std::time::Duration;
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(3);
 
+/// A run that has no job.
+#[derive(Clone)]
+struct Missing {
+    since: Time,
+    /// What the last start answered with. That task has ended, and its key will start no other.
+    task: String,
+}
+
 impl Snapshots {
     pub(crate) async fn supervise(self) {
         let mut missing = BTreeMap::new();
@@ -39,8 +47,8 @@ impl Snapshots {
         self.gateway.host().wall_clock().as_millis() as Time
     }
 
-    /// `missing` has the runs that had no job at the last look, each with the time since when.
-    async fn look_after_backups(&self, missing: &mut BTreeMap<u64, Time>) -> Result<()> {
+    /// `missing` has the runs that had no job at the last look.
+    async fn look_after_backups(&self, missing: &mut BTreeMap<u64, Missing>) -> Result<()> {
         let mut wanted = Repository::all(&self.gateway, BETWEEN_LOOKS).await?;
         wanted.retain(|it| it.is_continuous);
         let tasks = running_tasks(&self.gateway, BETWEEN_LOOKS).await?;
@@ -48,7 +56,10 @@ impl Snapshots {
         for Repository { name, run, .. } in &wanted {
             times.push(match tasks.get(&continuous::description(name, *run)) {
                 Some(task) => continuous::covered_until(task),
-                None => *missing.entry(*run).or_insert(were_missing.get(run).copied().unwrap_or(self.now())),
+                None => {
+                    let first = || Missing { since: self.now(), task: String::new() };
+                    missing.entry(*run).or_insert(were_missing.get(run).cloned().unwrap_or_else(first)).since
+                }
             });
         }
         *self.covered_until.lock() = times.into_iter().min();
@@ -56,17 +67,20 @@ impl Snapshots {
         wanted.retain(|it| missing.contains_key(&it.run) && were_missing.contains_key(&it.run));
         for repository in &wanted {
             alarm::raise(format_args!("the continuous backup [{}] has no task, and is started anew", repository.name));
-            self.start_backup(repository).await?;
+            let task = self.start_backup(repository, &were_missing[&repository.run].task).await?;
+            missing.entry(repository.run).and_modify(|it| it.task = task);
         }
         Ok(())
     }
 
-    /// Every gateway sends the same key, so they start only one job between them.
-    pub(crate) async fn start_backup(&self, Repository { name, run, .. }: &Repository) -> Result<()> {
+    /// Every gateway sends the same key, so they start only one job between them. It gives the name of that task.
+    /// `after` is empty, or names the one to be replaced, as when a gateway of the last release has cancelled it.
+    pub(crate) async fn start_backup(&self, Repository { name, run, .. }: &Repository, after: &str) -> Result<String> {
+        let key = HeaderValue::try_from(format!("{run}{after}")).map_err(|_| Failure::panic())?;
         let uri: Uri = format!("/_snapshot/{}?run={run}", segment(name)).parse().map_err(|_| Failure::panic())?;
         let request = Request {
             gateway: &self.gateway,
-            headers: &HeaderMap::from_iter([(HeaderName::from_static("idempotency-key"), HeaderValue::from(*run))]),
+            headers: &HeaderMap::from_iter([(HeaderName::from_static("idempotency-key"), key)]),
             line: (&Method::PUT, &uri),
             owner: 0,
             application: Application::UNKNOWN,
@@ -78,6 +92,8 @@ impl Snapshots {
             warnings: &Default::default(),
         };
         request.deadline.set(4 * BETWEEN_LOOKS);
-        self.jobs.run::<Continuous>(self, request, false).await.map(drop)
+        let (_, body) = self.jobs.run::<Continuous>(self, request, false).await?.into_parts();
+        let answer: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        Ok(answer["task"].as_str().unwrap_or_default().into())
     }
 }

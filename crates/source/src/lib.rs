@@ -61,8 +61,8 @@ pub use dynamic::{Discovery, Leave};
 pub use geo::parse_point;
 pub use json::without_lone_surrogates;
 pub use mapping::{
-    field_name, parse_mapping, parse_mapping_change, parse_mapping_into, parse_mapping_with, prefer_default_search,
-    render_mapping,
+    field_name, follow_default_search, parse_mapping, parse_mapping_change, parse_mapping_into, parse_mapping_with,
+    prefer_default_search, render_mapping,
 };
 pub use merge::{merge, merge_metered};
 pub use nested::{Location, NestedObject, NestedText, Objects, Values, locate_nested};

@@ -82,11 +82,30 @@ pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingC
 /// As in OpenSearch, an index's `default_search` comes before a new field's own `analyzer`. The field is made to say so,
 /// since older fields must go on being searched as they were, and an older gateway must search a new one alike.
 pub fn prefer_default_search(analyzers: &Analyzers, field: &mut Field) {
-    let is_defined = analyzers.by_name.get("default_search").is_some_and(|named| named.analyzer.is_some());
+    let is_defined = has_default_search(analyzers);
     if is_defined && field.kind == FieldKind::Text && field.analyzer.is_some() && field.search_analyzer().is_none() {
         field.options.push(FieldOption::SearchAnalyzer("default_search".into()));
         field.options.sort_unstable();
     }
+}
+
+fn has_default_search(analyzers: &Analyzers) -> bool {
+    analyzers.by_name.get("default_search").is_some_and(|named| named.analyzer.is_some())
+}
+
+/// The fields that begin or cease to name `default_search`, if an index's new analyzers add or remove it.
+pub fn follow_default_search(schema: &Schema, new: &Analyzers) -> Vec<Field> {
+    if has_default_search(new) == has_default_search(&schema.analyzers) {
+        return Vec::new();
+    }
+    let named = FieldOption::SearchAnalyzer("default_search".into());
+    let updated = |known: &Field| {
+        let mut field = known.clone();
+        field.options.retain(|option| *option != named);
+        prefer_default_search(new, &mut field);
+        (field != *known).then_some(field)
+    };
+    schema.fields.iter().filter(|field| field.analyzer.is_some()).filter_map(updated).collect()
 }
 
 /// All of a schema but its fields and objects.

@@ -4,7 +4,7 @@ use super::{definition, indexes};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::warnings::Warnings;
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_dsl::params::parse_duration;
@@ -298,23 +298,30 @@ fn needs_version_8(what: &str) -> Error {
     ErrorKind::IllegalArgument.because(format!("{what} needs cluster version 8: finish the cluster's upgrade first"))
 }
 
-/// An index's analyzers, once these settings have been added to those that defined them.
+/// An index's analyzers, once some of the settings that defined them have been reset, and others added.
 fn analyzers_with(
     present: &Analyzers,
+    resets: &BTreeSet<&str>,
     added: &Flat,
     preserves_existing: bool,
     rules: AnalysisRules,
 ) -> Result<Analyzers> {
     let definition = present.definition.parse().unwrap_or_else(|_| json!({}));
-    let mut analysis = flatten("settings", json!({"analysis": definition}))?;
-    let mut has_changed = false;
-    for (name, value) in added {
+    let before = flatten("settings", json!({"analysis": definition}))?;
+    let patterns = Vec::from_iter(resets.iter().filter(|name| name.contains('*')).map(|name| Pattern::new(name)));
+    let is_reset = |name: &str| {
+        let mut names = name.match_indices('.').map(|(end, _)| &name[..end]).chain([name]);
+        names.any(|it| resets.contains(it)) || patterns.iter().any(|pattern| pattern.fits(name))
+    };
+    let mut analysis = before.clone();
+    analysis.retain(|name, _| preserves_existing || !is_reset(name));
+    for (name, value) in added.iter().filter(|(_, value)| !value.is_null()) {
         if !(preserves_existing && analysis.contains_key(name)) {
-            has_changed |= analysis.insert(name.clone(), value.clone()).as_ref() != Some(value);
+            analysis.insert(name.clone(), value.clone());
         }
     }
     // An older index's definition would not be read in the same way today.
-    if has_changed { analyzers(analysis, false, rules) } else { Ok(present.clone()) }
+    if analysis != before { analyzers(analysis, false, rules) } else { Ok(present.clone()) }
 }
 
 /// The most that `from` and `size` may add up to.
@@ -343,10 +350,12 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
     let Changes { kept, analysis } =
         Changes::parse_noting(settings, request.gateway.copies(), is_upgraded, request.warnings, &mut obstacles)?;
     obstacles.finish()?;
-    let may_be_a_similarity = |name: &String| {
-        name.starts_with("similarity.") || name.split_once('*').is_some_and(|it| "similarity.".starts_with(it.0))
+    let may_touch = |family: &str| {
+        let may_fit = |name: &str| name.split_once('*').is_some_and(|it| family.starts_with(it.0));
+        kept.keys().any(|name| is_in(&[family], name) || may_fit(name))
     };
-    let needs_schema = !analysis.is_empty() || !request.is_restoring() && kept.keys().any(may_be_a_similarity);
+    let needs_schema =
+        !analysis.is_empty() || may_touch("analysis") || !request.is_restoring() && may_touch("similarity");
     let preserves_existing = request.params.flag("preserve_existing")?.unwrap_or(false);
     request.params.ignore(&["flat_settings", "cluster_manager_timeout", "master_timeout"]);
     let terms = request.terms()?;
@@ -362,13 +371,25 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
         chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
     });
     let change = SettingsChange { settings: kept, preserves_existing, chosen_at: Since(Some(epoch)) };
-    let with_analysis = |schema: &Schema| {
+    let nulls = analysis.iter().filter(|(_, value)| value.is_null()).map(|(name, _)| name.as_str());
+    let others = change.settings.iter().filter(|(_, value)| value.is_none()).map(|(name, _)| name.as_str());
+    let resets = BTreeSet::from_iter(nulls.chain(others));
+    let version = match needs_schema && request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await? {
+        true => ClusterVersion::V9,
+        false if is_upgraded => ClusterVersion::V8,
+        false => ClusterVersion::V7,
+    };
+    let with_resets = |schema: &Schema, resets: &BTreeSet<&str>| {
         // Stored documents were indexed by the rules that the index has.
         let rules = schema.analyzers.rules().filter(|_| !schema.is_blank()).unwrap_or(rules);
-        let analyzers = analyzers_with(&schema.analyzers, &analysis, preserves_existing, rules);
+        let analyzers = analyzers_with(&schema.analyzers, resets, &analysis, preserves_existing, rules);
         let analyzers = analyzers.map_err(|failure| ErrorKind::IllegalArgument.because(failure.reason))?;
-        let change = MappingChange { analyzers: Some(analyzers), ..change.of(schema) };
+        let updated_fields = Since(epochal_source::follow_default_search(schema, &analyzers));
+        let change = MappingChange { analyzers: Some(analyzers), updated_fields, ..change.of(schema) };
         let mut changed = schema.changed(change.clone(), epochal_model::Epoch(0))?;
+        if version < ClusterVersion::V9 {
+            schema.changed_at(version, change.clone(), epochal_model::Epoch(0))?;
+        }
         check_similarities(&changed)?;
         check_version(&changed, is_upgraded)?;
         // A template's analyzers and similarities must stay too.
@@ -376,6 +397,12 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
             epochal_source::render_mapping(&Schema { templates: changed.templates.clone(), ..Schema::default() });
         changed.settings.extend(lost_similarities(schema, &templates));
         epochal_source::parse_mapping_change(&changed, &templates).map(|_| change)
+    };
+    let with_analysis = |schema: &Schema| match with_resets(schema, &resets) {
+        // This one means all that can be reset.
+        Err(error) if resets.contains("*") => with_resets(schema, &(&resets - &BTreeSet::from(["*"])))
+            .inspect(|_| request.warnings.add(&format!("[index.analysis] stays, since {}", error.reason))),
+        change => change,
     };
     let time = request.deadline.left();
     let changed = match chosen {

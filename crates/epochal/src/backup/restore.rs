@@ -120,7 +120,7 @@ fn add_scripts(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
 }
 
 /// Before the indexes, so that a clash with the cluster's own templates shows at once. One that is there already, as
-/// after an unfinished restore, must be the same.
+/// after an unfinished restore, must be the same, and is left as it is.
 fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result<()> {
     #[derive(Deserialize)]
     struct Listing {
@@ -133,22 +133,35 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
     }
     let Listing { index_templates } = gateways.ask("GET", "/_index_template", "")?;
     let legacy: BTreeMap<String, Value> = gateways.ask("GET", "/_template", "")?;
-    for SavedTemplate { api, name, definition } in templates {
+    let mut absent = Vec::new();
+    for template @ SavedTemplate { api, name, definition } in templates {
         let present = match api.as_str() {
             "_template" => legacy.get(name),
             _ => index_templates.iter().find(|listed| listed.name == *name).map(|listed| &listed.index_template),
         };
         ensure!(
-            present.is_none_or(|present| present == definition),
+            present.is_none_or(|present| present == definition || without_filters(present) == *definition),
             "the cluster already has another {api} called {name}; nothing was restored"
         );
+        absent.extend(present.is_none().then_some(template));
     }
-    for SavedTemplate { api, name, definition } in templates {
+    for SavedTemplate { api, name, definition } in absent {
         let path = format!("/{}/{}", segment(api), segment(name));
         let added = gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes());
         added.context("a template of the backup was refused, and no index was restored")?;
     }
     Ok(())
+}
+
+/// A template as `bb576157` saved it, which left out the filters of its aliases.
+fn without_filters(template: &Value) -> Value {
+    let mut template = template.clone();
+    for path in ["/aliases", "/template/aliases"] {
+        for (_, alias) in template.pointer_mut(path).and_then(Value::as_object_mut).into_iter().flatten() {
+            alias.as_object_mut().and_then(|alias| alias.remove("filter"));
+        }
+    }
+    template
 }
 
 fn restore(

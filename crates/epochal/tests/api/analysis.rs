@@ -249,3 +249,72 @@ fn a_rule_of_synonyms_outside_an_array_is_refused_but_restored_as_it_was() {
     assert_eq!(found(&client, json!({"match": {"title": "sofa"}})), "1");
     refused(client.put("/_index_template/shop", template), 400, "illegal_argument_exception", "array");
 }
+
+fn synonyms_for_searches() -> Value {
+    json!({"analysis": {
+        "filter": {"same": {"type": "synonym_graph", "synonyms": ["sofa, couch"]}},
+        "analyzer": {"default_search": {"tokenizer": "standard", "filter": "same"}},
+    }})
+}
+
+#[test]
+fn mapped_fields_follow_a_default_for_searches_that_is_added_or_removed() {
+    let server = Server::start();
+    let client = server.client();
+    let mappings = json!({"properties": {
+        "title": {"type": "text", "analyzer": "english"},
+        "typed": {"type": "search_as_you_type", "analyzer": "english"},
+        "own": {"type": "text", "analyzer": "english", "search_analyzer": "english"},
+    }});
+    let shown = |index: &str| client.get(&format!("/{index}/_mapping")).ok()[index].take();
+    let couches = || ["title", "typed", "own"].map(|field| found(&client, json!({"match": {field: "couch"}})));
+    client.put("/control", json!({"settings": synonyms_for_searches(), "mappings": mappings})).ok();
+    client.put("/shop", json!({"mappings": mappings})).ok();
+    client.put("/shop/_doc/1", json!({"title": "sofa", "typed": "sofa", "own": "sofa"})).ok();
+    let before = shown("shop");
+
+    client.put("/shop/_settings", synonyms_for_searches()).ok();
+    assert_eq!(couches(), ["1", "1", ""]);
+    client.put("/shop/_mapping", mappings).ok();
+    assert_eq!(shown("shop"), shown("control"));
+
+    client
+        .put("/shop/_settings", json!({"analysis.analyzer.default_search": {"tokenizer": null, "filter": null}}))
+        .ok();
+    assert_eq!(couches(), ["", "", ""]);
+    assert_eq!(shown("shop"), before);
+}
+
+#[test]
+fn a_null_resets_all_the_analysis_that_it_names() {
+    let server = Server::start();
+    let client = server.client();
+    let couches = || found(&client, json!({"match": {"title": "couch"}}));
+    client.put("/shop/_doc/1", json!({"title": "sofa"})).ok();
+    for name in ["analysis.*", "index.analysis.analyzer.*", "*_search.*", "*", "analysis", "analysis.analyzer"] {
+        client.put("/shop/_settings", synonyms_for_searches()).ok();
+        client.put("/shop/_settings?preserve_existing=true", json!({name: null})).ok();
+        assert_eq!(couches(), "1", "{name}");
+        client.put("/shop/_settings", json!({name: null})).ok();
+        assert_eq!(couches(), "", "{name}");
+    }
+    let mut replacement = synonyms_for_searches();
+    replacement["analysis.*"] = Value::Null;
+    for _ in 0..2 {
+        client.put("/shop/_settings", replacement.clone()).ok();
+        assert_eq!(couches(), "1");
+    }
+}
+
+#[test]
+fn no_pattern_resets_the_analysis_that_a_field_is_indexed_with() {
+    let (_server, client) = catalogue();
+    let analysis = || client.get("/shop/_settings/index.analysis.*").ok();
+    let before = analysis();
+    let reset = |name: &str| client.put("/shop/_settings", json!({name: null}));
+    refused(reset("analysis.*"), 400, "illegal_argument_exception", "is indexed with");
+    let all = reset("*");
+    assert!(all.header("Warning").is_some_and(|it| it.contains("[index.analysis] stays")));
+    all.ok();
+    assert_eq!(analysis(), before);
+}

@@ -1,6 +1,6 @@
 //! This build mends what the bugs of earlier releases have left behind, and does not set them off while it runs beside one.
 
-use crate::harness::{Client, Cluster, epochal};
+use crate::harness::{Client, Cluster, epochal, wait_until};
 use crate::{release, run};
 use serde_json::{Value, json};
 use std::process::Command;
@@ -11,6 +11,11 @@ fn cluster_of(commit: &str, flags: impl FnOnce(&Cluster) -> Vec<String>) -> Clus
     let arguments = Vec::from_iter(["cluster", "up"].into_iter().chain(flags.iter().map(String::as_str)));
     run(Command::new(release(commit)), &cluster, &arguments);
     cluster
+}
+
+fn with_snapshots(cluster: &Cluster) -> Vec<String> {
+    std::fs::create_dir(cluster.snapshots()).unwrap();
+    vec![format!("--snapshot-folder={}", cluster.snapshots().display())]
 }
 
 #[test]
@@ -53,10 +58,7 @@ fn a_keyed_refusal_of_a_newer_kind_stops_no_member_of_the_older_build() {
 
 /// Has the release save a cluster that `spoil` has written to, in a backup and in a snapshot. Both must bring it back.
 fn assert_restored_after(spoil: impl FnOnce(&Client)) {
-    let old = cluster_of("bb576157", |cluster| {
-        std::fs::create_dir(cluster.snapshots()).unwrap();
-        vec![format!("--snapshot-folder={}", cluster.snapshots().display())]
-    });
+    let old = cluster_of("bb576157", with_snapshots);
     let client = old.client(0);
     client.put("/orders/_doc/1", json!({"total": 120})).ok();
     spoil(&client);
@@ -89,4 +91,40 @@ fn what_was_saved_without_a_similarity_that_a_field_names_is_restored() {
         client.put("/shop/_doc/1", json!({"title": "oak table"})).ok();
         client.put("/shop/_settings", json!({"similarity.flat.type": null})).ok();
     });
+}
+
+#[test]
+fn a_template_that_was_saved_without_its_filters_keeps_them_in_its_own_cluster() {
+    let cluster = cluster_of("bb576157", |_| Vec::new());
+    let aliases = json!({"anns": {"filter": {"term": {"seller": "ann"}}}});
+    let client = cluster.client(0);
+    client.put("/_index_template/shops", json!({"index_patterns": "shop*", "template": {"aliases": aliases}})).ok();
+    client.put("/_template/stalls", json!({"index_patterns": "stall*", "aliases": aliases})).ok();
+    client.put("/shop/_doc/1", json!({"seller": "ann"})).ok();
+    let backup = cluster.dir.path().join("backup");
+    run(Command::new(release("bb576157")), &cluster, &["backup", backup.to_str().unwrap()]);
+    client.delete("/shop").ok();
+    cluster.down();
+    cluster.up();
+
+    let templates = || ["/_index_template", "/_template"].map(|path| cluster.client(0).get(path).text);
+    run(epochal(), &cluster, &["restore", backup.to_str().unwrap()]);
+    cluster.client(0).get("/shop/_doc/1").ok();
+    assert!(templates().iter().all(|it| it.contains("filter")), "{:?}", templates());
+}
+
+#[test]
+fn a_continuous_backup_that_the_release_has_cancelled_is_started_anew() {
+    let cluster = cluster_of("bb576157", with_snapshots);
+    let is_running = || cluster.client(1).get("/_tasks").ok().to_string().contains("snapshot/continuous");
+    run(epochal(), &cluster, &["cluster", "restart", "a1"]);
+    let vault = json!({"type": "fs", "settings": {"location": "vault", "continuous": true}});
+    cluster.client(0).put("/_snapshot/vault", vault).ok();
+    assert!(is_running());
+    run(Command::new(release("bb576157")), &cluster, &["cluster", "restart", "a1"]);
+    cluster.client(1).send("POST", "/_tasks/_cancel", "").ok();
+    wait_until("the task has ended", || !is_running());
+
+    run(epochal(), &cluster, &["cluster", "restart", "a1"]);
+    wait_until("another task runs", is_running);
 }
