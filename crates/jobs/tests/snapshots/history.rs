@@ -183,3 +183,21 @@ fn the_epoch_of_a_snapshot_without_the_global_state_is_restored_with_it() {
         remove_vault(rig).await;
     });
 }
+
+/// From cluster version 9, an index cannot become stricter.
+#[test]
+fn a_log_is_replayed_across_a_default_that_became_stricter_than_its_documents() {
+    for_seeds(1, shape_at_version_8, async |rig| {
+        rig.load("shop", 1).await;
+        rig.must("PUT /shop/_doc/quoted", json!({"n": "7"})).await;
+        add_hourly_vault(rig).await;
+        rig.must("PUT /shop/_settings", json!({"mapping": {"ignore_malformed": true, "coerce": false}})).await;
+        sleep(10 * SECOND).await;
+        let epoch = rig.must("PUT /shop/_doc/later", json!({"n": 7})).await["_epoch"].as_u64().unwrap();
+        rig.until("the backup goes on", async || is_listed(rig, epoch).await).await;
+        rig.must("DELETE /shop", "").await;
+        run(rig, "POST /_snapshot/vault/_restore", json!({"epoch": epoch, "indices": "shop"})).await.unwrap();
+        assert_eq!(rig.get("/shop/_count?q=n:7").await["count"], 2);
+        remove_vault(rig).await;
+    });
+}

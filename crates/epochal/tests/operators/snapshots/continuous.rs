@@ -165,9 +165,12 @@ fn a_log_is_replayed_across_changes_of_what_a_mapping_rests_on() {
     let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
     let title = |name: &str| json!({"title": {"type": "text", "analyzer": "standard", "search_analyzer": name}});
     let mut properties = title("old");
-    properties["part"] = json!({"properties": {"n": {"type": "keyword", "fields": {"n": {"type": "long"}}}}});
+    properties["part"] =
+        json!({"properties": {"n": {"type": "keyword", "fields": {"n": {"type": "long", "coerce": true}}}}});
+    properties["number"] = json!({"type": "long"});
     let mappings = json!({"_source": {"excludes": ["part"]}, "properties": properties});
-    client.put("/shop", json!({"settings": {"analysis.analyzer.old.tokenizer": "letter"}, "mappings": mappings})).ok();
+    let settings = json!({"analysis.analyzer.old.tokenizer": "letter", "mapping.coerce": false});
+    client.put("/shop", json!({"settings": settings, "mappings": mappings})).ok();
     client.put("/shop/_doc/part", json!({"part": {"n": "7"}})).ok();
     add_vault(client, json!({"continuous": true}));
     wait_until_covered(client, 1);
@@ -175,7 +178,7 @@ fn a_log_is_replayed_across_changes_of_what_a_mapping_rests_on() {
 
     client.put("/shop/_mapping", json!({"_source": {"excludes": []}, "properties": title("simple")})).ok();
     client.put("/shop/_settings", json!({"analysis.analyzer.old.tokenizer": null})).ok();
-    client.put("/shop/_settings", json!({"mapping": {"ignore_malformed": true, "coerce": false}})).ok();
+    client.put("/shop/_settings", json!({"mapping": {"ignore_malformed": true, "coerce": true}})).ok();
     let last = write(client, 3..6);
     wait_until_covered(client, last);
     let last = covered(client)["to_epoch"].take();
