@@ -1,49 +1,72 @@
 //! Notices a `#` in a request's URL. hyper drops it with all that follows, so `/shop#old` would name the index `shop`.
 //!
-//! This knows nothing of where requests begin. It looks at the word before each ` HTTP/1.`, and ends a read there if
-//! its verdict changes. hyper reads on only once it has handed over every whole head that it has. So whenever it hands
-//! one over, the verdict is of that request's own first line.
+//! This knows nothing of where requests begin. It gives a verdict on the word before each `HTTP/1.`, and ends a read there if
+//! that changes its latest verdicts. hyper reads on only once it has handed over every whole head that it has. So whenever it
+//! hands one over, the latest verdicts are of that request's headers, and the one before those is of its first line.
 
 use crate::escaping::Escaper;
 use bytes::{Buf, Bytes};
+use hyper::HeaderMap;
 use std::io::{self, IoSlice};
+use std::mem::take;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-const AFTER_URL: &[u8] = b" HTTP/1.";
+const PROTOCOL: &[u8] = b"HTTP/1.";
+
+/// A bit for each of the latest mentions of the protocol, which is set if the word before it had a `#`. The lowest is the newest.
+#[derive(Default)]
+pub struct Verdicts(AtomicU64);
+
+impl Verdicts {
+    /// Of the request that hyper is handing over at this moment.
+    pub fn url_had_fragment(&self, headers: &HeaderMap) -> bool {
+        let mentions =
+            |value: &[u8]| memchr::memchr_iter(b'H', value).filter(|&at| value[at..].starts_with(PROTOCOL)).count();
+        let later: usize = headers.values().map(|value| mentions(value.as_bytes())).sum();
+        // A verdict that so many headers have pushed out may have been either.
+        later >= u64::BITS as usize || (self.0.load(Relaxed) >> later) & 1 == 1
+    }
+}
 
 #[derive(Default)]
 struct Scanner {
-    /// Whether the last URL had a `#`.
-    verdict: bool,
+    /// See [`Verdicts`].
+    verdicts: u64,
     is_in_this_word: bool,
+    /// Whether the last word had a `#`, as long as this one may be the protocol.
     is_in_last_word: bool,
-    /// How much of [`AFTER_URL`] has just been read.
+    /// How much of [`PROTOCOL`] has just been read.
     matched: usize,
 }
 
 impl Scanner {
-    /// Reads until its verdict changes, and tells how many bytes that were.
+    /// Reads until its verdicts change, and tells how many bytes that were.
     fn scan(&mut self, bytes: &[u8]) -> usize {
         let mut read = 0;
         while read < bytes.len() {
-            if !(self.verdict || self.is_in_this_word || self.is_in_last_word && self.matched > 0) {
+            if self.verdicts == 0 && !self.is_in_this_word && !self.is_in_last_word {
                 self.matched = 0;
                 let Some(skipped) = memchr::memchr(b'#', &bytes[read..]) else { break };
                 read += skipped;
             }
             match bytes[read] {
-                b' ' => (self.is_in_last_word, self.matched) = (std::mem::take(&mut self.is_in_this_word), 1),
-                b'#' => (self.is_in_this_word, self.matched) = (true, 0),
-                byte if AFTER_URL.get(self.matched) == Some(&byte) => self.matched += 1,
-                _ => self.matched = 0,
+                b' ' => (self.is_in_last_word, self.matched) = (take(&mut self.is_in_this_word), 0),
+                byte if byte == PROTOCOL[self.matched] => self.matched += 1,
+                byte => {
+                    self.is_in_this_word |= byte == b'#';
+                    (self.is_in_last_word, self.matched) = (false, usize::from(byte == PROTOCOL[0]));
+                }
             }
             read += 1;
-            if self.matched == AFTER_URL.len() && self.verdict != self.is_in_last_word {
-                self.verdict = self.is_in_last_word;
-                return read;
+            if self.matched == PROTOCOL.len() {
+                let before = self.verdicts;
+                (self.verdicts, self.matched) = ((before << 1) | u64::from(take(&mut self.is_in_last_word)), 0);
+                if self.verdicts != before {
+                    return read;
+                }
             }
         }
         bytes.len()
@@ -57,26 +80,25 @@ pub struct FragmentWatch<'a, S> {
     escaper: Escaper,
     /// What followed a change of the verdict in one read, or has grown by being escaped.
     held_back: Bytes,
-    has_fragment: &'a AtomicBool,
+    verdicts: &'a Verdicts,
 }
 
 impl<'a, S> FragmentWatch<'a, S> {
-    /// `has_fragment` holds for a request at the moment when hyper hands that over.
-    pub fn around(stream: S, has_fragment: &'a AtomicBool) -> Self {
+    pub fn around(stream: S, verdicts: &'a Verdicts) -> Self {
         FragmentWatch {
             stream,
             scanner: Scanner::default(),
             escaper: Escaper::default(),
             held_back: Bytes::new(),
-            has_fragment,
+            verdicts,
         }
     }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for FragmentWatch<'_, S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let FragmentWatch { stream, scanner, escaper, held_back, has_fragment } = self.get_mut();
-        has_fragment.store(scanner.verdict, Relaxed);
+        let FragmentWatch { stream, scanner, escaper, held_back, verdicts } = self.get_mut();
+        verdicts.0.store(scanner.verdicts, Relaxed);
         if held_back.is_empty() {
             let start = buffer.filled().len();
             *held_back = Bytes::new();
@@ -126,9 +148,9 @@ fn the_verdict_changes_at_the_same_bytes_however_they_are_cut_up() {
     for size in 1..=text.len() {
         let (mut scanner, mut read, mut changes) = (Scanner::default(), 0, Vec::new());
         while read < text.len() {
-            let before = scanner.verdict;
+            let before = scanner.verdicts;
             read += scanner.scan(&text[read..text.len().min(read + size)]);
-            changes.extend((scanner.verdict != before).then_some(text.len() - read));
+            changes.extend((scanner.verdicts != before).then_some(text.len() - read));
         }
         assert_eq!(changes, [24, 5], "{size}");
     }

@@ -6,7 +6,7 @@ use crate::body::{Budget, Upload};
 use crate::browser;
 use crate::connections::{Connections, Visit};
 use crate::dating::{Dated, Dates, Listener};
-use crate::fragments::FragmentWatch;
+use crate::fragments::{FragmentWatch, Verdicts};
 use crate::keys::{self, AddedKey};
 use crate::{CLUSTER_HEADER, cluster_uuid};
 use epochal_api::filter_path::FilterPath;
@@ -183,10 +183,10 @@ impl Server {
     }
 
     async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, line: &Line<'_>, visit: &Visit<'_>) {
-        let has_fragment = &AtomicBool::new(false);
-        let stream = FragmentWatch::around(stream, has_fragment);
+        let verdicts = &Verdicts::default();
+        let stream = FragmentWatch::around(stream, verdicts);
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
-            if has_fragment.load(Relaxed) {
+            if verdicts.url_had_fragment(request.headers()) {
                 request.extensions_mut().insert(HadFragment);
             }
             self.respond(request, line, visit)

@@ -6,7 +6,7 @@
 use crate::Step;
 use epochal_dsl::failure::Result;
 use epochal_gateway::{ReadOptions, Reader};
-use epochal_model::{Account, FieldKind, Fractions, Schema, Write};
+use epochal_model::{Account, Field, FieldKind, Fractions, Schema, Variety, Write};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Numbers, new_numbers};
 use serde::{Deserialize, Serialize};
@@ -54,11 +54,22 @@ impl NewNumbers {
     /// of the copy's documents were written under, if there is one.
     pub fn are_in_doubt(&self, original: Option<&Schema>) -> bool {
         let is_number = |path: &str| {
-            let kind = original.and_then(|original| original.find(path)).map(|(_, field)| field.kind);
-            kind.is_some_and(|kind| !matches!(kind, FieldKind::Text | FieldKind::Keyword | FieldKind::GeoPoint))
+            let Some((original, (_, field))) = original.zip(original.and_then(|it| it.find(path))) else {
+                return false;
+            };
+            // A rank feature keeps its fractions in a long, and a multi-field may keep those that its parent cuts off.
+            let hides_fractions = |other: &Field| {
+                other.variety().is_some_and(Variety::is_structured) || holds_fractions(other) && !holds_fractions(field)
+            };
+            !matches!(field.kind, FieldKind::Text | FieldKind::Keyword | FieldKind::GeoPoint)
+                && !original.fields.iter().any(|other| other.path == field.path && hides_fractions(other))
         };
         self.0.iter().any(|(path, numbers)| numbers.has_whole && !is_number(path))
     }
+}
+
+fn holds_fractions(field: &Field) -> bool {
+    matches!(field.kind, FieldKind::Float | FieldKind::Double)
 }
 
 impl Seen {
@@ -73,8 +84,8 @@ impl Seen {
     /// Tells the writes that have these numbers which of their new fields hold fractions. `original` is the mapping of the
     /// index that they were read from.
     pub fn tell<'a>(&self, new: NewNumbers, original: &Schema, writes: impl Iterator<Item = &'a mut Write>) {
-        let with_kind = |path: String| match original.find(&path).map(|(_, field)| field.kind) {
-            Some(kind @ (FieldKind::Float | FieldKind::Double)) => Some((path, kind)),
+        let with_kind = |path: String| match original.find(&path) {
+            Some((_, field)) if holds_fractions(field) => Some((path, field.kind)),
             // A `float` would round its whole numbers from 17 million on.
             _ => (self.is_overfull || self.paths.contains(&path)).then_some((path, FieldKind::Double)),
         };

@@ -84,6 +84,9 @@ pub struct Extras {
     /// Set for a copy, and only for its gateway.
     #[serde(skip)]
     pub fractions: Option<Arc<Fractions>>,
+    /// The indexes that a copy reads, and that its write must not lead to by any name. It too is only for the gateway.
+    #[serde(skip)]
+    pub copied_from: Option<Arc<[IndexId]>>,
 }
 
 /// The paths that hold fractions in some document of a copy, each with the kind that is to hold them.

@@ -126,6 +126,36 @@ fn a_copy_keeps_the_fractions_of_a_field_whichever_document_comes_first() {
 }
 
 #[test]
+fn a_copy_keeps_the_fractions_of_a_rank_feature_and_of_a_multi_field() {
+    let (_server, client) = shop();
+    let price = json!({"type": "long", "fields": {"exact": {"type": "double"}}});
+    client.put("/old", json!({"mappings": {"properties": {"rank": {"type": "rank_feature"}, "price": price}}})).ok();
+    for (id, number) in [json!(10), json!(2.5), json!(10)].into_iter().enumerate() {
+        client.put(&format!("/old/_doc/{id}"), json!({"rank": number, "price": number})).ok();
+    }
+    client.post("/_reindex", json!({"source": {"index": "old", "size": 1}, "dest": {"index": "copy"}})).ok();
+    let sum = |field| json!({"sum": {"field": field}});
+    let answer = client.post("/copy/_search", json!({"aggs": {"rank": sum("rank"), "price": sum("price")}})).ok();
+    assert_eq!(["rank", "price"].map(|name| answer["aggregations"][name]["value"].as_f64()), [Some(22.5); 2]);
+}
+
+#[test]
+fn the_script_of_a_copy_cannot_send_a_document_back_to_a_source() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({})).ok();
+    client.put("/shop/_alias/live", json!({})).ok();
+    client.put("/other", json!({})).ok();
+    for (source, name) in [("shop", "live"), ("shop,other", "other")] {
+        let script = format!("ctx._index = '{name}'");
+        let copy = json!({"source": {"index": source}, "dest": {"index": "copy"}, "script": script});
+        let answer = client.post("/_reindex", copy).expect(400);
+        assert!(answer["failures"][0].to_string().contains("reading from"), "{answer}");
+    }
+    assert_eq!(client.get("/shop/_doc/1").ok()["_version"], 1);
+    client.get("/other/_doc/1").expect(404);
+}
+
+#[test]
 fn a_copy_keeps_its_destination_when_that_alias_is_switched_to_the_source() {
     let (_server, client) = shop();
     load(&client, "shop", 150, "old");

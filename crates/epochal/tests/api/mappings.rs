@@ -596,6 +596,45 @@ fn a_field_is_mapped_just_if_a_stored_version_has_had_it() {
 }
 
 #[test]
+fn an_upsert_behind_a_script_that_may_delete_its_document_is_mapped_just_if_it_does() {
+    let server = Server::start();
+    let client = server.client();
+    for (field, condition, status) in [("used", "== 1", 201), ("unused", "!= 1", 200)] {
+        client.put("/shop/_doc/1", json!({"stock": 1})).ok();
+        let (action, script) =
+            (json!({"update": {"_id": "1"}}), format!("if (ctx._source.stock {condition}) ctx.op = 'delete'"));
+        let upsert = json!({"doc": {"stock": 3}, "upsert": {field: 2}});
+        let answer =
+            client.post_lines("/shop/_bulk", vec![action.clone(), json!({"script": script}), action, upsert]).ok();
+        assert_eq!([0, 1].map(|item| answer["items"][item]["update"]["status"].clone()), [200, status], "{answer}");
+        assert_eq!(properties(&client, "shop").get(field).is_some(), field == "used");
+    }
+}
+
+#[test]
+fn the_upsert_of_a_script_gets_no_conflict_from_a_delete_that_overtakes_it() {
+    use epochal_compat::ClusterVersion;
+    for (version, statuses) in [(ClusterVersion::V8, &[200, 201][..]), (ClusterVersion::V9, &[200, 201, 429])] {
+        let server = Server::start_at(version);
+        let (client, rival) = (server.client(), server.client());
+        for round in 0..40 {
+            client.put("/shop/_doc/1", json!({"stock": 1})).ok();
+            let update = json!({"script": "ctx._source.stock++", "upsert": {format!("new{round}"): 1}});
+            let answer = std::thread::scope(|scope| {
+                scope.spawn(|| rival.delete("/shop/_doc/1").ok());
+                client
+                    .post_lines(
+                        "/shop/_bulk",
+                        vec![json!({"update": {"_id": "1"}}), update, json!({"delete": {"_id": "2"}})],
+                    )
+                    .ok()
+            });
+            assert!(statuses.iter().any(|&status| answer["items"][0]["update"]["status"] == status), "{answer}");
+        }
+    }
+}
+
+#[test]
 fn updates_that_race_for_a_document_have_all_that_they_store_indexed() {
     let server = Server::start();
     let client = server.client();

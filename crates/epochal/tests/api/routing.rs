@@ -49,6 +49,18 @@ fn a_mapping_can_require_a_routing_and_older_documents_stay_in_reach() {
 }
 
 #[test]
+fn a_copy_into_an_index_that_requires_a_routing_takes_just_the_documents_that_have_one() {
+    let (_server, client) = shop();
+    client.put("/copy", json!({"mappings": {"_routing": {"required": true}}})).ok();
+    client.put("/shop/_doc/1?routing=7", json!({})).ok();
+    let copy = json!({"source": {"index": "shop"}, "dest": {"index": "copy"}});
+    assert_eq!(client.post("/_reindex", copy.clone()).ok()["created"], 1);
+    client.put("/shop/_doc/2", json!({})).ok();
+    let failures = client.post("/_reindex", copy).expect(400)["failures"].take();
+    assert_eq!([&failures[0]["id"], &failures[0]["cause"]["type"]], ["2", "routing_missing_exception"]);
+}
+
+#[test]
 fn what_version_8_does_not_obey_gets_a_warning_until_the_upgrade_is_finished() {
     let server = Server::start_at(ClusterVersion::V8);
     let client = server.client();

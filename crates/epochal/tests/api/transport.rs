@@ -237,6 +237,21 @@ fn with_body(line: &str, headers: &str, body: &str) -> String {
 }
 
 #[test]
+fn a_header_that_names_the_protocol_neither_hides_a_raw_hash_nor_feigns_one() {
+    let (_server, client) = shop();
+    let put = |id: &str, headers| with_body(&format!("PUT /shop/_doc/{id}"), headers, "{}");
+    let requests = [
+        put("a#1", "Via: HTTP/1.1 proxy\r\n"),
+        put("b", "X-Opaque-Id: GET /page#top HTTP/1.1\r\n"),
+        put("c#1", "Via:HTTP/1.1 one, HTTP/1.0 two\r\nVia: HTTP/1.1 three\r\n"),
+        put("d", "Via:HTTP/1.1 one, HTTP/1.0 two\r\nConnection: close\r\n"),
+    ];
+    let mut stream = connect(address(&client));
+    stream.write_all(requests.concat().as_bytes()).unwrap();
+    assert_eq!(statuses_on(&stream), [400, 201, 400, 201]);
+}
+
+#[test]
 fn a_url_with_a_raw_hash_is_refused_and_its_neighbours_on_the_connection_are_not() {
     let (_server, client) = shop();
     let put = |rest: &str| with_body(&format!("PUT /shop/_doc/{rest}"), "", r#"{"title": "GET /a#b HTTP/1.1"}"#);

@@ -41,6 +41,10 @@ fn check(write: &Write, target: &Target, index: &Index) -> Result<(), Error> {
     if index.schema.is_closed() && FillToken::parse(&target.name).is_none() {
         return Err(Error::closed(&index.name));
     }
+    // It only asks where a copy's writes will go, and those bring their own routings.
+    if write.action == Action::Delete && write.id.is_none() {
+        return Ok(());
+    }
     // The match of a write by a query may be from before a routing was required.
     if matches!(write.expect, Expect::Same(_)) && write.if_seq.is_some() {
         return Ok(());

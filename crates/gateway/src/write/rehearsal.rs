@@ -98,6 +98,14 @@ impl Shared {
             tokio::task::consume_budget().await;
         }
 
+        // What an update leaves for a later write depends on the source that it meets, even if it brings no field itself.
+        for &(position, id, key, _) in &rehearsed {
+            if writes[position as usize].action.is_update() && key.is_some_and(|key| last_writes[&key] > position) {
+                with_sources.insert(id);
+            }
+            tokio::task::consume_budget().await;
+        }
+
         let keys = Vec::from_iter(rehearsed.iter().filter_map(|&(_, _, key, _)| key));
         let mut present = Present::new(self, view, keys, with_sources, account.part()).await;
         // What the earlier writes make of the documents that are written again.
@@ -182,6 +190,12 @@ impl Turn<'_, '_> {
             (new, refusal) = (None, Some((error, source)));
         }
         if is_script {
+            // Its `upsert` is stored after all if another client deletes the document first.
+            if !may_guard && refusal.is_none() {
+                self.write.action.sources().try_for_each(|upsert| self.map(upsert).map(drop))?;
+            } else if refusal.is_none() && self.spells_out_a_new_field()? {
+                targets.guarded.insert(self.position);
+            }
             return Ok(new);
         }
         // The version that was found, if a patch would carry unmapped fields along from it.

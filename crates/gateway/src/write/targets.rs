@@ -375,7 +375,10 @@ fn admit(
     is_rehearsed: bool,
     leave: Leave,
 ) -> Result<bool, Error> {
+    let copied_from = write.extras.as_ref().and_then(|extras| extras.copied_from.as_deref());
     match write.expect {
+        _ if copied_from.is_some_and(|sources| sources.contains(&index.id)) => Err(ErrorKind::IllegalArgument
+            .because(format!("a script cannot have a reindex write into [{}], which it is reading from", index.name))),
         Expect::Alias if index.name == write.index => Err(not_an_alias(&write.index)),
         Expect::Same(id) if id != index.id => Err(deleted(&write.index)),
         _ => write.action.sources().try_fold(false, |is_in_doubt, source| {

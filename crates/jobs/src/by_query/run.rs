@@ -22,6 +22,7 @@ use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The pin is renewed while a step runs. If the gateway goes before it has kept a bookmark, this is for how long it stays.
@@ -344,6 +345,11 @@ impl Run<'_> {
                 return Ok(true);
             }
             progress.fractions.tell(new, original, left.iter_mut().map(|(write, _)| write));
+            // A name that the script has chosen is looked up only as its write is aimed.
+            let sources = Arc::<[IndexId]>::from(&progress.sources[..]);
+            for (write, _) in left.iter_mut().filter(|(write, _)| !matches!(write.expect, Expect::Same(_))) {
+                write.extras.get_or_insert_default().copied_from = Some(sources.clone());
+            }
         }
 
         let first_batch = progress.counts.batches;

@@ -279,13 +279,14 @@ impl<'a> Edit<'a> {
             None => Ok(None),
         };
 
+        let is_guarded = extras.is_some_and(|extras| extras.is_guarded.0);
         // What the document becomes, if anything changes.
         let effect = match item.action {
             _ if !buffers.uncertainty.is_borne_out(item) => {
                 let rules = Rules {
                     version: self.head.cluster_version.0,
                     copy_began: filling.and_then(|filling| filling.replaces_before),
-                    run: &|update, context| scripted::run(update, context, self.index, self.head, meter),
+                    run: &|update, context| scripted::run(update, context, is_guarded, self.index, self.head, meter),
                 };
                 guarded(|| decide(item, old.as_ref(), deletion, rules, meter))?
             }
@@ -306,7 +307,7 @@ impl<'a> Edit<'a> {
             let mut discovery = Discovery::at(self.head.cluster_version.0, schema).without_rules(true);
             guarded(|| discovery.read_with_leave(merged, &leave, |_, _| Ok(())))?;
         }
-        if let Some(source) = source.as_deref().filter(|_| extras.is_some_and(|extras| extras.is_guarded.0)) {
+        if let Some(source) = source.as_deref().filter(|_| is_guarded && !matches!(item.action, Action::Script(_))) {
             guarded(|| foresight::guard(id, source, self.index, self.head, meter))?;
         }
         let shown = show(source.as_deref())?;

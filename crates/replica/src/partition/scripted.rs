@@ -11,6 +11,7 @@ use epochal_script::{Context, Edit, run_update};
 pub(super) fn run(
     update: &ScriptedUpdate<&[u8]>,
     context: Context,
+    is_guarded: bool,
     index: &Index,
     head: &EpochHead,
     meter: &CostMeter,
@@ -21,7 +22,8 @@ pub(super) fn run(
             discovery.read_with_leave(source, leave, |_, _| Ok(()))?;
             let Some(change) = discovery.finish() else { return Ok(()) };
             let name = change.fields.iter().map(|field| &field.name).chain(&change.objects).next();
-            Err(ErrorKind::Unforeseen.because(format!(
+            let kind = if is_guarded { ErrorKind::Overtaken } else { ErrorKind::Unforeseen };
+            Err(kind.because(format!(
                 "[{}]: not applied: the document changed before the script ran, which then added the unmapped field [{}]; \
                  send the update again, or map the field first",
                 context.id,
