@@ -42,7 +42,7 @@ impl Listener {
                 // It may have come while the node was starting, before the first look.
                 let arrived = Instant::now().checked_sub(since_arrival(stream.as_raw_fd()));
                 let drained = arrived.map_or(self.drained, |arrived| arrived.min(self.drained));
-                let state = State { drained, of_last_read: drained, is_behind: false };
+                let state = State { drained, of_last_read: drained, is_behind: false, is_awaited: false };
                 return Ok((stream, client, Dates(Mutex::new(state))));
             }
         }
@@ -57,6 +57,8 @@ struct State {
     drained: Instant,
     of_last_read: Instant,
     is_behind: bool,
+    /// Whether the last read found nothing.
+    is_awaited: bool,
 }
 
 impl Dates {
@@ -69,6 +71,11 @@ impl Dates {
     /// even if the socket is empty for a moment.
     pub fn is_behind(&self) -> bool {
         self.0.lock().is_behind
+    }
+
+    /// Whether nothing has come behind the present request. hyper reads on only if it holds no bytes of another.
+    pub fn is_awaited(&self) -> bool {
+        self.0.lock().is_awaited
     }
 }
 
@@ -97,6 +104,7 @@ impl AsyncRead for Dated<'_> {
         let (socket, mut state) = (half.as_ref().as_raw_fd(), dates.0.lock());
         state.is_behind |= state.drained.elapsed() > NEGLECT && is_backed_up(socket);
         let read = Pin::new(half).poll_read(cx, buffer);
+        state.is_awaited = read.is_pending();
         let mut drained = None;
         if read.is_ready() {
             (state.of_last_read, *is_idle) = (state.drained, false);

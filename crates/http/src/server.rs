@@ -246,7 +246,7 @@ impl Server {
         warnings.write_to(response.headers_mut());
         opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert("x-opaque-id", id));
         // On a new connection, its next request will not be taken for an old one.
-        if !visit.may_stay_open() || has_key && dates.is_behind() {
+        if !visit.may_stay_open() || dates.is_behind() && (has_key || dates.is_awaited()) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         passage.end(response.status());

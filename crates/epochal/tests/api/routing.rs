@@ -56,6 +56,7 @@ fn a_copy_into_an_index_that_requires_a_routing_takes_just_the_documents_that_ha
     let copy = json!({"source": {"index": "shop"}, "dest": {"index": "copy"}});
     assert_eq!(client.post("/_reindex", copy.clone()).ok()["created"], 1);
     client.put("/shop/_doc/2", json!({})).ok();
+    client.delete("/shop/_doc/1?routing=7").ok();
     let failures = client.post("/_reindex", copy).expect(400)["failures"].take();
     assert_eq!([&failures[0]["id"], &failures[0]["cause"]["type"]], ["2", "routing_missing_exception"]);
 }

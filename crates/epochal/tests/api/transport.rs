@@ -264,6 +264,23 @@ fn a_url_with_a_raw_hash_is_refused_and_its_neighbours_on_the_connection_are_not
 }
 
 #[test]
+fn a_connection_that_was_left_full_is_not_kept_for_a_keyed_write_that_would_seem_old() {
+    let (_server, client) = shop();
+    let waiting = with_body("POST /shop/_refresh?min_epoch=999999999&timeout=5s", "", "");
+    let large = with_body("PUT /shop/_doc/1?timeout=1m", "", &format!("{{{}}}", " ".repeat(4 << 20)));
+    let mut stream = connect(address(&client));
+    stream.write_all((waiting + &large + &with_body("PUT /shop/_doc/2?timeout=1m", "", "{}")).as_bytes()).unwrap();
+    let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+    let mut created = 0;
+    let last = lines.skip_while(|line| {
+        created += usize::from(line.contains("HTTP/1.1 201"));
+        created < 2
+    });
+    let head = Vec::from_iter(last.take_while(|line| !line.is_empty()));
+    assert!(head.iter().any(|line| line.eq_ignore_ascii_case("connection: close")), "{head:?}");
+}
+
+#[test]
 fn a_keyed_write_that_was_held_up_in_its_senders_socket_for_longer_than_a_keys_slack_is_not_applied() {
     let (_server, client) = shop();
     let source = format!("{{{}}}", " ".repeat(4 << 20));
