@@ -21,6 +21,8 @@ pub struct Coverage {
     /// At least one, the oldest first.
     pub bases: Vec<Manifest>,
     pub last: Segment,
+    /// Whether the stream has the files of later segments.
+    pub is_cut_short: bool,
     /// What it restores exactly. There is at least one.
     pub ranges: Vec<Range>,
 }
@@ -36,13 +38,14 @@ impl Coverage {
     /// The oldest first.
     pub async fn all(store: &Store, manifests: &[Manifest]) -> Result<Vec<Coverage>> {
         let mut all = Vec::new();
-        for (stream, afters) in store.streams().await? {
+        for (stream, mut afters) in store.streams().await? {
             let is_base = |it: &&Manifest| it.head.is_base_of(&stream) && afters[0] <= it.head.epoch;
             let mut bases = Vec::from_iter(manifests.iter().filter(is_base));
             bases.sort_by_key(|it| it.head.epoch);
             let Some(oldest) = bases.first() else { continue };
-            let afters = &afters[afters.partition_point(|&after| after < oldest.head.epoch).saturating_sub(1)..];
-            let samples = sample(store, &stream, afters).await?;
+            let newest = afters[afters.len() - 1];
+            afters.drain(..afters.partition_point(|&after| after < oldest.head.epoch).saturating_sub(1));
+            let samples = sample(store, &stream, &mut afters).await?;
             let is_unbroken = |(place, one): &(usize, Segment), (next, other): &(usize, Segment)| {
                 place + 1 < *next || one.epoch == other.after
             };
@@ -52,7 +55,8 @@ impl Coverage {
                 let bases = Vec::from_iter(within.copied().cloned());
                 if let Some(oldest) = bases.first() {
                     let (afters, ranges) = (afters[*first..=*end].to_vec(), ranges(oldest, part));
-                    all.push(Coverage { stream: stream.clone(), afters, bases, last: last.clone(), ranges });
+                    let (last, is_cut_short) = (last.clone(), last.after < newest);
+                    all.push(Coverage { stream: stream.clone(), afters, bases, last, is_cut_short, ranges });
                 }
             }
         }
@@ -62,23 +66,12 @@ impl Coverage {
 }
 
 /// Reads the first segment and the last, and by halving, both neighbours wherever a series ends. Gives each with its place.
-async fn sample(store: &Store, stream: &str, afters: &[Epoch]) -> Result<Vec<(usize, Segment)>> {
-    let (mut known, mut wanted) = (BTreeMap::<usize, Segment>::new(), BTreeSet::from([0, afters.len() - 1]));
-    while !wanted.is_empty() {
-        let read = |place: usize| async move {
-            Result::Ok((place, store.root::<Segment>(&segment_path(stream, afters[place])).await?))
-        };
-        let read: Vec<_> = stream::iter(std::mem::take(&mut wanted)).map(read).buffered(AT_ONCE).try_collect().await?;
-        for (place, segment) in read {
-            match segment {
-                Some(segment) => _ = known.insert(place, segment),
-                // The retention has just deleted it, and all before it.
-                None => {
-                    known = known.split_off(&place);
-                    wanted = (place + 1..afters.len()).take(1).collect();
-                }
-            }
-        }
+/// Those that turn out to be missing or damaged are taken out of `afters`.
+async fn sample(store: &Store, stream: &str, afters: &mut Vec<Epoch>) -> Result<Vec<(usize, Segment)>> {
+    let mut known = BTreeMap::<usize, Segment>::new();
+    loop {
+        let ends = afters.len().checked_sub(1).into_iter().flat_map(|last| [0, last]);
+        let mut wanted = BTreeSet::from_iter(ends.filter(|end| !known.contains_key(end)));
         for ((&place, one), (&next, other)) in known.iter().zip(known.iter().skip(1)) {
             let is_settled = match [one, other].map(|it| it.interior.as_ref().map(|it| it.series)) {
                 [Some((first, number)), Some(series)] => series == (first, number + next - place),
@@ -87,8 +80,19 @@ async fn sample(store: &Store, stream: &str, afters: &[Epoch]) -> Result<Vec<(us
             };
             wanted.extend((!is_settled && place + 1 < next).then_some(place.midpoint(next)));
         }
+        if wanted.is_empty() {
+            return Ok(known.into_iter().collect());
+        }
+        let wanted = Vec::from_iter(wanted.into_iter().map(|place| afters[place]));
+        let read = |after| async move { Result::Ok((after, store.sound_segment(stream, after).await?)) };
+        let mut read: BTreeMap<_, _> = stream::iter(wanted).map(read).buffered(AT_ONCE).try_collect().await?;
+        read.extend(known.into_iter().map(|(place, segment)| (afters[place], Some(segment))));
+        if read.values().any(Option::is_none) {
+            afters.retain(|after| read.get(after).is_none_or(Option::is_some));
+        }
+        known =
+            read.into_iter().filter_map(|(after, segment)| afters.binary_search(&after).ok().zip(segment)).collect();
     }
-    Ok(known.into_iter().collect())
 }
 
 fn ranges(base: &Manifest, samples: &[(usize, Segment)]) -> Vec<Range> {

@@ -9,6 +9,7 @@ use crate::store::Store;
 use crate::{continuous, restore};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_jobs::Step;
+use epochal_model::Epoch;
 use std::collections::BTreeSet;
 
 /// Keeps what it takes to restore every moment of the retention.
@@ -39,13 +40,12 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
     let running = continuous::running_streams(&tasks);
     let (mut doomed, mut spared) = (Vec::new(), BTreeSet::new());
     for (stream, afters) in store.streams().await?.into_iter().filter(|it| is_stream_of(&it.0, cluster)) {
-        let last: Segment = store.required(&segment_path(&stream, afters[afters.len() - 1])).await?;
         let bases = coverages.iter().filter(|it| it.stream == stream).flat_map(|it| &it.bases);
         let bases = Vec::from_iter(bases.map(|it| &it.head.uuid));
         // A stream that no job here is writing may be that of a copy of this cluster, so it goes only as a whole.
         let count = match (running.contains(&stream), bases.contains(&&kept.uuid)) {
             (true, true) => afters.partition_point(|&after| after <= kept.epoch).saturating_sub(1),
-            (false, false) if last.time < kept.started => afters.len(),
+            (false, false) if last_time(store, &stream, &afters).await? < Some(kept.started) => afters.len(),
             _ => {
                 spared.extend(bases);
                 continue;
@@ -67,4 +67,14 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
         store.delete_all(files.filter(|path| first_kept.as_ref().is_none_or(|first| path < first)).collect()).await?;
     }
     Ok(())
+}
+
+/// That of a stream's last segment that can be read.
+async fn last_time(store: &Store, stream: &str, afters: &[Epoch]) -> Result<Option<Time>> {
+    for &after in afters.iter().rev() {
+        if let Some(segment) = store.sound_segment(stream, after).await? {
+            return Ok(Some(segment.time));
+        }
+    }
+    Ok(None)
 }

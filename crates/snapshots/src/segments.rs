@@ -21,6 +21,7 @@ const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
 /// A segment whose changes span more than this has the times of its epochs, if those are known to within as much.
 const TOLERANCE: Time = 2000;
 const PAGE_BYTES: usize = 8 << 20;
+const LOST_END: &str = "finds that its store has lost or damaged the end of its log";
 
 /// Where a stream ends.
 pub struct End {
@@ -111,16 +112,16 @@ impl Survey {
 pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<Outcome> {
     let (after, path, folder) = (end.epoch, segment_path(stream, end.epoch), changes_folder(stream, end.epoch));
     let previous = match end.last.after {
-        Some(after) => store.root::<Segment>(&segment_path(stream, after)).await?,
+        Some(after) => store.sound_segment(stream, after).await?,
         None => None,
     };
     let looked = store.now();
     let survey = Survey::take(step, after).await?;
     let (epoch, now) = (survey.epoch, store.now());
     if end.last.after.is_some() && previous.is_none() {
-        return Ok(Outcome::Broken("finds that its store has lost the end of its log".into(), epoch));
+        return Ok(Outcome::Broken(LOST_END.into(), epoch));
     } else if survey.is_lost {
-        return Ok(match store.root::<Segment>(&path).await? {
+        return Ok(match store.sound_segment(stream, after).await? {
             // This run was held up, and another has saved and released them meanwhile.
             Some(saved) if saved.epoch <= epoch => Outcome::EndsAt(end.of_another_run(&saved)),
             _ => Outcome::Broken(format!("lacks the changes of epochs {after} to {epoch}"), epoch),
@@ -195,7 +196,8 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         return Ok(Outcome::EndsAt(End { epoch, time, definitions: Some((hash, segment.definitions)), last }));
     }
     // An earlier try may have written it, with another end.
-    let (found, survey) = (store.required(&path).await?, Survey::take(step, after).await?);
+    let (found, survey) = (store.sound_segment(stream, after).await?, Survey::take(step, after).await?);
+    let Some(found) = found else { return Ok(Outcome::Broken(LOST_END.into(), survey.epoch)) };
     Ok(match survey.is_lost || is_own(step, &survey, &found).await? {
         true => Outcome::EndsAt(end.of_another_run(&found)),
         false => Outcome::Broken("finds in its log the changes of a copy of this cluster".into(), survey.epoch),

@@ -3,7 +3,7 @@
 //! A folder may be unmounted, or a bucket replaced, between any two calls. So a file counts as written or as missing, and a
 //! listing as whole, only if `repository.json` has the store's *identity* afterwards.
 
-use crate::format::{FORMAT, Object, Time};
+use crate::format::{FORMAT, Object, Segment, Time, segment_path};
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_json::Raw;
@@ -281,6 +281,14 @@ impl Store {
         Ok(streams)
     }
 
+    /// `None` if it is missing or damaged, either of which is a hole in the log.
+    pub async fn sound_segment(&self, stream: &str, after: Epoch) -> Result<Option<Segment>> {
+        match self.root(&segment_path(stream, after)).await {
+            Err(failure) if is_damage(&failure) => Ok(None),
+            segment => segment,
+        }
+    }
+
     /// A root that must be there.
     pub async fn required<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.root(path).await?.ok_or_else(|| self.damaged(path, "is missing"))
@@ -306,8 +314,22 @@ fn list_folder(root: &std::path::Path, folder: &str) -> io::Result<Vec<File>> {
     let files = walkdir::WalkDir::new(root.join(folder)).follow_links(true).into_iter().map(describe);
     let mut files: Vec<File> =
         files.filter(|it| !is_deleted(it)).filter_map(io::Result::transpose).collect::<io::Result<_>>()?;
+    // The library writes each file under such a name first, and can neither read nor delete one that a crash has left.
+    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    files.retain(|file| !file.path.rsplit_once('#').is_some_and(|(_, suffix)| is_number(suffix)));
     match files.pop_if(|file| file.path == folder) {
         Some(_) => Err(io::ErrorKind::NotADirectory.into()),
         None => Ok(files),
     }
+}
+
+#[test]
+fn an_upload_that_was_cut_short_is_not_listed() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::create_dir(root.path().join("changes")).unwrap();
+    for path in ["changes/whole", "changes/half#1"] {
+        std::fs::write(root.path().join(path), "?").unwrap();
+    }
+    let listed = list_folder(root.path(), "changes").unwrap();
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|file| file.path)), ["changes/whole"]);
 }

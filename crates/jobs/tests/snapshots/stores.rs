@@ -109,6 +109,53 @@ fn no_epoch_behind_a_hole_in_the_log_is_listed() {
 }
 
 #[test]
+fn a_restore_of_the_last_epoch_fails_if_it_needs_a_segment_that_is_lost_or_damaged() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 3).await;
+        add_hourly_vault(rig).await;
+        sleep(60 * SECOND).await;
+        add_plain_vault(rig).await;
+        sleep(10 * SECOND).await;
+        let segments = rig.bucket.paths("log").await;
+        let assert_fails_for = async |path: &object_store::path::Path| {
+            let (status, answer) =
+                rig.send(0, "POST /_snapshot/vault/_restore", None, r#"{"indices": "-*"}"#).await.unwrap();
+            assert!(status == 500 && answer.to_string().contains(path.as_ref()), "{answer}");
+        };
+        let (middle, last) = (&segments[segments.len() / 2], &segments[segments.len() - 1]);
+        rig.bucket.files().put(last, "?".into()).await.unwrap();
+        assert_fails_for(last).await;
+        for path in [middle, last] {
+            rig.bucket.files().delete(path).await.unwrap();
+        }
+        assert_fails_for(middle).await;
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
+fn a_backup_goes_on_after_its_segments_are_damaged_and_lets_them_expire() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 3).await;
+        add_hourly_vault(rig).await;
+        let mounted = rig.bucket.swap(Default::default());
+        sleep(10 * SECOND).await;
+        rig.bucket.swap(mounted);
+        let segments = rig.bucket.paths("log").await;
+        for path in &segments {
+            rig.bucket.files().put(path, "?".into()).await.unwrap();
+        }
+        rig.must("PUT /shop/_doc/later", json!({})).await;
+        await_last_epoch(rig).await;
+        let settings =
+            json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "2s", "retention": "1s"});
+        rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+        rig.until("they have expired", async || !rig.bucket.paths("log").await.contains(&segments[0])).await;
+        remove_vault(rig).await;
+    });
+}
+
+#[test]
 fn a_cancel_of_all_tasks_spares_the_continuous_backup() {
     for_seeds(1, shape, async |rig| {
         add_hourly_vault(rig).await;

@@ -66,6 +66,18 @@ impl Coverage {
         store.required(&segment_path(&self.stream, self.afters[place])).await
     }
 
+    /// Its last epoch, unless later ones were saved and lie behind a hole.
+    async fn last_saved(&self, store: &Store) -> Result<Epoch> {
+        let epoch = self.last.epoch;
+        // The listing of a folder may lack a segment that was written meanwhile.
+        if self.is_cut_short && store.sound_segment(&self.stream, epoch).await?.is_none() {
+            let how =
+                format!("is missing or cannot be read; to restore what comes before it, give the [epoch] {epoch}");
+            return Err(store.damaged(&segment_path(&self.stream, epoch), how));
+        }
+        Ok(epoch)
+    }
+
     /// The last epoch that is known to be no later. A segment's time is never before that of the one before it.
     async fn epoch_at(&self, store: &Store, time: Time) -> Result<Epoch> {
         let bases = self.bases.iter().filter(|it| it.head.started <= time);
@@ -192,7 +204,7 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
         ));
     }
     let epoch = match moment {
-        None => coverage.last.epoch,
+        None => coverage.last_saved(store).await?,
         Some(Moment::Epoch(epoch)) => epoch,
         Some(Moment::Time(time)) => coverage.epoch_at(store, time).await?,
     };
