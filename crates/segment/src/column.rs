@@ -105,27 +105,23 @@ pub struct Column {
 }
 
 impl Column {
-    /// The place of the column with this key, which is added if it is new.
-    pub fn place(columns: &mut Vec<Column>, key: ColumnKey) -> usize {
-        columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
-            let keywords = Interner::default();
-            let values = Vec::with_capacity(256);
-            let starts = Vec::new();
-            columns.push(Column {
-                key,
-                keywords,
-                values,
-                parities: Vec::new(),
-                starts,
-                owners: Vec::new(),
-                skips: Vec::new(),
-                bounds: Bounds::EMPTY,
-                rows_with_values: 0,
-                fillers: 0,
-                shapes: Vec::new(),
-            });
-            columns.len() - 1
-        })
+    pub fn new(key: ColumnKey) -> Column {
+        let keywords = Interner::default();
+        let values = Vec::with_capacity(256);
+        let starts = Vec::new();
+        Column {
+            key,
+            keywords,
+            values,
+            parities: Vec::new(),
+            starts,
+            owners: Vec::new(),
+            skips: Vec::new(),
+            bounds: Bounds::EMPTY,
+            rows_with_values: 0,
+            fillers: 0,
+            shapes: Vec::new(),
+        }
     }
 
     /// Adds a value to the last row that has any, or to a later one.
@@ -322,9 +318,7 @@ impl Column {
 
 #[test]
 fn a_sparse_column_finds_values_that_came_in_bursts() {
-    let mut columns = Vec::new();
-    Column::place(&mut columns, ColumnKey::Expiry);
-    let (column, mut pushed) = (&mut columns[0], vec![Vec::new(); 100_000]);
+    let (mut column, mut pushed) = (Column::new(ColumnKey::Expiry), vec![Vec::new(); 100_000]);
     for burst in [9000..9010, 20_400..21_000, 21_247..21_249, 99_000..99_003] {
         for row in burst.flat_map(|row| std::iter::repeat_n(row, row % 3)) {
             pushed[row].push(column.values.len() as i64);
@@ -337,9 +331,7 @@ fn a_sparse_column_finds_values_that_came_in_bursts() {
 #[test]
 fn a_column_that_turns_sparse_keeps_its_values_and_stays_small() {
     for rows in [&[0, 1, 2, 90_000, 90_000, 90_001][..], &[1, 1, 7, 5000], &[70_000]] {
-        let mut columns = Vec::new();
-        Column::place(&mut columns, ColumnKey::Expiry);
-        let column = &mut columns[0];
+        let mut column = Column::new(ColumnKey::Expiry);
         rows.iter().zip(0..).for_each(|(&row, value)| column.push(row, value));
         for row in 0..100_000 {
             let pushed = rows.iter().zip(0..).filter(|&(&owner, _)| owner == row).map(|(_, value)| value);

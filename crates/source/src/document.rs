@@ -4,6 +4,7 @@ use crate::excerpt;
 use crate::geo::{from_text, parse_point};
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{MAX_DEPTH, dynamic_name, is_metadata, type_name};
+use crate::path_hashes::PathHashes;
 use crate::structured::tree::Tree;
 use crate::value::{coerce, key_as_string, render_sort_value};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
@@ -122,8 +123,21 @@ pub fn walk_with(
     let rules = accepted.is_none().then_some(schema);
     let has_copies = fields.iter().any(|field| !field.options.is_empty() && field.copy_targets().next().is_some());
     let has_old_rules = extent.has_old_rules.0;
-    Walk { fields, objects, rules, has_old_rules, has_copies, members: 0, paths: None, known, buffers, meter, visitor }
-        .members(&mut cursor)?;
+    Walk {
+        fields,
+        objects,
+        rules,
+        has_old_rules,
+        has_copies,
+        members: 0,
+        hashes: PathHashes::default(),
+        paths: None,
+        known,
+        buffers,
+        meter,
+        visitor,
+    }
+    .members(&mut cursor)?;
     if buffers.has_final_dots {
         buffers.spans.fill(0..0);
     }
@@ -261,6 +275,7 @@ struct Walk<'a, V> {
     has_copies: bool,
     /// How many have been read.
     members: usize,
+    hashes: PathHashes,
     paths: Option<Box<Paths<'a>>>,
     known: Known<'a>,
     buffers: &'a mut Buffers,
@@ -321,11 +336,9 @@ impl<V: Visitor> Walk<'_, V> {
         let lookups = usize::from(self.paths.is_none() || self.meter.counts_lookups());
         self.meter.charge(MEMBER_COST + lookups * self.fields.len())?;
         let path = &self.buffers.path;
-        // The last byte rules out most paths of the same length without a call.
-        let is_here = |field: &Field| field.path.as_bytes().last() == path.as_bytes().last() && field.path == *path;
         let mut fields = SmallVec::<[_; 4]>::new();
         match &self.paths {
-            None => (0..).map(FieldId).zip(self.fields).filter(|(_, it)| is_here(it)).for_each(|it| fields.push(it)),
+            None => self.hashes.each_at(self.fields, path, |id, field| fields.push((id, field))),
             Some(paths) => fields.extend_from_slice(paths.fields.get(path.as_str()).map_or(&[], |it| it)),
         }
         // The others are multi-fields, which read the same value again.

@@ -6,6 +6,7 @@
 use crate::document::{bad, check_path};
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{add_properties, prefer_default_search};
+use crate::path_hashes::PathHashes;
 use crate::templates::Templates;
 use crate::{Analysis, check_copies, date, excerpt};
 use epochal_compat::ClusterVersion;
@@ -207,7 +208,8 @@ impl<'a> Discovery<'a> {
         };
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let mut start = Cursor::at_object(source).ok()?.by_rules_of(self.version);
-        glance(self.known, false, &mut String::new(), &mut start, &mut note, &mut yielder).ok()?;
+        glance(self.known, &mut PathHashes::default(), false, &mut String::new(), &mut start, &mut note, &mut yielder)
+            .ok()?;
         (paths.len() <= MAX_UNKNOWN_PATHS).then_some(paths)
     }
 
@@ -223,7 +225,15 @@ impl<'a> Discovery<'a> {
             self.path.clear();
             let schema = self.grown.as_ref().unwrap_or(self.known);
             let mut note = |_: &str, may_be_added: bool| all_known &= !may_be_added;
-            glance(schema, self.lacks_rules, &mut self.path, &mut start.clone(), &mut note, yielder)?;
+            glance(
+                schema,
+                &mut PathHashes::default(),
+                self.lacks_rules,
+                &mut self.path,
+                &mut start.clone(),
+                &mut note,
+                yielder,
+            )?;
         }
         Ok(all_known)
     }
@@ -297,6 +307,7 @@ impl Yielder<'_> {
 /// `unknown` is given each path that the schema lacks, and whether it may be added.
 fn glance(
     schema: &Schema,
+    hashes: &mut PathHashes,
     lacks_rules: bool,
     path: &mut String,
     cursor: &mut Cursor,
@@ -306,21 +317,21 @@ fn glance(
     let parent = path.len();
     match cursor.shape() {
         Shape::Scalar => cursor.skip().map(drop),
-        Shape::Array => cursor.array(|cursor| glance(schema, lacks_rules, path, cursor, unknown, yielder)),
+        Shape::Array => cursor.array(|cursor| glance(schema, hashes, lacks_rules, path, cursor, unknown, yielder)),
         Shape::Object => cursor.object(|cursor, key| {
             yielder.tick()?;
             path.push_str(cursor.field_name(&key.decode()));
-            if let Some(field) = schema.fields.iter().find(|field| field.path == *path) {
+            if let Some(field) = hashes.find(&schema.fields, path) {
                 let is_empty = matches!(cursor.skip()?, "null" | "[]");
                 for target in field.copy_targets().filter(|_| !is_empty) {
                     yielder.tick()?;
-                    if schema.fields.iter().all(|other| other.path != target) {
+                    if hashes.find(&schema.fields, target).is_none() {
                         unknown(target, true);
                     }
                 }
             } else if schema.objects.contains(path) {
                 path.push('.');
-                glance(schema, lacks_rules, path, cursor, unknown, yielder)?;
+                glance(schema, hashes, lacks_rules, path, cursor, unknown, yielder)?;
             } else {
                 // Some clients send every optional field, and those that are always empty are never mapped.
                 let has_parent =

@@ -39,6 +39,7 @@ mod merge;
 mod nested;
 mod numbers;
 mod obstacles;
+mod path_hashes;
 mod projection;
 mod structured;
 mod templates;

@@ -52,6 +52,7 @@
 
 mod changes;
 mod checkpoint;
+mod column_places;
 mod commons;
 mod damage;
 mod maintain;

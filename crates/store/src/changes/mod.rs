@@ -33,6 +33,7 @@ pub use striped::STRIPES;
 pub use terms::{Posting, TermChanges};
 
 use crate::RowId;
+use crate::column_places::ColumnPlaces;
 use crate::memtable::WideRow;
 use bytes::Bytes;
 use columns::ColumnWriter;
@@ -67,6 +68,7 @@ pub struct ChangeWriter {
     kills: Vec<Seq>,
     terms: Mentions,
     columns: Vec<ColumnWriter>,
+    places: ColumnPlaces,
     /// The place after that of the column used last. Rows mostly use them in the same order.
     next_column: usize,
     blob_lengths: Vec<usize>,
@@ -226,7 +228,7 @@ impl ChangeWriter {
 
     /// The column is added if it is new. One that the first rows lack is likely to be rare.
     fn place_of(&mut self, key: ColumnKey) -> usize {
-        self.columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
+        self.places.find_or_note(self.columns.iter().map(|column| column.key), key).unwrap_or_else(|| {
             let is_usual = self.seqs.len() <= USUAL_COLUMNS && self.columns.len() < USUAL_COLUMNS;
             self.columns.push(ColumnWriter::new(key, if is_usual { self.seqs.capacity() } else { 0 }));
             self.columns.len() - 1
@@ -342,9 +344,11 @@ impl<'a> Changes<'a> {
         let rows = u32::try_from(self.seqs.len()).ok()?;
         let read_terms = if whole[0] == FEED { TermChanges::read_striped } else { TermChanges::read_sorted };
         self.terms = read_terms(reader, rows)?;
+        let mut places = ColumnPlaces::default();
         for _ in 0..reader.count()? {
             let column = read_column(reader, rows)?;
-            self.columns.iter().all(|other| other.key != column.key).then(|| self.columns.push(column))?;
+            let earlier = places.find_or_note(self.columns.iter().map(|other| other.key), column.key);
+            earlier.is_none().then(|| self.columns.push(column))?;
         }
         let blobs = reader.count().filter(|&blobs| blobs <= self.seqs.len())?;
         for length in (0..blobs).map(|_| reader.count()).collect::<Option<Vec<_>>>()? {

@@ -25,6 +25,7 @@ pub use wide_row::WideRow;
 
 use crate::RowId;
 use crate::changes::Changes;
+use crate::column_places::ColumnPlaces;
 use crate::threads::Threads;
 use bytes::Bytes;
 use column_cache::ColumnCache;
@@ -62,6 +63,7 @@ pub struct Contents {
     pub deletes: Deletes,
     pub texts: Texts,
     columns: Vec<Column>,
+    places: ColumnPlaces,
     /// If it has one, it has no other row, and never gets any. Its columns have the places after those above.
     wide_row: Option<Arc<WideRow>>,
     /// Slices of the changes, by row. Those past the end are empty.
@@ -268,7 +270,10 @@ impl Contents {
         self.deletes.grow(self.ranks.rows);
         self.texts.extend(first, &changes.texts, rows.clone());
         for change in &changes.columns {
-            let place = Column::place(&mut self.columns, change.key);
+            let known = self.places.find_or_note(self.columns.iter().map(|column| column.key), change.key);
+            let place = known.unwrap_or(self.columns.len());
+            self.columns.extend(known.is_none().then(|| Column::new(change.key)));
+            ensure_intact(self.columns.get(place).is_some_and(|it| it.key == change.key), "the place of a column");
             let column = &mut self.columns[place];
             if column.values.is_empty() && change.rows.is_none() {
                 column.values.reserve(self.usual_rows * 5 / 4);
