@@ -12,6 +12,8 @@ Raft had the same mistake. A ticket is told to whoever is at the peer's address,
 
 - From cluster version 9, each watermark names its member's own incarnation, and the latest that it knows of its peers. A gateway counts no answer that another shows to be superseded.
 - A member with a new directory gives no watermark until both peers have applied its registration (`coordinator/server/succession.rs`). So whichever of them the old machine meets can tell.
+- A member whose seat is vacant hears nothing of a replacement, so it is not counted together with one that knows of the vacancy. The first fix lacked this, and
+  `a_replaced_member_makes_no_read_fresh_with_one_whose_seat_was_vacant` still got an old answer.
 - At any version, a member refuses Raft's messages from a process once another has followed it across a fence (`consensus/links.rs`).
 
 Having the old node stop itself once it hears of its successor would have left the reads before that, and those of other gateways that reach it.
@@ -19,7 +21,8 @@ Having the old node stop itself once it hears of its successor would have left t
 The tests are `a_member_that_was_replaced_while_it_was_cut_off_makes_no_read_fresh` and `a_member_that_was_replaced_while_it_was_cut_off_elects_no_second_leader`.
 
 It costs three numbers in each watermark. If a second member dies in the moment after a replacement has registered, reads wait until its seat is vacant.
+And a member that has yet to get its vote back no longer keeps fresh reads going when another fails.
 
 ## What is left
 
-A member whose seat was vacant has not heard of the replacement, and one that restarts forgets which tickets it has retired. `docs/guarantees.md` keeps the assumption for those two cases.
+A member that is cut off just as the successor registers has not heard of it, and one that restarts forgets which tickets it has retired. `docs/guarantees.md` keeps the assumption for those two cases.

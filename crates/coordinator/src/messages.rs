@@ -257,7 +257,8 @@ pub struct Watermark {
     pub incarnations: Since<9, Incarnations>,
 }
 
-/// By seat, the number of a member's own incarnation, and the latest that it knows of its peers. Zeros say nothing.
+/// By seat, the number of a member's own incarnation, and the latest that it knows of its peers. Zeros say nothing, and
+/// a peer without a vote has the highest number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Incarnations(pub(crate) [u64; 3]);
 

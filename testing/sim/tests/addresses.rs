@@ -224,3 +224,21 @@ fn a_member_that_was_replaced_while_it_was_cut_off_elects_no_second_leader() {
         assert_eq!(members.gateway(1).leader().await, None);
     });
 }
+
+#[test]
+fn a_replaced_member_makes_no_read_fresh_with_one_whose_seat_was_vacant() {
+    play(async |members| {
+        let (world, old) = (members.world.clone(), members.gateway(2));
+        world.machine("new");
+        cut(&world, &["b"], &["a", "c"]);
+        sleep(40 * SECOND).await;
+        world.heal();
+        world.misdirect("a", "c", "new");
+        cut(&world, &["b", "c"], &["a", "new"]);
+        members.machines[2] = "new";
+        members.start(2, false);
+        sleep(20 * SECOND).await;
+        members.gateway(0).create("shop").await.unwrap();
+        assert_ne!(old.sees("shop").await, Ok(false));
+    });
+}

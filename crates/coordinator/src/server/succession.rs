@@ -2,6 +2,7 @@
 //!
 //! It may have its successor's name and address, and know nothing of it. So each answer has the members' [`Incarnations`], and
 //! a gateway counts none that another shows to be over. A successor gives no watermark until both of its peers can show that.
+//! It does not wait for one whose seat is vacant, so a member is never counted together with a peer that it knows to have no vote.
 
 use super::Coordinator;
 use crate::messages::{Incarnations, ReadOverview};
@@ -56,6 +57,7 @@ impl Coordinator {
             for (&seat, node) in state.roster.seats.range(..numbers.0.len()) {
                 numbers.0[seat] = state.incarnations[usize::from(node.0)];
             }
+            self.consensus.seating().excluded().into_iter().for_each(|seat| numbers.0[seat] = u64::MAX);
             numbers.0[self.me] = self.latest_incarnation.load(SeqCst);
         }
         Since(numbers)
