@@ -166,7 +166,7 @@ fn each_document_is_backed_up_and_salvaged_once_while_there_are_old_partitions_a
     let before = client.send("POST", "/_epochal/backup", "").ok()["id"].take();
     stdout(cluster.run(&["cluster", "add", "--nodes", "6"]));
     let partitionings = json!([{"first": 0, "count": 4}, {"first": 4, "count": 6}]);
-    let switched = json!({"partitionings": partitionings, "wanted": null, "repartitioning": false});
+    let switched = json!({"partitionings": partitionings, "wanted": null, "repartitioning": false, "obstacle": null});
     wait_until("there are new partitions", || status(&client)["partitions"] == switched);
     client.delete("/shop/_doc/0").ok();
     let acknowledged = write(&client, "shop", 50..250);
