@@ -463,8 +463,11 @@ impl Watermarks {
                 silent.retain(|&other| other != member);
                 // A machine that has been replaced may still answer, and lacks what its successor has confirmed.
                 for seat in 0..members.len() {
-                    if told.iter().any(|other| told[seat].is_superseded(seat, other)) && !silent.contains(&seat) {
-                        silent.push(seat);
+                    let witness = told.iter().position(|other| told[seat].is_superseded(seat, other));
+                    if let Some(witness) = witness.filter(|_| !silent.contains(&seat)) {
+                        // Both are asked again, since a seat may get its vote back.
+                        silent.retain(|&other| other != witness);
+                        silent.extend([seat, witness]);
                     }
                 }
                 // The answer may have brought the first roster, and with it the true number of members.
