@@ -3,6 +3,7 @@
 use crate::changes::shape;
 use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Sellers, reshape};
+use epochal_sim::Condition;
 use futures::future::{join, join3};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
@@ -316,13 +317,21 @@ async fn beside_switches(rig: &Rig<'_>, work: impl AsyncFn()) {
 #[test]
 fn a_setting_that_is_put_through_an_alias_at_its_switch_holds() {
     for_seeds(1, shape, async |rig| {
-        beside_switches(rig, async || {
-            for (blocks, status) in [(true, 403), (false, 200)] {
-                rig.must("PUT /shop/_settings", json!({"blocks.write": blocks})).await;
-                assert_eq!(rig.insist("PUT /shop/_doc/0", "{}").await.0, status);
-            }
-        })
-        .await
+        rig.load("shop", DOCUMENTS).await;
+        for to in 1..=10 {
+            let (task, copy) = (start(rig, to, "100", to % 3 > 0).await, format!("shop-{to}"));
+            rig.until("it has begun", async || !rig.contents(&copy).await.1.is_empty()).await;
+            let put_until_switched = async |name: &str| {
+                for value in (10_000 * to..).map(|number| number.to_string()) {
+                    rig.must("PUT /shop/_settings", json!({name: value})).await;
+                    if let Some(shown) = rig.get("/shop/_settings").await.get(&copy) {
+                        return assert_eq!(shown["settings"]["index"][name], value);
+                    }
+                }
+            };
+            join(put_until_switched("max_result_window"), put_until_switched("priority")).await;
+            rig.wait_for(&task).await;
+        }
     });
 }
 
@@ -341,12 +350,17 @@ fn a_delete_by_a_query_that_meets_a_switch_deletes_or_fails() {
 
 #[test]
 fn two_copies_of_a_keyed_switch_that_arrive_together_both_succeed() {
-    for_seeds(3, shape, async |rig| {
+    for_seeds(8, shape, async |rig| {
         rig.load("shop", 1).await;
         let dest = json!({"index": "shop-1", "mappings": {"properties": {"n": {"type": "double"}}}});
         let body = json!({"source": {"index": "shop"}, "dest": dest, "delete_source": true}).to_string();
         let send = async |node| rig.send(node, "POST /_reindex/_switch", Some("key"), &body).await.unwrap().1;
-        let (first, second) = join(send(0), send(1)).await;
+        // Whichever has made the index is held up, in one seed or another, so that the other comes first to their bookmark.
+        let hold_up = async {
+            while rig.send(2, "GET /shop-1", None, "").await.unwrap().0 == 404 {}
+            rig.cluster.hold(&[rig.below(2)], &[Condition::Frozen], SECOND / 2).await;
+        };
+        let (first, second, ()) = join3(send(0), send(1), hold_up).await;
         assert!(first["switched"] == true && first == second, "{first} and {second}");
     });
 }
