@@ -90,9 +90,9 @@ impl Remapped<'_> {
                 )));
             }
             let is_idle = || index.schema.changed(change.clone(), epochal_model::Epoch(0)).map(|it| it == index.schema);
-            if catalog.mirrors().any(|(source, _)| source == index.id) && !is_idle()? {
+            if catalog.mirrors().any(|(source, mirror)| [source, mirror].contains(&index.id)) && !is_idle()? {
                 return Err(ErrorKind::IllegalArgument.because(format!(
-                    "a reindex with a switch is copying [{}], and would undo this; wait for it or cancel it, see GET /_tasks",
+                    "a reindex with a switch is using [{}], whose mapping must stay as it is; wait for it or cancel it, see GET /_tasks",
                     index.name
                 )));
             }

@@ -89,7 +89,12 @@ fn the_destination_refuses_writes_and_aliases_for_just_as_long_as_the_task_runs(
         for_seeds(1, shape, async |rig| {
             rig.load("shop", DOCUMENTS).await;
             let task = start_slowly(rig).await;
-            let requests = [("PUT /shop-1/_doc/new", "{}", 403), ("PUT /shop-1/_alias/early", "", 400)];
+            let requests = [
+                ("PUT /shop-1/_doc/new", "{}", 403),
+                ("PUT /shop-1/_alias/early", "", 400),
+                ("PUT /shop-1/_mapping", r#"{"dynamic": false}"#, 400),
+                ("POST /shop-1/_close", "", 400),
+            ];
             for (line, body, status) in requests {
                 assert_eq!(rig.insist(line, body).await.0, status, "{line}");
             }

@@ -38,6 +38,15 @@ impl State {
             |&index: &IndexId| change.chosen_at.0.map_or(index, |epoch| self.catalog.successor(index, epoch));
         let mut others = Vec::from_iter(indexes.iter().copied().filter(|index| successor(index) != *index));
         let (indexes, mirrors) = (&Vec::from_iter(indexes.iter().map(successor)), self.mirrors());
+        let mut without_source = mirrors.iter().filter(|(source, _)| !indexes.contains(source));
+        if change.settings.get(Schema::CLOSED).is_some_and(Option::is_some)
+            && let Some((_, &mirror)) = without_source.find(|(_, mirror)| indexes.contains(mirror))
+        {
+            return Err(ErrorKind::IllegalArgument.because(format!(
+                "[{}] cannot be closed while a reindex with a switch fills it; see GET /_tasks",
+                self.name_of(mirror)?
+            )));
+        }
         others.extend(indexes.iter().filter_map(|source| mirrors.get(source)));
         if others.is_empty() {
             return self.change_settings(indexes, change, limits, draft);
