@@ -291,7 +291,7 @@ impl State {
     fn job_of(&self, key: IdempotencyKey, bookmark: &Bookmark) -> Option<JobId> {
         let is_it = |job: &&Job| {
             (job.began, job.key.key, job.key.body) == (bookmark.began, key.key, key.body)
-                && job.key.application.0.may_be(key.application.0)
+                && self.keys.added.0.may_be_one(job.key.application.0, key.application.0)
         };
         self.jobs.0.all().find(is_it).map(|job| job.info.id)
     }
