@@ -108,7 +108,13 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
         if step.is_on_record() {
             return Err(indexes_changed());
         }
-        Run { job: &self.0, step }.begin().await
+        loop {
+            match (Run { job: &self.0, step }).begin().await {
+                // This gateway has stalled, or an index has gone. Nothing rests on that pin yet.
+                Err(failure) if failure.is_pin_missing() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn advance(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
