@@ -12,3 +12,5 @@ A peer that has not been responsive for a second is given a quarter of the time.
 A sniff that has no survey after 40 ms gets the last one, less the nodes that have fallen silent, unless a node may have come or come back since.
 
 The test is `surveys_do_not_wait_long_for_a_frozen_node`. A gateway's very first sniff still waits for its survey.
+
+Two older tests waited for a 503 from a survey with a `timeout` of 100 ms, which can now be answered in time. They allow 20 ms instead.

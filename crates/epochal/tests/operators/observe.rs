@@ -180,7 +180,7 @@ fn what_asks_every_node_keeps_to_its_timeout_while_one_is_silent() {
     cluster.freeze(2);
     for path in ["_epochal/status", "_nodes", "metrics", "_cat/nodes", "_cat/health", "_cat/shards", "_cat/indices"] {
         wait_until(&format!("{path} keeps to its timeout"), || {
-            client.get(&format!("/{path}?timeout=100ms")).status == 503
+            client.get(&format!("/{path}?timeout=20ms")).status == 503
         });
         wait_until(&format!("{path} is answered"), || client.get(&format!("/{path}")).status == 200);
     }
@@ -209,7 +209,7 @@ fn a_survey_of_the_nodes_outlasts_the_poll_that_began_it() {
 fn a_health_that_has_heard_nothing_is_not_red() {
     let cluster = Cluster::start(3);
     cluster.freeze(2);
-    wait_until("it says so", || cluster.client(0).get("/_cluster/health?timeout=100ms").status == 503);
+    wait_until("it says so", || cluster.client(0).get("/_cluster/health?timeout=20ms").status == 503);
 }
 
 #[test]
