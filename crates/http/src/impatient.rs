@@ -1,6 +1,7 @@
 //! Gives up on a client that stops reading, since its answer takes memory that other clients' requests need.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::task::{Context, Poll, ready};
 use std::{pin::Pin, time::Duration};
 use tokio::io::AsyncWrite;
@@ -10,6 +11,14 @@ use tokio::time::{Instant, Sleep, sleep};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Each byte that it reads gives so much of that back, so a trickle cannot keep an answer for ever either.
 const TIME_FOR_A_BYTE: Duration = Duration::from_micros(100);
+
+/// Otherwise the kernel takes megabytes, and tells of a slow client's progress only once a third of those are gone.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+
+/// Has a socket take more of an answer as soon as its client has read a little.
+pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
+}
 
 /// Writes to a client, and fails once that has fallen too far behind.
 pub struct Impatient<W> {
@@ -76,4 +85,16 @@ fn a_slow_reader_gets_its_answer_and_one_that_all_but_stands_still_does_not() {
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     assert_eq!([0, 100, 20_000].map(|pace| runtime.block_on(is_sent(pace))), [false, false, true]);
+}
+
+#[test]
+fn the_kernel_holds_less_of_an_answer_than_a_slow_client_reads_in_time() {
+    use std::io::Write;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut socket, _) = listener.accept().unwrap();
+    socket.set_nonblocking(true).and_then(|()| limit_unsent(&socket)).unwrap();
+    let taken: usize = std::iter::from_fn(|| socket.write(&[0; 4096]).ok()).sum();
+    // The client's own socket has some of that.
+    assert!(taken < 600 << 10, "{taken}");
 }
