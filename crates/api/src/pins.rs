@@ -43,7 +43,8 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
         .open_pin_for(purpose, Some((index, Vec::new())), request.deadline.now, keep_alive, request.deadline.left())
         .await?;
     // The name may stand for something else in the epoch that was pinned. A pin that has ended already shows nothing.
-    if let Err(failure) = check(&request, index, None, Some(PinUse { pin, keep_alive: None })).await
+    let checking = Box::pin(check(&request, index, None, Some(PinUse { pin, keep_alive: None })));
+    if let Err(failure) = request.gateway.before_handing_out(pin, checking).await
         && !failure.is_pin_missing()
     {
         request.gateway.abandon_pin(pin, request.deadline.left()).await;

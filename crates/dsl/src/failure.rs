@@ -185,7 +185,8 @@ impl Failure {
     fn write_fields(&self, name: &str, out: &mut Vec<u8>) {
         emit!(out, r#""type":""#, name, r#"","reason":"#, Quoted(&self.reason));
         if let Some(index) = &self.index {
-            emit!(out, r#","index":"#, Quoted(index));
+            // Java's high-level client cannot print an error that has only the first. `_na_` is OpenSearch's "not known".
+            emit!(out, r#","index":"#, Quoted(index), r#","index_uuid":"_na_""#);
         }
     }
 }

@@ -14,6 +14,7 @@ use epochal_model::{
 };
 use futures::future::BoxFuture;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 /// How a change to the catalog is to be judged.
@@ -375,7 +376,7 @@ impl Gateway {
         if keep_alive <= UNCLAIMED_PIN_LIFE {
             return Ok(pin);
         }
-        match self.0.renew(pin, keep_alive, by).await {
+        match self.before_handing_out(pin, self.0.renew(pin, keep_alive, by)).await {
             // Unless it has lapsed, somebody has closed it or deleted its index, as they might have a moment later.
             Ok(is_open) if is_open || began.elapsed() < UNCLAIMED_PIN_LIFE => Ok(pin),
             _ => {
@@ -429,10 +430,31 @@ impl Gateway {
 
     /// Closes a client's pin, even if the request has no time left to wait for that. If it fails, the pin expires.
     pub async fn abandon_pin(&self, pin: Pin, timeout: Duration) {
-        let (this, (done, when_done)) = (self.clone(), tokio::sync::oneshot::channel());
+        let _ = timeout_at(deadline(timeout), self.begin_to_close(pin)).await;
+    }
+
+    fn begin_to_close(&self, pin: Pin) -> oneshot::Receiver<Result<Vec<bool>, Error>> {
+        let (this, (done, when_done)) = (self.clone(), oneshot::channel());
         let close = async move { drop(done.send(this.close_pins(vec![pin], HOUSEKEEPING_TIMEOUT).await)) };
         self.0.host.spawn(close).detach();
-        let _ = timeout_at(deadline(timeout), when_done).await;
+        when_done
+    }
+
+    /// Does work that comes before a client learns of its new pin. If the request is dropped meanwhile, as it is when
+    /// the client hangs up, the pin is closed, since nobody has its id.
+    pub async fn before_handing_out<T>(&self, pin: Pin, work: impl Future<Output = T>) -> T {
+        struct Untold<'a>(&'a Gateway, Pin);
+
+        impl Drop for Untold<'_> {
+            fn drop(&mut self) {
+                drop(self.0.begin_to_close(self.1));
+            }
+        }
+
+        let untold = Untold(self, pin);
+        let outcome = work.await;
+        std::mem::forget(untold);
+        outcome
     }
 
     /// Ends pins that [`Gateway::open_pin`] made, and no others. It tells whether each was open.

@@ -212,7 +212,8 @@ impl Server {
         let deadline = Deadline::start(since_arrival(socket));
         let passage = self.more_endpoints.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
-        let may_compress = accepts_gzip(request.headers());
+        // JavaScript's client would try to inflate the body that a HEAD's answer lacks.
+        let may_compress = request.method() != Method::HEAD && accepts_gzip(request.headers());
         let needs_bare_errors = needs_bare_errors(request.headers());
         let has_key = request.headers().contains_key("idempotency-key");
         let opaque_id = request.headers().get("x-opaque-id").cloned();

@@ -70,25 +70,31 @@ pub async fn describe(mut request: Request<'_>, name: &str) -> Result<Reply> {
 
 pub async fn list(mut request: Request<'_>) -> Result<Reply> {
     let is_detailed = request.params.flag("detailed")?.unwrap_or(false);
-    let grouping = request.params.take("group_by");
+    let grouped = take_grouping(&mut request)?;
     let waits = take_wait(&mut request)?;
     let mut jobs = select(&mut request).await?;
     for job in jobs.iter_mut().filter(|_| waits) {
         *job = look_up(&request, job.id, true).await?;
     }
-    Ok(Reply::ok(&match grouping.as_deref().unwrap_or("nodes") {
-        "nodes" => by_node(&jobs, is_detailed),
-        "parents" => json!({"tasks": by_name(&jobs, is_detailed)}),
-        "none" => json!({"tasks": jobs.iter().map(|job| render(job, is_detailed)).collect::<Json>()}),
-        other => {
-            return Err(Failure::illegal(format!("[group_by] must be [nodes], [parents] or [none], not [{other}]")));
+    Ok(Reply::ok(&grouped(&jobs, is_detailed)))
+}
+
+/// What shows jobs, with or without their details, as `group_by` asks.
+fn take_grouping(request: &mut Request<'_>) -> Result<fn(&[JobInfo], bool) -> Json> {
+    match request.params.take("group_by").as_deref().unwrap_or("nodes") {
+        "nodes" => Ok(by_node),
+        "parents" => Ok(|jobs, is_detailed| json!({"tasks": by_name(jobs, is_detailed)})),
+        "none" => {
+            Ok(|jobs, is_detailed| json!({"tasks": Json::from_iter(jobs.iter().map(|it| render(it, is_detailed)))}))
         }
-    }))
+        other => Err(Failure::illegal(format!("[group_by] must be [nodes], [parents] or [none], not [{other}]"))),
+    }
 }
 
 pub async fn cancel(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let waits = take_wait(&mut request)?;
-    let ids = match name {
+    let in_query = request.params.take("task_id");
+    let ids = match name.or(in_query.as_deref()) {
         Some(name) => {
             request.finish_without_body()?;
             let job = look_up(&request, id_of(name)?, false).await?;
@@ -117,6 +123,7 @@ fn is_cancellable(job: &JobInfo) -> bool {
 /// The job's kind must begin with `kind`.
 pub async fn rethrottle(mut request: Request<'_>, name: &str, kind: &str) -> Result<Reply> {
     let rate = take_rate(&mut request.params)?.ok_or_else(|| Failure::invalid("requests_per_second must be set"))?;
+    let grouped = take_grouping(&mut request)?;
     request.finish_without_body()?;
     // The kind of a switch begins with that of a plain reindex.
     if !request.is_admin
@@ -125,7 +132,7 @@ pub async fn rethrottle(mut request: Request<'_>, name: &str, kind: &str) -> Res
         return Err(Failure::new(403, "security_exception", "only an admin may rethrottle a reindex with a switch"));
     }
     let job = change(&request, id_of(name)?, kind, JobChange::Rethrottle(rate)).await?;
-    Ok(Reply::ok(&by_node(&[job], true)))
+    Ok(Reply::ok(&grouped(&[job], true)))
 }
 
 fn take_wait(request: &mut Request<'_>) -> Result<bool> {

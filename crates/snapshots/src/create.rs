@@ -107,6 +107,10 @@ impl Job for Create {
             return Err(invalid_name(&repository, &name, &format!("a name {rule}")));
         }
         let mut body = request.object("create snapshot")?;
+        // Java's high-level client repeats its URL there.
+        body.drop_default("repository", repository.as_str().into());
+        body.drop_default("snapshot", name.as_str().into());
+        body.drop_default("settings", json!({}));
         // It is whole, or there is none.
         body.read("partial", json::flag)?;
         let job = Create {

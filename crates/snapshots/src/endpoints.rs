@@ -106,7 +106,11 @@ impl Snapshots {
         request.params.flag("verify")?;
         request.params.ignore(TIMEOUTS);
         request.params.finish()?;
-        let mut repository = Repository::parse(name, request.object("repository")?)?;
+        // Java's high-level client repeats its URL there.
+        let mut body = request.object("repository")?;
+        body.drop_default("name", name.into());
+        body.read("verify", epochal_dsl::json::flag)?;
+        let mut repository = Repository::parse(name, body)?;
         let (Request { gateway, deadline, .. }, key) = (&request, request.key_of_whole()?);
         gateway.require_version_8("[_snapshot]", deadline.left()).await?;
         let old = Repository::all(gateway, deadline.left()).await?;

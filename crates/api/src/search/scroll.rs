@@ -153,7 +153,8 @@ impl Scroll {
                 }
                 opened => {
                     let mut scroll = at(opened?);
-                    match scroll.next(request, account, body, None).await {
+                    let (pin, first) = (scroll.pin(), Box::pin(scroll.next(request, account, body, None)));
+                    match request.gateway.before_handing_out(pin, first).await {
                         Ok(page) => return Ok(Some(Begun { scroll, page, has_ended: false })),
                         Err(failure) => {
                             scroll.close(request).await;
@@ -370,7 +371,8 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
         let nothing = |reader| async move { own_fault(several::run(&reader, body, Vec::new()).await) };
         return Ok(render(&request, request.read(options, nothing).await?, body, None, typed_keys));
     };
-    let id = Id::new(&request, &scroll, keep_alive, parameters).await;
+    let id = Box::pin(Id::new(&request, &scroll, keep_alive, parameters));
+    let id = request.gateway.before_handing_out(scroll.pin(), id).await;
     let outcome = id.and_then(|id| reply(&request, scroll.pin(), &id, page, &body, typed_keys));
     if outcome.is_err() {
         scroll.close(&request).await;

@@ -71,3 +71,25 @@ fn reads_take_the_defaults_that_it_spells_out() {
     };
     assert_eq!(["asc", "desc"].map(histograms), [200, 400]);
 }
+
+#[test]
+fn an_error_that_names_an_index_has_a_uuid_too() {
+    let (_server, client) = shop();
+    let bulk = client.post_lines("/shop/_bulk", [json!({"create": {"_id": "1"}}), json!({})]).ok();
+    let missing = client.get("/missing/_doc/1").expect(404);
+    for error in [&bulk["items"][0]["create"]["error"], &missing["error"], &missing["error"]["root_cause"][0]] {
+        assert!(error["index"].is_string() && error["index_uuid"] == "_na_", "{error}");
+    }
+}
+
+#[test]
+fn a_task_is_rethrottled_and_cancelled_in_its_spelling() {
+    let (_server, client) = shop();
+    let path =
+        "/shop/_update_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.001&conflicts=proceed";
+    let [task, other] = [(); 2].map(|()| client.send("POST", path, "").ok()["task"].as_str().unwrap().to_owned());
+    let path = format!("/_update_by_query/{task}/_rethrottle?requests_per_second=0.002&group_by=none");
+    assert_eq!(client.send("POST", &path, "").ok()["tasks"].as_array().unwrap().len(), 1);
+    client.send("POST", &format!("/_tasks/_cancel?task_id={task}&wait_for_completion=true"), "").ok();
+    assert_eq!([task, other].map(|it| client.get(&format!("/_tasks/{it}")).ok()["completed"].take()), [true, false]);
+}

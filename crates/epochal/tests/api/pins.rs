@@ -1,6 +1,9 @@
 //! Who can end a pin.
 
 use super::*;
+use crate::harness::wait_until;
+use std::io::Write;
+use std::net::TcpStream;
 
 fn open(client: &Client) -> String {
     client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].as_str().unwrap().into()
@@ -100,4 +103,21 @@ fn a_point_in_time_never_passes_over_a_filter_that_its_alias_is_just_getting() {
         }
     });
     assert_eq!(client.get("/_search/point_in_time/_all").ok()["pits"], json!([]));
+}
+
+#[test]
+fn a_client_that_hangs_up_before_its_first_page_leaves_no_point_in_time() {
+    let (_server, client) = shop();
+    let lines = (0..20_000).flat_map(|price| [json!({"index": {}}), json!({"price": price})]);
+    client.post_lines("/shop/_bulk?timeout=60s", lines).ok();
+    let slow = "long sum = 0; for (int i = 0; i < 100; i++) { sum += i * doc['price'].value } return sum >= 0";
+    let body = json!({"query": {"script": {"script": slow}}}).to_string();
+    let headers = format!("Host: localhost\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
+    let is_pinned = || client.get("/_search/point_in_time/_all?timeout=60s").ok()["pits"] != json!([]);
+
+    let mut socket = TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
+    write!(socket, "POST /shop/_search?scroll=1h&timeout=60s HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
+    wait_until("the scroll has its pin", is_pinned);
+    drop(socket);
+    wait_until("the pin is closed", || !is_pinned());
 }

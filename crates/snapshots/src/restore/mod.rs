@@ -113,6 +113,13 @@ impl Job for Restore {
         let (repository, snapshot) = names_in(settings, request)?;
         let mut body = request.object("restore snapshot")?;
         body.read("partial", json::flag)?;
+        // Java's high-level client spells these out.
+        body.read("ignore_throttled", json::flag)?;
+        body.drop_default("allow_no_indices", true.into());
+        body.drop_default("expand_wildcards", ["open"].into());
+        body.drop_default("index_settings", serde_json::json!({}));
+        body.drop_default("ignore_index_settings", serde_json::json!([]));
+        body.drop_default("storage_type", "local".into());
         let lists = body.read("indices", json::strings)?.unwrap_or_default();
         let aliases = Renaming::take(&mut body, "rename_alias_pattern", "rename_alias_replacement")?;
         let job = Restore {

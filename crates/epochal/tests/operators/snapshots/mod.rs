@@ -3,6 +3,7 @@
 mod closed;
 mod continuous;
 mod definitions;
+mod java;
 mod s3;
 
 use crate::harness::{Client, Cluster, Ports, Stopping, assert_refused, epochal, files, stdout, wait_until};
