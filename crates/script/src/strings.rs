@@ -206,7 +206,7 @@ impl Heap {
 }
 
 /// Java compares character by character, so `ß` is not `SS`.
-fn without_case(letter: char) -> char {
+pub fn without_case(letter: char) -> char {
     let mut upper = letter.to_uppercase();
     let upper = if upper.len() == 1 { upper.next() } else { None };
     upper.unwrap_or(letter).to_lowercase().next().unwrap_or(letter)

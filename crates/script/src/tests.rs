@@ -177,6 +177,22 @@ fn a_script_stores_what_opensearch_does_or_fails() {
 }
 
 #[test]
+fn a_string_that_was_cut_inside_an_emoji_has_the_methods_of_any_other() {
+    for (expression, expected) in [
+        ("a.toUpperCase() + b.toUpperCase()", json!("A🎁B")),
+        ("('X' + a).toLowerCase() + b", json!("xa🎁b")),
+        ("(' ' + a + ' ').trim() + b", json!("a🎁b")),
+        ("(a + '-' + b).replace('-', '')", json!("a🎁b")),
+        ("('x y ' + a).lastIndexOf(' ')", json!(3)),
+        ("('x  ' + a).splitOnToken(' ')[2] + b", json!("a🎁b")),
+        ("[a.equalsIgnoreCase(a.toUpperCase()), a.equalsIgnoreCase('ab')]", json!([true, false])),
+    ] {
+        let script = format!("def a = s.e.substring(0, 2), b = s.e.substring(2); s.x = {expression}");
+        assert_eq!(stored_by(ClusterVersion::V9, &script).0, Some(expected), "{expression}");
+    }
+}
+
+#[test]
 fn a_number_that_is_hard_to_round_costs_its_time() {
     let surcharge = |rules| {
         let cost = |number| stored_by(rules, &format!("Double.parseDouble('{number}')")).1;
