@@ -111,6 +111,7 @@ impl Job for Create {
         body.drop_default("repository", repository.as_str().into());
         body.drop_default("snapshot", name.as_str().into());
         body.drop_default("settings", json!({}));
+        body.drop_default("metadata", Json::Null);
         // It is whole, or there is none.
         body.read("partial", json::flag)?;
         let job = Create {

@@ -346,12 +346,10 @@ fn a_chunked_or_compressed_bulk_has_more_time_for_its_size() {
 
 #[test]
 fn an_answer_without_a_body_is_not_said_to_be_compressed() {
-    use std::io::{Read, Write};
-
     let (_server, client) = shop();
     client.put("/shop/_doc/1", json!({"title": "oak ".repeat(500)})).ok();
     let is_compressed = |method| {
-        let mut socket = std::net::TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
+        let mut socket = TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
         let headers = "Host: localhost\r\nAccept-Encoding: gzip\r\nConnection: close";
         write!(socket, "{method} /shop/_doc/1 HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
         let mut answer = Vec::new();
