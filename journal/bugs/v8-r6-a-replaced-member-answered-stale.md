@@ -26,3 +26,11 @@ And a member that has yet to get its vote back no longer keeps fresh reads going
 ## What is left
 
 A member that is cut off just as the successor registers has not heard of it, and one that restarts forgets which tickets it has retired. `docs/guarantees.md` keeps the assumption for those two cases.
+
+## Attacked
+
+An independent test of this fix found that it can shut out a living member: `testing/reproducers/late_messages_shut_out_a_living_member.py`. A follower restarts twice beside a stalled link.
+Its own fence arrives late, and then an envelope of the short-lived process, which passes for its successor. That is open. The fix stays, since a second leader is worse.
+One cure that has not been tried is to tell the sender of a retired ticket so, and have it recover again. That needs a change of the model first.
+
+The same test found an older bug, which is open too: `old_machine_evicts_a_replacement_of_its_dns_name.py`. The roster knows a replaced machine only by its address, which both have.
