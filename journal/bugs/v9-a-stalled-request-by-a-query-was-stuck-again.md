@@ -6,7 +6,7 @@
 
 **The cause.** The fix of J1 added a read under the pin, before the first bookmark. If the pin had lapsed by then, that failure was kept as the key's answer.
 
-**The fix.** Until there is a bookmark, a request whose pin has gone begins again.
+**The fix.** Until there is a bookmark, a request whose pin has gone begins again. A first version did so for any failure of that kind. An independent reading showed that this included the refusal which guards against J1, so now only that one read is covered.
 
 **The test.** `testing/reproducers/stalled_keyed_by_query_is_stuck.py`.
 

@@ -171,7 +171,7 @@ fn a_damaged_identity_is_counted_at_a_start() {
     assert_eq!(server.client().get("/_epochal/status").ok()["nodes"][0]["damage_found"], 1);
 }
 
-/// A silent node is waited for for 300 ms, so any other answer would be a late one.
+/// A silent node is waited for for at least 75 ms, so any other answer would be a late one.
 #[test]
 fn what_asks_every_node_keeps_to_its_timeout_while_one_is_silent() {
     let cluster = Cluster::start(3);

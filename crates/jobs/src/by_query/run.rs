@@ -108,13 +108,7 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
         if step.is_on_record() {
             return Err(indexes_changed());
         }
-        loop {
-            match (Run { job: &self.0, step }).begin().await {
-                // This gateway has stalled, or an index has gone. Nothing rests on that pin yet.
-                Err(failure) if failure.is_pin_missing() => {}
-                outcome => return outcome,
-            }
-        }
+        Run { job: &self.0, step }.begin().await
     }
 
     async fn advance(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
@@ -166,25 +160,32 @@ impl Run<'_> {
             // An earlier copy of this request may have made it, with a name or an alias that fits the source.
             first.leaves_out = Some((destination.index.clone(), first_seen));
         }
-        let (mut scroll, has_work) = loop {
+        let (scroll, indexes, has_work) = loop {
             let request = self.step.request();
             let account = request.account.part();
             let Some(begun) = Scroll::begin(&request, &account, &first, KEEP_ALIVE).await? else {
                 return Ok(self.end(Counts::default()));
             };
-            match (begun.has_ended, !begun.page.value.documents.is_empty() && self.job.max_docs > 0) {
-                (false, has_work) => break (begun.scroll, has_work),
+            let has_work = !begun.page.value.documents.is_empty() && self.job.max_docs > 0;
+            let mut scroll = match (begun.has_ended, has_work) {
+                (false, _) => begun.scroll,
                 (true, false) => return Ok(self.end(Counts::default())),
                 // Its matches cannot be read, but those of a later epoch may.
-                (true, true) => {}
+                (true, true) => continue,
+            };
+            drop(request);
+            self.step.note_pin(scroll.pin());
+            scroll.rewind();
+            if !has_work && !matches!(self.job.task, Task::Copy(_)) {
+                return Ok(self.end(Counts::default()));
+            }
+            match scroll.indexes(&self.step.request(), &first).await {
+                // This gateway has stalled, or the index has gone. Nothing rests on that pin yet.
+                Err(failure) if failure.is_pin_missing() => {}
+                indexes => break (scroll, indexes?, has_work),
             }
         };
-        self.step.note_pin(scroll.pin());
-        scroll.rewind();
-        let sources = match has_work || matches!(self.job.task, Task::Copy(_)) {
-            true => Vec::from_iter(scroll.indexes(&self.step.request(), &first).await?.iter().map(|index| index.id)),
-            false => return Ok(self.end(Counts::default())),
-        };
+        let sources = Vec::from_iter(indexes.iter().map(|index| index.id));
         let destination = match (&self.job.task, &self.job.lost) {
             (_, Some(lost)) if lost.sources != sources => return Err(indexes_changed()),
             (_, Some(lost)) => lost.destination.clone(),
