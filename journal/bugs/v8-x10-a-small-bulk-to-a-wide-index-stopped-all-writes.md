@@ -16,4 +16,4 @@ A wide mapping's paths are hashed to a byte each, once for a document, and a mem
 
 A higher price would have had to wait for cluster version 9, and would have refused bulks that OpenSearch takes. As it is, prices and results are unchanged, so the fix holds at every version.
 
-The test is `many_fields_with_like_names_take_little_longer_than_with_unlike_ones`. Mappings of up to 256 fields are read as before.
+The test is `a_member_is_compared_with_few_of_a_wide_mappings_paths`, which replaced [one that judged time](v9-a-test-of-wide-mappings-judged-time.md). Mappings of up to 256 fields are read as before.

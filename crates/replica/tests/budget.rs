@@ -327,21 +327,3 @@ async fn a_copy_is_excused_only_the_fields_that_its_original_was_indexed_in() {
         assert_eq!(partition.apply(&[vec![Item { extras, ..put("a", &codes_and_words()) }]]).outcomes, [[outcome]]);
     }
 }
-
-/// Both take the same price, which stands for about a nanosecond a unit. It goes by the time of its own thread.
-#[tokio::test(flavor = "multi_thread")]
-async fn many_fields_with_like_names_take_little_longer_than_with_unlike_ones() {
-    let mut took = Vec::new();
-    for others in ["attribute", "other"] {
-        let name = |n| format!("{}_{}_size", if n < 100 { "attribute" } else { others }, 1000 + n);
-        let mut partition = Partition::new(json!({})).await;
-        partition.index.schema.fields.extend((0..9000).map(|n| Field::new(&name(n), FieldKind::Long)));
-        let listing = Json::Object((0..100).map(|n| (name(n), n.into())).collect());
-        let times = (0..20).map(|_| {
-            let write = || partition.apply(&[vec![put("1", &listing)]]).outcomes[0][0].unwrap();
-            epochal_platform::TimeTaken::of(std::time::Duration::ZERO, write).1.expect("it takes some time").cpu_time
-        });
-        took.push(times.min().unwrap());
-    }
-    assert!(took[0] < took[1] * 3 / 2, "{took:?}");
-}
