@@ -77,7 +77,7 @@ def kinds_met(history):
     looks = history.of("lists")
     times = [look["t1"] for look in looks]
     converted_at = max((look["t1"] for look in looks if look["can_go_back"] or "archive" in look["converting"]), default=min(times, default=math.inf))
-    kinds = {"exact-search: plain lists": lambda look: look["can_go_back"] and PLAIN in look["formats"],
+    kinds = {"exact-search: plain lists": lambda look: history.begins_at_version_7 and look["can_go_back"] and PLAIN in look["formats"],
              "exact-search: unconverted lists": lambda look: "archive" in look["converting"] and {PLAIN, COVERING} <= set(look["formats"]),
              "exact-search: covering lists": lambda look: look["t0"] > converted_at + FLUSH_SECONDS and COVERING in look["formats"]}
 
@@ -90,7 +90,7 @@ def kinds_met(history):
 
 def judge_lists(history, verdicts):
     for look in history.of("lists"):
-        if look["can_go_back"] and look["formats"]:
+        if history.begins_at_version_7 and look["can_go_back"] and look["formats"]:
             verdicts.judge("old-format-kept", look, look["formats"] != [PLAIN] and f"there are segments of formats {look['formats']}")
     for entry in history.of("held conversion"):
         waits = {"index": "archive", "percent": 0} in entry["indexes"] and entry["node"] in (entry["obstacle"] or "")
