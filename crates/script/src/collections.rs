@@ -3,7 +3,9 @@
 use crate::Fault;
 use crate::heap::{Heap, Outcome, Part, Value};
 use crate::iteration::Iteration;
+use crate::lists::Form;
 use crate::machine::{Machine, within};
+use crate::sort::Order;
 use crate::tree::{Lambda, Method as M};
 use Value::{Boolean, Int, List, Map, Null, View};
 use std::sync::Arc;
@@ -39,7 +41,8 @@ impl Heap {
             (_, M::stream | M::count | M::findFirst | M::collect | M::sum | M::distinct | M::sorted, _) => {
                 return self.of_eager_stream(owner, method, arguments);
             }
-            (_, M::join, &[separator]) => self.join(separator, owner)?,
+            // Unlike `String.join`, it puts no separator before its first character.
+            (_, M::join, &[separator]) => self.join(separator, owner, self.is_version_8)?,
             (_, M::contains, &[item]) => Boolean(self.position(owner, item)?.is_some()),
             (_, M::containsAll, &[other]) => {
                 let items = self.items(other)?;
@@ -101,11 +104,12 @@ impl Heap {
                 self.charge(len)?;
                 self.edit_list(list, 0, |all| Ok(all.remove(within(at.to_int()?, len)?)))?
             }
+            (List(_), M::reverse, []) if len < 2 && !self.is_version_8 => Null,
             (List(list), M::reverse, []) => {
                 self.charge(len).and_then(|()| self.elements_mut(list)).map(|it| it.reverse()).map(|()| Null)?
             }
             (List(list), M::sort, [] | [Null]) => {
-                let items = sorted(self.items(owner)?, &mut |a, b| self.natural_order(a, b))?;
+                let items = self.sorter()(self.items(owner)?, &mut |a, b| self.natural_order(a, b))?;
                 self.put_in_order(list, items)?
             }
             _ => return Ok(None),
@@ -151,7 +155,15 @@ impl Heap {
         Ok(None)
     }
 
+    fn sorter(&self) -> fn(Vec<Value>, Order) -> Outcome<Vec<Value>> {
+        if self.is_version_8 { crate::version_8::sorted } else { crate::sort::sorted }
+    }
+
     fn put_in_order(&mut self, list: u32, sorted: Vec<Value>) -> Outcome<Value> {
+        // Only a whole list of one element can be sorted without being written to.
+        if !self.is_version_8 && sorted.len() > usize::from(self.locate(list).0 == list) {
+            self.elements_mut(list)?;
+        }
         self.edit_list(list, 0, |all| Ok(std::mem::replace(all, sorted)))?;
         self.count_change(List(list));
         Ok(Null)
@@ -197,7 +209,11 @@ impl Machine<'_> {
                 if value == Null { Ok(Null) } else { self.heap.put(map, key, value).map(|_| value) }
             }
             (List(list), M::sort, []) => {
-                let items = sorted(self.heap.items(owner)?, &mut |a, b| self.apply(lambda, &[a, b])?.to_int())?;
+                // Java sorts in place, so what the lambda wrote would land among elements that are on their way.
+                let form = self.heap.replace_form(list, Form::Immutable);
+                let items =
+                    self.heap.sorter()(self.heap.items(owner)?, &mut |a, b| self.apply(lambda, &[a, b])?.to_int())?;
+                self.heap.replace_form(list, form);
                 self.heap.check_unchanged(owner, changes)?;
                 self.heap.put_in_order(list, items)
             }
@@ -213,6 +229,11 @@ impl Machine<'_> {
                     }?;
                 }
                 all.check(self.heap).map(|()| Null)
+            }
+            (List(list), M::removeIf, [])
+                if self.heap.form(list) == Form::Immutable && self.heap.len(owner) > Some(0) =>
+            {
+                Err(crate::lists::cannot_change())
             }
             // A map loses its entries one by one, and a list its elements at the end.
             (_, M::removeIf, []) => {
@@ -234,23 +255,4 @@ impl Machine<'_> {
             _ => Err(Fault::no_method(&owner.type_name(), method)),
         }
     }
-}
-
-/// A stable merge sort. The library's may panic on an order that contradicts itself, and its comparisons, which are charged
-/// for, differ between compilers.
-pub fn sorted(mut items: Vec<Value>, compare: &mut dyn FnMut(Value, Value) -> Outcome<i32>) -> Outcome<Vec<Value>> {
-    let mut width = 1;
-    while width < items.len() {
-        let mut merged = Vec::with_capacity(items.len());
-        for pair in items.chunks(2 * width) {
-            let (mut left, mut right) = pair.split_at(width.min(pair.len()));
-            while let (Some(&a), Some(&b)) = (left.first(), right.first()) {
-                let side = if compare(b, a)? < 0 { &mut right } else { &mut left };
-                merged.extend(side.split_off_first());
-            }
-            merged.extend(left.iter().chain(right));
-        }
-        (items, width) = (merged, 2 * width);
-    }
-    Ok(items)
 }

@@ -106,6 +106,7 @@ pub fn between(from: Value, to: Value, unit: i64) -> Option<Value> {
         (Value::Date(from, _, Class::OfVersion8), Value::Date(to, ..)) => {
             Some(Value::Long(to.saturating_sub(from) / unit))
         }
+        (Value::Date(.., Class::Instant), _) if unit > DAY => None,
         (Value::Date(from, x, _), Value::Date(to, y, _)) => {
             i64::try_from((in_nanos((to, y)) - in_nanos((from, x))) / in_nanos((unit, 0))).ok().map(Value::Long)
         }

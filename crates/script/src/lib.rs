@@ -31,6 +31,7 @@ mod machine;
 mod numbers;
 mod parser;
 mod runner;
+mod sort;
 mod statics;
 mod streams;
 mod strings;
@@ -78,21 +79,26 @@ pub struct Program {
 
 /// Compiles a script, or finds it in the cache.
 pub fn compile(source: &str) -> Result<Arc<Program>, Error> {
-    type Cache = (HashMap<String, Arc<Program>>, usize);
+    compile_by_rules(false, source)
+}
+
+fn compile_by_rules(is_version_8: bool, source: &str) -> Result<Arc<Program>, Error> {
+    type Cache = ([HashMap<String, Arc<Program>>; 2], usize);
     static CACHE: LazyLock<RwLock<Cache>> = LazyLock::new(RwLock::default);
 
     if source.len() > MAX_SCRIPT_BYTES {
         return Err(ErrorKind::Script.because(format!("a script is limited to {MAX_SCRIPT_BYTES} bytes")));
-    } else if let Some(program) = CACHE.read().0.get(source) {
+    } else if let Some(program) = CACHE.read().0[usize::from(is_version_8)].get(source) {
         return Ok(program.clone());
     }
-    let program = Arc::new(guarded(|| parser::parse(source)).map_err(|fault| fault.into_error("compile", source))?);
+    let program =
+        Arc::new(guarded(|| parser::parse(is_version_8, source)).map_err(|fault| fault.into_error("compile", source))?);
     let (programs, bytes) = &mut *CACHE.write();
     *bytes += source.len() + 32;
     if *bytes > MAX_CACHED_BYTES {
-        (*programs, *bytes) = (HashMap::new(), source.len());
+        (*programs, *bytes) = (Default::default(), source.len());
     }
-    programs.insert(source.into(), program.clone());
+    programs[usize::from(is_version_8)].insert(source.into(), program.clone());
     Ok(program)
 }
 

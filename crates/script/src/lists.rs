@@ -55,6 +55,16 @@ impl Heap {
         self.lists[list as usize].form
     }
 
+    /// Changes that of the list which holds the elements. One that outlives the run cannot be written to anyway.
+    pub fn replace_form(&mut self, list: u32, form: Form) -> Form {
+        let root = self.locate(list).0;
+        let old = self.form(root);
+        if !self.is_version_8 && self.check_writable(root).is_ok() {
+            self.lists[root as usize].form = form;
+        }
+        old
+    }
+
     pub fn is_array(&self, value: Value) -> bool {
         matches!(value, Value::List(list) if self.form(list) == Form::Array)
     }
@@ -141,7 +151,7 @@ impl Heap {
     /// Java counts each `sort`, `addAll` and `clear` of a whole list as a change, even if its length stays.
     pub fn count_change(&mut self, of: Value) {
         if let Value::List(list) = of {
-            self.lists[list as usize].changes += u32::from(self.form(list) == Form::Growable);
+            self.lists[list as usize].changes += u32::from(!matches!(self.form(list), Form::View { .. }));
         }
     }
 
@@ -155,6 +165,6 @@ impl Heap {
     }
 }
 
-fn cannot_change() -> Box<Fault> {
+pub fn cannot_change() -> Box<Fault> {
     Fault::new("this array or list cannot be changed so; copy it to a [new ArrayList]")
 }

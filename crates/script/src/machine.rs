@@ -1,7 +1,7 @@
 //! Walks a program's tree.
 
 use crate::dates::{self, Class};
-use crate::heap::{Heap, Outcome, Part, Value};
+use crate::heap::{Heap, Outcome, Part, Span, Value};
 use crate::iteration::Iteration;
 use crate::lists::Form;
 use crate::numbers::arithmetic;
@@ -337,6 +337,11 @@ impl<'a> Machine<'a> {
             (_, Value::Double(..), Value::BigInteger(digits)) => {
                 return self.heap.parse_number(Type::double, digits).and_then(|b| self.operate(op, a, b));
             }
+            (_, Value::BigInteger(digits), other) | (_, other, Value::BigInteger(digits))
+                if is_equality && other.is(Type::Number) =>
+            {
+                self.equals_big_integer(digits, other)? == matches!(op, Op::Equal | Op::Same)
+            }
             (Op::Same | Op::NotSame, ..) if self.heap.len(a).is_some() => (a == b) == (op == Op::Same),
             _ if is_equality => self.heap.equals(a, b, 0)? == matches!(op, Op::Equal | Op::Same),
             (Op::And, Value::Boolean(a), Value::Boolean(b)) => a & b,
@@ -351,6 +356,22 @@ impl<'a> Machine<'a> {
                 )));
             }
         }))
+    }
+
+    /// Painless compares only as many bits as the other number has, or 32 if that is beyond a `long` too. So this fails where
+    /// just those are equal.
+    fn equals_big_integer(&mut self, digits: Span, other: Value) -> Outcome<bool> {
+        let seems_equal = match other {
+            _ if self.heap.equals(Value::BigInteger(digits), other, 0)? => return Ok(true),
+            Value::Float(_) => self.heap.parse_number(Type::float, digits)? == other,
+            Value::Long(other) => self.heap.low_bits(digits)? == other,
+            Value::BigInteger(other) => self.heap.low_bits(digits)? as i32 == self.heap.low_bits(other)? as i32,
+            _ => self.heap.low_bits(digits)? as i32 == other.to_int()?,
+        };
+        if seems_equal {
+            return Err(Fault::new("for a number beyond a [long], [==] would miss this difference; use [equals]"));
+        }
+        Ok(false)
     }
 
     /// `===`, unless both sides are primitive. Strings, numbers and dates have no identity here, so it fails where only
@@ -405,6 +426,11 @@ impl<'a> Machine<'a> {
         match (owner, getter) {
             (Value::Map(map), Some(Method::isEmpty)) if self.heap.find(map, key)?.is_none() => {
                 self.call(owner, Method::isEmpty, &[])
+            }
+            (Value::Map(_), Some(Method::isEmpty)) if !self.heap.is_version_8 && self.heap.printed(key)? == "empty" => {
+                Err(Fault::new(
+                    "the map has a member [empty], which [.empty] does not read; use ['empty'] or [isEmpty()]",
+                ))
             }
             (Value::Map(_) | Value::Doc, _) => self.index(owner, key),
             (_, Some(getter)) if owner != Value::Null => self.call(owner, getter, &[]),

@@ -3,6 +3,8 @@
 use crate::Fault;
 use crate::heap::{Outcome, Part, Value};
 use crate::tree::{Op, Type};
+use std::fmt::{Display, LowerExp};
+use std::str::FromStr;
 
 impl Value {
     /// Of a whole number.
@@ -175,7 +177,7 @@ pub fn arithmetic(op: Op, a: Value, b: Value) -> Option<Value> {
 
 /// What parsing a decimal number costs beyond reading it. The library needs tens of microseconds if the first 19 digits leave
 /// open which way it is rounded.
-pub fn cost_of_rounding<F: std::str::FromStr + PartialEq>(text: &str) -> usize {
+pub fn cost_of_rounding<F: FromStr + PartialEq>(text: &str) -> usize {
     const DIGITS: usize = 19;
     if text.len() <= DIGITS {
         return 0;
@@ -193,22 +195,24 @@ pub fn cost_of_rounding<F: std::str::FromStr + PartialEq>(text: &str) -> usize {
 
 /// What printing a fraction costs beyond a whole number. At worst the library calculates with all the digits of its power of two.
 pub fn cost_of_printing(number: f64) -> usize {
-    400 + 6 * libm::frexp(number).1.unsigned_abs() as usize
+    800 + 12 * libm::frexp(number).1.unsigned_abs() as usize
 }
 
 /// As Java prints a float or a double.
-pub fn decimal(number: impl Into<f64> + std::fmt::LowerExp + std::fmt::Display + Copy) -> String {
-    let (value, point) = (number.into(), |digits: &str| if digits.contains('.') { "" } else { ".0" });
+pub fn decimal<F: Into<f64> + LowerExp + Display + FromStr + Copy>(number: F, is_version_8: bool) -> String {
+    let value = number.into();
     if value.is_nan() {
-        "NaN".into()
+        return "NaN".into();
     } else if value.is_infinite() {
-        if value > 0.0 { "Infinity" } else { "-Infinity" }.into()
-    } else if value == 0.0 || (1e-3..1e7).contains(&value.abs()) {
-        let digits = number.to_string();
-        format!("{digits}{}", point(&digits))
-    } else {
-        let text = format!("{number:e}");
-        let (digits, power) = text.split_once('e').unwrap_or_default();
-        format!("{digits}{}E{power}", point(digits))
+        return if value > 0.0 { "Infinity" } else { "-Infinity" }.into();
     }
+    let is_plain = value == 0.0 || (1e-3..1e7).contains(&value.abs());
+    let shortest = if is_plain { number.to_string() } else { format!("{number:e}") };
+    let (digits, power) = shortest.split_at(shortest.find('e').unwrap_or(shortest.len()));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
+    // Of the spellings with so many digits, Java takes the nearest, and the even one in a tie.
+    let decimals = fraction.len();
+    let nearest = || if is_plain { format!("{number:.decimals$}") } else { format!("{number:.decimals$e}") };
+    let nearest = (!is_version_8).then(nearest).filter(|it| it.parse::<F>().is_ok_and(|it| it.into() == value));
+    nearest.unwrap_or_else(|| format!("{whole}.{fraction}{power}")).replace('e', "E")
 }

@@ -1,6 +1,7 @@
 //! Parses functions and statements, and gives each variable its slot.
 
 mod expressions;
+mod types;
 
 use crate::heap::{Outcome, Value};
 use crate::lexer::{Token, tokens};
@@ -28,12 +29,13 @@ pub struct Parser<'a> {
     /// Of the function at hand.
     slots: usize,
     height: u32,
-    /// Each function's name and number of parameters.
-    signatures: Vec<(&'a str, usize)>,
+    /// Each function's name, number of parameters and result.
+    signatures: Vec<(&'a str, usize, Type)>,
+    is_version_8: bool,
     program: Program,
 }
 
-pub fn parse(source: &str) -> Outcome<Program> {
+pub fn parse(is_version_8: bool, source: &str) -> Outcome<Program> {
     let mut parser = Parser {
         tokens: tokens(source)?,
         next: 0,
@@ -45,6 +47,7 @@ pub fn parse(source: &str) -> Outcome<Program> {
         slots: 0,
         height: 0,
         signatures: Vec::new(),
+        is_version_8,
         program: Program { source: source.into(), text: " ".into(), ..Program::default() },
     };
     parser.script().map_err(|fault| fault.at(parser.at()))?;
@@ -100,7 +103,7 @@ impl<'a> Parser<'a> {
         if self.signatures.len() > MAX_FUNCTIONS {
             return Err(Fault::new(format!("a script is limited to {MAX_FUNCTIONS} functions")));
         }
-        self.signatures.push((name, self.variables.len()));
+        self.signatures.push((name, self.variables.len(), result));
         Ok(Some(result))
     }
 
@@ -167,7 +170,8 @@ impl<'a> Parser<'a> {
                 _ if this.eat("continue") => Statement::Continue,
                 _ if this.eat("throw") => Statement::Throw(this.expression()?),
                 _ if this.eat("return") => {
-                    Statement::Return((!this.is_at_end()).then(|| this.expression()).transpose()?)
+                    let value = (!this.is_at_end()).then(|| this.expression()).transpose()?;
+                    Statement::Return(value.map(|value| this.expected(value)))
                 }
                 _ => this.simple_statement()?,
             };

@@ -150,7 +150,7 @@ impl Runner {
 
     /// Reads the parameters.
     pub fn new(script: Arc<SearchScript>) -> Result<Runner, Error> {
-        let program = compile(&script.source)?;
+        let program = crate::compile_by_rules(!script.has_rules_of_9.0, &script.source)?;
         let mut heap = Heap::new(&program.text, script.params.len(), MAX_RUN_COST);
         heap.is_version_8 = !script.has_rules_of_9.0;
         let params = heap.read_json(script.params.as_bytes()).map_err(|fault| fault.into_error("runtime", ""))?;

@@ -115,7 +115,7 @@ impl Machine<'_> {
                 {
                     return Err(Fault::cast(other, "String"));
                 }
-                self.heap.join(separator, parts)?
+                self.heap.join(separator, parts, true)?
             }
             (T::Objects, M::equals, &[a, b]) => Value::Boolean(self.heap.equals(a, b, 0)?),
             (T::Objects, M::isNull | M::nonNull, [it]) => Value::Boolean((*it == Value::Null) == (method == M::isNull)),
@@ -147,6 +147,13 @@ impl Machine<'_> {
 }
 
 impl Heap {
+    /// The last 64 of a whole number of any size.
+    pub fn low_bits(&mut self, digits: Span) -> Outcome<i64> {
+        self.charge(digits.len as usize)?;
+        let (sign, digits) = self.str(digits).strip_prefix('-').map_or((1, self.str(digits)), |digits| (-1, digits));
+        Ok(digits.bytes().fold(0, |sum: i64, digit| sum.wrapping_mul(10).wrapping_add(sign * i64::from(digit - b'0'))))
+    }
+
     pub fn parse_number(&mut self, ty: T, text: Span) -> Outcome<Value> {
         self.charge(8 * text.len as usize)?;
         match ty {

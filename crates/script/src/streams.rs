@@ -1,10 +1,10 @@
 //! Streams. As in Java, nothing is read before the last step, and then each element goes through all stages in turn.
 
 use crate::Fault;
-use crate::collections::sorted;
 use crate::heap::{Outcome, Value};
 use crate::iteration::Iteration;
 use crate::machine::{Closure, Machine};
+use crate::sort::sorted;
 use crate::tree::{Lambda, Method as M, Type};
 use std::sync::Arc;
 

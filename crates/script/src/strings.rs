@@ -59,8 +59,8 @@ impl Heap {
             (_, Value::Halves(..)) => return self.units_of(value).and_then(|units| self.print_units(&units, out)),
             (_, Value::Char(it)) if !self.is_version_8 => return self.print_units(&[it], out),
             (_, Value::Char(it)) => String::from_utf16_lossy(&[it]),
-            (_, Value::Float(it)) => decimal(it),
-            (_, Value::Double(it, _)) => decimal(it),
+            (_, Value::Float(it)) => decimal(it, self.is_version_8),
+            (_, Value::Double(it, _)) => decimal(it, self.is_version_8),
             (_, Value::Date(millis, nanos, class)) => crate::dates::printed(millis, nanos, class)?,
             (_, Value::Weekday(day)) => WEEKDAYS[day as usize - 1].into(),
             _ => value.as_long().ok_or_else(|| Fault::cast(value, "String"))?.to_string(),
@@ -75,10 +75,10 @@ impl Heap {
         self.finish(text)
     }
 
-    pub fn join(&mut self, separator: Value, parts: Value) -> Outcome<Value> {
+    pub fn join(&mut self, separator: Value, parts: Value, may_begin_with_it: bool) -> Outcome<Value> {
         let mut text = Printed::default();
         for (place, part) in self.items(parts)?.into_iter().enumerate() {
-            if place > 0 {
+            if place > 0 && (may_begin_with_it || !text.text.is_empty()) {
                 self.print(separator, &mut text, 0)?;
             }
             self.print(part, &mut text, 0)?;

@@ -75,6 +75,8 @@ pub struct Expression {
     pub height: u32,
     /// `def` unless it is known to be primitive.
     pub ty: Type,
+    /// Whether Painless, too, knows nothing of its type.
+    pub is_def: bool,
     pub kind: Kind,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::heap::{Heap, Outcome, Value};
 use crate::machine::Machine;
-use crate::{Fault, MAX_RUN_COST, Program, compile};
+use crate::{Fault, MAX_RUN_COST, Program, compile_by_rules};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, ErrorKind, ScriptedUpdate};
@@ -56,7 +56,7 @@ pub fn update(
     meter: &CostMeter,
 ) -> Result<Edited, Error> {
     meter.charge(COMPILING * script.len().min(crate::MAX_SCRIPT_BYTES))?;
-    let program = compile(script)?;
+    let program = compile_by_rules(rules < ClusterVersion::V9, script)?;
     program.check_variables(&["ctx"])?;
     let mut heap = Heap::new(&program.text, params.len() + context.source.len() + 256, MAX_RUN_COST.min(meter.left()));
     heap.is_version_8 = rules < ClusterVersion::V9;

@@ -5,10 +5,10 @@
 //! Nothing here may change its result, its price or its words.
 
 use crate::Fault;
-use crate::collections::sorted;
 use crate::heap::{Heap, Outcome, Part, Span, Value};
 use crate::machine::{Flow, Machine};
 use crate::numbers::arithmetic;
+use crate::sort::Order;
 use crate::streams::element_type;
 use crate::tree::{Lambda, Method as M, Op, Type};
 use Value::{Boolean, Int, List, Map, Null, Stream, View};
@@ -118,4 +118,23 @@ impl Machine<'_> {
         }
         Ok(Flow::Next)
     }
+}
+
+/// A stable merge sort. The library's may panic on an order that contradicts itself, and its comparisons, which are charged
+/// for, differ between compilers.
+pub fn sorted(mut items: Vec<Value>, compare: Order) -> Outcome<Vec<Value>> {
+    let mut width = 1;
+    while width < items.len() {
+        let mut merged = Vec::with_capacity(items.len());
+        for pair in items.chunks(2 * width) {
+            let (mut left, mut right) = pair.split_at(width.min(pair.len()));
+            while let (Some(&a), Some(&b)) = (left.first(), right.first()) {
+                let side = if compare(b, a)? < 0 { &mut right } else { &mut left };
+                merged.extend(side.split_off_first());
+            }
+            merged.extend(left.iter().chain(right));
+        }
+        (items, width) = (merged, 2 * width);
+    }
+    Ok(items)
 }

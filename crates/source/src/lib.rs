@@ -49,6 +49,9 @@ mod varieties;
 mod word_order;
 mod words;
 
+const _: () =
+    assert!(char::UNICODE_VERSION.0 == 17, "words and scripts use the compiler's tables, and are rules of an epoch");
+
 pub use address::{ADDRESS_ORDER, address_in_order, address_range, spell_address};
 pub use analysis::{Analysis, Covered};
 pub use analyzer::{

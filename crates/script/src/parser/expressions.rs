@@ -50,8 +50,8 @@ impl Parser<'_> {
                 let mut no = this.expression()?;
                 let ty = if yes.ty == no.ty { yes.ty } else { yes.ty.promoted_with(no.ty) };
                 if yes.ty != no.ty && ty != Type::def {
-                    yes = this.node(at, ty, Kind::Cast(ty, yes.into()))?;
-                    no = this.node(at, ty, Kind::Cast(ty, no.into()))?;
+                    yes = this.plain_node(at, ty, Kind::Cast(ty, yes.into()))?;
+                    no = this.plain_node(at, ty, Kind::Cast(ty, no.into()))?;
                 }
                 this.node(at, ty, Kind::Conditional(left.into(), yes.into(), no.into()))
             } else if this.eat("?:") {
@@ -127,7 +127,7 @@ impl Parser<'_> {
         if let Some((ty, len)) = self.type_at(1).filter(|&(_, len)| symbol == "(" && self.word(1 + len) == ")") {
             self.next += len + 2;
             let mut operand = self.deeper(Self::unary)?;
-            // In Painless a cast of a `?:` applies to each branch, in place of their promotion.
+            // A cast of a `?:` applies to each branch, in place of their promotion. Version 8 knows no other expected type.
             if let (Kind::Conditional(_, yes, no), Some(_)) = (&mut operand.kind, ty.rank()) {
                 for branch in [yes, no].into_iter().filter(|branch| branch.at == operand.at) {
                     if let Kind::Cast(promoted, _) = &mut branch.kind {
@@ -235,7 +235,11 @@ impl Parser<'_> {
             self.expect(")")?;
         }
         self.expect("->")?;
-        let body = if self.eat("{") { self.block()? } else { Statement::Evaluate(self.expression()?) };
+        let body = if self.eat("{") {
+            self.block()?
+        } else {
+            Statement::Evaluate(self.expression().map(|value| self.expected(value))?)
+        };
         self.variables.truncate(scope);
         (self.loops, self.captured) = (loops, captured);
         Ok(Lambda { height: self.height, parameters, body: returning(body) }.into())
@@ -277,7 +281,10 @@ impl Parser<'_> {
             Token::Word("/") => return Err(fault("regular expressions are not supported".into())),
             Token::Word(name) if is_name && self.word(0) == "(" => {
                 let arguments = self.plain_arguments()?;
-                match (self.signatures.iter().position(|&it| it == (name, arguments.len())), Method::named(name)) {
+                match (
+                    self.signatures.iter().position(|it| (it.0, it.1) == (name, arguments.len())),
+                    Method::named(name),
+                ) {
                     (Some(function), _) => Kind::Function(function, arguments),
                     (None, Some(method)) => Kind::Static(Type::def, method, arguments),
                     _ => return Err(fault(format!("no function [{name}] takes {} arguments", arguments.len()))),
@@ -386,10 +393,14 @@ impl Parser<'_> {
     }
 
     pub(super) fn constant(&self, at: u32, value: Value) -> Expression {
-        Expression { at, height: 1, ty: value.primitive_type(), kind: Kind::Constant(value) }
+        Expression { at, height: 1, ty: value.primitive_type(), is_def: false, kind: Kind::Constant(value) }
     }
 
     pub(super) fn node(&mut self, at: u32, ty: Type, kind: Kind) -> Outcome<Expression> {
+        self.plain_node(at, ty, self.with_expectations(kind))
+    }
+
+    fn plain_node(&mut self, at: u32, ty: Type, kind: Kind) -> Outcome<Expression> {
         let highest = |all: &[Expression]| all.iter().map(|it| it.height).max().unwrap_or(0);
         let height = 1 + match &kind {
             Kind::Constant(_) | Kind::BigInteger(..) | Kind::Variable(_) => 0,
@@ -412,6 +423,13 @@ impl Parser<'_> {
             return Err(Fault::new("the expression is nested too deeply").at(at));
         }
         self.height = self.height.max(self.depth + height);
-        Ok(Expression { at, height, ty: if ty.rank().is_some() { ty } else { Type::def }, kind })
+        let ty = if ty.rank().is_some() { ty } else { self.type_of(&kind) };
+        Ok(Expression {
+            at,
+            height,
+            ty: if ty.rank().is_some() { ty } else { Type::def },
+            is_def: ty == Type::def,
+            kind,
+        })
     }
 }
