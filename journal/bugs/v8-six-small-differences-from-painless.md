@@ -16,8 +16,4 @@ To print a fraction now costs twice as many units, 800 and more.
 ## What was left
 
 The generator's first lines list what OpenSearch does not compile, though Java does and it runs here. To refuse that would stop working scripts, and gain nothing.
-`==` between a number and a boolean stays `false`. OpenSearch failed for it in some updates, with a `ClassCastException`.
-
-## The compiler's tables
-
-A reading of the code had suspected that another compiler could change the rules of an epoch, by the size of a value or by its tables of Unicode. The build now fails if either differs.
+`==` between a number and a boolean stays `false`. OpenSearch has no one answer: a script failed for `1 == true` at first, and gave `false` for the same once it had met other types.
