@@ -1,5 +1,7 @@
 # M10: A failed update or an unused `upsert` chose a field's type
 
+[A later fix](v8-m10-a-write-that-lost-a-race-chose-a-type.md) deals with races, and narrows the exception for `import`.
+
 An independent test of writes sent `{"doc": {"weight": 2}}` for a missing document, and got a 404. The field was a `long` all the same, so the only stored weight, 2.5, was summed as 2.
 A 409, an unused `upsert` and the `upsert` of a script did the same.
 

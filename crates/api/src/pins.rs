@@ -101,7 +101,8 @@ pub fn check_count(name: &str, ids: usize) -> Result<()> {
 pub async fn close_all(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
     let open = request.gateway.pins(request.deadline.left()).await?;
-    close_these(&request, open.iter().map(|info| info.pin).filter(|pin| !pin.chooses_writes()).collect()).await
+    let pins = open.iter().map(|info| info.pin).filter(|pin| !pin.chooses_writes()).collect();
+    close_these(&request, request.first_choice(pins).await?).await
 }
 
 /// As in OpenSearch, closing what is already closed succeeds.

@@ -7,10 +7,11 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
-use epochal_gateway::{Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
+use epochal_gateway::{Bookmark, Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
 use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
+use serde::{Serialize, de::DeserializeOwned};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -192,6 +193,20 @@ impl<'a> Request<'a> {
         params.sort();
         let line = serde_json::json!([method == Method::DELETE, segments(uri.path())?, params.to_query()]);
         in_proportion_to(self.body.len(), || self.idempotency_key(&[line.to_string().as_bytes(), &self.body]))
+    }
+
+    /// What the first copy of this request has chosen to act on, given this one's choice. Without a key, it is the first.
+    pub async fn first_choice<T: Serialize + DeserializeOwned>(&self, own: T) -> Result<T> {
+        let Some(key) = self.key_of_whole()? else { return Ok(own) };
+        let state = serde_json::to_vec(&own).expect("a choice serializes");
+        let first = self.gateway.bookmark(Bookmark { state, ..Bookmark::default() }, key, self.deadline.left()).await?;
+        serde_json::from_slice(&first.state).map_err(|_| Failure::panic())
+    }
+
+    /// A key for one of the changes that follow a [choice](Self::first_choice), which has taken the request's own.
+    pub fn key_of_part(&self, name: &str) -> Result<Option<IdempotencyKey>> {
+        let own = self.key_of_whole()?.map(|key| IdempotencyKey::new(format!("{} {name}", key.key).as_bytes(), &[]));
+        Ok(own.map(|key| key.of(self.owner).of_application(self.application)))
     }
 }
 

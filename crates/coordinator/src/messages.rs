@@ -43,7 +43,8 @@ impl LeaderRequest {
     /// About its size, if it is so large that heartbeats and rounds must not queue behind it.
     pub fn bytes_if_large(&self) -> Option<usize> {
         let Operation::Proposal(Proposal { intent, .. }) = &self.operation else { return None };
-        let bytes = if matches!(intent, Intent::Write(_)) { 0 } else { epochal_compat::encode(intent).len() };
+        let is_small = matches!(intent, Intent::Write(batch) if batch.growth.0.is_none());
+        let bytes = if is_small { 0 } else { epochal_compat::encode(intent).len() };
         (bytes >= LARGE_PROPOSAL_BYTES).then_some(bytes)
     }
 }

@@ -1,6 +1,6 @@
 //! What the coordinator is asked to decide, and what it decides.
 
-use crate::{Grounds, JobChange, JobId, JobState, JobStep, Limits, Pin, Roster, Target};
+use crate::{DocumentHash, Grounds, Growth, JobChange, JobId, JobState, JobStep, Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
     Alias, AliasChange, Application, Epoch, EpochHead, Error, Fill, FillChange, Grouping, IdempotencyKey, Index,
@@ -249,6 +249,10 @@ pub struct Batch {
     pub second_try: Since<7, Option<Sender>>,
     /// Set if the gateway has refused some of their writes for what its catalog lacked.
     pub grounds: Since<7, Option<Grounds>>,
+    /// The documents that their writes name, unless those are [too many](crate::MAX_LISTED_DOCUMENTS).
+    pub documents: Since<9, Option<Vec<DocumentHash>>>,
+    /// Set if it is one request, which brings new fields.
+    pub growth: Since<9, Option<Box<Growth>>>,
 }
 
 /// Who wants a write. Neither waits for what the other has cost.

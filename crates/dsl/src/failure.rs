@@ -20,6 +20,7 @@ pub struct Failure {
     /// OpenSearch's `error.reason`.
     pub reason: String,
     index: Option<String>,
+    has_uuid: bool,
     /// OpenSearch finds some mistakes only on the shards, and reports them inside an error of the whole search.
     in_search_phase: bool,
     /// Set if a lenient query may pass over it.
@@ -44,7 +45,7 @@ impl Failure {
         if let Some(cut) = (MAX_REASON_BYTES..reason.len()).find(|&at| reason.is_char_boundary(at)) {
             reason.replace_range(cut.., "...");
         }
-        Failure { status, name, reason, index: None, in_search_phase: false, excuse: None, kind: None }
+        Failure { status, name, reason, index: None, has_uuid: true, in_search_phase: false, excuse: None, kind: None }
     }
 
     /// A failure with the status 400.
@@ -119,6 +120,12 @@ impl Failure {
         Failure { index: Some(index.to_owned()), ..self }
     }
 
+    /// Says whether its index is given an `index_uuid`. Gateways from before cluster version 9 give none, and all copies
+    /// of a request with an `Idempotency-Key` must get the same answer.
+    pub fn with_uuid(self, has_uuid: bool) -> Failure {
+        Failure { has_uuid, ..self }
+    }
+
     /// Clients send a request again after a 504 unasked, which is safe only if it has an `Idempotency-Key`.
     pub fn for_request(self, has_key: bool) -> Failure {
         let may_be_resent = has_key && self.kind == Some(ErrorKind::OutcomeUnknown);
@@ -186,7 +193,7 @@ impl Failure {
         emit!(out, r#""type":""#, name, r#"","reason":"#, Quoted(&self.reason));
         if let Some(index) = &self.index {
             // Java's high-level client cannot print an error that has only the first. `_na_` is OpenSearch's "not known".
-            emit!(out, r#","index":"#, Quoted(index), r#","index_uuid":"_na_""#);
+            emit!(out, r#","index":"#, Quoted(index), if self.has_uuid { r#","index_uuid":"_na_""# } else { "" });
         }
     }
 }

@@ -688,6 +688,23 @@ fn an_added_key_shares_idempotency_keys_only_with_the_application_that_it_names(
 }
 
 #[test]
+fn a_late_copy_of_a_keyed_change_of_an_api_key_has_the_same_answer_and_no_effect() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let admin = secrets.client(&cluster, "admin");
+    let put = |key| add_key(&admin.with_header("Idempotency-Key", key), "ann", json!({}));
+    let revoke = || admin.with_header("Idempotency-Key", "revoke").delete("/_epochal/keys/ann").ok();
+    let status_with = |key: &String| with_password(&secrets.stranger(&cluster), key).get("/").status;
+    let first = put("first");
+    assert_eq!((&put("first"), status_with(&first)), (&first, 200));
+    revoke();
+    assert_eq!((&put("first"), status_with(&first)), (&first, 401));
+    let second = put("second");
+    revoke();
+    assert_eq!([&first, &second].map(status_with), [401, 200]);
+}
+
+#[test]
 fn a_request_that_was_begun_before_its_key_was_revoked_can_neither_write_nor_read_what_came_later() {
     let secrets = Secrets::new();
     let cluster = secrets.cluster();

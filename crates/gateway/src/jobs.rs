@@ -1,10 +1,11 @@
 //! The coordinator's record of jobs, for whoever runs them.
 
 use crate::admin::outcome_unknown;
+use crate::watermark::View;
 use crate::{Gateway, deadline, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Intent, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, Outcome};
-use epochal_model::{Error, ErrorKind, IdempotencyKey};
+use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey};
 use epochal_platform::Host;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout_at;
@@ -18,6 +19,18 @@ impl Gateway {
     /// Whether the cluster has reached a version.
     pub async fn is_at(&self, version: ClusterVersion, timeout: Duration) -> Result<bool, Error> {
         self.0.is_at(version, deadline(timeout)).await
+    }
+
+    /// Whether it had reached that by a confirmed epoch, as far as this gateway can learn in time.
+    pub async fn was_at(&self, version: ClusterVersion, epoch: Epoch, timeout: Duration) -> bool {
+        let shows = |view: View| view.catalog.cluster_version_at(epoch) >= version;
+        self.0.watermarks.last_view().is_some_and(shows)
+            || timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.is_ok_and(|view| view.is_ok_and(shows))
+    }
+
+    /// Whether this gateway has heard that the cluster has reached a version.
+    pub fn is_known_to_be_at(&self, version: ClusterVersion) -> bool {
+        self.0.coordinator.roster().cluster_version >= version
     }
 
     /// Refuses a feature until the cluster has version 8.
@@ -46,12 +59,23 @@ impl Gateway {
         }
     }
 
-    /// Holds, cancels or rethrottles a job. The cluster must be at version 8.
+    /// Holds or cancels a job. The cluster must be at version 8.
     pub async fn change_job(&self, id: JobId, change: JobChange, timeout: Duration) -> Result<JobState, Error> {
         match self.0.decide(Intent::ChangeJob(id, change), deadline(timeout)).await? {
             Outcome::Job(state) => Ok(*state),
             _ => Err(outcome_unknown()),
         }
+    }
+
+    /// Gives a job another rate, or none. The cluster must be at version 8.
+    pub async fn rethrottle(
+        &self,
+        id: JobId,
+        rate: Option<f32>,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        self.change(Intent::ChangeJob(id, JobChange::Rethrottle(rate)), key, timeout).await
     }
 
     /// Whether any job was running a moment ago. As a rule it takes no call.

@@ -237,7 +237,7 @@ impl Entry<'_> {
 }
 
 /// OpenSearch's clients, Prometheus and browsers all have Basic. Its user's name is ignored.
-fn key_in(authorization: &str) -> Option<Cow<'_, [u8]>> {
+pub(crate) fn key_in(authorization: &str) -> Option<Cow<'_, [u8]>> {
     let (scheme, value) = authorization.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("Basic") {
         let pair = BASE64_STANDARD.decode(value.trim()).ok()?;

@@ -2,7 +2,7 @@
 //!
 //! They are in the catalog. A key spells out its own name, so that a gateway can tell it from those of its files, and
 //! asks the coordinator only about these. It does so for every request, so a revocation holds as soon as it is acknowledged.
-use crate::access::{Caller, KeyId, Keys, Right};
+use crate::access::{Caller, KeyId, Keys, Right, key_in};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{segments, split_index};
@@ -10,8 +10,8 @@ use epochal_compat::{ClusterVersion, Since};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::Gateway;
-use epochal_model::ApiKey;
-use hyper::Method;
+use epochal_model::{ApiKey, ErrorKind};
+use hyper::{Method, header::AUTHORIZATION};
 use serde_json::{Value as Json, json};
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
@@ -131,13 +131,10 @@ pub async fn answer(request: Request<'_>, name: &str, of_file: Option<&Keys>) ->
             Ok(Reply::new(if bytes == 0 && !name.is_empty() { 404 } else { 200 }, listed.to_string().into()))
         }
         "PUT" | "POST" if !name.is_empty() => {
-            let mut secret = [0; 32];
-            getrandom::fill(&mut secret).map_err(|_| Failure::panic())?;
-            let text = format!("{PREFIX}{name}.{}", hex::encode(secret));
             let others = gateway.keys(deadline.left()).await?;
             // A retry must survive the replacement of its key.
             let application = others.get(name).map_or_else(|| format!("key-{name}"), |old| old.application.clone());
-            let key = parse(&request, application, Sha256::digest(&text).into())?;
+            let key = parse(&request, application)?;
             of_file.check_apart(&key)?;
             let collides = |other: &Arc<ApiKey>| {
                 other.application != key.application && other.application_number() == key.application_number()
@@ -146,21 +143,43 @@ pub async fn answer(request: Request<'_>, name: &str, of_file: Option<&Keys>) ->
             if !gateway.is_at(ClusterVersion::V9, deadline.left()).await? && others.values().any(collides) {
                 return Err(same_hash(&key));
             }
-            gateway.change_key(name.into(), Some(key), deadline.left()).await?;
+            let (text, digest) = make_up(&request, name).await?;
+            let (key, once) = (ApiKey { digest, ..key }, request.key_of_part(&hex::encode(digest))?);
+            gateway.change_key(name.into(), Some(key), once, deadline.left()).await?;
             Ok(Reply::ok(&json!({"name": name, "key": text})))
         }
         "DELETE" if !name.is_empty() => {
-            gateway.change_key(name.into(), None, deadline.left()).await?;
+            gateway.change_key(name.into(), None, request.key_of_whole()?, deadline.left()).await?;
             Ok(Reply::ok(&json!({"acknowledged": true})))
         }
         _ => Err(Failure::illegal("use GET /_epochal/keys, or GET, PUT or DELETE /_epochal/keys/{name}")),
     }
 }
 
-fn parse(request: &Request, usual_application: String, digest: [u8; 32]) -> Result<ApiKey> {
+/// The text of a new key, and its digest. All copies of a request with an `Idempotency-Key` come to the same. The coordinator
+/// keeps only a random seed for them, which gives no key without the admin's own.
+async fn make_up(request: &Request<'_>, name: &str) -> Result<(String, [u8; 32])> {
+    let shown = request.headers.get(AUTHORIZATION).and_then(|header| key_in(header.to_str().ok()?));
+    let of_admin = shown.ok_or_else(crate::access::unknown)?;
+    let from = |seed: [u8; 32]| {
+        let secret = Sha256::new().chain_update(seed).chain_update(&of_admin).finalize();
+        let text = format!("{PREFIX}{name}.{}", hex::encode(secret));
+        let digest: [u8; 32] = Sha256::digest(&text).into();
+        (text, digest)
+    };
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).map_err(|_| Failure::panic())?;
+    let (seed, digest) = request.first_choice((seed, from(seed).1)).await?;
+    let reason =
+        "this Idempotency-Key was used under another admin's key, which alone can be told the result; choose a new one";
+    Some(from(seed)).filter(|made| made.1 == digest).ok_or_else(|| ErrorKind::KeyReused.because(reason).into())
+}
+
+/// The key has no digest yet.
+fn parse(request: &Request, usual_application: String) -> Result<ApiKey> {
     let mut body = request.object("key")?;
     let key = ApiKey {
-        digest,
+        digest: Default::default(),
         may_write: body.choice("right", &[("read", false), ("write", true)])?.unwrap_or(false),
         indexes: body.read("indexes", json::strings)?,
         filter: body.read("filter", epochal_api::sight::parse_filter)?,

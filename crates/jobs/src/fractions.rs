@@ -1,4 +1,4 @@
-//! Keeps a copy from mapping whole numbers where a later document has a fraction.
+//! Keeps a copy from mapping whole numbers where a later document has a fraction. An update by a query counts as one too.
 //!
 //! A new field gets its type from the first document that is stored, and a copy's client has no say in which that is. The
 //! source's mapping tells of most fields whether they hold fractions. For the others, a copy has to look at its documents.

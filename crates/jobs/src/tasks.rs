@@ -94,7 +94,7 @@ fn take_grouping(request: &mut Request<'_>) -> Result<fn(&[JobInfo], bool) -> Js
 pub async fn cancel(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let waits = take_wait(&mut request)?;
     let in_query = request.params.take("task_id");
-    let ids = match name.or(in_query.as_deref()) {
+    let mut chosen = match name.or(in_query.as_deref()) {
         Some(name) => {
             request.finish_without_body()?;
             let job = look_up(&request, id_of(name)?, false).await?;
@@ -102,18 +102,21 @@ pub async fn cancel(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
                 let advice = "to stop a continuous backup, define its repository without [continuous]";
                 return Err(Failure::illegal(format!("task [{name}] doesn't support cancellation; {advice}")));
             }
-            vec![job.id]
+            vec![job]
         }
-        None => select(&mut request).await?.into_iter().filter(is_cancellable).map(|job| job.id).collect(),
+        None => select(&mut request).await?.into_iter().filter(is_cancellable).collect(),
     };
+    chosen.iter_mut().for_each(|job| job.is_cancelled |= job.answer.is_none());
+    let choice = (Vec::from_iter(chosen.iter().map(|job| job.id)), by_node(&chosen, false));
+    let (ids, first_answer) = request.first_choice(choice).await?;
     let mut jobs = Vec::new();
     for id in ids {
-        jobs.push(change(&request, id, "", JobChange::Cancel).await?);
+        jobs.extend(request.gateway.change_job(id, JobChange::Cancel, request.deadline.left()).await?.job);
     }
     for job in jobs.iter_mut().filter(|_| waits) {
         *job = look_up(&request, job.id, true).await?;
     }
-    Ok(Reply::ok(&by_node(&jobs, false)))
+    Ok(Reply::ok(&if request.key_of_whole()?.is_some() { first_answer } else { by_node(&jobs, false) }))
 }
 
 fn is_cancellable(job: &JobInfo) -> bool {
@@ -125,14 +128,18 @@ pub async fn rethrottle(mut request: Request<'_>, name: &str, kind: &str) -> Res
     let rate = take_rate(&mut request.params)?.ok_or_else(|| Failure::invalid("requests_per_second must be set"))?;
     let grouped = take_grouping(&mut request)?;
     request.finish_without_body()?;
+    // That there is such a job also shows that the cluster is at version 8.
+    let job = look_up(&request, id_of(name)?, false).await?;
     // The kind of a switch begins with that of a plain reindex.
-    if !request.is_admin
-        && look_up(&request, id_of(name)?, false).await?.kind == <crate::live::LiveReindex as crate::Job>::KIND
-    {
+    if !request.is_admin && job.kind == <crate::live::LiveReindex as crate::Job>::KIND {
         return Err(Failure::new(403, "security_exception", "only an admin may rethrottle a reindex with a switch"));
+    } else if !job.kind.starts_with(kind) {
+        return Err(missing(name));
     }
-    let job = change(&request, id_of(name)?, kind, JobChange::Rethrottle(rate)).await?;
-    Ok(Reply::ok(&grouped(&[job], true)))
+    let (id, shown) = (job.id, if job.answer.is_none() { JobInfo { rate, ..job } } else { job });
+    let answer = request.first_choice(grouped(&[shown], true)).await?;
+    request.gateway.rethrottle(id, rate, request.key_of_part(name)?, request.deadline.left()).await?;
+    Ok(Reply::ok(&answer))
 }
 
 fn take_wait(request: &mut Request<'_>) -> Result<bool> {
@@ -170,14 +177,6 @@ async fn look_up(request: &Request<'_>, id: JobId, waits: bool) -> Result<JobInf
         }
         sleep(POLL).await;
     }
-}
-
-async fn change(request: &Request<'_>, id: JobId, kind: &str, change: JobChange) -> Result<JobInfo> {
-    // That there is such a job also shows that the cluster is at version 8.
-    if !look_up(request, id, false).await?.kind.starts_with(kind) {
-        return Err(missing(&name_of(id)));
-    }
-    request.gateway.change_job(id, change, request.deadline.left()).await?.job.ok_or_else(|| missing(&name_of(id)))
 }
 
 fn by_node(jobs: &[JobInfo], is_detailed: bool) -> Json {

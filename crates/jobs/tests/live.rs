@@ -369,3 +369,33 @@ fn two_copies_of_a_keyed_switch_that_arrive_together_both_succeed() {
         assert!(first["switched"] == true && first == second, "{first} and {second}");
     });
 }
+
+#[test]
+fn the_deletes_that_emptied_a_destination_are_forgotten() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        rig.load("copy", 600).await;
+        rig.must("POST /copy/_delete_by_query?q=*", "").await;
+        let external = |version| format!("version_type=external&version={version}");
+        rig.insist(&format!("DELETE /shop/_doc/1?{}", external(9)), "").await;
+        let body = json!({"source": {"index": "shop"}, "dest": {"index": "copy"}, "delete_source": true});
+        rig.must("POST /_reindex/_switch", body).await;
+        assert_eq!(rig.insist(&format!("PUT /shop/_doc/1?{}", external(5)), "{}").await.0, 409);
+        rig.must(&format!("PUT /shop/_doc/2?{}", external(1)), "{}").await;
+        let line = |id| format!("{}\n{{}}\n", json!({"create": {"_id": id}}));
+        rig.must("POST /shop/_bulk", String::from_iter((3..600).map(line))).await;
+        assert_eq!(Vec::from_iter(rig.contents("shop").await.1.into_values().map(|(version, _)| version)), [1; 599]);
+    });
+}
+
+#[test]
+fn a_reindex_goes_on_reading_the_source_that_a_switch_deletes() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let body = json!({"source": {"index": "shop", "size": 10}, "dest": {"index": "archive"}});
+        let copy = rig.must("POST /_reindex?wait_for_completion=false&requests_per_second=5", body).await;
+        assert_eq!(rig.wait_for(&start(rig, 1, "-1", true).await).await["switched"], true);
+        assert!(rig.contents("archive").await.1.len() < DOCUMENTS / 2);
+        assert_eq!(rig.wait_for(&copy).await["created"], DOCUMENTS);
+    });
+}

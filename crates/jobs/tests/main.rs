@@ -4,6 +4,8 @@ mod bucket;
 mod by_query;
 mod changes;
 mod live;
+mod new_fields;
+mod retries;
 mod rig;
 mod sellers;
 mod snapshots;

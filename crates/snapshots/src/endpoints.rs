@@ -17,9 +17,9 @@ use epochal_api::shared::indexes::refuse_unless_applied;
 use epochal_api::shared::{Cell, Table};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
-use epochal_gateway::{Bookmark, Gateway, JobInfo};
+use epochal_gateway::{Gateway, JobInfo};
 use epochal_jobs::{Job, Jobs};
-use epochal_model::{IdempotencyKey, Pattern};
+use epochal_model::Pattern;
 use futures::future::{BoxFuture, FutureExt};
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Uri};
@@ -288,23 +288,13 @@ async fn get_repositories(mut request: Request<'_>, names: &str) -> Result<Reply
 
 /// Their files stay.
 async fn delete_repositories(mut request: Request<'_>, names: &str) -> Result<Reply> {
-    let Request { gateway, deadline, owner, application, .. } = request;
-    let key = request.key_of_whole()?;
-    let mut doomed = match choose_repositories(&mut request, names).await {
+    let doomed = match choose_repositories(&mut request, names).await {
         Err(failure) if failure.status == 404 => None,
         chosen => Some(Vec::from_iter(chosen?.into_iter().map(|it| it.name))),
     };
-    // All copies of the request keep to the choice of the first, and delete each of those once.
-    if let Some(key) = key {
-        let choice = Bookmark { state: json!(doomed).to_string().into(), ..Bookmark::default() };
-        let first = gateway.bookmark(choice, key, deadline.left()).await?;
-        doomed = serde_json::from_slice(&first.state).map_err(|_| Failure::panic())?;
-    }
-    for name in doomed.ok_or_else(|| repository::missing(names))? {
-        let own = key.map(|key| IdempotencyKey::new(format!("{} {name}", key.key).as_bytes(), &[]));
-        gateway
-            .set_repository(name, None, own.map(|it| it.of(owner).of_application(application)), deadline.left())
-            .await?;
+    for name in request.first_choice(doomed).await?.ok_or_else(|| repository::missing(names))? {
+        let key = request.key_of_part(&name)?;
+        request.gateway.set_repository(name, None, key, request.deadline.left()).await?;
     }
     Ok(acknowledged())
 }

@@ -191,8 +191,7 @@ impl<'a> Discovery<'a> {
 
     /// Finds a source's fault in what is mapped already.
     pub fn check_fit(&self, source: &[u8], leave: Leave) -> Result<(), Error> {
-        let schema = self.grown.as_ref().unwrap_or(self.known);
-        check_fit(self.version, schema, schema.extent(), source, leave)
+        check_fit(self.version, self.schema(), self.schema().extent(), source, leave)
     }
 
     /// The outermost paths of a source that the index's mapping lacks, unless they are many. Until one of them is mapped,
@@ -236,6 +235,11 @@ impl<'a> Discovery<'a> {
             )?;
         }
         Ok(all_known)
+    }
+
+    /// The mapping with all that has been added.
+    pub fn schema(&self) -> &Schema {
+        self.grown.as_ref().unwrap_or(self.known)
     }
 
     /// What was added, if anything.

@@ -120,7 +120,9 @@ impl Tally<'_> {
         match intent {
             Intent::Write(batch) => {
                 let lookups = batch.targets.len() + usize::from(batch.grounds.0.is_some());
-                of_comparing(lookups.saturating_sub(FREE_TARGETS))
+                let changes = batch.growth.0.iter().flat_map(|growth| &growth.changes);
+                let of_growth: usize = changes.map(|(target, change)| of_remapping(target, change)).sum();
+                of_comparing(lookups.saturating_sub(FREE_TARGETS)) + of_growth
             }
             Intent::CreateIndex(_, _, schema, aliases) => of_mapping(schema.weight()) + of_comparing(1 + aliases.len()),
             Intent::CreateToFill(_, _, schema, fill) => {

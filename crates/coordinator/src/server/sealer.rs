@@ -309,13 +309,14 @@ fn take_one_epoch(
             queue.push_back(waiting);
         }
     }
-    taken.sort_by_key(|waiting| match waiting.proposal.intent {
+    taken.sort_by_key(|waiting| match &waiting.proposal.intent {
         // All batches of an epoch are applied by the mapping that it ends with. So mappings change first, and a batch
         // that was aimed under other rules is turned away.
         Intent::Remap(..) | Intent::RemapAll(_) | Intent::ChangeSettings(..) => 0,
+        Intent::Write(batch) if batch.growth.0.is_some() => 1,
         // A pin must get the index that its name stands for when the epoch ends.
-        Intent::OpenPin { .. } | Intent::OpenPointInTime { .. } | Intent::OpenScroll { .. } => 2,
-        _ => 1,
+        Intent::OpenPin { .. } | Intent::OpenPointInTime { .. } | Intent::OpenScroll { .. } => 3,
+        _ => 2,
     });
     taken
 }

@@ -10,6 +10,7 @@ mod conversions;
 mod copies;
 mod fills;
 mod global_state;
+mod growth;
 mod indexes;
 mod jobs;
 mod keys;
@@ -110,6 +111,8 @@ pub(crate) struct State {
     /// For the pins that do not keep every deleted index of their epoch, those that they do.
     kept_by_pins: Since<9, BTreeMap<Pin, Vec<IndexId>>>,
     revisions: Since<9, Option<revisions::Revisions>>,
+    /// In the order of their epochs.
+    footprints: Since<9, VecDeque<(Epoch, growth::Footprint)>>,
 }
 
 /// The epoch being sealed.
@@ -356,11 +359,11 @@ impl State {
             return Verdict::Decided(decision.clone());
         }
         let limits = if self.roster.cluster_version >= ClusterVersion::V7 { limits.0 } else { Limits::Waived };
-        let excess = needed_by.0.and_then(|key| self.catalog.check_share(&key, &intent).err());
+        let excess = needed_by.0.as_ref().and_then(|key| self.catalog.check_share(key, &intent).err());
         let intent = excess.map_or(intent, Intent::Refuse);
         let outcome = match (intent, key.0.map(|key| *key)) {
-            (Intent::Write(batch), _) => match self.write(id, batch, draft) {
-                Ok(outcome) => Ok(outcome),
+            (Intent::Write(batch), _) => match self.write(id, batch, needed_by.0.as_deref(), draft) {
+                Ok(outcome) => outcome,
                 Err(verdict) => return verdict,
             },
             (Intent::KeepStep(step), Some(KeyUse::Claim(key))) => self.keep_step(key, *step, draft),
@@ -447,6 +450,9 @@ impl State {
         let now = self.time();
         while self.history.front().is_some_and(|sealed| sealed.head.epoch <= self.horizon) {
             self.history.pop_front();
+        }
+        while self.footprints.0.front().is_some_and(|&(epoch, _)| epoch <= self.horizon) {
+            self.footprints.0.pop_front();
         }
         while self.times_of_day.0.first_key_value().is_some_and(|(&epoch, _)| epoch < self.horizon) {
             self.times_of_day.0.pop_first();

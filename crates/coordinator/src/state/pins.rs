@@ -4,7 +4,7 @@ use super::State;
 use crate::catalog::{Pin, PinInfo, is_fair};
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Application, Epoch, Error, ErrorKind, LogTime, WallTime};
+use epochal_model::{Application, Epoch, Error, ErrorKind, IndexId, LogTime, WallTime};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Clients may have this many open, and gateways as many again for their own reads.
@@ -63,6 +63,20 @@ impl State {
         };
         self.edit_catalog().pins.push(info);
         Ok(Outcome::Opened(pin))
+    }
+
+    /// Has the writes by a query that read an index go on reading it after it has been deleted.
+    pub(super) fn let_pins_of_tasks_outlive(&mut self, index: IndexId) {
+        let mut pins = Vec::new();
+        for info in &mut self.edit_catalog().pins {
+            if info.index == Some(index) && info.pin.chooses_writes() {
+                (info.index, info.is_of_scroll) = (None, Since(true));
+                pins.push(info.pin);
+            }
+        }
+        for pin in pins {
+            self.kept_by_pins.0.entry(pin).and_modify(|kept| kept.push(index));
+        }
     }
 
     pub(super) fn attach(&mut self, pin: Pin, text: Arc<str>) -> Result<Outcome, Error> {

@@ -97,6 +97,11 @@ impl State {
         repeat
     }
 
+    /// Whether [`State::claim_key`] would succeed.
+    pub(super) fn may_claim_key(&self, key: IdempotencyKey) -> bool {
+        if let KeyLife::OfStep { .. } = key.life.0 { self.find_key(key).is_none() } else { self.keys.may_claim(key) }
+    }
+
     pub(super) fn bookmark_of(&self, key: IdempotencyKey) -> Option<&Bookmark> {
         self.receipt_of(key)?.bookmark()
     }

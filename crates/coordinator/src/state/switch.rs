@@ -35,6 +35,9 @@ impl State {
         let block = SettingsChange { settings, ..SettingsChange::default() };
         let outcome = self.hand_over(source, destination, draft);
         let outcome = outcome.and_then(|()| self.change_settings(&[source], &block, Limits::Waived, draft));
+        if deletes_source && self.roster.cluster_version >= ClusterVersion::V9 {
+            self.let_pins_of_tasks_outlive(source);
+        }
         let outcome = outcome.and_then(|_| self.change_aliases(changes));
         if outcome.is_err() {
             (self.catalog, draft.indexes) = (catalog, written);

@@ -1,19 +1,57 @@
 //! Admits batches of writes to the epoch being sealed, claims their idempotency keys, and numbers their versions.
 
+use super::growth::Footprint;
 use super::{Draft, State};
 use crate::proposal::{Allotment, Batch, Incarnation, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
 use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
-use epochal_model::Seq;
+use epochal_model::{ApiKey, Error, Seq};
 use std::collections::BTreeSet;
 
 impl State {
-    pub(super) fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Outcome, Verdict> {
+    /// The outer error is for a batch that is not decided.
+    pub(super) fn write(
+        &mut self,
+        id: ProposalId,
+        batch: Batch,
+        sender: Option<&ApiKey>,
+        draft: &mut Draft,
+    ) -> Result<Result<Outcome, Error>, Verdict> {
+        if !self.is_up_to_date(id, &batch)? {
+            return Ok(Ok(Outcome::Outdated));
+        }
+        let is_applied = || batch.withdrawn.is_empty() && batch.keys.iter().all(|&(_, key)| self.may_claim_key(key));
+        if let Some(growth) = batch.growth.0.filter(|_| is_applied()) {
+            match self.grow(*growth, sender, draft) {
+                Ok(true) => {}
+                outcome => return Ok(outcome.map(|_| Outcome::Outdated)),
+            }
+        }
+        self.renew_copies(&batch.targets);
+        let written = batch.targets.iter().filter_map(|target| self.catalog.entry(target.index));
+        draft.indexes.extend(written.map(|entry| (entry.index.id, entry.index.clone())));
+
+        // A request whose key is taken stays in the slices, and the partitions are told to skip it.
+        let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.claim_key(key)?)));
+        let repeats: Vec<(u32, Repeat)> = repeats.collect();
+        let mut skipped = batch.withdrawn;
+        skipped.extend(repeats.iter().map(|(request, _)| request));
+        let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
+        draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
+        draft.shares.extend(batch.shares);
+        if self.roster.cluster_version >= ClusterVersion::V9 {
+            let any = || Footprint::AnyOf(batch.targets.iter().map(|target| target.index).collect());
+            self.footprints.0.push_back((self.sealed, batch.documents.0.map_or_else(any, Footprint::Documents)));
+        }
+        Ok(Ok(Outcome::Written(repeats)))
+    }
+
+    fn is_up_to_date(&self, id: ProposalId, batch: &Batch) -> Result<bool, Verdict> {
         let owners = self.partitions();
         if batch.shares.iter().any(|share| owners.place_of(share.partition).is_none()) {
             tracing::debug!(?id, "a batch is turned away, as it was sliced for former partitions");
             emit(Event::SlicedForFormerPartitions);
-            return Ok(Outcome::Outdated);
+            return Ok(false);
         }
         // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
         let present = |stager: &Incarnation| self.incarnations.get(usize::from(stager.node.0));
@@ -32,27 +70,15 @@ impl State {
         if has_lost_grounds || !batch.targets.iter().all(|target| self.catalog.holds(target)) {
             tracing::debug!(?id, "a batch is turned away, as its targets have changed");
             emit(Event::TargetsChanged);
-            return Ok(Outcome::Outdated);
+            return Ok(false);
         }
         // A key of version 6 would miss the second try by which another gateway has had its request applied.
         if self.roster.cluster_version >= ClusterVersion::V7 && batch.keys.iter().any(|(_, key)| key.owner.0.is_none())
         {
             tracing::debug!(?id, "a batch is turned away, as its gateway had not heard of the upgrade");
-            return Ok(Outcome::Outdated);
+            return Ok(false);
         }
-        self.renew_copies(&batch.targets);
-        let written = batch.targets.iter().filter_map(|target| self.catalog.entry(target.index));
-        draft.indexes.extend(written.map(|entry| (entry.index.id, entry.index.clone())));
-
-        // A request whose key is taken stays in the slices, and the partitions are told to skip it.
-        let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.claim_key(key)?)));
-        let repeats: Vec<(u32, Repeat)> = repeats.collect();
-        let mut skipped = batch.withdrawn;
-        skipped.extend(repeats.iter().map(|(request, _)| request));
-        let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
-        draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
-        draft.shares.extend(batch.shares);
-        Ok(Outcome::Written(repeats))
+        Ok(true)
     }
 
     /// Gives each partition a range of seqs in each index, as long as the number of its writes in this epoch.

@@ -5,11 +5,11 @@
 use super::Reader;
 use crate::{Gateway, deadline, no_majority};
 use epochal_compat::ClusterVersion;
-use epochal_model::{ApiKey, Bool, Document, Error, ErrorKind, Index, Query, Search, SortBy, SortKey};
+use epochal_model::{ApiKey, Bool, Document, Error, ErrorKind, IdempotencyKey, Index, Query, Search, SortBy, SortKey};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 /// Compiles the JSON of a filter for an index, at a reader's epoch.
 pub type CompileFilter = fn(&Reader, &Index, &str) -> Result<Query, Error>;
@@ -39,13 +39,20 @@ impl Gateway {
     }
 
     /// Adds or replaces the API key of a name, or revokes it.
-    pub async fn change_key(&self, name: String, key: Option<ApiKey>, timeout: Duration) -> Result<(), Error> {
+    pub async fn change_key(
+        &self,
+        name: String,
+        key: Option<ApiKey>,
+        once: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         let by = deadline(timeout);
         if !self.0.is_at(ClusterVersion::V8, by).await? {
             let reason = "keys cannot be added until the upgrade to cluster version 8 is finished";
             return Err(ErrorKind::IllegalArgument.because(reason));
         }
-        self.0.decide(epochal_coordinator::Intent::ChangeKey(name, key.map(Arc::new)), by).await.map(drop)
+        let left = by.saturating_duration_since(Instant::now());
+        self.change(epochal_coordinator::Intent::ChangeKey(name, key.map(Arc::new)), once, left).await
     }
 
     /// The key that it is limited to.

@@ -3,6 +3,7 @@
 use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
+use crate::write::growth::documents_of;
 use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
 use crate::{Shared, no_majority, proposal_deadline};
@@ -69,7 +70,7 @@ struct Sliced {
 /// Why a batch has no epoch.
 enum Unsealed {
     Failed(Error),
-    /// Some of its requests are costly or may not fit, and the others are not to wait with them.
+    /// Some of its requests are costly, may not fit or bring fields, and the others are not to wait with them.
     Mixed,
     /// What would be made of its one request does not fit on the disks.
     DisksFull(Lack),
@@ -176,9 +177,14 @@ impl BatchTask {
                 Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
                     // This may take several more proposals, which other clients' writes must not wait for.
                     drop(turn.take());
+                    if let (Ok(Verdict::Decided(decision)), [request]) = (&verdict, &mut self.requests[..]) {
+                        request.await_rivals(&self.gateway, decision.epoch).await;
+                    }
                     self.aim_again().await;
                     if self.requests.is_empty() {
                         return Err(not_sealed().into());
+                    } else if self.requests.len() > 1 && self.requests.iter().any(|it| it.targets.growth.is_some()) {
+                        return Err(Unsealed::Mixed);
                     }
                     // A throttle may keep a large slice for the rest of its time without a word, which would pass for an outage.
                     if !sliced.is_small() && Instant::now() + UNSTAGE_AFTER + TIME_TO_APPLY > self.deadline {
@@ -189,6 +195,10 @@ impl BatchTask {
                 // Only a coordinator that has lost its history gives such an epoch, which would pass for confirmed.
                 Ok(Verdict::Decided(decision)) if decision.epoch <= sliced.after => {
                     return Err(outcome_unknown().into());
+                }
+                Ok(Verdict::Decided(Decision { outcome: Err(refusal), .. })) => {
+                    self.unstage(&sliced);
+                    return Err(refusal.into());
                 }
                 Ok(Verdict::Decided(decision)) => return Ok((sliced, decision)),
                 Ok(Verdict::StagerRestarted) => self.reopen_claims(),
@@ -429,6 +439,8 @@ impl BatchTask {
         let requests = self.requests.len() as u32;
         let shares = sliced.shares.clone();
         let grounds = self.requests.iter().filter_map(|request| request.targets.grounds.clone()).reduce(Grounds::and);
+        let growth = self.requests[0].growth(&self.gateway);
+        let needed_by = Since(self.requests[0].limits.clone().filter(|_| growth.is_some()));
         let batch = epochal_coordinator::Batch {
             requests,
             targets: sliced.targets.clone(),
@@ -440,8 +452,10 @@ impl BatchTask {
             withdrawn,
             second_try: Since(self.requests[0].second_try()),
             grounds: Since(grounds),
+            documents: Since(if sliced.version >= ClusterVersion::V9 { documents_of(&self.requests) } else { None }),
+            growth: Since(growth),
         };
-        Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch))
+        Proposal { needed_by, ..Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch)) }
     }
 
     /// Waits for the batch's results, and hands each request its own. A retry gets those of its first attempt.

@@ -8,6 +8,7 @@ mod batch;
 mod by_name;
 mod claim;
 mod dry_run;
+mod growth;
 mod line;
 mod no_room;
 pub mod patience;
@@ -80,6 +81,8 @@ pub(crate) struct Request {
     /// Its first write is granted enough for any document. Any others are refusals.
     pub must_fit: bool,
     pub deadline: Instant,
+    /// Set once it has been turned away with [new fields](growth).
+    contest_ends: Option<Instant>,
     pub claim: Arc<Claim>,
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
@@ -265,12 +268,13 @@ impl Gateway {
             limits: self.limits().cloned(),
             must_fit,
             deadline,
+            contest_ends: None,
             claim: claim.clone(),
             reply,
             size,
             account,
         };
-        if window.is_some() || turn.is_some() || mirrors {
+        if window.is_some() || turn.is_some() || mirrors || request.targets.growth.is_some() {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;
             let mut batch = Box::pin(BatchTask::run(self.0.clone(), vec![request], None));

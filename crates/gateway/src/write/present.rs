@@ -51,6 +51,11 @@ impl<'a> Present<'a> {
         Present { gateway, epoch, upcoming: keys.into(), unread, read: BTreeMap::new(), with_sources, held }
     }
 
+    /// No document is read at an earlier one from now on.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     pub async fn get(&mut self, key: Key<'a>) -> Result<Option<&Document>, Error> {
         while self.unread.contains(&key) {
             let Some(found) = self.fetch_from(key).await else {

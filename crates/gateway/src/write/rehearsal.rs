@@ -5,15 +5,17 @@
 //!
 //! Another client may change a document before the request's epoch. So a write that could then store an unmapped field is
 //! *guarded*: its partition fails it instead, and it is sent again. A script always is. Any other can be only from cluster
-//! version 9 on, and until then has all that it could store mapped.
+//! version 9 on, and until then has all that it could store mapped. From that version, the fields also [travel with
+//! the request](super::growth), so that a write which then fails leaves none behind.
 
 use crate::Shared;
 use crate::watermark::View;
+use crate::write::dry_run::{estimate, may_amplify};
 use crate::write::present::{Key, Present};
 use crate::write::targets::{Stretch, Targets, blocked, is_for_a_limit, out_of_time, work_to_read};
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
-use epochal_coordinator::{Catalog, Intent, MappingRoom, Target};
+use epochal_coordinator::{Catalog, DocumentHash, Growth, MappingRoom, Premise, Target};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{
     Account, Action, Document, Epoch, Error, ErrorKind, Index, IndexId, Unmappable, Update, Write, WriteOutcome,
@@ -66,7 +68,7 @@ pub(super) fn discovery<'a>(
 }
 
 impl Shared {
-    /// Gives the proposals for the fields that are missing in [some indexes](Targets::may_grow), and notes which writes
+    /// Notes the fields that are missing in [some indexes](Targets::may_grow), and which writes
     /// are refused or guarded. The view must be fresh, and the one that gave the targets. The caller sets the time limit.
     pub(super) async fn rehearse(
         &self,
@@ -76,7 +78,7 @@ impl Shared {
         limits: Option<&epochal_model::ApiKey>,
         account: &Account,
         deadline: Deadline,
-    ) -> Result<Vec<Intent>, Error> {
+    ) -> Result<(), Error> {
         let (catalog, version) = (&*view.catalog, self.coordinator.roster().cluster_version);
         let mut indexes = BTreeMap::<IndexId, _>::new();
         for (target, _) in targets.by_name.values().filter(|(target, _)| targets.may_grow.contains(&target.index)) {
@@ -108,6 +110,7 @@ impl Shared {
 
         let keys = Vec::from_iter(rehearsed.iter().filter_map(|&(_, _, key, _)| key));
         let mut present = Present::new(self, view, keys, with_sources, account.part()).await;
+        let mut premise = Premise { epoch: present.epoch(), documents: BTreeSet::new(), must_be_certain: true };
         // What the earlier writes make of the documents that are written again.
         let mut changed = BTreeMap::<Key, (Document, Account)>::new();
         let (mut room, mut stretch) = (catalog.room_for(limits), Stretch::default());
@@ -118,6 +121,7 @@ impl Shared {
             stretch.add(work_to_read(write.action.bytes(), index)).await;
             discovery.keep_fractions(write.extras.as_ref().and_then(|extras| extras.fractions.as_deref()));
             let copy_began = fillings.get(&id).and_then(|filling| filling.replaces_before);
+            let extent = discovery.schema().extent();
             let mut turn =
                 Turn { copy_began, write, position, index, version, discovery, room: &mut room, scratch, deadline };
             let again = key.filter(|key| last_writes[key] > position);
@@ -134,13 +138,30 @@ impl Shared {
                     changed.insert(key, (new, held));
                 }
             }
+            if let Some((index, id)) = key.filter(|_| discovery.schema().extent() != extent) {
+                premise.documents.insert(DocumentHash::of(index, id));
+            }
             if let Some(key) = key.filter(|_| again.is_none()) {
                 present.forget(key);
                 changed.remove(&key);
             }
         }
-        let proposal = |(discovery, target, _): (Discovery, _, _)| Some(Intent::Remap(target, discovery.finish()?));
-        Ok(indexes.into_values().filter_map(proposal).collect())
+        // The new fields may be what makes the writes costly.
+        if indexes
+            .values()
+            .any(|(it, _, index)| it.schema().extent() != index.schema.extent() && may_amplify(it.schema()))
+        {
+            let schemas = targets.by_name.iter().filter_map(|(name, (target, _))| {
+                let known = &catalog.target(name).ok()?.1.schema;
+                let schema = indexes.get(&target.index).map_or(known, |(discovery, ..)| discovery.schema());
+                may_amplify(schema).then_some((name.as_str(), schema))
+            });
+            targets.estimate = estimate(writes, &schemas.collect(), account);
+        }
+        let change = |(discovery, target, _): (Discovery, _, _)| Some((target, discovery.finish()?));
+        let changes = Vec::from_iter(indexes.into_values().filter_map(change));
+        targets.growth = (!changes.is_empty()).then(|| Box::new(Growth { changes, premise: Some(premise) }));
+        Ok(())
     }
 }
 
@@ -175,8 +196,7 @@ impl Turn<'_, '_> {
         earlier: Option<&Document>,
         targets: &mut Targets,
     ) -> Result<Option<Document>, Error> {
-        // This is how `import` has fields mapped with only the right to write. OpenSearch maps them too.
-        if let (Action::Index(specimen), Some(0), None) = (&self.write.action, self.write.if_seq, earlier.or(found)) {
+        if let Some(specimen) = specimen_in(self.write).filter(|_| earlier.or(found).is_none()) {
             return self.map(specimen)?.or_else(|error| self.refuse(error, specimen, targets)).map(|()| None);
         }
         let is_script = matches!(self.write.action, Action::Script(_));
@@ -334,6 +354,14 @@ impl Turn<'_, '_> {
         let outcome = in_proportion_to(work, || read(self.discovery, self.room, &leave));
         refusal.take().map_or(Ok(outcome), Err)
     }
+}
+
+/// The document whose fields `epochal import` wants mapped, though it has only the right to write. All of its releases ask for
+/// that by a write which must fail, to an id that nobody else would choose.
+fn specimen_in(write: &Write) -> Option<&Bytes> {
+    let (Action::Index(specimen), Some(0)) = (&write.action, write.if_seq) else { return None };
+    let random = write.id.as_ref()?.strip_prefix("import-")?;
+    (random.len() == 32 && random.bytes().all(|byte| byte.is_ascii_hexdigit())).then_some(specimen)
 }
 
 /// Allows a request to go on reading documents with so much memory in all.

@@ -1,7 +1,8 @@
 //! Finds the index of each write, and first creates the indexes and fields that the writes need.
 //!
-//! Those are proposals of their own, in earlier epochs, so that the writes still share one and their partitions
-//! decide nothing about a mapping. Only a fresh catalog is grounds for changing or refusing anything. An older one
+//! Those are proposals of their own, in earlier epochs, unless the fields can [travel with the writes](super::growth). So
+//! the writes still share one epoch, and their partitions decide nothing about a mapping.
+//! Only a fresh catalog is grounds for changing or refusing anything. An older one
 //! will do to send writes on their way, as the coordinator checks each [`Target`].
 
 use crate::write::dry_run::{estimate, may_amplify};
@@ -10,7 +11,7 @@ use crate::write::rehearsal;
 use crate::write::retries::Stop;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
-use epochal_coordinator::{Catalog, Grounds, Intent, Target, UnknownPath};
+use epochal_coordinator::{Catalog, Grounds, Growth, Intent, Target, UnknownPath};
 use epochal_model::cost::Estimate;
 use epochal_model::{
     Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding,
@@ -61,6 +62,8 @@ pub(crate) struct Targets {
     unknown_paths: BTreeSet<UnknownPath>,
     /// The indexes to which a write may bring a new field.
     pub(super) may_grow: BTreeSet<IndexId>,
+    /// The fields that are to be mapped as the writes are sealed.
+    pub(super) growth: Option<Box<Growth>>,
     /// The positions of the writes that are [guarded](rehearsal).
     pub guarded: BTreeSet<u32>,
 }
@@ -72,6 +75,17 @@ impl Targets {
             self.of_new_fields.insert(position);
             self.unknown_paths.extend(paths.iter().map(|path| UnknownPath::new(index, path)));
         }
+    }
+
+    /// The proposals for its new fields, unless those can travel with the writes.
+    fn take_fields_to_send_ahead(&mut self, version: ClusterVersion) -> Vec<Intent> {
+        let changes = self.growth.iter().flat_map(|growth| growth.changes.clone());
+        let proposals = Vec::from_iter(changes.map(|(target, change)| Intent::Remap(target, change)));
+        if version >= ClusterVersion::V9 && proposals.iter().all(until_full(MAX_BYTES_IN_A_WAVE)) {
+            return Vec::new();
+        }
+        self.growth = None;
+        proposals
     }
 
     /// Notes what its refusals rest on, in a catalog that covers the epochs up to `sealed`.
@@ -142,7 +156,8 @@ impl Shared {
             let is_settled = fresh || targets.refusals.is_empty() && targets.may_grow.is_empty();
             if fresh && needs.is_empty() && !targets.may_grow.is_empty() {
                 let rehearsed = self.rehearse(writes, &view, &mut targets, limits.map(Arc::as_ref), account, by);
-                needs = timeout_at(deadline, Box::pin(rehearsed)).await.map_err(|_| out_of_time())??;
+                timeout_at(deadline, Box::pin(rehearsed)).await.map_err(|_| out_of_time())??;
+                needs = targets.take_fields_to_send_ahead(version);
             }
             if needs.is_empty() && is_settled {
                 let mut targets = targets.with_grounds(writes, view.sealed);

@@ -53,7 +53,7 @@ pub struct Progress {
     fractions: Seen,
 }
 
-/// A copy looks through the rest of its matches for [fractions](crate::fractions) once, when it first needs to.
+/// A request looks through the rest of its matches for [fractions](crate::fractions) once, when it first needs to.
 #[derive(Clone, Default, Serialize, Deserialize)]
 enum LookAhead {
     #[default]
@@ -344,7 +344,7 @@ impl Run<'_> {
         if left.len() > 1 && size > Quota::Body.of(request.gateway.memory()) {
             return Err(ErrorKind::OverBudget.because("a batch may be no larger than a bulk").into());
         }
-        if matches!(job.task, Task::Copy(_)) {
+        if !matches!(job.task, Task::Delete) {
             let writes = Vec::from_iter(left.iter().map(|(write, _)| write));
             let (new, original) = (NewNumbers::of(self.step, &account, writes).await?, &page.indexes[0].schema);
             let is_in_doubt = new.are_in_doubt((script.is_none() && progress.sources.len() == 1).then_some(original));
@@ -448,7 +448,7 @@ impl Run<'_> {
 }
 
 impl Plan {
-    /// Whether a page of a copy is only looked at for now. It is given by the scroll behind it and the number of its writes.
+    /// Whether a page is only looked at for now. It is given by the scroll behind it and the number of its writes.
     fn looks_ahead(
         &self,
         progress: &mut Progress,

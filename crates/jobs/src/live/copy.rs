@@ -237,6 +237,24 @@ pub async fn step(
     Ok(Copied { created: created.into_inner(), changes: changes_read, has_caught_up: !has_more })
 }
 
+/// Gives the version 0 to some more of the deletes that the destination remembers. Returns the rest of them, and the epoch
+/// that it has read.
+pub async fn clear(step: &Step, indexes: &Indexes, scan: &Scan) -> Result<(Scan, Epoch)> {
+    let account = step.request().account.part();
+    let read = |reader: Reader| async move {
+        let destination = super::find(&reader, &indexes.destination)?;
+        Ok((scan.next(&reader, &destination, SCAN_BYTES, usize::MAX).await?, destination))
+    };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
+    let read = step.gateway().read_for(&account, options, read).await?;
+    let (Scanned { documents, rest, .. }, destination) = read.value;
+    let deletes = documents.into_iter().filter(|it| it.source.is_none()).map(|it| Document { version: 0, ..it });
+    for batch in batches(indexes, Vec::new(), deletes.collect()) {
+        write(step, &destination, batch, &AtomicU64::new(0)).await?;
+    }
+    Ok((rest, read.epoch))
+}
+
 /// No two of their writes are of one document, so they may be applied in any order. A document that was scanned has had
 /// no change.
 fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Document>) -> Vec<VecDeque<Copy>> {

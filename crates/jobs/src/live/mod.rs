@@ -83,6 +83,8 @@ enum Phase {
     Holding,
     /// The coordinator has been asked for the switch.
     Switching,
+    /// Before the scan, the destination forgets the versions of the documents that were deleted from it. From cluster version 9.
+    Clearing(Scan),
 }
 
 impl Job for LiveReindex {
@@ -176,7 +178,19 @@ impl Job for LiveReindex {
                     reading.check(&source)?;
                     step.ask_for(JobEffect::CarryFields(reading.epoch));
                 }
-                progress.phase = Phase::Scanning(Scan::of_all_before(progress.position.epoch));
+                let scan = Scan::of_all_before(progress.position.epoch);
+                progress.phase = if is_at_9 { Phase::Clearing(scan) } else { Phase::Scanning(scan) };
+                return Ok(None);
+            }
+            (Phase::Clearing(scan), _) => {
+                let (rest, epoch) = copy::clear(step, &progress.indexes, scan).await?;
+                // Nothing has been copied yet, so no earlier change will be needed.
+                progress.position = ChangePosition::after(epoch);
+                progress.phase = if rest.is_finished() {
+                    Phase::Scanning(Scan::of_all_before(epoch))
+                } else {
+                    Phase::Clearing(rest)
+                };
                 return Ok(None);
             }
             (Phase::Switching, Ok(epoch)) => return Ok(Some(self.end(step, progress, Some(epoch)))),
@@ -256,7 +270,7 @@ impl Job for LiveReindex {
     fn progress(&self, progress: &LiveProgress) -> Json {
         let LiveProgress { total, created, changes, position, failed_switches, .. } = progress;
         let phase = match progress.phase {
-            Phase::Starting | Phase::Scanning(_) => "copying",
+            Phase::Starting | Phase::Clearing(_) | Phase::Scanning(_) => "copying",
             Phase::Following(_) => "catching up",
             Phase::Holding | Phase::Switching => "switching",
         };

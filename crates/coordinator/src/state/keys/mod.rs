@@ -170,6 +170,11 @@ impl Keys {
         None
     }
 
+    /// Whether [`Keys::claim`] would succeed.
+    pub fn may_claim(&self, wanted: IdempotencyKey) -> bool {
+        self.find(wanted).is_none() && self.has_room_for(&prefix(&wanted.key.to_le_bytes()), wanted.application.0)
+    }
+
     /// No application can crowd out another: one that holds less than an equal share goes on, though the table is full.
     fn has_room_for(&self, key: &[u8; 10], application: Application) -> bool {
         let has_its_share = self.held.get(&application).is_some_and(|held| held * self.held.len() as u64 >= MAX_KEYS);

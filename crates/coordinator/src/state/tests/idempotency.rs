@@ -292,3 +292,23 @@ fn attachments_are_bounded_and_go_with_their_pins() {
     state.close_pin(first);
     assert_eq!([first, second].map(|pin| attach(&mut state, pin)), [Err(ErrorKind::PinMissing), Ok(())]);
 }
+
+#[test]
+fn two_applications_that_send_the_same_keyed_request_in_one_epoch_each_get_a_task() {
+    use crate::{JobRequest, JobStep, NewJob, RunId};
+    let mut state = cluster();
+    let (digest, may_write, indexes, filter, renumbered) = Default::default();
+    let partner =
+        epochal_model::ApiKey { digest, may_write, indexes, filter, renumbered, application: "partner".into() };
+    state.change_key("partner".into(), Some(partner.into())).unwrap();
+    for application in [Application::named("partner"), Application::UNKNOWN] {
+        let (method, path, parameters, body, kind, description) = Default::default();
+        let request = Arc::new(JobRequest { method, path, parameters, body });
+        let new = Some(NewJob { kind, description, started: WallTime(0), rate: None, request, must_be_recorded: true });
+        let (bookmark, progress, answer, effect) = Default::default();
+        let step = JobStep { run: RunId(application.0.into()), bookmark, new, progress, answer, effect };
+        let key = IdempotencyKey::new(b"k", &[]).of_application(application);
+        state.keep_step(key, step, &mut Draft::default()).unwrap();
+    }
+    assert_eq!(state.jobs(None).len(), 2);
+}

@@ -187,8 +187,8 @@ impl Mapping {
 
 /// Has an index map the fields of some documents, without storing them.
 ///
-/// An `index` of a new id with an `if_seq_no` of 0 fails, but creates the index and the fields. It goes by the index's
-/// own templates, and takes no more than the right to write.
+/// An `index` with an `if_seq_no` of 0 fails. A gateway knows it by the form of its id, and still creates the index and the fields.
+/// That goes by the index's own templates, and takes no more than the right to write.
 fn show(gateways: &mut Gateways, index: &str, mut documents: Vec<Value>) -> Result<()> {
     let path = format!("/{}/_bulk", segment(index));
     while !documents.is_empty() {

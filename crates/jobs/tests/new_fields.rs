@@ -1,0 +1,99 @@
+//! A field gets its type from a document that is stored, whatever else happens to a write on its way.
+
+use crate::changes::shape;
+use crate::rig::{Rig, SECOND, for_seeds};
+use epochal_sim::{Condition, Shape};
+use futures::future::{join, join_all};
+use serde_json::{Value as Json, json};
+use tokio::time::sleep;
+
+async fn type_of(rig: &Rig<'_>, field: &str) -> Json {
+    rig.get("/shop/_mapping").await["shop"]["mappings"]["properties"][field]["type"].take()
+}
+
+/// The rival leaves at many moments, so that some fall between the rehearsal of the write and its epoch.
+#[test]
+fn a_write_that_loses_a_race_for_its_document_maps_nothing() {
+    for_seeds(2, shape, async |rig| {
+        rig.load("shop", 30).await;
+        let mut losses = [0; 2];
+        for id in 0..30 {
+            let (created, patched) = (format!("created{id}"), format!("patched{id}"));
+            let (create, patch) = (format!("PUT /shop/_create/new-{id}"), format!("POST /shop/_update/{id}"));
+            let races = [
+                (&created, &create, json!({&created: 2}), create.clone(), "{}"),
+                (&patched, &patch, json!({"doc": {&patched: 2}}), format!("DELETE /shop/_doc/{id}"), ""),
+            ];
+            for ((field, line, body, rival, rivals_body), losses) in races.into_iter().zip(&mut losses) {
+                let send = async |node, after: u32, line, body| {
+                    sleep(SECOND * after / 1000).await;
+                    rig.send(node, line, None, body).await.unwrap()
+                };
+                let body = body.to_string();
+                let ((status, answer), _) = join(send(0, 15, line, &body[..]), send(1, id, &rival, rivals_body)).await;
+                assert!([200, 201, 404, 409].contains(&status), "{answer}");
+                assert_eq!(type_of(rig, field).await.is_null(), status >= 400, "{field}: {answer}");
+                *losses += u32::from(status >= 400);
+            }
+        }
+        assert!(losses.iter().all(|&count| count > 0), "{losses:?}");
+    });
+}
+
+#[test]
+fn a_request_that_is_refused_as_a_whole_maps_nothing() {
+    let shape = || Shape::new(["gc dt"; 3]);
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let stopped = rig.cluster.impose(&rig.cluster.shape.having(|roles| roles.documents), &[Condition::Frozen]);
+        assert_eq!(rig.send(0, "POST /shop/_doc", None, r#"{"weight": 2}"#).await.unwrap().0, 503);
+        rig.cluster.lift(stopped);
+        rig.must("POST /shop/_doc", json!({"weight": 2.5})).await;
+        assert_eq!(type_of(rig, "weight").await, "float");
+    });
+}
+
+#[test]
+fn a_document_that_never_rests_still_takes_a_new_field() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let count = async |node| loop {
+            rig.send(node, "POST /shop/_update/0", None, r#"{"script": "ctx._source.n += 1"}"#).await;
+        };
+        tokio::select! {
+            biased;
+            _ = join_all([0, 1, 1, 2, 2].map(count)) => {}
+            answer = rig.send(0, "POST /shop/_update/0", None, r#"{"doc": {"weight": 2}}"#) => {
+                assert_eq!(answer.unwrap().0, 200)
+            }
+        }
+        assert_eq!(rig.get("/shop/_count?q=weight:2").await["count"], 1);
+    });
+}
+
+#[test]
+fn of_the_writes_whose_condition_fails_only_a_specimen_of_import_maps_its_fields() {
+    for_seeds(1, shape, async |rig| {
+        for (id, mapped) in [("7".into(), Json::Null), (format!("import-{:032x}", 7), json!("long"))] {
+            let line = format!("PUT /shop/_doc/{id}?if_seq_no=0&if_primary_term=1");
+            assert_eq!(rig.insist(&line, r#"{"weight": 2}"#).await.0, 409);
+            assert_eq!(type_of(rig, "weight").await, mapped);
+        }
+    });
+}
+
+#[test]
+fn an_update_by_a_query_keeps_the_fractions_of_a_new_field() {
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop", json!({"mappings": {"dynamic": false}})).await;
+        for (id, price) in [json!(10), json!(10), json!(10), json!(2.5)].into_iter().enumerate() {
+            rig.must(&format!("PUT /shop/_doc/{id}"), json!({"price": price})).await;
+        }
+        rig.must("PUT /shop/_mapping", json!({"dynamic": true})).await;
+        for (field, body) in [("price", json!({})), ("was", json!({"script": "ctx._source.was = ctx._source.price"}))] {
+            assert_eq!(rig.must("POST /shop/_update_by_query?scroll_size=2", body).await["updated"], 4);
+            let answer = rig.must("POST /shop/_search", json!({"aggs": {"sum": {"sum": {"field": field}}}})).await;
+            assert_eq!(answer["aggregations"]["sum"]["value"], 32.5, "{field}");
+        }
+    });
+}
