@@ -1,17 +1,23 @@
 //! Answers a search that has scripts, and decides whether a script's failure is that of the search.
 //!
 //! A pass tests its clauses in any order, and on dead versions too. So a script may fail for a candidate that another
-//! clause rules out, as `exists` does for a script that reads that field. Such a failure must not count. After any failure,
-//! each script is therefore tried among just the documents that reach it. If none fails there, the search is run again,
-//! and passes over the failures.
+//! clause rules out, as `exists` does for a script that reads that field. Such a failure must not count. A pass also skips
+//! matches that cannot reach the page, and a failure for one of those must count, or the plan would decide the answer.
+//!
+//! Each script is therefore first tried among just the documents that reach it. If none fails there, the search is run, and
+//! passes over the failures.
 
 use super::rewrite::{bare_search, holds_throughout};
 use super::{Groups, Searcher, nested, two_phase};
+use crate::order;
 use epochal_model::{
-    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, OnFailure, Query, ScoreMode, Search, SortBy,
-    WeightedFunction,
+    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, OnFailure, Query, ScoreMode, Search, Seq,
+    SortBy, SortKey, WeightedFunction,
 };
 use futures::future::{BoxFuture, FutureExt};
+
+/// A script's score is bounded by the cap of a product, which is above this. A page of such scores lets a pass skip matches.
+const LEAST_BOUND: f32 = 1e29;
 
 /// Whether a query has a script at its top.
 pub fn is_scripted(query: &Query) -> bool {
@@ -34,23 +40,30 @@ pub(super) fn search<'a>(
 }
 
 async fn run(searcher: &Searcher<'_, impl Groups>, search: &Search, on_failure: OnFailure) -> Result<Found, Error> {
-    let mut search = Search { query: afresh(&search.query, on_failure), ..search.clone() };
+    let mut search = Search { query: afresh(&search.query, on_failure, OnFailure::Match), ..search.clone() };
     for key in &mut search.sort {
         if let SortBy::Script(script) = &mut key.by {
             *script = script.again(on_failure);
         }
     }
-    match nested::has_levels(&search) {
-        true => searcher.search_with_levels(&search).await,
-        false => two_phase::search(searcher, &search).await,
+    run_as_it_is(searcher, &search).await
+}
+
+async fn run_as_it_is(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
+    match nested::has_levels(search) {
+        true => searcher.search_with_levels(search).await,
+        false => two_phase::search(searcher, search).await,
     }
 }
 
 async fn answer(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
-    let failure = match run(searcher, search, OnFailure::Stop).await {
-        Err(error) if error.kind == ErrorKind::Script => error,
-        outcome => return outcome,
-    };
+    if runs_on_every_match(search) {
+        match run(searcher, search, OnFailure::Stop).await {
+            Err(error) if error.kind == ErrorKind::Script => {}
+            Ok(found) if found.max_score >= Some(LEAST_BOUND) => {}
+            outcome => return outcome,
+        }
+    }
     let mut suspects = Vec::new();
     let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
     find_failing(&search.query, is_scored, 1.0, &mut Vec::new(), &mut suspects);
@@ -60,11 +73,39 @@ async fn answer(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result
         }
     }
     for failing in suspects {
-        if !run(searcher, &bare_search(failing, SortBy::Seq, 1), OnFailure::PassOver).await?.hits.is_empty() {
-            return Err(failure);
+        let newest = bare_search(failing, SortBy::Seq, 1);
+        if let Some(hit) = run(searcher, &newest, OnFailure::PassOver).await?.hits.first() {
+            return Err(failure_for(searcher, &newest.query, hit.seq).await);
         }
     }
     run(searcher, search, OnFailure::PassOver).await
+}
+
+/// Whether a search has one script, which alone gives the first key of its order. Nothing bounds that key, so no plan can skip
+/// a match, and a search that succeeds has met every failure.
+fn runs_on_every_match(Search { query, sort, .. }: &Search) -> bool {
+    let is_script = |key: &SortKey| matches!(key.by, SortBy::Script(_));
+    let gives_the_score = |scored: &FunctionScore| {
+        matches!(
+            scored.functions[..],
+            [WeightedFunction { filter: Query::All, function: Function::Script(_), weight: 1.0 }]
+        ) && (scored.boost_mode, scored.max_factor) == (BoostMode::Replace, f32::MAX)
+            && !are_in(&scored.query)
+    };
+    match query {
+        _ if sort.iter().skip(1).any(is_script) => false,
+        _ if sort.first().is_some_and(is_script) => !are_in(query),
+        Query::FunctionScore(scored) => order::is_led_by_score(sort) && gives_the_score(scored),
+        _ => false,
+    }
+}
+
+/// What a script says as it fails for a version that a query of failures has found.
+async fn failure_for(searcher: &Searcher<'_, impl Groups>, failing: &Query, seq: Seq) -> Error {
+    let stopping = afresh(failing, OnFailure::PassOver, OnFailure::Stop);
+    let search = bare_search(all_of(vec![Query::Versions(vec![(seq, 0.0)]), stopping]), SortBy::Seq, 1);
+    let outcome = run_as_it_is(searcher, &search).await;
+    outcome.err().unwrap_or_else(|| ErrorKind::Script.because("a script has failed for a document"))
 }
 
 fn all_of(filter: Vec<Query>) -> Query {
@@ -79,16 +120,16 @@ fn boosted(query: &Query, boost: f32) -> Query {
     if boost == 1.0 { query.clone() } else { Query::Boost(query.clone().into(), boost) }
 }
 
-/// A copy whose scripts have not run yet. One that looks for failures stays so.
-fn afresh(query: &Query, on_failure: OnFailure) -> Query {
-    let each = |queries: &[Query]| queries.iter().map(|query| afresh(query, on_failure)).collect();
+/// A copy whose scripts have not run yet. One that looks for failures gets `for_suspect`.
+fn afresh(query: &Query, on_failure: OnFailure, for_suspect: OnFailure) -> Query {
+    let each = |queries: &[Query]| queries.iter().map(|query| afresh(query, on_failure, for_suspect)).collect();
     let again = |it: &epochal_model::ScriptUse| {
-        it.again(if it.on_failure == OnFailure::Match { it.on_failure } else { on_failure })
+        it.again(if it.on_failure == OnFailure::Match { for_suspect } else { on_failure })
     };
     match query {
         Query::Script(script) => Query::Script(again(script)),
-        Query::Constant(inner) => Query::Constant(afresh(inner, on_failure).into()),
-        Query::Boost(inner, factor) => Query::Boost(afresh(inner, on_failure).into(), *factor),
+        Query::Constant(inner) => Query::Constant(afresh(inner, on_failure, for_suspect).into()),
+        Query::Boost(inner, factor) => Query::Boost(afresh(inner, on_failure, for_suspect).into(), *factor),
         Query::Best(options, others) => Query::Best(each(options), *others),
         Query::Bool(it) => Query::Bool(Bool {
             must: each(&it.must),
@@ -98,9 +139,9 @@ fn afresh(query: &Query, on_failure: OnFailure) -> Query {
             ..*it
         }),
         Query::FunctionScore(scored) => {
-            let mut scored = scored.with_query(afresh(&scored.query, on_failure));
+            let mut scored = scored.with_query(afresh(&scored.query, on_failure, for_suspect));
             for WeightedFunction { filter, function, .. } in &mut scored.functions {
-                *filter = afresh(filter, on_failure);
+                *filter = afresh(filter, on_failure, for_suspect);
                 if let Function::Script(script) = function {
                     *script = again(script);
                 }

@@ -12,6 +12,7 @@ mod marks;
 mod naive;
 mod random;
 mod robustness;
+mod scripts;
 mod shortcuts;
 mod threads;
 mod thrift;

@@ -1,5 +1,6 @@
 //! Searches by looking at every document. It shares no code with the engine or the analyzer.
 
+use super::scripts;
 use epochal_model::{
     Aggregated, Aggregation, Arithmetic, BoostMode, Bucket, BucketOrder, Curve, DistanceMode, FieldId, FieldKind,
     Found, Function, FunctionScore, Fuzzy, GeoPoint, Hit, LoosePhrase, Modifier, Origin, Query, Reading, Schema,
@@ -43,7 +44,7 @@ pub fn search(schema: &Schema, collection: &Collection, seq_nos: &BTreeMap<Seq, 
             SortBy::SeqNo => Some(Value::Number(naive.seq_no(id) as i64)),
             SortBy::Field(field, SortMode::Min) => fields[usize::from(field.0)].iter().min().cloned(),
             SortBy::Field(field, SortMode::Max) => fields[usize::from(field.0)].iter().max().cloned(),
-            SortBy::Script(_) => unreachable!("these searches have no scripts"),
+            SortBy::Script(ref script) => Some(Value::Number(number::from_f64(run(script, fields, 0.0)))),
             SortBy::Objects(_) => unreachable!("these documents have no nested objects"),
         });
         Hit { seq, slot: Slot::of(id), sort: values.collect() }
@@ -271,7 +272,7 @@ impl<'a> Naive<'a> {
             | Query::WeighedPhrase(_) => {
                 unreachable!("only the engine makes these")
             }
-            Query::Script(_) => unreachable!("these searches have no scripts"),
+            Query::Script(script) => run(script, fields, 0.0) == 1.0,
             Query::Nested(_) => unreachable!("these documents have no nested objects"),
             Query::Bool(clauses) => {
                 let scores = |queries: &'a [Query]| queries.iter().map(|query| self.score(query, boost, id, fields));
@@ -414,7 +415,7 @@ fn begins_with(text: &[&String], stretches: &[Stretch]) -> bool {
 
 fn combine(scored: &FunctionScore, score: f64, applying: &[&WeightedFunction], seq: Seq, fields: &Fields) -> f64 {
     let times = |a: f64, b: f64| (a * b).min(1e30);
-    let mut values = applying.iter().map(|it| times(value_of(&it.function, seq, fields), it.weight.into()));
+    let mut values = applying.iter().map(|it| times(value_of(&it.function, score, seq, fields), it.weight.into()));
     let weights: f64 = applying.iter().map(|it| f64::from(it.weight)).sum();
     let factor = match scored.score_mode {
         ScoreMode::Multiply => values.reduce(times),
@@ -436,7 +437,11 @@ fn combine(scored: &FunctionScore, score: f64, applying: &[&WeightedFunction], s
     }
 }
 
-fn value_of(function: &Function, seq: Seq, fields: &Fields) -> f64 {
+fn run(script: &epochal_model::ScriptUse, fields: &Fields, score: f64) -> f64 {
+    scripts::meaning(script)(numbers_of(fields, scripts::NUMBERS).into_iter().min(), f64::from(score as f32))
+}
+
+fn value_of(function: &Function, score: f64, seq: Seq, fields: &Fields) -> f64 {
     let random = |seed, bytes: &[u8]| (xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed) >> 40) as f64 / 16_777_216.0;
     let value = match *function {
         Function::Constant(value) => value,
@@ -477,7 +482,7 @@ fn value_of(function: &Function, seq: Seq, fields: &Fields) -> f64 {
         Function::Feature(..) | Function::ValueOfObject(..) | Function::DecayOfObject(..) => {
             unreachable!("these tests have no features or objects")
         }
-        Function::Script(_) => unreachable!("these searches have no scripts"),
+        Function::Script(ref script) => run(script, fields, score),
         Function::Random(None, seed) => random(seed, &seq.to_le_bytes()),
         Function::Random(Some(field), seed) => match fields[usize::from(field.0)].iter().min() {
             Some(Value::Number(number)) => random(seed, &number.to_le_bytes()),

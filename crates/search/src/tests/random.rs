@@ -1,12 +1,13 @@
 //! Random schemas, documents and searches, over a vocabulary so small that they often meet.
 
 use super::naive::Fields;
+use super::scripts;
 use crate::Limits;
 use epochal_compat::Since;
 use epochal_model::{
     Aggregation, Arithmetic, Bool, BoostMode, BucketOrder, Curve, Decay, DistanceMode, Field, FieldId, FieldKind,
-    Function, FunctionScore, Fuzzy, LoosePhrase, Modifier, Origin, Query, Schema, ScoreMode, Search, Slot, SortBy,
-    SortKey, SortMode, Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
+    Function, FunctionScore, Fuzzy, LoosePhrase, Modifier, Origin, Query, Schema, ScoreMode, ScriptResult, Search,
+    Slot, SortBy, SortKey, SortMode, Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
 };
 use fastrand::Rng;
 use std::collections::BTreeSet;
@@ -231,6 +232,7 @@ impl Random {
             2 => Query::TermRange(words, self.bound(), self.bound()),
             3 => Query::Numbers(numbers, (0..self.rng.usize(..30)).map(|_| self.number()).collect()),
             4 => Query::NumberRange(numbers, self.number() / 2, self.number()),
+            5 if self.rng.usize(..3) == 0 => Query::Script(scripts::script(scripts::FILTER.0, ScriptResult::Match)),
             5 => Query::Exists(self.field(|_| true)),
             6 => Query::Ids((0..self.pick(&[1, 4, 90])).map(|_| self.id()).collect()),
             7..16 => Query::Term(self.pick(&[words, FieldId(0)]), self.word()),
@@ -334,7 +336,8 @@ impl Random {
     fn function(&mut self) -> Function {
         let numbers = self.field(|field| field.kind == FieldKind::Long && field.doc_values);
         match self.rng.usize(..8) {
-            0 => Function::Constant(1.0),
+            0 if self.rng.bool() => Function::Constant(1.0),
+            0 => Function::Script(scripts::script(self.pick(&scripts::FORMULAS).0, ScriptResult::Score)),
             1 => Function::Random(self.rng.bool().then(|| self.field(|field| field.doc_values)), self.rng.u64(..)),
             2..5 => {
                 let modifiers = [Modifier::None, Modifier::Log10 { plus: 2 }, Modifier::Square, Modifier::Reciprocal];
