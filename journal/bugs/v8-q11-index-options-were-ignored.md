@@ -15,4 +15,10 @@ The tests are `a_text_without_frequencies_counts_each_word_once_and_still_has_it
 
 ## The cost
 
-Repeats still count in a text's length, so a text that has some scores lower than in OpenSearch. An older index needs its mapping sent again.
+An older index needs its mapping sent again.
+
+## Lengths
+
+That left repeats in a text's length. Now a field that is made with the option counts its distinct words, and has OpenSearch's scores. Positions are still indexed, so phrases work.
+A field that gets the option later, which OpenSearch refuses, keeps its lengths, since the field's total must lose just what each document added.
+The test is `the_length_of_a_text_without_frequencies_is_that_of_its_distinct_words`.

@@ -15,4 +15,10 @@ The test is `the_shingles_of_a_search_box_follow_each_synonym`.
 
 ## The cost
 
-Such a field has up to twice the clauses. Its triples still do not find a synonym of their middle word.
+Such a field has up to twice the clauses.
+
+## The middle word
+
+That left triples which did not find a synonym of their middle word. From cluster version 9, the coordinator marks each new field of shingles, and its documents follow each way too, as in OpenSearch.
+An older field must be reindexed for that. Trying every order of the synonyms in the search would have spared that, but not for a rule that goes one way, or a search analyzer without synonyms.
+A field whose filters make n-grams or shingles of their own keeps the old rule, since ten words at each position would give a thousand triples.

@@ -62,7 +62,7 @@ impl Lookup {
             source.as_deref().unwrap_or(if hides_source { &SourceFilter::Nothing } else { &SourceFilter::All });
         let mut documents = reader.get(&index, &self.ids, filter).await?;
         for document in &mut documents {
-            document.take_if(|document| document.routing.is_some() && document.routing.as_deref() != routing);
+            document.take_if(|document| !document.is_reached_by(routing));
         }
         if let Some(wanted) = *version
             && let Some(Document { id, version, .. }) = documents.iter().flatten().find(|it| it.version != wanted)

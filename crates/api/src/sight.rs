@@ -5,7 +5,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::{json, query};
 use epochal_gateway::Reader;
-use epochal_model::{Bool, Error, ErrorKind, Index, Pattern, Query, Schema};
+use epochal_model::{Alias, Bool, Error, ErrorKind, Index, Pattern, Query, Schema};
 use serde_json::Value as Json;
 use std::collections::BTreeSet;
 
@@ -22,6 +22,20 @@ pub fn parse_filter(name: &str, filter: Json) -> Result<String> {
             Err(Failure::illegal(format!("failed to parse [{name}]: {}", failure.reason)))
         }
         _ => Ok(text),
+    }
+}
+
+/// Refuses a new alias whose filter would fail every search of an index with this mapping.
+pub fn check_filter_fits(alias: &Alias, schema: &Schema, meter: Meter) -> Result<()> {
+    let Some(filter) = &alias.filter.0 else { return Ok(()) };
+    let scratch = meter.account.part();
+    let meter = Meter { hides_documents: false, ..meter.on(&scratch) };
+    meter.check_time()?;
+    match query::compile_filter(schema, None, json::parse_search(filter.as_bytes(), meter)?, meter) {
+        Err(failure) if !failure.is_of_whole_request() => {
+            Err(Failure::illegal(format!("failed to parse filter for alias [{}]: {}", alias.name, failure.reason)))
+        }
+        outcome => outcome.map(drop),
     }
 }
 

@@ -415,6 +415,11 @@ pub enum FieldOption {
     IndexPrefixes(u8, u8),
     /// A word counts once in a text's score, however often it is there. From cluster version 9.
     NoFrequencies,
+    /// A text's length is the number of its distinct words. The coordinator gives this to a field that is made with
+    /// `NoFrequencies`. One that gets that later cannot have it, since its stored lengths must be taken back as they were added.
+    CountsDistinctWords,
+    /// The shingles of documents follow each reading, as those of searches do. Likewise given to new fields from version 9 on.
+    FollowsReadings,
 }
 
 impl Field {
@@ -495,9 +500,18 @@ impl Field {
         }
     }
 
+    /// Adds those of the options of version 9 that apply to it. No document may have been indexed with it yet.
+    pub fn give_rules_of_version_9(&mut self) {
+        use FieldOption::{CountsDistinctWords, FollowsReadings, NoFrequencies};
+        self.options.retain(|option| !matches!(option, CountsDistinctWords | FollowsReadings));
+        self.options.extend(self.has(&NoFrequencies).then_some(CountsDistinctWords));
+        self.options.extend(matches!(self.variety(), Some(Variety::Shingles(_))).then_some(FollowsReadings));
+    }
+
     /// Leaves only the options that a client has given.
     pub fn forget_present_rules(&mut self) {
-        self.options.retain(|option| !matches!(option, FieldOption::EmptyIsNull | FieldOption::TakesDottedKeys));
+        use FieldOption::{CountsDistinctWords, EmptyIsNull, FollowsReadings, TakesDottedKeys};
+        self.options.retain(|it| !matches!(it, EmptyIsNull | TakesDottedKeys | CountsDistinctWords | FollowsReadings));
     }
 
     /// Whether a path leads into it, and is passed over. See [`FieldOption::TakesDottedKeys`].

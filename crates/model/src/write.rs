@@ -409,6 +409,11 @@ pub struct Document {
 }
 
 impl Document {
+    /// Whether a read with this routing finds it.
+    pub fn is_reached_by(&self, routing: Option<&str>) -> bool {
+        self.routing.is_none() || self.routing.as_deref() == routing
+    }
+
     /// Its `_epoch`: that of the client's write which made it.
     pub fn shown_epoch(&self) -> Epoch {
         self.original_epoch.0.unwrap_or(self.epoch)

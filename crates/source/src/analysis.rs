@@ -12,7 +12,7 @@ use crate::words::words_in;
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
-    ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, Head, Headed, Schema, Term, length,
+    ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, FieldOption, Head, Headed, Schema, Term, length,
 };
 use std::ops::Range;
 
@@ -319,6 +319,9 @@ impl Findings {
     #[inline(always)]
     fn add(&mut self, schema: &Schema, id: FieldId, field: &Field, text: &str, meter: &CostMeter) -> Result<(), Error> {
         match field.kind {
+            FieldKind::Text if field.indexed && field.has(&FieldOption::CountsDistinctWords) => {
+                self.add_distinct(id, Analyzer::of_documents(schema, field), text, meter)?
+            }
             FieldKind::Text if field.indexed => match Analyzer::of_documents(schema, field) {
                 analyzer if analyzer.is_standard() => self.add_words(id, text),
                 analyzer => self.add_tokens(id, analyzer, text, meter)?,
@@ -405,6 +408,20 @@ impl Findings {
         *self.lengths[usize::from(id.0)].get_or_insert(0) += words;
         self.overlaps.resize(self.overlaps.len().max(usize::from(id.0) + 1), 0);
         self.overlaps[usize::from(id.0)] += overlaps;
+        Ok(())
+    }
+
+    /// The same, but only words that the field has not had yet add to its length.
+    #[inline(never)]
+    fn add_distinct(&mut self, id: FieldId, analyzer: Analyzer, text: &str, meter: &CostMeter) -> Result<(), Error> {
+        let place = usize::from(id.0);
+        let (terms, length) = (self.terms.len(), self.lengths[place].unwrap_or(0));
+        match analyzer.is_standard() {
+            true => self.add_words(id, text),
+            false => self.add_tokens(id, analyzer, text, meter)?,
+        }
+        self.lengths[place] = Some(length + (self.terms.len() - terms) as u32);
+        self.overlaps.get_mut(place).into_iter().for_each(|overlaps| *overlaps = 0);
         Ok(())
     }
 

@@ -142,9 +142,11 @@ impl<'a> Likeness<'a> {
                 continue;
             }
             let mut item = Object::new("like", item)?;
-            let other = item.read("_index", json::string)?.map(|name| reader.open_index(&name)).transpose()?;
+            let name = item.read("_index", json::string)?;
+            let other = name.as_deref().map(|name| reader.open_index(name)).transpose()?;
             let other = other.as_deref().unwrap_or(index);
-            item.ignore(&["routing"]);
+            item.drop_default("routing", Json::Null);
+            let routing = item.read("routing", json::string)?;
             let given = item.take("doc");
             // As in OpenSearch, [fields] does not narrow a document that is spelt out.
             let fields = if given.is_some() { &fields_with_words(&index.schema) } else { &self.fields };
@@ -153,12 +155,15 @@ impl<'a> Likeness<'a> {
                 None => {
                     let id = json::string("_id", item.require("_id")?)?;
                     let found = reader
-                        .get_as_shown(other, std::slice::from_ref(&id), &SourceFilter::All)
-                        .await?
-                        .pop()
-                        .flatten();
+                        .look_up_source(
+                            (name.as_deref().unwrap_or(&other.name), other),
+                            &id,
+                            routing.as_deref(),
+                            &SourceFilter::All,
+                        )
+                        .await?;
                     sample.ids.insert(id);
-                    found.and_then(|document| document.source).unwrap_or_else(|| "{}".into())
+                    found.unwrap_or_else(|| "{}".into())
                 }
             };
             item.finish()?;

@@ -7,9 +7,9 @@ use crate::request::{Request, meter_of};
 use crate::warnings::Warnings;
 use crate::write::MAX_ROUTING_BYTES;
 use epochal_compat::ClusterVersion;
-use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
-use epochal_gateway::Reader;
+use epochal_gateway::{ReadOptions, Reader};
 use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value as Json, json};
@@ -21,6 +21,8 @@ const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
 const MAX_PATTERN_BYTES: usize = 1024;
 /// Likewise, of the filters of one request.
 const MAX_BYTES_OF_FILTERS: usize = 1 << 20;
+/// To compile a byte of a filter is like scanning so many.
+const WORK_FOR_A_BYTE: usize = 100;
 
 /// `POST /_aliases`: all of the actions happen in one epoch.
 pub async fn change(request: Request<'_>) -> Result<Reply> {
@@ -255,6 +257,33 @@ async fn submit(mut request: Request<'_>, mut changes: Vec<AliasChange>) -> Resu
             changes.iter_mut().filter_map(|it| if let AliasChange::Add(_, alias) = it { Some(alias) } else { None });
         drop_routings(added, request.warnings);
     }
-    request.gateway.change_aliases(changes, request.key_of_whole()?, request.deadline.left()).await?;
+    let key = request.key_of_whole()?;
+    match check_filters(&request, &changes).await {
+        Ok(()) => request.gateway.change_aliases(changes, key, request.deadline.left()).await?,
+        Err(failure) => indexes::refuse_unless_applied(&request, key, failure).await?,
+    }
     Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+async fn check_filters(request: &Request<'_>, changes: &[AliasChange]) -> Result<()> {
+    let filtered = &Vec::from_iter(changes.iter().filter_map(|change| match change {
+        AliasChange::Add(indexes, alias) if alias.filter.0.is_some() => Some((Pattern::new(indexes), alias)),
+        _ => None,
+    }));
+    // A field that was mapped after its alias may be at odds with the filter, and a restore must take that.
+    if filtered.is_empty() || request.is_restoring() {
+        return Ok(());
+    }
+    let check = |reader: Reader| async move {
+        let (indexes, meter) = (reader.indexes(), meter_of(&reader));
+        let work = filtered.iter().map(|(_, alias)| WORK_FOR_A_BYTE * alias.option_bytes() * indexes.len()).sum();
+        let outcome = meter.in_turn(work, || {
+            filtered.iter().try_for_each(|(pattern, alias)| {
+                let mut chosen = indexes.iter().filter(|index| pattern.fits(&index.name));
+                chosen.try_for_each(|index| crate::sight::check_filter_fits(alias, &index.schema, meter))
+            })
+        });
+        own_fault(outcome.and_then(|checked| checked))
+    };
+    request.read(ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() }, check).await?.value
 }

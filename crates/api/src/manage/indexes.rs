@@ -78,7 +78,10 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
             draft.has_prefixes &= template.has_prefixes;
             draft.fill_from(template, kind)?;
         }
-        draft.finish(gateway.copies(), rules, request.warnings)
+        let definition = draft.finish(gateway.copies(), rules, request.warnings)?;
+        let mut aliases = definition.aliases.iter().filter(|_| !request.is_restoring());
+        aliases.try_for_each(|alias| crate::sight::check_filter_fits(alias, &definition.schema, request.meter()))?;
+        Ok(definition)
     };
     match definition.await {
         Ok(Definition { sharding, schema, aliases, common_filters }) => {

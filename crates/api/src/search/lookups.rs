@@ -41,15 +41,17 @@ pub fn is_named(reader: &Reader, index: &Index, patterns: &[String]) -> Result<b
 async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
     let mut string = |key| json::string(key, options.require(key)?);
     let (index, id, path) = (string("index")?, string("id")?, string("path")?);
-    options.ignore(&["routing"]);
+    options.drop_default("routing", Json::Null);
+    let routing = options.read("routing", json::string)?;
     options.read("store", json::flag)?;
     options.finish()?;
     if path.len() > 1024 || path.contains('*') {
         return Err(Failure::illegal("the [path] of a lookup must be that of one field"));
     }
     let filter = SourceFilter::Paths { includes: vec![path.clone()], excludes: Vec::new() };
-    let found = reader.get_as_shown(&*indexes::find(reader, &index)?, &[id], &filter).await?.pop().flatten();
-    let Some(source) = found.and_then(|document| document.source) else { return Ok(Vec::new()) };
+    let found =
+        reader.look_up_source((&index, &*indexes::find(reader, &index)?), &id, routing.as_deref(), &filter).await?;
+    let Some(source) = found else { return Ok(Vec::new()) };
     // Each value is kept with what is left of the path.
     let (mut open, mut values) = (vec![(json::parse_search(&source, meter_of(reader))?, &path[..])], Vec::new());
     while let Some((value, rest)) = open.pop() {

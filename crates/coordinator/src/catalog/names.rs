@@ -183,12 +183,13 @@ impl Catalog {
             return Ok(&entry.index);
         }
         let linked = self.aliases_at(epoch).filter(|(alias, _)| alias.name == name);
-        match Vec::from_iter(linked.filter_map(|(_, id)| self.entry(id)))[..] {
-            [] => Err(Error::no_such_index(name)),
-            [entry] => Ok(&entry.index),
+        // A pinned epoch keeps the links of an index that has been dropped since.
+        match Vec::from_iter(linked.map(|(_, id)| self.entry(id)))[..] {
+            [] | [None] => Err(Error::no_such_index(name)),
+            [Some(entry)] => Ok(&entry.index),
             ref several => Err(ErrorKind::IllegalArgument.because(format!(
                 "alias [{name}] has more than one index associated with it [{}], can't execute a single index op",
-                Vec::from_iter(several.iter().map(|entry| entry.index.name.as_str())).join(", ")
+                Vec::from_iter(several.iter().flatten().map(|entry| entry.index.name.as_str())).join(", ")
             ))),
         }
     }

@@ -136,6 +136,9 @@ impl State {
         if self.roster.cluster_version >= ClusterVersion::V7 {
             new.iter_mut().for_each(Field::give_present_rules);
         }
+        if self.roster.cluster_version >= ClusterVersion::V9 {
+            new.iter_mut().for_each(Field::give_rules_of_version_9);
+        }
     }
 
     fn check_room_to_grow(&self, before: usize, after: usize, limits: Limits) -> Result<(), Error> {
@@ -294,10 +297,12 @@ impl State {
         };
         let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
         for id in &dropped {
+            let keeps_links = self.roster.cluster_version >= ClusterVersion::V9;
             // Each edit raises the catalog's version, which members of the last release must count alike.
             let catalog = self.prune_catalog();
             catalog.entries.retain(|entry| entry.index.id != *id);
-            catalog.links.retain(|link| link.index != *id);
+            // A pin that does not keep the index still needs to know what each alias stood for.
+            catalog.links.retain(|link| keeps_links || link.index != *id);
             catalog.conversions.0.remove(id);
             self.next_seqs.remove(id);
         }

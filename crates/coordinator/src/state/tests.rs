@@ -198,6 +198,34 @@ fn a_point_in_time_keeps_another_index_only_if_it_has_named_that() {
 }
 
 #[test]
+fn an_alias_of_a_pinned_epoch_does_not_come_to_mean_the_index_that_is_left() {
+    let (mut state, minute) = (cluster(), Duration::from_secs(60));
+    for (number, name) in [(1, "old"), (2, "new")] {
+        let aliases = ["both".into(), format!("only-{name}")].map(|name| epochal_model::Alias::new(name, None));
+        decide(
+            &mut state,
+            number,
+            Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), aliases.into()),
+        );
+    }
+    let (index, others, holder) = ("things".into(), Since(Some(Vec::new())), Since(None));
+    decide(
+        &mut state,
+        3,
+        Intent::OpenPointInTime { index, keep_alive: 9 * minute, token: 7, now: WallTime(0), others, holder },
+    );
+    let epoch = state.sealed;
+    assert!(state.renew(Pin { epoch, token: 7 }, 9 * minute));
+    decide(&mut state, 4, Intent::DeleteIndex("old".into()));
+    assert_eq!(pass(&mut state, minute).dropped.len(), 1);
+    let refusal = |name| state.catalog.index_at(name, epoch).err().map(|error| error.kind);
+    assert_eq!(refusal("both"), Some(ErrorKind::IllegalArgument));
+    assert_eq!(refusal("only-old"), Some(ErrorKind::IndexNotFound));
+    (0..3).for_each(|_| drop(pass(&mut state, 9 * minute)));
+    assert_eq!(state.catalog.links.len(), 2);
+}
+
+#[test]
 fn dropping_an_index_raises_the_catalogs_version_by_one_as_in_the_last_release() {
     let mut state = cluster();
     decide(&mut state, 1, Intent::DeleteIndex("things".into()));

@@ -174,7 +174,7 @@ impl Compiler<'_> {
     pub(super) fn in_text(&mut self, field: FieldId, text: String, wanted: &Wanted) -> Result<Query> {
         let analyzer = wanted.analyzer_for(self.schema, field)?;
         let query = self.analyzed(field, analyzer, &text, wanted)?;
-        // A document's shingles join even the words that its analyzer has added, so they may be of either kind.
+        // In an older field, a document's shingles join even the words that its analyzer has added. They may be of either kind.
         let Some(other) = analyzer.following_readings() else { return Ok(query) };
         Ok(match self.analyzed(field, other, &text, wanted)? {
             other if other == query || other == wanted.without_words() => query,

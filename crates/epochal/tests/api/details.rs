@@ -46,11 +46,13 @@ fn the_shingles_of_a_search_box_follow_each_synonym() {
         ("title._3gram", "sofa bed", "or", ""),
         ("title._2gram", "tv stand", "or", "34"),
         ("both._2gram", "sofa bed", "and", "01"),
+        ("both._3gram", "grey sofa bed", "and", "01"),
+        ("both._3gram", "grey couch bed", "or", "01"),
+        ("both._2gram", "couch sofa", "or", ""),
     ] {
         let query = json!({"match": {field: {"query": text, "operator": operator}}});
         assert_eq!(found(&server.client(), query.clone()), expected, "{query}");
     }
-    assert!(found(&server.client(), json!({"match": {"both._3gram": "grey sofa bed"}})).contains('0'));
 }
 
 #[test]
@@ -67,9 +69,33 @@ fn a_text_without_frequencies_counts_each_word_once_and_still_has_its_phrases() 
         assert_eq!(ids(&client.post("/shop/_search", json!({"query": query})).ok()), ["1", "0"]);
     }
     assert_eq!(found(&client, json!({"match_phrase": {"title": "oak oak table"}})), "0");
-    client.put("/shop/_doc/2", json!({"title": "oak elm elm elm table lamp"})).ok();
+    client.put("/shop/_doc/2", json!({"title": "oak elm elm elm elm lamp"})).ok();
     let answer = client.get("/shop/_search?q=title:oak").ok();
     assert_eq!(hits(&answer)[1]["_score"], hits(&answer)[2]["_score"]);
+}
+
+#[test]
+fn the_length_of_a_text_without_frequencies_is_that_of_its_distinct_words() {
+    let title = json!({"type": "text", "index_options": "docs"});
+    let fields = json!({"title": title, "stems": {"type": "text", "index_options": "docs", "analyzer": "english"},
+        "once": {"type": "text"}, "part": {"type": "nested", "properties": {"title": title}}});
+    let document = |(it, once)| json!({"title": it, "stems": it, "part": {"title": it}, "once": once});
+    let texts = [
+        (["oak oak oak", "oak table"], "oak table"),
+        (["oak elm", "lamp"], "oak elm lamp"),
+        (["ash ash", "ash"], "ash"),
+    ];
+    let (_server, client) = shop_of(fields.clone(), texts.map(document));
+    client.put("/shop/_mapping", json!({"properties": fields})).ok();
+    client.delete("/shop/_doc/2").ok();
+    let scores = |query: Value| {
+        let answer = client.post("/shop/_search", json!({"query": query})).ok();
+        Vec::from_iter(hits(&answer).iter().map(|hit| [hit["_id"].clone(), hit["_score"].clone()]))
+    };
+    let oak = |field: &str| json!({"match": {field: "oak"}});
+    for query in [oak("title"), oak("stems"), json!({"nested": {"path": "part", "query": oak("part.title")}})] {
+        assert_eq!(scores(query), scores(oak("once")));
+    }
 }
 
 #[test]
@@ -269,4 +295,22 @@ fn pages_of_addresses_keep_the_order_that_older_gateways_have_until_version_9() 
     let composite = json!({"sources": [{"h": {"terms": {"field": "host"}}}], "after": {"h": "10.0.0.1"}});
     let answer = server.client().post("/shop/_search", json!({"aggs": {"a": {"composite": composite}}})).ok();
     assert_eq!(answer["aggregations"]["a"]["after_key"]["h"], "9.0.0.1");
+}
+
+#[test]
+fn an_alias_is_refused_a_filter_that_does_not_fit_the_mapping() {
+    let (_server, client) = shop();
+    let unfit = json!({"filter": {"term": {"price": "cheap"}}});
+    let mappings = json!({"properties": {"price": {"type": "long"}}});
+    let add = |alias: &str, filter: &Value| json!({"add": {"index": "sh*", "alias": alias, "filter": filter}});
+    let unmapped = add("fits", &json!({"term": {"unmapped": "cheap"}}));
+    for reply in [
+        client.put("/shop/_alias/cheap", unfit.clone()),
+        client.post("/_aliases", json!({"actions": [unmapped, add("cheap", &unfit["filter"])]})),
+        client.put("/other", json!({"mappings": mappings, "aliases": {"cheap": unfit}})),
+    ] {
+        refused(reply, 400, "illegal_argument_exception", "failed to parse filter for alias [cheap]");
+    }
+    assert_eq!(client.get("/_alias").ok(), json!({"shop": {"aliases": {}}}));
+    client.post("/_aliases", json!({"actions": [unmapped]})).ok();
 }

@@ -76,3 +76,28 @@ fn what_version_8_does_not_obey_gets_a_warning_until_the_upgrade_is_finished() {
     }
     assert_still_serves(&client);
 }
+
+#[test]
+fn a_query_finds_the_document_that_it_names_just_as_a_get_would() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({"title": "oak"})).ok();
+    client
+        .put("/lists", json!({"mappings": {"_routing": {"required": true}}, "aliases": {"ann": {"routing": "7"}}}))
+        .ok();
+    client.put("/ann/_doc/liked", json!({"title": "oak"})).ok();
+    for (index, routing, expected) in
+        [("lists", Some("7"), Some(1)), ("ann", None, Some(1)), ("lists", Some("8"), Some(0)), ("lists", None, None)]
+    {
+        let like = json!({"_index": index, "_id": "liked", "routing": routing});
+        for query in [
+            json!({"terms": {"title": {"index": index, "id": "liked", "path": "title", "routing": routing}}}),
+            json!({"more_like_this": {"fields": ["title"], "like": like, "min_term_freq": 1, "min_doc_freq": 1}}),
+        ] {
+            let reply = client.post("/shop/_search", json!({"query": query}));
+            match expected {
+                Some(count) => assert_eq!(hits(&reply.ok()).len(), count, "{query}"),
+                None => drop(refused(reply, 400, "routing_missing_exception", "lists")),
+            }
+        }
+    }
+}

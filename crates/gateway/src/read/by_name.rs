@@ -3,7 +3,8 @@
 //! The cluster's own reads, such as a backup's, go on in a closed index. So it is the endpoints that ask.
 
 use super::{Kind, Reader};
-use epochal_model::{Error, ErrorKind, FillToken, Index};
+use bytes::Bytes;
+use epochal_model::{Error, ErrorKind, FillToken, Index, SourceFilter};
 use std::sync::Arc;
 
 impl Reader {
@@ -39,6 +40,19 @@ impl Reader {
         let of_alias =
             (name != index.name).then(find).flatten().and_then(|(alias, _)| alias.index_routing.0.as_deref());
         routing(name, index, of_alias, given)
+    }
+
+    /// The source of a document that a query names, if a get with the same routing would find it.
+    pub async fn look_up_source(
+        &self,
+        (name, index): (&str, &Index),
+        id: &str,
+        routing: Option<&str>,
+        filter: &SourceFilter,
+    ) -> Result<Option<Bytes>, Error> {
+        let routing = self.routing(name, index, routing)?;
+        let found = self.get_as_shown(index, &[id.into()], filter).await?.pop().flatten();
+        Ok(found.filter(|document| document.is_reached_by(routing)).and_then(|document| document.source))
     }
 }
 

@@ -60,7 +60,7 @@ pub struct Analyzer<'a> {
     rules: AnalysisRules,
     /// Unless it is 0, what the filters give is then joined into shingles of just so many words.
     shingles: u8,
-    /// Whether those follow each reading of the text. Otherwise they join the words in a row, as they do in a document.
+    /// Whether those follow each reading of the text. Otherwise they join the words in a row, as in the documents of older fields.
     follows_readings: bool,
 }
 
@@ -121,7 +121,15 @@ impl<'a> Analyzer<'a> {
     #[inline]
     fn for_field(self, field: &Field) -> Analyzer<'a> {
         match field.variety() {
-            Some(Variety::Shingles(shingles)) => Analyzer { shingles, ..self },
+            Some(Variety::Shingles(shingles)) => {
+                // These give a position so many words that the ways through them would be too many to index.
+                let is_dense =
+                    |filter: &WordFilter| matches!(filter, WordFilter::Grams { .. } | WordFilter::Shingles(_));
+                let follows_readings = field.has(&epochal_model::FieldOption::FollowsReadings)
+                    && !self.adds_no_words()
+                    && !self.filters.iter().any(is_dense);
+                Analyzer { shingles, follows_readings, ..self }
+            }
             _ => self,
         }
     }

@@ -1,4 +1,4 @@
-//! The shingles of a search in a `search_as_you_type`, whose text may have several readings.
+//! The shingles of a `search_as_you_type`, whose text may have several readings.
 
 use super::filters::Run;
 use super::tokenizers::ADDED_WORD_COST;

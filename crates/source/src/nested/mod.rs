@@ -243,6 +243,8 @@ impl Recorder<'_> {
         numbers.sort_unstable();
         terms.sort_unstable();
         terms.dedup();
+        let counts_distinct = field.has(&epochal_model::FieldOption::CountsDistinctWords);
+        let (words, positions) = if counts_distinct { (terms.len(), terms.len() as u32) } else { (words, positions) };
 
         let mut bytes = Vec::new();
         let tag = match field.kind {
