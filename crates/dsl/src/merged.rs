@@ -5,14 +5,19 @@
 //!
 //! Which buckets of a `terms` are shown is known only from the sum. So if one has aggregations inside it, a round of searches
 //! first chooses its buckets, and the next fills just those.
+mod histograms;
+
+pub use histograms::SPAN;
+
 use crate::exact::Exact;
 use crate::failure::{Failure, Result};
 use crate::json;
+use crate::meter::Meter;
 use epochal_model::{Field, FieldKind, Index, Variety, number};
 use serde_json::{Map, Value as Json, json};
 use std::cell::Cell;
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The option of a `terms` that lists the keys of the only buckets to fill. No client can give it.
@@ -38,6 +43,7 @@ struct Asked<'a> {
     inner: Vec<Asked<'a>>,
     /// The keys that a `terms` shows in any bucket around it, once they are known.
     chosen: Option<BTreeMap<Key, Json>>,
+    gaps: Option<histograms::Gaps>,
 }
 
 /// The key of a bucket, whatever type an index gives it.
@@ -60,8 +66,8 @@ enum Criterion<'a> {
 }
 
 /// What all parts of one sum share.
-#[derive(Default)]
-struct Sum {
+struct Sum<'m> {
+    meter: Meter<'m>,
     typed_keys: bool,
     /// Those that it shows so far.
     buckets: Cell<usize>,
@@ -95,8 +101,8 @@ impl<'a> Merger<'a> {
     }
 
     /// Otherwise adds it up, and tells how many buckets the sum has.
-    pub fn add_up(&self, parts: &[&Json], typed_keys: bool) -> Result<(Json, usize)> {
-        let sum = Sum { typed_keys, ..Sum::default() };
+    pub fn add_up(&self, parts: &[&Json], typed_keys: bool, meter: Meter) -> Result<(Json, usize)> {
+        let sum = Sum { meter, typed_keys, buckets: Cell::new(0) };
         Ok((self.0.iter().map(|asked| asked.member(parts, &sum)).collect::<Result<_>>()?, sum.buckets.get()))
     }
 }
@@ -123,14 +129,14 @@ impl<'a> Asked<'a> {
             .find(|(key, options)| options.is_object() && !["aggs", "aggregations", "meta"].contains(&key.as_str()));
         let (kind, options) =
             given.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a type")))?;
-        if options.get(CHOSEN).is_some() {
-            return Err(Failure::malformed(format!("[{kind}] does not support [{CHOSEN}]")));
+        if let Some(own) = [CHOSEN, SPAN].into_iter().find(|own| options.get(own).is_some()) {
+            return Err(Failure::malformed(format!("[{kind}] does not support [{own}]")));
         }
         let field = options["field"].as_str().filter(|_| options.get("script").is_none());
         let field = field.and_then(|name| field_among(indexes, name));
         let inner = definition.get("aggs").or(definition.get("aggregations"));
         let inner = inner.map(|all| Merger::new(all, indexes)).transpose()?.map_or(Vec::new(), |all| all.0);
-        Ok(Asked { name, definition, kind, options, field, inner, chosen: None })
+        Ok(Asked { name, definition, kind, options, field, inner, chosen: None, gaps: None })
     }
 
     fn count(&self, key: &str, usual: u64) -> Result<u64> {
@@ -303,7 +309,11 @@ impl<'a> Asked<'a> {
             "max" => Some(f64::NEG_INFINITY),
             _ => None,
         };
-        let value = self.add_up(&self.answers(around).1, &Sum::default())?[member].as_f64().or(of_none);
+        let whole = Sum { meter: Meter::unlimited(), typed_keys: false, buckets: Cell::new(0) };
+        let parts = self.answers(around).1;
+        let sum =
+            if member == "doc_count" { json!({member: total(&parts, member)}) } else { self.add_up(&parts, &whole)? };
+        let value = sum[member].as_f64().or(of_none);
         Ok(value.map(|value| Key(Some(Exact::decode(FieldKind::Double, number::from_f64(value + 0.0))), String::new())))
     }
 
@@ -373,7 +383,7 @@ impl<'a> Asked<'a> {
         Ok(match (self.kind, parts.first().and_then(|first| first["buckets"].as_object())) {
             ("terms", _) => json!({"doc_count_error_upper_bound": 0, "sum_other_doc_count": others, "buckets": sums}),
             (kind, _) if SINGLE_BUCKETS.contains(&kind) => sums.remove(0),
-            (kind, _) if HISTOGRAMS.contains(&kind) => self.histogram(parts, sums)?,
+            (kind, _) if HISTOGRAMS.contains(&kind) => self.histogram(parts, sums, whole)?,
             (_, Some(keyed)) => json!({"buckets": Json::from_iter(keyed.keys().zip(sums))}),
             (_, None) => json!({"buckets": sums}),
         })
@@ -389,25 +399,5 @@ impl<'a> Asked<'a> {
             bucket.extend([asked.member(parts, whole)?]);
         }
         Ok(bucket.into())
-    }
-
-    fn histogram(&self, parts: &[&Json], sums: Vec<Json>) -> Result<Json> {
-        let (name, least) = (self.name, self.min_count()?);
-        let ends = |part: &&Json| {
-            buckets(part).first().zip(buckets(part).last()).map(|(a, b)| (a["key"].clone(), b["key"].clone()))
-        };
-        let spans = Vec::from_iter(parts.iter().filter_map(ends));
-        let is_reached =
-            |first: &Json| spans.iter().any(|(a, b)| compare(a, first).is_lt() && compare(b, first).is_ge());
-        let starts =
-            BTreeSet::from_iter(spans.iter().filter(|(first, _)| !is_reached(first)).map(|(it, _)| it.to_string()));
-        // No index would tell of the empty buckets between its own and another's.
-        if least == 0 && starts.len() > 1 || parts.iter().any(|part| part["buckets"].is_object()) {
-            return Err(Failure::illegal(format!(
-                "[{name}] is over several indexes, so it cannot be [keyed], and where their values lie apart it needs \
-                 [extended_bounds] or a [min_doc_count] of 1"
-            )));
-        }
-        Ok(json!({"buckets": sums}))
     }
 }

@@ -97,6 +97,16 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
         }
     }
 
+    if let Some(merger) = merger.as_mut().filter(|merger| merger.has_histogram())
+        && let Some(gaps) = merge(&parts, meter.on(&meter.account.part()), |parts| merger.find_gaps(parts))?
+    {
+        let empty = run_on(reader, &of_each.with_size(0).with_aggregations(gaps), indexes[0].clone()).await?;
+        merge(text_of(&empty.aggregations).as_slice(), meter, |answers| {
+            answers.iter().for_each(|answer| merger.fill_gaps(answer));
+            Ok(())
+        })?;
+    }
+
     let order =
         orders.first().cloned().map_or_else(|| Order::parse(&Schema::default(), None, Vec::new(), meter), Ok)?;
     let limit = of_each.count_up_to.unwrap_or(0);
@@ -104,7 +114,8 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     let page = rows.into_iter().take(of_each.size()).skip(from);
     let aggregations = merger.filter(|_| !parts.is_empty()).map(|merger| {
         merge(&parts, meter, |parts| {
-            let [(plain, buckets), (typed, _)] = [merger.add_up(parts, false)?, merger.add_up(parts, true)?];
+            let [(plain, buckets), (typed, _)] =
+                [merger.add_up(parts, false, meter)?, merger.add_up(parts, true, meter)?];
             check_buckets(buckets).map(|()| [plain, typed])
         })
     });

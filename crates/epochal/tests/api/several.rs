@@ -157,3 +157,32 @@ fn only_the_buckets_that_are_shown_count_against_the_limits() {
         assert_same_facet(&server.client(), json!({"terms": {"field": "brand", "size": 5}, "aggs": {"b": inner}}));
     }
 }
+
+#[test]
+fn histograms_have_the_empty_buckets_between_the_indexes_and_can_be_keyed() {
+    let server = Server::start();
+    let fields = json!({"price": "double", "sold": "date", "brand": "keyword",
+        "offers": {"type": "nested", "properties": {"price": {"type": "double"}}}});
+    let part = |month: u32| {
+        let sale = |day: u32| {
+            let price = f64::from(month * 10 + day) / 10.0;
+            json!({"price": price, "sold": format!("2025-0{month}-0{day}"), "brand": day * month % 4, "offers": {"price": price}})
+        };
+        (fields.clone(), [1, 2, 5].map(sale).into())
+    };
+    load(&server.client(), fields.clone(), &[1, 3, 4].map(part));
+    let inner = json!({"mean": {"avg": {"field": "price"}}, "brands": {"terms": {"field": "brand"}},
+        "cheap": {"range": {"field": "price", "ranges": [{"to": 2}]}}});
+    for keyed in [false, true] {
+        let prices = |field| json!({"field": field, "interval": 0.3, "offset": 0.1, "keyed": keyed});
+        let days = json!({"field": "sold", "calendar_interval": "day", "offset": "-3d", "time_zone": "Europe/Paris", "keyed": keyed});
+        for histogram in
+            [json!({"histogram": prices("price"), "aggs": inner}), json!({"date_histogram": days, "aggs": inner})]
+        {
+            assert_same_facet(&server.client(), json!({"terms": {"field": "brand"}, "aggs": {"b": histogram}}));
+            assert_same_facet(&server.client(), histogram);
+        }
+        let of_offers = json!({"histogram": prices("offers.price"), "aggs": {"c": {"reverse_nested": {}}}});
+        assert_same_facet(&server.client(), json!({"nested": {"path": "offers"}, "aggs": {"b": of_offers}}));
+    }
+}

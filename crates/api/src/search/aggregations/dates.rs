@@ -57,6 +57,10 @@ impl Dates {
         if !extent.is_sorted() {
             return Err(Failure::illegal("[extended_bounds] has its [max] below its [min]"));
         }
+        if let Some(keys) = options.read(epochal_dsl::merged::SPAN, json::array)? {
+            extent = keys.iter().take(2).filter_map(|key| key.as_i64()).collect();
+            extent.sort_unstable();
+        }
         super::allow_order_by_key(options);
         let keyed = options.read("keyed", json::flag)?.unwrap_or(false);
         Ok(Dates { field: id, calendar, min_count, extent, keyed, is_spelled })
