@@ -52,4 +52,4 @@ Elsewhere they count as in OpenSearch, so a `match` for `704-25-3 door` still fi
 
 With filters that drop words, the hits of 89 of `graphs.py`'s 1,200 searches differ. Of the 36 that were read in an earlier run, most were a text that misses itself
 in OpenSearch, or a phrase that finds a sibling there. Without such filters, 2 of 4,000 differ. Both are phrases of several article numbers. In one, Lucene lets two
-words of a phrase with a `slop` share a position. The other has a prefix, and only we have a hit.
+words of a phrase with a `slop` share a position. The other has a prefix, and only we have a hit, [which is right](v8-k16-a-hit-that-only-we-had.md).

@@ -11,6 +11,7 @@ import sys
 from urllib.parse import urlparse
 
 from corpus import ACCENTED, ANALYSIS, FIELDS, Corpus
+from extras import FILTERS, PARTS, ExtraSearches, SearchesOfSeveral
 from nested import NestedSearches
 from searches import Searches
 
@@ -119,15 +120,26 @@ def write(epochal, opensearch, corpus, ids, documents):
     opensearch.bulk("listings", [it for key, source in documents.items() for it in ({"index": {"_id": key}}, source)])
 
 
+def share_out(server, documents):
+    """Deals the documents out to several indexes, and gives those and the whole their aliases."""
+    for place, part in enumerate(PARTS):
+        server.create(part, 1)
+        share = list(documents.items())[place :: len(PARTS)]
+        server.bulk(part, [it for key, source in share for it in ({"index": {"_id": key}}, source)])
+    for name, query in FILTERS.items():
+        for indexes, alias in ("listings", name), ("part-*", f"{name}-parts"):
+            assert server.send("PUT", f"/{indexes}/_alias/{server.prefix}{alias}", {"filter": query})["acknowledged"]
+
+
 def is_whole(highlight):
     return highlight.get("number_of_fragments") == 0 and highlight.get("order") != "score"
 
 
-def recount(opensearch, search):
+def recount(opensearch, search, target):
     """OpenSearch takes short cuts to some totals, and two of them are wrong. Its list of hits takes none."""
     query = {"bool": {"filter": [search["query"], search.get("post_filter", {"match_all": {}})]}}
-    page, count = {"query": query, "size": 10000, "_source": False, "sort": ["_doc"]}, 0
-    while hits := opensearch.search("listings", page)["hits"]["hits"]:
+    page, count = {"query": query, "size": 10000, "_source": False, "sort": ["_index", "_doc"]}, 0
+    while hits := opensearch.search(target, page)["hits"]["hits"]:
         count += len(hits)
         page["search_after"] = hits[-1]["sort"]
     return count
@@ -140,10 +152,10 @@ def total(search, count):
     return {"value": count, "relation": "eq"} if limit is True or count <= limit else {"value": limit, "relation": "gte"}
 
 
-def compare_search(epochal, opensearch, search, tally):
+def compare_search(epochal, opensearch, search, tally, target="listings"):
     # Once it may stop counting, OpenSearch skips some of the best hits of a `dis_max` or a `function_score`.
     thorough = search | {"track_total_hits": True}
-    ours, theirs = epochal.search("listings", search), opensearch.search("listings", thorough)
+    ours, theirs = epochal.search(target, search), opensearch.search(target, thorough)
     if "error" in ours or "error" in theirs:
         return difference(ours.get("error"), theirs.get("error"), "error")
     hits = ours["hits"]["hits"]
@@ -155,7 +167,7 @@ def compare_search(epochal, opensearch, search, tally):
     count = theirs["hits"]["total"]["value"]
     if ours["hits"].setdefault("total") != total(search, count):
         tally["whose total OpenSearch had to recount"] += 1
-        count = recount(opensearch, search)
+        count = recount(opensearch, search, target)
     theirs["hits"]["total"] = total(search, count)
     if hits and "sort" not in search:
         # Ties fall in another order. So the scores must be the same place by place, and each hit what it is there.
@@ -164,7 +176,7 @@ def compare_search(epochal, opensearch, search, tally):
             return unlike
         wanted = [{"ids": {"values": [hit["_id"] for hit in hits]}}, search.get("post_filter", {"match_all": {}})]
         same_hits = thorough | {"from": 0, "size": len(hits), "aggs": {}, "post_filter": {"bool": {"filter": wanted}}}
-        by_id = {hit["_id"]: hit for hit in opensearch.search("listings", same_hits)["hits"]["hits"]}
+        by_id = {hit["_id"]: hit for hit in opensearch.search(target, same_hits)["hits"]["hits"]}
         theirs["hits"]["hits"] = [by_id.pop(hit["_id"], None) for hit in hits]
     is_by_distance = "_geo_distance" in str(search.get("sort"))
     for our_hit, their_hit in zip(hits, theirs["hits"]["hits"]) if is_by_distance else []:
@@ -176,15 +188,15 @@ def compare_search(epochal, opensearch, search, tally):
         # Java finds sentences and words by rules of its own, so fragments may end elsewhere. The marks may not differ.
         tally["with a fragment cut elsewhere"] += 1
         whole = search | {"highlight": search["highlight"] | {"number_of_fragments": 0, "order": "none"}}
-        return compare_search(epochal, opensearch, whole, tally)
+        return compare_search(epochal, opensearch, whole, tally, target)
     if hits and "sort" in search and not {"search_after", "collapse"} & set(search) and not unlike and not is_by_distance:
-        return compare_search(epochal, opensearch, search | {"from": 0, "search_after": hits[-1]["sort"]}, tally)
+        return compare_search(epochal, opensearch, search | {"from": 0, "search_after": hits[-1]["sort"]}, tally, target)
     return unlike
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--epochal", required=True, help="a URL; its indexes `listings` and `words` are replaced")
+    parser.add_argument("--epochal", required=True, help="a URL; its indexes `listings`, `part-*` and `words` are replaced")
     parser.add_argument("--opensearch", required=True, help="likewise, and `edited`")
     parser.add_argument("--prefix", default="", help="for the names of those indexes, so that runs can share servers")
     parser.add_argument("--seed", type=int, default=1)
@@ -211,9 +223,14 @@ def main():
         for unlike in write(epochal, opensearch, corpus, options.documents, documents):
             note("checks of writes", unlike)
         plain, nested = Searches(corpus, documents), NestedSearches(corpus, documents)
+        others = [kind(corpus, documents, options.prefix) for kind in (ExtraSearches, SearchesOfSeveral)]
+        for server in epochal, opensearch:
+            share_out(server, documents)
         for _ in range(options.searches):
-            search = (nested if corpus.rng.random() < options.nested else plain).search()
-            note("searches", compare_search(epochal, opensearch, search, tally), search)
+            searches = nested if corpus.rng.random() < options.nested else corpus.rng.choice([plain, *others])
+            target, search = searches.target(), searches.search()
+            tally["of several indexes"] += "part" in target
+            note("searches", compare_search(epochal, opensearch, search, tally, target), [target, search])
     disagreements = tally.pop("disagreements", 0)
     print(", ".join(f"{count} {what}" for what, count in tally.items()) + f": {disagreements} disagreements")
     return 1 if disagreements else 0

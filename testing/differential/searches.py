@@ -18,6 +18,9 @@ class Searches:
         """Each option, by that chance, with one of its values."""
         return {name: self.rng.choice(values) for name, values in options.items() if self.rng.random() < chance}
 
+    def target(self):
+        return "listings"
+
     def search(self):
         if self.rng.random() < 0.005:
             return self.ruled_out()

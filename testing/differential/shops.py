@@ -7,6 +7,7 @@
 import collections
 import json
 import random
+import re
 import sys
 
 from corpus import Corpus
@@ -18,6 +19,8 @@ TEXTS = {
     "bare": {"norms": False},
     "yes": {"similarity": "boolean"},
     "both": {"analyzer": "both"},
+    "once": {"index_options": "docs"},
+    "both_once": {"analyzer": "both", "index_options": "docs"},
 }
 SETTINGS = {
     "similarity": {"flat": {"type": "BM25", "b": 0}, "steep": {"type": "LegacyBM25", "k1": 3, "b": 1}},
@@ -35,6 +38,7 @@ SETTINGS = {
 FIELDS = {
     "title": {"type": "text", "fields": {name: {"type": "text"} | options for name, options in TEXTS.items()}},
     "typed": {"type": "search_as_you_type"},
+    "typed_both": {"type": "search_as_you_type", "analyzer": "both"},
     "asked": {"type": "completion", "contexts": [{"name": "shelf", "type": "category", "path": "shelf"}]},
     "about": {"type": "text", "fields": {name: {"type": "text", "analyzer": name} for name in ["triples", "reverse"]}},
     "shelf": {"type": "keyword"},
@@ -64,6 +68,7 @@ def main(ours, theirs, seed=1, count=5000, searches=1500):
         return {
             "title": title,
             "typed": title,
+            "typed_both": title,
             "asked": {"input": "".join(filter(str.isascii, title)).strip() or "none", "weight": next(weights)},
             "about": corpus.stretch(60),
             "shelf": rng.choice("abc"),
@@ -158,7 +163,8 @@ def main(ours, theirs, seed=1, count=5000, searches=1500):
         like = {"like": liked, "fields": ["title"], "min_term_freq": 1} | some(min_doc_freq=[1], boost_terms=[1, 2.5])
         return rng.choice([
             {"query": {"match": {field: words(4)}}},
-            {"query": {"match_phrase": {field.replace("both", "flat"): words(3)}}},
+            {"query": {"match_phrase": {re.sub("both.*|once", "flat", field): words(3)}}},
+            {"query": {"match": {f"typed_both._{rng.randint(2, 3)}gram": words(4)}}},
             {"query": feature()},
             {"query": {"bool": {"must": {"match": {"title": words(2)}}, "should": [feature(), feature()]}}},
             {"query": {"multi_match": {"query": words(4) + "x"[: rng.randrange(2)], "type": "bool_prefix", "fields": shingles}}},
