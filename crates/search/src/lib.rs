@@ -40,10 +40,13 @@
 //! Steps speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every replica, and no state outlives
 //! one but the [`FilterCache`], which only spares probes. So any step may go to any replica, or to two, and the result is the same.
 //!
+//! `shortcut.rs` lists every way in which work is spared, with its condition.
+//!
 //! What the two sides share is in [`epochal_steps`]. This crate does no I/O, and knows nothing of JSON, nodes or retries.
 
 mod gateway;
 mod group;
+mod shortcut;
 #[cfg(test)]
 mod tests;
 mod tuning;

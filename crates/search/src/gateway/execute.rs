@@ -5,6 +5,7 @@ use super::{Groups, Searcher};
 use crate::buckets::Buckets;
 use crate::limits::share_of_limit;
 use crate::order::TopHits;
+use crate::shortcut::Shortcut;
 use crate::step::{ListStatistics, Pass, PassResults, Reply, Request, unexpected};
 use epochal_model::{Account, Error, Found, GroupId, Search, Seq, Total};
 use futures::future::try_join_all;
@@ -24,6 +25,7 @@ impl<G: Groups> Searcher<'_, G> {
         let pieces =
             plan.drivers.iter().map(|&driver| plan.query.list(driver).place.groups().len() as u64).sum::<u64>();
         if plan.overlap == Overlap::Impossible && pieces > 1 && plan.search.aggregations.is_empty() {
+            Shortcut::SharesOfTheCount.note();
             let limit = share_of_limit(plan.count_limit, pieces);
             if let Some(outcome) = self.execute_counting_to(plan, limit).await? {
                 return Ok(outcome);

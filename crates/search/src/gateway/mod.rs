@@ -26,13 +26,12 @@ mod two_phase;
 
 pub use estimates::Estimates;
 pub use plan::Plan;
-#[cfg(test)]
-pub use plan::SHORTCUTS;
 pub use profile::{Profile, Watched};
 pub use rewrite::holds_throughout;
 pub use spellings::{Frequency, Spelling};
 
 use crate::Limits;
+use crate::shortcut::Shortcut;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use compile::Compiled;
@@ -192,6 +191,7 @@ impl<G: Groups> Searcher<'_, G> {
             self.measure_if_needed(&mut query, &page()).await?;
         }
         if query.is_cheaper_apart(search, limits) {
+            Shortcut::PageApart.note();
             let (page, counts) = (page(), Search { size: 0, ..search.clone() });
             let mut unscored = self.compile(&counts).await?;
             unscored.learn_from(&query);

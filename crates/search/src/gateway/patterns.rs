@@ -8,6 +8,7 @@ use super::compile::field;
 use super::expand::{TermRange, word_of};
 use super::rewrite::Setting;
 use super::{Groups, Searcher};
+use crate::shortcut::Shortcut;
 use crate::step::{Reply, Request, unexpected};
 use epochal_model::{Error, FieldId, FieldKind, Query, Surveyed};
 use futures::future::try_join_all;
@@ -61,6 +62,7 @@ impl<G: Groups> Searcher<'_, G> {
         // One step may hold its group's lists of all the search's patterns, so the search pays for the largest of each.
         let bytes = shares.iter().filter(|_| postings.is_some()).map(|&(.., bytes)| bytes).max();
         self.groups.account().charge(bytes.unwrap_or(0) as usize)?;
+        Shortcut::Surveyed.note_if(|| postings.is_some());
         Ok(postings.map(|postings| Query::Surveyed(Box::new(Surveyed { query: query.clone(), postings }))))
     }
 }

@@ -7,6 +7,7 @@ use crate::limits::HIGH_COUNT_LIMIT;
 use crate::order::{self, Threshold};
 use crate::phrase::PhraseList;
 use crate::score::{Bm25, Score};
+use crate::shortcut::Shortcut;
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
 use crate::tuning::plan::{
     COVERED_PER_ROW, HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, RANGES_FOR_A_SORTED_TAG,
@@ -113,6 +114,13 @@ impl<'a> Plan<'a> {
             true => search.count_up_to.saturating_add(1),
             false => u64::MAX,
         };
+        Shortcut::TotalFromStatistics.note_if(|| count_limit == 0);
+        Shortcut::MergedPasses.note_if(|| overlap == Overlap::Merged);
+        Shortcut::SharedUnionMerged.note_if(|| !stood_for.is_empty() && overlap == Overlap::Merged);
+        Shortcut::SharedUnionExcluded.note_if(|| !stood_for.is_empty() && overlap == Overlap::Excluded);
+        Shortcut::Namesakes.note_if(|| !query.namesakes(&drivers).is_empty());
+        Shortcut::RareWordsDrive.note_if(|| query.list_of_rare_words().is_some_and(|list| drivers == [list]));
+        Shortcut::RareWordsProbed.note_if(|| query.list_of_rare_words().is_some_and(|list| drivers != [list]));
         let goal = Goal {
             sort: search.sort.clone(),
             after: search.after.clone(),
@@ -188,6 +196,7 @@ impl<'a> Plan<'a> {
             let best = order::score_key(&self.search.sort[0], score.bound(&Bm25::max_score));
             order::is_led_by_score(&self.search.sort) && !Threshold::of(&self.search.sort, hit).admits(best, Seq::MAX)
         };
+        Shortcut::Outscored.note_if(|| threshold.is_some_and(is_outscored));
         if condition == Condition::FALSE
             || count_limit == 0 && (self.depth() == 0 || threshold.is_some_and(is_outscored))
         {
@@ -341,6 +350,7 @@ impl Compiled {
         shared.unwrap_or_else(|| {
             let may_join = can_share && self.has_covering_lists && self.is_scored;
             let rarer = may_join.then(|| self.rarer_alternatives(&lists, limits)).flatten().unwrap_or_default();
+            Shortcut::RarerAlternatives.note_if(|| !rarer.is_empty());
             lists.extend(rarer);
             Drivers { lists, stood_for: Vec::new() }
         })
@@ -499,42 +509,5 @@ impl Compiled {
         // To decline costs a round, which a slightly better driver would not repay.
         let max = as_cheap.max(list.estimate.unwrap_or(0)).saturating_mul(2).saturating_add(limits.short_list.into());
         (!list.is_measured && list.place.whole().is_some()).then_some(max)
-    }
-}
-
-/// What a plan may do because of the lengths of lists. The tests see to it that they reach each.
-#[cfg(test)]
-pub const SHORTCUTS: [&str; 8] = [
-    "a keyword stands for words, in passes that are merged",
-    "a keyword stands for words, in passes that exclude each other",
-    "the rarer words of another union drive too",
-    "rare words are dealt out, and drive",
-    "rare words are dealt out, and are probed for",
-    "a driver tells of its namesakes",
-    "the statistics give the count",
-    "a driver may be declined",
-];
-
-#[cfg(test)]
-impl Plan<'_> {
-    /// Those of [`SHORTCUTS`] that it takes.
-    pub fn shortcuts(&self) -> impl Iterator<Item = &'static str> {
-        let query = self.query;
-        let cheapest = query.condition.driver_set(&|list| query.cost_of_driving(list, self.limits)).unwrap_or_default();
-        let share = match query.condition.clauses() {
-            [Condition::In(list), Condition::Among(_), ..] if query.list(*list).signed_text.is_none() => Some(*list),
-            _ => None,
-        };
-        let are_taken = [
-            !self.stood_for.is_empty() && self.overlap == Overlap::Merged,
-            !self.stood_for.is_empty() && self.overlap == Overlap::Excluded,
-            self.stood_for.is_empty() && self.drivers.len() > cheapest.1.len() && self.drivers.contains(&cheapest.1[0]),
-            share.is_some_and(|list| self.drivers == [list]),
-            share.is_some_and(|list| self.drivers != [list]),
-            !query.namesakes(&self.drivers).is_empty(),
-            self.count_limit == 0,
-            self.max_postings.is_some(),
-        ];
-        SHORTCUTS.into_iter().zip(are_taken).filter_map(|(shortcut, is_taken)| is_taken.then_some(shortcut))
     }
 }

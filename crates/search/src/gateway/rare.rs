@@ -166,6 +166,12 @@ fn each_lone_term<'a>(score: &'a Score, each: &mut impl FnMut(&'a Bm25)) {
 }
 
 impl Compiled {
+    /// The list that [`Compiled::for_share`] has added, if this is the query of a share.
+    pub(super) fn list_of_rare_words(&self) -> Option<ListId> {
+        let [Condition::In(list), Condition::Among(_), ..] = *self.condition.clauses() else { return None };
+        self.list(list).signed_text.is_none().then_some(list)
+    }
+
     /// The query among one group's share, with what is known of the rare words in place of their lists.
     fn for_share(&self, group: GroupId, share: Share, is_rare: &[bool]) -> Compiled {
         let known = Known { scores: &share.scores, is_rare };
@@ -224,7 +230,8 @@ impl Known<'_> {
             Condition::All(clauses) => Condition::all(clauses.iter().map(|it| self.condition(it))),
             Condition::Reaches(score, min) => Condition::Reaches(self.score(score).into(), *min),
             // A word that is scored is under no `Not`.
-            other => other.clone(),
+            Condition::In(_) | Condition::Not(_) | Condition::Column { .. } => condition.clone(),
+            Condition::Among(_) | Condition::Nested(_) | Condition::Script(_) => condition.clone(),
         }
     }
 
@@ -252,7 +259,9 @@ impl Known<'_> {
             Score::Best(parts, others) => Score::best(parts.iter().map(|part| self.score(part)), *others),
             Score::When(condition, inner) => self.score(inner).when(self.condition(condition)),
             Score::Combined(inner, functions) => Score::Combined(self.score(inner).into(), functions.clone()),
-            other => other.clone(),
+            Score::Term(_) | Score::Constant(_) | Score::Listed(..) => score.clone(),
+            // Their terms are not scored by themselves, and so are never dealt out.
+            Score::Pooled(_) | Score::Phrase(_) | Score::Nested { .. } => score.clone(),
         }
     }
 }

@@ -38,12 +38,16 @@ pub fn is_best_as_it_is(index: &Index, query: &Query) -> bool {
 fn is_plain_itself(index: &Index, part: &Query) -> bool {
     match part {
         _ if super::scripts::is_scripted(part) => false,
-        Query::Synonyms(..) | Query::Phrase(..) => false,
+        Query::Synonyms(..) | Query::Phrase(..) | Query::Script(_) => false,
         Query::Fuzzy(fuzzy) => has_only_a_column(index, fuzzy.field),
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
         Query::FunctionScore(scored) => !scored.functions.iter().any(|it| lacks_pivot(&it.function)),
         Query::TermRange(id, ..) => !is_text(index, *id),
-        _ => true,
+        Query::All | Query::None | Query::Term(..) | Query::Terms(..) | Query::Ids(_) | Query::Slots(..) => true,
+        Query::Numbers(..) | Query::NumberRange(..) | Query::Within(..) | Query::Exists(_) => true,
+        Query::Bool(_) | Query::Constant(_) | Query::Boost(..) | Query::Best(..) => true,
+        Query::Weighed(..) | Query::Versions(_) | Query::Surveyed(_) => true,
+        Query::PhraseBound(_) | Query::WeighedPhrase(_) | Query::WithoutPositions => true,
     }
 }
 
@@ -116,6 +120,8 @@ pub struct Setting<'a> {
 impl Setting<'_> {
     /// That of a search's whole query.
     pub fn of(search: &Search) -> Setting<'static> {
+        // Each part of a search decides what may be deferred, so a new one does not compile until it has been weighed here.
+        let Search { query: _, sort: _, after: _, from: _, size: _, count_up_to: _, aggregations: _ } = search;
         let scores = || search.sort.iter().filter(|key| key.by == SortBy::Score && search.size > 0);
         // An upper bound of a score says nothing of its place if the lowest come first.
         let defers_optional = scores().all(|key| key.descending);

@@ -11,8 +11,8 @@ use super::rewrite::{bare_search, holds_throughout};
 use super::{Groups, Searcher, nested, two_phase};
 use crate::order;
 use epochal_model::{
-    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, OnFailure, Query, ScoreMode, Search, Seq,
-    SortBy, SortKey, WeightedFunction,
+    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, OnFailure, Query, ScoreMode, ScriptUse, Search,
+    Seq, SortBy, SortKey, WeightedFunction,
 };
 use futures::future::{BoxFuture, FutureExt};
 
@@ -123,9 +123,7 @@ fn boosted(query: &Query, boost: f32) -> Query {
 /// A copy whose scripts have not run yet. One that looks for failures gets `for_suspect`.
 fn afresh(query: &Query, on_failure: OnFailure, for_suspect: OnFailure) -> Query {
     let each = |queries: &[Query]| queries.iter().map(|query| afresh(query, on_failure, for_suspect)).collect();
-    let again = |it: &epochal_model::ScriptUse| {
-        it.again(if it.on_failure == OnFailure::Match { for_suspect } else { on_failure })
-    };
+    let again = |it: &ScriptUse| it.again(if it.on_failure == OnFailure::Match { for_suspect } else { on_failure });
     match query {
         Query::Script(script) => Query::Script(again(script)),
         Query::Constant(inner) => Query::Constant(afresh(inner, on_failure, for_suspect).into()),
@@ -176,18 +174,21 @@ fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Qu
                 .map(|it| boosted(it, boost))
                 .chain(filter.iter().cloned())
                 .chain(must_not.iter().map(without));
-            context.extend(required.chain([boosted(&Query::Bool(any), boost)]).filter(|clause| !are_in(clause)));
-            // A script guards only the later ones, or two that fail for the same documents would excuse each other.
-            let scored = must.iter().map(|clause| (clause, is_scored, boost));
-            for (clause, is_scored, boost) in
-                filter.iter().map(|clause| (clause, false, 1.0)).chain(scored).filter(|it| are_in(it.0))
-            {
+            let any = boosted(&Query::Bool(any), boost);
+            context.extend(required.chain([any.clone()]).filter(|clause| !are_in(clause)));
+            // Each with how it is scored, and with what it lets through.
+            let filters = filter.iter().map(|it| (it, false, 1.0, it.clone()));
+            let scored = must.iter().map(|it| (it, is_scored, boost, boosted(it, boost)));
+            let barred = must_not.iter().map(|it| (it, false, 1.0, without(it)));
+            let scripted = Vec::from_iter(filters.chain(scored).chain(barred).filter(|it| are_in(it.0)));
+            for (place, &(clause, is_scored, boost, ref passing)) in scripted.iter().enumerate() {
+                // A later script guards it only where that does not fail, or two that fail alike would excuse each other.
+                let later = scripted[place + 1..].iter().map(|it| &it.3).chain(are_in(&any).then_some(&any));
+                let earlier = context.len();
+                context.extend(later.map(|clause| whatever(clause, true, &unless_failing)));
                 find_failing(clause, is_scored, boost, context, out);
-                context.push(boosted(clause, boost));
-            }
-            for clause in must_not.iter().filter(|clause| are_in(clause)) {
-                find_failing(clause, false, 1.0, context, out);
-                context.push(without(clause));
+                context.truncate(earlier);
+                context.push(passing.clone());
             }
             if is_scored {
                 should.iter().for_each(|it| find_failing(it, true, boost, context, out));
@@ -224,7 +225,7 @@ fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Qu
 /// The same for options of which so many must match, and none is scored. A plan may stop as soon as it has enough, so a
 /// script counts only where the earlier options, and what is known of the rest without their scripts, are not enough.
 fn find_deciding(options: &[Query], needed: usize, boost: f32, context: &mut Vec<Query>, out: &mut Vec<Query>) {
-    let mut should = Vec::from_iter(options.iter().map(|option| boosted(&unscripted(option, false), boost)));
+    let mut should = Vec::from_iter(options.iter().map(|option| boosted(&whatever(option, false, &unknown), boost)));
     for (place, option) in options.iter().enumerate().filter(|(_, option)| are_in(option)) {
         let enough = Bool { should: should.clone(), minimum_should_match: needed, ..Bool::default() };
         context.push(without(&Query::Bool(enough)));
@@ -234,13 +235,14 @@ fn find_deciding(options: &[Query], needed: usize, boost: f32, context: &mut Vec
     }
 }
 
-/// What a query matches whatever its scripts say, or else all that it could.
-fn unscripted(query: &Query, is_widest: bool) -> Query {
-    let each = |queries: &[Query], is_widest| queries.iter().map(|query| unscripted(query, is_widest)).collect();
+/// What a query matches whatever its scripts say, or else all that it could. `of_filter` tells that of a script that filters.
+fn whatever(query: &Query, is_widest: bool, of_filter: &impl Fn(&ScriptUse, bool) -> Query) -> Query {
+    let each =
+        |queries: &[Query], is_widest| queries.iter().map(|query| whatever(query, is_widest, of_filter)).collect();
     match query {
         _ if !are_in(query) => query.clone(),
-        Query::Constant(inner) => Query::Constant(unscripted(inner, is_widest).into()),
-        Query::Boost(inner, factor) => Query::Boost(unscripted(inner, is_widest).into(), *factor),
+        Query::Constant(inner) => Query::Constant(whatever(inner, is_widest, of_filter).into()),
+        Query::Boost(inner, factor) => Query::Boost(whatever(inner, is_widest, of_filter).into(), *factor),
         Query::Best(options, others) => Query::Best(each(options, is_widest), *others),
         Query::Bool(it) => Query::Bool(Bool {
             must: each(&it.must, is_widest),
@@ -249,8 +251,18 @@ fn unscripted(query: &Query, is_widest: bool) -> Query {
             must_not: each(&it.must_not, !is_widest),
             ..*it
         }),
-        Query::FunctionScore(scored) if scored.min_score.is_none() => unscripted(&scored.query, is_widest),
+        Query::FunctionScore(scored) if scored.min_score.is_none() => whatever(&scored.query, is_widest, of_filter),
+        Query::Script(script) => of_filter(script, is_widest),
         _ if is_widest => Query::All,
         _ => Query::None,
     }
+}
+
+fn unknown(_: &ScriptUse, is_widest: bool) -> Query {
+    if is_widest { Query::All } else { Query::None }
+}
+
+fn unless_failing(script: &ScriptUse, is_widest: bool) -> Query {
+    let ways = [OnFailure::PassOver].into_iter().chain(is_widest.then_some(OnFailure::Match));
+    Query::Best(ways.map(|way| Query::Script(script.again(way))).collect(), 0.0)
 }

@@ -5,6 +5,7 @@ use super::plan::is_exhaustive;
 use super::{Groups, Searcher};
 use crate::condition::{Condition, ListId};
 use crate::score::FieldStatistics;
+use crate::shortcut::Shortcut;
 use crate::step::{ListStatistics, Reply, Request, unexpected};
 use epochal_model::{Error, FieldId, GroupId, Search};
 use futures::future::try_join_all;
@@ -97,6 +98,7 @@ impl<G: Groups> Searcher<'_, G> {
         query.score.weigh(&|term| sums.get(&term.list).copied().zip(totals(term.field)));
 
         if sums.values().any(|&postings| postings == 0) {
+            Shortcut::EmptyList.note();
             let is_empty = |list| (sums.get(&list) == Some(&0)).then_some(false);
             query.condition = query.condition.given(&is_empty);
             query.score = query.score.given(&is_empty);

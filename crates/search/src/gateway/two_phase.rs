@@ -16,6 +16,7 @@ use super::check::{CANDIDATES_IN_A_PAGE, Check};
 use super::rewrite::{Setting, bare_search, is_text};
 use super::{Groups, Searcher};
 use crate::order::{TopHits, compare_hits, compare_values};
+use crate::shortcut::Shortcut;
 use epochal_model::{Bool, Error, ErrorKind, Found, Hit, Index, Query, Search, Seq, SortBy, SortKey, Total};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 
@@ -77,6 +78,7 @@ async fn attempt(searcher: &Searcher<'_, impl Groups>, search: &Search, tries_re
     if deferred.is_empty() {
         return Ok(searcher.run(search, 0..Seq::MAX).await?);
     }
+    Shortcut::TwoPhases.note();
     let is_trial = tries_reading && deferred.iter().any(|query| matches!(query, Query::TermRange(..)));
     let mut checks = Vec::new();
     for some in deferred.chunks(CHECKS_AT_ONCE) {

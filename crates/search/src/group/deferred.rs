@@ -13,6 +13,7 @@ use super::scan::Source;
 use super::verify::{Answers, Question};
 use super::window::{DriverList, Presence};
 use crate::phrase::PhraseList;
+use crate::shortcut::Shortcut;
 use epochal_model::{Error, Seq};
 use epochal_store::Masks;
 
@@ -107,6 +108,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         if probes == 0 && (open.is_empty() || self.required_phrases().next().is_none()) {
             return;
         }
+        Shortcut::Deferred.note();
         self.add_work(self.driver, probes as u64 / 2);
         self.sample_len += open.len();
         self.uncounted += open.len();

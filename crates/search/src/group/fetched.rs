@@ -13,6 +13,7 @@ use super::pass::{Execution, at_least_expected, postings_of};
 use super::scan::Cursor;
 use super::verify::Site;
 use super::window::Fetched;
+use crate::shortcut::Shortcut;
 use crate::step::{List, Reply, Request, Step, unexpected};
 use crate::tuning::rounds::{CANDIDATES_PER_NOMINEE, FETCHED_PER_CANDIDATE};
 use epochal_model::{Error, GroupId, Seq, Term};
@@ -84,6 +85,7 @@ impl<P: Peers> Execution<'_, P> {
         if wanted.is_empty() {
             return Ok(false);
         }
+        Shortcut::Fetched.note();
         let list_of = |test: usize| &site.pass.lists[tests[test].place];
         let fetches = wanted.iter().map(|(test, seqs, postings)| site.fetch(list_of(*test), seqs, *postings as u64));
         for ((test, seqs, _), shares) in wanted.iter().zip(try_join_all(Vec::from_iter(fetches)).await?) {

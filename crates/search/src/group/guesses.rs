@@ -7,6 +7,7 @@
 use super::Peers;
 use super::pass::{Execution, Purpose};
 use crate::order::{NormalizedKey, Threshold};
+use crate::shortcut::Shortcut;
 use crate::tuning::guesses::{MIN_NOMINEES, SPARE_HITS, STANDARD_DEVIATIONS};
 
 pub struct Guesses {
@@ -67,6 +68,7 @@ impl<P: Peers> Execution<'_, P> {
         }
         let highest = *guesses.highest.get_or_insert_with(|| self.pruner.typical_best(self.reader));
         if let Some(key) = for_page.map(|key| key.min(highest)) {
+            Shortcut::Guess.note();
             guesses.current.key = key;
             match guesses.used.last_mut().filter(|last| last.0 == list) {
                 Some((_, used)) => *used = key.max(*used),

@@ -28,7 +28,8 @@ use super::{Peers, dictionary, ranges, tallies};
 use crate::condition::{Condition, Truth};
 use crate::order::Threshold;
 use crate::score::Score;
-use crate::step::{List, ListStatistics, Pass, PassResults, Reply};
+use crate::shortcut::Shortcut;
+use crate::step::{Goal, List, ListStatistics, Pass, PassResults, Reply};
 use crate::tuning::rounds::{
     CAUTION, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH, NOMINEES_PER_HIT, SHORT_LISTS_PER_ROUND,
     STANDARD_ERRORS,
@@ -48,6 +49,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     let statistics: Vec<ListStatistics> = pass.lists.iter().filter(is_here).map(measure).collect();
     let own = statistics.iter().find(|it| it.list == pass.driver).expect("the driver was just measured");
     if pass.max_postings.is_some_and(|max| own.postings() > max) {
+        Shortcut::Declined.note();
         return Ok(Reply::Declined(statistics));
     }
 
@@ -55,6 +57,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     interpreters.charge(super::scripts::idle_bytes(pass))?;
     let reader = ListReader::new(snapshot, &pass.lists[driver]);
     let known_count = count_from_statistics(pass, &pass.lists[driver], &reader, own);
+    Shortcut::CountFromDictionary.note_if(|| known_count.is_some());
     let tally_key = tallies::key(pass, reader.len()).filter(|_| known_count.is_none());
     if known_count.is_none()
         && let Some(results) = ranges::run_side_by_side(group, pass, &reader, tally_key.as_deref(), peers).await?
@@ -75,14 +78,16 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 
 /// The count, if every posting is a match and their number tells all that is wanted.
 fn count_from_statistics(pass: &Pass, driver: &List, reader: &ListReader, statistics: &ListStatistics) -> Option<u64> {
+    // The page is still found by a scan. Whatever else is added to a goal must be known without one, or else turn this off.
+    let Goal { sort: _, after: _, depth: _, aggregations, names_matches } = &*pass.goal;
     let is_one_bucket =
         |counted| driver.is_disjoint && reader.postings.iter().all(|&(part, ..)| is_foregone(counted, part));
-    let has_buckets_to_count = !pass.goal.aggregations.iter().all(is_one_bucket);
+    let has_buckets_to_count = !aggregations.iter().all(is_one_bucket);
     if pass.condition != Condition::TRUE || pass.seqs != (0..Seq::MAX) || has_buckets_to_count {
         return None;
     }
     let at_least = if driver.is_disjoint { statistics.postings() } else { *statistics.documents.iter().max()? };
-    (at_least >= pass.count_limit || driver.is_disjoint && !pass.goal.names_matches).then_some(at_least)
+    (at_least >= pass.count_limit || driver.is_disjoint && !names_matches).then_some(at_least)
 }
 
 /// A list's live postings, if all of its groups have told of theirs.
@@ -428,6 +433,7 @@ impl<'a, P: Peers> Execution<'a, P> {
                 SortKey { by: SortBy::Score, descending: false, .. } => vec![i128::MAX; open.len()],
                 by => evaluate::keys(by, &open),
             };
+            Shortcut::Nominees.note();
             self.nominees.offer(open, self.top_k.threshold());
         }
     }

@@ -9,6 +9,7 @@ use super::window::{DriverList, ListTest, Presence};
 use crate::condition::{Condition, Predicate};
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::Score;
+use crate::shortcut::Shortcut;
 use crate::step::Pass;
 use crate::tuning::scan::{GROWTH, MAX_CANDIDATES};
 use epochal_model::{ColumnId, Seq, SortBy, SortKey, number};
@@ -182,12 +183,14 @@ impl<'a> Pruner<'a> {
         let Some(allowed) = self.allowed.as_ref().filter(|_| !numbers.is_multi_valued()) else {
             return NormalizedKey::MAX;
         };
+        Shortcut::BoundedByFilter.note();
         let allowed = numbers.tighten(allowed);
         order::number_key(self.by, Some(if self.by.descending { *allowed.end() } else { *allowed.start() }))
     }
 
     /// The values whose keys are from this one up to the ceiling.
     fn interval(&self, least: NormalizedKey) -> Interval {
+        Shortcut::PrunedByField.note_if(|| least > Threshold::NONE.key && self.column().is_some());
         let (low, high) = match self.by.descending {
             true => (least, self.ceiling),
             false => (self.ceiling.saturating_neg(), least.saturating_neg()),

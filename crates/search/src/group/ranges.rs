@@ -4,6 +4,7 @@ use super::probe::ListReader;
 use super::{Peers, tallies};
 use crate::limits::{HIGH_COUNT_LIMIT, share_of_limit};
 use crate::packing::PackedSeqs;
+use crate::shortcut::Shortcut;
 use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
 use crate::tuning::plan::{COVERED_PER_SIGNATURE, TALLIED_PER_COUNTED};
 use epochal_model::{Error, GroupId, Seq};
@@ -47,6 +48,7 @@ pub async fn run_side_by_side(
     if ranges.len() < 2 {
         return Ok(None);
     }
+    Shortcut::Ranges.note();
     let run = |seqs: Range<Seq>, count_limit: u64| {
         let share = Pass { seqs, count_limit, range_postings: None, max_postings: None, ..pass.clone() };
         async move {

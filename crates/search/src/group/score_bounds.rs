@@ -12,6 +12,7 @@ use super::window::{DriverList, ListTest, Presence};
 use crate::condition::ListId;
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::{Bm25, Score};
+use crate::shortcut::Shortcut;
 use crate::step::Pass;
 use epochal_model::{ColumnId, FieldId, Seq, SortKey};
 use epochal_store::{Bounds, Interval, Mask, Masks, Numbers, Part, Postings, Verdict};
@@ -184,6 +185,7 @@ impl<'a> ScoreBounds<'a> {
         if self.key(self.highest) < least {
             return Masks::NONE;
         }
+        Shortcut::PrunedByScore.note();
         let Some(lengths) = self.lengths(list.sieve.part) else {
             return self.with_enough_factor(list, self.highest, least, wanted);
         };

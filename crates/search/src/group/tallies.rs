@@ -7,7 +7,8 @@ use super::Peers;
 use super::pass::Execution;
 use super::scan::Source;
 use crate::condition::Condition;
-use crate::step::Pass;
+use crate::shortcut::Shortcut;
+use crate::step::{Counted, Goal, Pass};
 use epochal_compat::encode;
 use epochal_store::{Liveness, Masks, Part, Postings};
 use std::sync::Arc;
@@ -17,10 +18,14 @@ const MAX_KEY_BYTES: usize = 1024;
 
 /// The key of a pass that counts all of so many postings, if nothing but a posting itself decides what it counts for.
 pub fn key(pass: &Pass, postings: usize) -> Option<Arc<[u8]>> {
-    let aggregations = &pass.goal.aggregations;
-    let is_exhaustive = pass.count_limit > postings as u64 && !pass.goal.names_matches;
+    // What bears only on the page is no part of a tally. Whatever else is added to a goal must be spelt out in the key.
+    let Goal { sort: _, after: _, depth: _, aggregations, names_matches } = &*pass.goal;
+    let is_exhaustive = pass.count_limit > postings as u64 && !names_matches;
     let is_one_term = pass.lists.iter().any(|list| list.id == pass.driver && list.terms.len() == 1);
-    let are_plain = aggregations.iter().all(|it| it.objects.is_none() && it.script.0.is_none());
+    let are_plain = aggregations.iter().all(|it| {
+        let Counted { column: _, arithmetic: _, required: _, tree: _, objects, script } = it;
+        objects.is_none() && script.0.is_none()
+    });
     (is_exhaustive && is_one_term && are_plain && is_long(pass, postings)).then_some(())?;
     let mut key = encode(aggregations).to_vec();
     spell(&pass.condition, pass, &mut key)?;
@@ -66,6 +71,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let Some(key) = self.tally_key.clone().filter(|_| self.is_weighed()) else { return };
         for (place, &(part, ref postings, _)) in self.reader.postings.iter().enumerate() {
             if is_expected(self.pass, &key, part, postings) && self.count_by_tally(&key, place).is_some() {
+                Shortcut::Tally.note();
                 self.scans.set_aside.push(place);
                 self.pause_if_due().await;
             }

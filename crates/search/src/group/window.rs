@@ -6,6 +6,7 @@
 use super::candidates::Values;
 use super::filter_cache::CachedList;
 use crate::condition::{Condition, ListId};
+use crate::shortcut::Shortcut;
 use crate::step::{List, Pass};
 use epochal_model::{Epoch, Mark, Seq, Term, WordWeight};
 use epochal_store::{Companion, Frequency, Masks, Part, Sieve, Snapshot, Verdict};
@@ -105,6 +106,7 @@ impl ListTest {
 
     fn presence(&self, list: &DriverList, wanted: Masks) -> Verdict {
         let sieve = &list.sieve;
+        Shortcut::Mark.note_if(|| self.mark.is_some());
         if let Some(mark) = self.mark.filter(|_| sieve.has_codes() || sieve.part.is_memtable()) {
             return Verdict::exactly(sieve.marked(mark, wanted));
         }

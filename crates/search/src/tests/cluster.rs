@@ -1,6 +1,7 @@
 //! Groups of two replicas that hold the same epochs in different shapes.
 
 use super::naive::{self, Collection, Fields};
+use crate::shortcut::{Shortcut, TAKEN};
 use crate::{Answer, Estimates, FilterCache, Groups, Limits, Peers, Step, answer, holders, search};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
@@ -239,16 +240,22 @@ impl Cluster {
 
     pub async fn search(&self, limits: Limits, epoch: Epoch, wanted: &Search) -> (Result<Found, Error>, Traffic) {
         let wire = self.wire(limits, epoch);
+        TAKEN.take();
         let found = sendable(search(&wire, &self.estimates, &self.indexes[epoch.0 as usize], wanted)).await;
-        (found, wire.traffic.into_inner())
+        (found, Traffic { shortcuts: TAKEN.take(), ..wire.traffic.into_inner() })
     }
 
     /// Checks a search against the naive evaluator.
     pub async fn check(&self, limits: Limits, epoch: Epoch, search: &Search) -> (Found, Traffic) {
-        let (found, traffic) = self.search(limits, epoch, search).await;
         let expected = self.expected(epoch, search);
-        assert_eq!(found.as_ref(), Ok(&expected), "at epoch {epoch}, {limits:?}, {search:?}, {:?}", self.index);
+        let traffic = self.check_against(&expected, limits, epoch, search).await;
         (expected, traffic)
+    }
+
+    pub async fn check_against(&self, expected: &Found, limits: Limits, epoch: Epoch, search: &Search) -> Traffic {
+        let (found, traffic) = self.search(limits, epoch, search).await;
+        assert_eq!(found.as_ref(), Ok(expected), "at epoch {epoch}, {limits:?}, {search:?}, {:?}", self.index);
+        traffic
     }
 
     fn source(&self, fields: &Fields) -> Vec<u8> {
@@ -278,8 +285,8 @@ pub struct Traffic {
     pub scanned: usize,
     /// Documents that were read for phrases.
     pub read: usize,
-    /// Those that its plans took.
-    pub shortcuts: BTreeSet<&'static str>,
+    /// Those that it took.
+    pub shortcuts: BTreeSet<Shortcut>,
 }
 
 pub struct Wire<'a> {
@@ -340,10 +347,6 @@ impl Groups for Wire<'_> {
 
     fn has_covering_lists(&self) -> bool {
         self.cluster.version >= ClusterVersion::V8
-    }
-
-    fn note_plan(&self, plan: &crate::Plan) {
-        self.traffic.lock().shortcuts.extend(plan.shortcuts());
     }
 
     fn limits(&self) -> Limits {

@@ -10,15 +10,19 @@ use epochal_model::{
     Search, SortBy, SortKey, Term, Value, ValueFactor, WeightedFunction,
 };
 use epochal_platform::sim::World;
-use proptest::prelude::*;
 
 /// Starts a cluster of random shape.
 pub async fn cluster(world: &World, random: &mut Random) -> Cluster {
+    cluster_with_memtables(world, random, &[20_000, 300_000, 1 << 30]).await
+}
+
+/// The same, with one of some sizes of memtable.
+pub async fn cluster_with_memtables(world: &World, random: &mut Random, bytes: &[usize]) -> Cluster {
     // This makes lists of a few postings long enough for planes and codes.
     world.shrink_limits(random.pick(&[1, 8, 1000, 1000]));
     let groups = random.rng.u16(1..=5);
     let shards = random.pick(&[2, 16, 240]);
-    Cluster::start(world, random.schema.clone(), groups, shards, random.pick(&[20_000, 300_000, 1 << 30])).await
+    Cluster::start(world, random.schema.clone(), groups, shards, random.pick(bytes)).await
 }
 
 /// Applies an epoch of up to so many writes.
@@ -31,7 +35,7 @@ pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
 }
 
 /// The terms that a search named, each with a group that it asked about it.
-fn terms(traffic: &Traffic) -> impl Iterator<Item = (GroupId, &Term)> {
+pub fn terms(traffic: &Traffic) -> impl Iterator<Item = (GroupId, &Term)> {
     traffic.steps.iter().flat_map(|(group, Step(request))| request.terms().map(|term| (*group, term)))
 }
 
@@ -43,7 +47,7 @@ fn mislead(cluster: &Cluster, random: &mut Random, traffic: &Traffic) {
 }
 
 /// Splits, moves, joins or settles some of the terms that a search named.
-async fn shuffle_terms(cluster: &mut Cluster, random: &mut Random, named: &[Term]) {
+pub async fn shuffle_terms(cluster: &mut Cluster, random: &mut Random, named: &[Term]) {
     for _ in 0..named.len().min(random.pick(&[0, 2, 12])) {
         let term = random.pick(named);
         let shards = cluster.index.shards;
@@ -98,29 +102,23 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
     });
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 100, max_shrink_iters: 0, ..ProptestConfig::default() })]
-
-    #[test]
-    fn searches_of_few_documents_with_many_edits_are_exact(seed: u64) {
+#[test]
+fn searches_of_few_documents_with_many_edits_are_exact() {
+    for seed in super::seeds(100) {
         check_history(seed, 60, 16, 8);
     }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 12, max_shrink_iters: 0, ..ProptestConfig::default() })]
-
-    #[test]
-    fn searches_of_lists_with_many_blocks_are_exact(seed: u64) {
+#[test]
+fn searches_of_lists_with_many_blocks_are_exact() {
+    for seed in super::seeds(12) {
         check_history(seed, 4000, 9, 15);
     }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 2, max_shrink_iters: 0, ..ProptestConfig::default() })]
-
-    #[test]
-    fn searches_of_lists_with_several_superblocks_are_exact(seed: u64) {
+#[test]
+fn searches_of_lists_with_several_superblocks_are_exact() {
+    for seed in super::seeds(2) {
         check_history(seed, 24_000, 6, 5);
     }
 }

@@ -7,7 +7,6 @@ use epochal_model::{
     Origin, Query, Schema, Search, SortBy, SortKey, Value, WeightedFunction,
 };
 use epochal_platform::sim::World;
-use proptest::prelude::*;
 
 const TEXT: FieldId = FieldId(0);
 const PLACE: FieldId = FieldId(1);
@@ -53,11 +52,9 @@ fn search(random: &mut Random) -> Search {
     Search { query, sort: vec![key], after: None, from: 0, size: 10, count_up_to, aggregations: Vec::new() }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 8, max_shrink_iters: 0, ..ProptestConfig::default() })]
-
-    #[test]
-    fn areas_distances_and_decays_are_exact(seed: u64) {
+#[test]
+fn areas_distances_and_decays_are_exact() {
+    for seed in super::seeds(8) {
         World::run(seed, async |world| {
             let mut random = Random::new(seed, 3000);
             world.shrink_limits(random.pick(&[1, 1000, 1000]));
@@ -66,8 +63,11 @@ proptest! {
             let counts = random.pick(&[[1, 1, 1], [1, 1, 0], [1, 3, 0]]);
             for _ in 0..6 {
                 let write = |_| {
-                    let words = (0..random.rng.usize(1..4)).map(|_| Value::Keyword(random.pick(&["oak", "elm"]).into())).collect();
-                    let points = (0..random.pick(&counts)).map(|_| Value::Number(point(&mut random).encode())).collect();
+                    let words = (0..random.rng.usize(1..4))
+                        .map(|_| Value::Keyword(random.pick(&["oak", "elm"]).into()))
+                        .collect();
+                    let points =
+                        (0..random.pick(&counts)).map(|_| Value::Number(point(&mut random).encode())).collect();
                     (random.id(), Some(vec![words, points]))
                 };
                 cluster.write(Vec::from_iter((0..1000).map(write)), false).await;

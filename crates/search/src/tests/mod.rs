@@ -17,3 +17,11 @@ mod shortcuts;
 mod threads;
 mod thrift;
 mod trees;
+
+/// The seeds of a random test. `SEEDS=1000..2000` gives others, and a failure prints its own.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    std::env::var("SEEDS").map_or(0..usual, |seeds| {
+        let (from, to) = seeds.split_once("..").unwrap_or(("0", &seeds));
+        from.parse().unwrap()..to.parse().unwrap()
+    })
+}

@@ -3,9 +3,9 @@
 use super::scripts;
 use epochal_model::{
     Aggregated, Aggregation, Arithmetic, BoostMode, Bucket, BucketOrder, Curve, DistanceMode, FieldId, FieldKind,
-    Found, Function, FunctionScore, Fuzzy, GeoPoint, Hit, LoosePhrase, Modifier, Origin, Query, Reading, Schema,
-    ScoreMode, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, Symbol, TermsAggregation, TermsResult, Total,
-    Value, WeightedFunction, length, number,
+    Formula, Found, Function, FunctionScore, Fuzzy, GeoPoint, Hit, LoosePhrase, Modifier, Origin, Query, Reading,
+    Schema, ScoreMode, Search, Seq, Similarity, Slot, SortBy, SortMode, Stats, Stretch, Symbol, TermsAggregation,
+    TermsResult, Total, Value, WeightedFunction, length, number,
 };
 use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
@@ -24,6 +24,7 @@ pub fn search(schema: &Schema, collection: &Collection, seq_nos: &BTreeMap<Seq, 
         schema,
         collection,
         seq_nos,
+        similarities: schema.fields.iter().map(|field| schema.similarity(field)).collect(),
         statistics: RefCell::default(),
         spellings: RefCell::default(),
         dictionaries: RefCell::default(),
@@ -160,6 +161,8 @@ struct Naive<'a> {
     collection: &'a Collection,
     /// Those of the versions that were reissued, by their seqs.
     seq_nos: &'a BTreeMap<Seq, Seq>,
+    /// By field.
+    similarities: Vec<Similarity>,
     /// Each scored term's [counts](Naive::counts).
     statistics: RefCell<Statistics<'a>>,
     /// The words that each fuzzy one stands for, with their likeness.
@@ -240,7 +243,7 @@ impl<'a> Naive<'a> {
                     words = Vec::from_iter(BTreeSet::from_iter(words));
                 }
                 let each: Vec<[f32; 2]> = words.iter().filter_map(|word| self.statistics(*field, word)).collect();
-                let together = [each.iter().map(|it| f64::from(it[0])).sum::<f64>() as f32, each.first()?[1]];
+                let together = self.together(*field, &each)?;
                 return self.bm25(*field, together, 1.0, frequency, fields).map(|score| f64::from(score * boost));
             }
             Query::Wildcard(wildcard) => words(&wildcard.field).any(|word| fits(word.as_bytes(), &wildcard.symbols)),
@@ -254,7 +257,8 @@ impl<'a> Naive<'a> {
                     |((field, word, factor), &[documents, holders, total]): (&(FieldId, String, f32), &[f64; 3])| {
                         let steps =
                             BTreeSet::from_iter(held().filter(|it| it[1] > holders).map(|it| it[1] as u64)).len();
-                        let statistics = weigh([documents, (commonest + steps as f64).min(documents), total])?;
+                        let statistics =
+                            self.weigh(*field, [documents, (commonest + steps as f64).min(documents), total])?;
                         let frequency =
                             fields[usize::from(field.0)].iter().filter(|it| **it == Value::Keyword(word.clone()));
                         self.bm25(*field, statistics, boost * factor, frequency.count(), fields).map(f64::from)
@@ -291,7 +295,19 @@ impl<'a> Naive<'a> {
 
     /// `None` if no document has the word.
     fn statistics(&self, field: FieldId, word: &'a str) -> Option<[f32; 2]> {
-        weigh(self.counts(field, word))
+        self.weigh(field, self.counts(field, word))
+    }
+
+    /// A word's rarity and its field's mean length.
+    fn weigh(&self, field: FieldId, [documents, holders, total]: [f64; 3]) -> Option<[f32; 2]> {
+        let Similarity { formula, k1, .. } = self.similarities[usize::from(field.0)];
+        let usual = libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32;
+        let rarity = match formula {
+            Formula::Bm25 => usual,
+            Formula::LegacyBm25 => usual * (1.0 + k1),
+            Formula::Boolean => 1.0,
+        };
+        (holders > 0.0).then_some([rarity, (total / documents) as f32])
     }
 
     /// Without a slop. That is held to OpenSearch's recorded answers, since only Lucene's own steps define its score.
@@ -312,7 +328,7 @@ impl<'a> Naive<'a> {
         let runs = fields[usize::from(field.0)].windows(places.len());
         let frequency = runs.filter(|run| run.iter().zip(&places).all(fills)).count();
         let each: Vec<[f32; 2]> = places.iter().flatten().filter_map(|word| self.statistics(field, word)).collect();
-        let together = [each.iter().map(|it| f64::from(it[0])).sum::<f64>() as f32, each.first()?[1]];
+        let together = self.together(field, &each)?;
         self.bm25(field, together, 1.0, frequency, fields).map(|score| f64::from(score * boost))
     }
 
@@ -330,6 +346,15 @@ impl<'a> Naive<'a> {
             }
             [documents, holders, total]
         })
+    }
+
+    /// The weight of a phrase, from those of its words.
+    fn together(&self, field: FieldId, each: &[[f32; 2]]) -> Option<[f32; 2]> {
+        let is_boolean = self.similarities[usize::from(field.0)].formula == Formula::Boolean;
+        Some([
+            if is_boolean { 1.0 } else { each.iter().map(|it| f64::from(it[0])).sum::<f64>() as f32 },
+            each.first()?[1],
+        ])
     }
 
     fn commonest(&self, field: FieldId, words: impl Iterator<Item = &'a str>) -> Option<[f32; 2]> {
@@ -369,15 +394,11 @@ impl<'a> Naive<'a> {
             FieldKind::Text => (frequency, length::decode(length::encode(fields[usize::from(field.0)].len() as u32))),
             _ => (1, 1),
         };
-        let inverse_norm = 1.0 / (1.2 * (0.25 + 0.75 * words as f32 / mean));
+        let Similarity { k1, b, has_norms, ignores_repeats, .. } = self.similarities[usize::from(field.0)];
+        let (counted, words) = (if ignores_repeats.0 { 1 } else { counted }, if has_norms { words } else { 1 });
+        let inverse_norm = 1.0 / (k1 * (1.0 - b + b * words as f32 / mean));
         (frequency > 0).then(|| boost * rarity - boost * rarity / (1.0 + counted as f32 * inverse_norm))
     }
-}
-
-/// A word's rarity and its field's mean length.
-fn weigh([documents, holders, total]: [f64; 3]) -> Option<[f32; 2]> {
-    let rarity = libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5));
-    (holders > 0.0).then_some([rarity as f32, (total / documents) as f32])
 }
 
 fn fits(word: &[u8], symbols: &[Symbol]) -> bool {

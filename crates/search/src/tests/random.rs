@@ -58,6 +58,19 @@ impl Random {
         self
     }
 
+    /// The same, with options that change how its texts are scored, or where their phrases are found.
+    pub fn with_any_similarities(mut self) -> Random {
+        use epochal_model::FieldOption::{IndexPhrases, NoFrequencies, NoNorms, Similarity};
+        let own = [("type", "BM25"), ("k1", self.pick(&["0", "3"])), ("b", self.pick(&["0", "1"]))];
+        self.schema.settings.extend(own.map(|(name, value)| (format!("similarity.own.{name}"), value.into())));
+        for field in [0, self.widths.len() - 1] {
+            let similarity = Similarity(self.pick(&["own", "own", "boolean", "LegacyBM25"]).into());
+            let options = [NoNorms, similarity, IndexPhrases, NoFrequencies].into_iter();
+            self.schema.fields[field].options = options.filter(|_| self.rng.usize(..6) == 0).collect();
+        }
+        self
+    }
+
     pub fn id(&mut self) -> String {
         self.rng.usize(..self.ids).to_string()
     }
@@ -177,10 +190,12 @@ impl Random {
         };
         let mut query = Query::Best(texts.iter().map(in_text).collect(), self.pick(&[0.0, 0.3, 1.0]));
 
-        let mut features = [0, 1, 2, 3, 4, 5];
+        let mut features = [0, 1, 2, 3, 4, 5, 6, 7];
         self.rng.shuffle(&mut features);
+        // Many shortcuts are only for searches with few.
+        let (favourite, odds) = if self.rng.bool() { (Some(self.pick(&features)), 24) } else { (None, 6) };
         for feature in features {
-            let chance = self.rng.usize(..6);
+            let chance = self.rng.usize(..if feature == 0 || Some(feature) == favourite { 4 } else { odds });
             let (beside, place) = match feature {
                 0 if chance < 3 => (Query::Term(FieldId(1), self.word()), self.rng.usize(..3)),
                 1 if chance < 2 => (Query::Term(self.pick(&texts), self.word()), self.rng.usize(..4)),
@@ -199,6 +214,17 @@ impl Random {
                     query = FunctionScore { min_score, ..FunctionScore::of(query) }.into();
                     continue;
                 }
+                6 if chance < 1 => (self.rewritten(), self.rng.usize(1..5)),
+                6 if chance < 2 => (Query::NumberRange(scripts::NUMBERS, self.rng.i64(-9..9), self.rng.i64(9..25)), 0),
+                7 if chance < 1 && self.rng.bool() => {
+                    (Query::Script(scripts::script(scripts::FILTER.0, ScriptResult::Match)), self.rng.usize(..5))
+                }
+                7 if chance < 1 => {
+                    let functions =
+                        vec![WeightedFunction { filter: Query::All, function: self.formula(), weight: 1.0 }];
+                    query = FunctionScore { functions, ..FunctionScore::of(query) }.into();
+                    continue;
+                }
                 _ => continue,
             };
             let mut clauses = Bool { must: vec![query], ..Bool::default() };
@@ -214,10 +240,28 @@ impl Random {
         if self.rng.usize(..3) == 0 {
             search.sort[0] = SortKey::new(SortBy::Score, true);
         }
+        if let SortKey { by: SortBy::Field(field, _), .. } = &search.sort[0]
+            && self.schema.field(*field).kind == FieldKind::Long
+            && self.rng.bool()
+        {
+            let filter = vec![Query::NumberRange(*field, self.rng.i64(-9..9), self.rng.i64(9..25))];
+            search.query = Query::Bool(Bool { must: vec![search.query], filter, ..Bool::default() });
+        }
+        if self.rng.usize(..8) == 0 {
+            let by = SortBy::Script(scripts::script(scripts::FORMULAS[0].0, ScriptResult::Number));
+            search.sort.insert(self.rng.usize(..2), SortKey::new(by, self.rng.bool()));
+        }
         // The keys that a gateway adds, to break ties and to show scores.
         let hidden = [SortBy::SeqNo, SortBy::Score].map(|by| SortKey::new(by, true));
         search.sort.extend(hidden.into_iter().take(self.pick(&[0, 1, 1, 1, 2])));
         search
+    }
+
+    /// The commonest word, and one more clause.
+    pub fn filtered_word(&mut self) -> Query {
+        let mut clauses = Bool { must: vec![Query::Term(FieldId(0), Random::spell(1))], ..Bool::default() };
+        if self.rng.bool() { &mut clauses.filter } else { &mut clauses.must_not }.push(self.query(0));
+        Query::Bool(clauses)
     }
 
     pub fn query(&mut self, depth: usize) -> Query {
@@ -333,11 +377,15 @@ impl Random {
         })
     }
 
+    fn formula(&mut self) -> Function {
+        Function::Script(scripts::script(self.pick(&scripts::FORMULAS).0, ScriptResult::Score))
+    }
+
     fn function(&mut self) -> Function {
         let numbers = self.field(|field| field.kind == FieldKind::Long && field.doc_values);
         match self.rng.usize(..8) {
             0 if self.rng.bool() => Function::Constant(1.0),
-            0 => Function::Script(scripts::script(self.pick(&scripts::FORMULAS).0, ScriptResult::Score)),
+            0 => self.formula(),
             1 => Function::Random(self.rng.bool().then(|| self.field(|field| field.doc_values)), self.rng.u64(..)),
             2..5 => {
                 let modifiers = [Modifier::None, Modifier::Log10 { plus: 2 }, Modifier::Square, Modifier::Reciprocal];
@@ -415,11 +463,6 @@ impl Random {
     /// A few are in most documents, and most are in few. Some differ only after more bytes than a merit holds.
     fn word(&mut self) -> String {
         Random::spell(f64::from(WORDS).powf(self.rng.f64().powi(2)) as u32)
-    }
-
-    /// All that a text or a keyword can have.
-    pub fn vocabulary() -> impl Iterator<Item = String> {
-        (1..WORDS).map(Random::spell)
     }
 
     fn spell(number: u32) -> String {

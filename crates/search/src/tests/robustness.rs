@@ -12,15 +12,12 @@ use epochal_model::{
 };
 use epochal_platform::sim::World;
 use epochal_store::{OutOfTime, read_within};
-use proptest::prelude::*;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 10, max_shrink_iters: 0, ..ProptestConfig::default() })]
-
-    #[test]
-    fn no_garbled_step_makes_a_group_panic(seed: u64) {
+#[test]
+fn no_garbled_step_makes_a_group_panic() {
+    for seed in super::seeds(10) {
         World::run(seed, async |world| {
             let mut random = Random::new(seed, 600);
             let mut cluster = cluster(&world, &mut random).await;

@@ -1,69 +1,172 @@
-//! No estimate changes an answer. Each feature of a search is crossed with each of the planner's shortcuts, under lengths
-//! that are unknown, true, wrong or zero.
+//! No plan changes an answer. Each feature of a search is crossed with each [shortcut](crate::shortcut), under lengths that are
+//! unknown, true, wrong or zero.
 
-use super::cluster::Cluster;
-use super::exactness::{cluster, edit};
+use super::cluster::{Cluster, Traffic};
+use super::exactness::{cluster_with_memtables, edit, shuffle_terms, terms};
 use super::random::Random;
-use crate::{Estimates, Limits};
-use epochal_model::{FieldKind, Search, Term};
+use crate::place::Place;
+use crate::shortcut::Shortcut::*;
+use crate::shortcut::{self, Shortcut};
+use crate::{Estimates, Limits, holds_throughout};
+use epochal_model::{Function, FunctionScore, GroupId, Query, Search, SortBy, Term};
 use epochal_platform::sim::World;
-use proptest::prelude::*;
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Gives one term in so many a false length, whether or not any search has named it.
-fn mislead(cluster: &Cluster, random: &mut Random, one_in: usize) {
-    let lengths = random.pick(&[&[0][..], &[0, 1, 2], &[0, 1, 30, 2000, u64::MAX], &[3, 400, 900, 5000, 90_000]]);
-    for (field, _) in cluster.index.schema.iter().filter(|(_, field)| field.kind != FieldKind::Long) {
-        for term in Random::vocabulary().map(|word| Term::new(field, word.as_bytes())) {
-            if random.rng.usize(..one_in) == 0 {
-                cluster.estimates.set(cluster.index.id, cluster.index.group_of(&term), &term, random.pick(lengths));
-            }
+fn has(search: &Search, is_it: impl Fn(&Query) -> bool) -> bool {
+    !holds_throughout(&search.query, &|part| !is_it(part))
+}
+
+fn is_rescored(search: &Search, is_it: impl Fn(&FunctionScore) -> bool) -> bool {
+    has(search, |part| matches!(part, Query::FunctionScore(scored) if is_it(scored)))
+}
+
+/// Its name, whether a search has it, and the shortcuts that it rules out.
+type Feature = (&'static str, fn(&Search) -> bool, &'static [Shortcut]);
+
+const FEATURES: &[Feature] = &[
+    ("anything", |_| true, &[]),
+    ("a min_score", |it| is_rescored(it, |scored| scored.min_score.is_some()), &[]),
+    ("functions", |it| is_rescored(it, |scored| !scored.functions.is_empty()), &[]),
+    (
+        "a script's score",
+        |it| is_rescored(it, |it| it.functions.iter().any(|it| matches!(it.function, Function::Script(_)))),
+        &[],
+    ),
+    ("a script's filter", |it| has(it, |part| matches!(part, Query::Script(_))), &[]),
+    ("a phrase", |it| has(it, |part| matches!(part, Query::Phrase(..) | Query::LoosePhrase(_))), &[]),
+    ("typos", |it| has(it, |part| matches!(part, Query::Fuzzy(_))), &[]),
+    ("a pattern", |it| has(it, |part| matches!(part, Query::Wildcard(_) | Query::TermRange(..))), &[]),
+    ("shared weights", |it| has(it, |part| matches!(part, Query::Synonyms(..) | Query::Blended(..))), &[]),
+    ("a must_not", |it| has(it, |part| matches!(part, Query::Bool(clauses) if !clauses.must_not.is_empty())), &[]),
+    ("a range", |it| has(it, |part| matches!(part, Query::NumberRange(..))), &[]),
+    ("a slice", |it| has(it, |part| matches!(part, Query::Slots(..))), &[TotalFromStatistics, CountFromDictionary]),
+    ("a field's order", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Field(..))), &[]),
+    ("a script's order", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Script(_))), &[]),
+    ("from", |it| it.from > 0, &[]),
+    ("search_after", |it| it.after.is_some(), &[RarerAlternatives, RareWordsDrive, RareWordsProbed, Outscored]),
+    ("aggregations", |it| !it.aggregations.is_empty(), &[]),
+];
+
+/// The rarest shortcut meets the rarest feature about once in so many searches, so only a long run is held to every pair.
+const SEARCHES_PER_CROSSING: u64 = 500_000;
+
+/// How many searches there were, and how many took each shortcut beside each feature.
+#[derive(Default)]
+struct Census {
+    searches: u64,
+    crossings: BTreeMap<(Shortcut, &'static str), u64>,
+}
+
+impl Census {
+    fn add(&mut self, search: &Search, traffic: &Traffic) {
+        self.searches += 1;
+        for &(feature, ..) in FEATURES.iter().filter(|(_, is_in, _)| is_in(search)) {
+            traffic.shortcuts.iter().for_each(|&taken| *self.crossings.entry((taken, feature)).or_default() += 1);
         }
     }
 }
 
-/// Tells how many searches took each shortcut.
-fn check_history(seed: u64) -> BTreeMap<&'static str, usize> {
-    let mut taken = BTreeMap::new();
+/// Gives one in so many of some terms a false length.
+fn mislead(cluster: &Cluster, random: &mut Random, terms: &BTreeSet<(GroupId, Term)>, one_in: usize) {
+    let lengths = random.pick(&[&[0][..], &[0, 1, 2], &[0, 1, 30, 2000, u64::MAX], &[3, 400, 900, 5000, 90_000]]);
+    for (group, term) in terms {
+        if random.rng.usize(..one_in) == 0 {
+            cluster.estimates.set(cluster.index.id, *group, term, random.pick(lengths));
+        }
+    }
+}
+
+/// Those that a query spells out, in each of their groups. A plan need not name them all.
+fn terms_of(cluster: &Cluster, query: &Query) -> BTreeSet<(GroupId, Term)> {
+    let found = RefCell::new(BTreeSet::new());
+    holds_throughout(query, &|part| {
+        if let Query::Term(field, word) = part {
+            let term = Term::new(*field, word.as_bytes());
+            found
+                .borrow_mut()
+                .extend(Place::of(&cluster.index, &term).groups().into_iter().map(|at| (at, term.clone())));
+        }
+        true
+    });
+    found.into_inner()
+}
+
+/// Runs a search under several plans, and notes the terms that it names.
+async fn check_plans(
+    cluster: &mut Cluster,
+    random: &mut Random,
+    is_large: bool,
+    named: &mut Vec<Term>,
+    census: &mut Census,
+) {
+    let mut search = if random.rng.usize(..6) == 0 { random.search() } else { random.search_with_any_features() };
+    let epoch = if random.rng.usize(..4) == 0 { random.pick(&cluster.readable_epochs()) } else { cluster.latest() };
+    let mut expected = cluster.expected(epoch, &search);
+    if random.rng.bool() {
+        cluster.estimates = Estimates::default();
+    }
+    let mut own = terms_of(cluster, &search.query);
+    for wrong_one_in in [None, None, Some(5), Some(2), Some(1), None, Some(3), None] {
+        wrong_one_in.into_iter().for_each(|one_in| mislead(cluster, random, &own, one_in));
+        let others = if random.rng.usize(..4) == 0 { random.limits() } else { Limits::NORMAL };
+        let limits = Limits { short_list: random.pick(&[1, 20, 300, 2000]), ..others };
+        let traffic = cluster.check_against(&expected, limits, epoch, &search).await;
+        own.extend(terms(&traffic).take(100).map(|(group, term)| (group, term.clone())));
+        census.add(&search, &traffic);
+        if !expected.hits.is_empty() && random.rng.usize(..12) == 0 {
+            search.after = Some(random.pick(&expected.hits).sort.into_vec());
+            expected = cluster.expected(epoch, &search);
+        }
+    }
+    // Counts come again and again, and each replica keeps tallies of its own.
+    for query in [search.query.clone(), random.filtered_word()].into_iter().filter(|_| is_large) {
+        let counts = Search { query, count_up_to: u64::MAX, ..search.clone() };
+        let (expected, limits) =
+            (cluster.expected(epoch, &counts), Limits { short_list: 20, filter_uses: 1, ..Limits::NORMAL });
+        for _ in 0..5 {
+            census.add(&counts, &cluster.check_against(&expected, limits, epoch, &counts).await);
+        }
+    }
+    named.extend(own.into_iter().map(|(_, term)| term).filter(|term| term.field_and_value().is_some()));
+}
+
+fn check_history(seed: u64, census: &mut Census) {
     World::run(seed, async |world| {
-        let mut random = Random::new(seed, 150).with_a_second_text();
-        let mut cluster = cluster(&world, &mut random).await;
+        // A tally takes a list of several blocks in a segment, and room beside the memtable.
+        let (ids, memtables) =
+            if seed % 8 == 7 { (1000, &[100_000][..]) } else { (150, &[20_000, 100_000, 1 << 30][..]) };
+        let mut random = Random::new(seed, ids).with_a_second_text().with_any_similarities();
+        let mut cluster = cluster_with_memtables(&world, &mut random, memtables).await;
+        let mut named = Vec::new();
         for _ in 0..4 {
-            edit(&mut cluster, &mut random, 150).await;
-            for _ in 0..12 {
-                let mut search = random.search_with_any_features();
-                if random.rng.bool() {
-                    cluster.estimates = Estimates::default();
-                }
-                for wrong_one_in in [None, None, Some(5), Some(2), Some(1), None] {
-                    wrong_one_in.into_iter().for_each(|one_in| mislead(&cluster, &mut random, one_in));
-                    let limits = Limits { short_list: random.pick(&[1, 20, 300, 2000]), ..random.limits() };
-                    let (found, traffic) = cluster.check(limits, cluster.latest(), &search).await;
-                    traffic.shortcuts.into_iter().for_each(|shortcut| *taken.entry(shortcut).or_default() += 1);
-                    if !found.hits.is_empty() && random.rng.usize(..12) == 0 {
-                        search = Search { after: Some(random.pick(&found.hits).sort.into_vec()), ..search };
-                    }
-                }
+            shuffle_terms(&mut cluster, &mut random, &named).await;
+            edit(&mut cluster, &mut random, ids).await;
+            // Meanwhile memtables become segments.
+            for _ in 0..random.pick(&[0, 4]) {
+                cluster.write([], false).await;
+            }
+            for _ in 0..16 {
+                check_plans(&mut cluster, &mut random, ids > 150, &mut named, census).await;
             }
         }
     });
-    taken
 }
 
 #[test]
-fn every_shortcut_is_taken_often_and_changes_no_answer() {
-    let mut taken = BTreeMap::<_, usize>::new();
-    (0..40).flat_map(check_history).for_each(|(shortcut, times)| *taken.entry(shortcut).or_default() += times);
-    for shortcut in crate::gateway::SHORTCUTS {
-        assert!(taken.get(shortcut) >= Some(&10), "too few searches take [{shortcut}]: {taken:?}");
+fn every_shortcut_meets_every_feature_and_changes_no_answer() {
+    let mut census = Census::default();
+    super::seeds(48).for_each(|seed| check_history(seed, &mut census));
+    println!("{} searches", census.searches);
+    let mut missing = Vec::new();
+    for &shortcut in shortcut::ALL {
+        let times = |feature| census.crossings.get(&(shortcut, feature)).copied().unwrap_or(0);
+        println!("{:>9} took {shortcut:?}", times("anything"));
+        let unmet = FEATURES.iter().filter(|&&(feature, _, ruled_out)| {
+            times(feature) < if feature == "anything" { 10 } else { census.searches / SEARCHES_PER_CROSSING }.min(10)
+                && !ruled_out.contains(&shortcut)
+        });
+        missing.extend(unmet.map(|(feature, ..)| (shortcut, feature)));
     }
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 30, max_shrink_iters: 0, ..ProptestConfig::default() })]
-
-    #[test]
-    fn searches_with_any_features_are_exact_under_any_estimates(seed: u64) {
-        check_history(seed);
-    }
+    assert!(missing.is_empty(), "too few searches have these: {missing:?}");
 }

@@ -10,7 +10,6 @@ use epochal_model::{
     TermsAggregation, Total, Value, number,
 };
 use epochal_platform::sim::World;
-use proptest::prelude::*;
 
 fn branch(random: &mut Random, depth: usize) -> Branch {
     let fork = match random.rng.usize(..4) {
@@ -82,11 +81,9 @@ pub fn expected(cluster: (&Cluster, Epoch), search: &Search, query: &Query, aggr
     Aggregated::Tree(Some(buckets.into_iter().filter_map(subtree).collect()))
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 40, max_shrink_iters: 0, ..ProptestConfig::default() })]
-
-    #[test]
-    fn a_tree_is_exact_unless_it_is_abandoned_for_its_size(seed: u64) {
+#[test]
+fn a_tree_is_exact_unless_it_is_abandoned_for_its_size() {
+    for seed in super::seeds(40) {
         World::run(seed, async |world| {
             let mut random = Random::new(seed, 80);
             let mut cluster = cluster(&world, &mut random).await;
@@ -97,7 +94,8 @@ proptest! {
                 let search = Search { aggregations: vec![tree.clone()], ..random.search_for_any_word() };
                 let expected = expected((&cluster, cluster.latest()), &search, &search.query, &tree);
                 for limits in [Limits::NORMAL, random.limits()] {
-                    let found = cluster.search(limits, cluster.latest(), &search).await.0.unwrap().aggregations.remove(0);
+                    let found =
+                        cluster.search(limits, cluster.latest(), &search).await.0.unwrap().aggregations.remove(0);
                     let may_be_abandoned = limits.round_candidates < Limits::NORMAL.round_candidates;
                     assert!(found == expected || may_be_abandoned && found == Aggregated::Tree(None), "{search:?}");
                 }

@@ -15,6 +15,7 @@ use super::candidates::{Candidates, places_where};
 use super::window::DriverList;
 use super::{columns, evaluate};
 use crate::condition::{Condition, Truth};
+use crate::shortcut::Shortcut;
 use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
 use epochal_model::ColumnId;
@@ -124,6 +125,7 @@ impl<'a> Counters<'a> {
         }
         self.total.add(len as u64);
         let counts = self.in_place.as_mut()?;
+        Shortcut::FacetsByCodes.note_if(|| !counts.branches.is_empty());
         counts.add(list, matches);
         Some(counts.branches.iter().map(|branch| branch.facets.len()).sum())
     }

@@ -13,6 +13,7 @@ mod fetch;
 pub use chunk::{Chunk, postings_in};
 
 use crate::Limits;
+use crate::shortcut::Shortcut;
 use crate::step::List;
 use chunk::{LINE_SPAN, Reading};
 use epochal_model::{Epoch, IndexId, Seq, Term};
@@ -169,6 +170,7 @@ impl CachedList {
     pub fn test(&self, sieve: &Sieve, mut wanted: Masks) -> Verdict {
         let chunks = self.from(sieve.part.seqs().start);
         let Some(end) = chunks.last().map(|last| last.seqs.end) else { return Verdict::at_most(wanted) };
+        Shortcut::CopiedList.note();
         let mut newer = Masks::NONE;
         if end < sieve.part.seqs().end {
             newer = wanted.clone();

@@ -1,0 +1,98 @@
+//! Every way in which a search spares work, each with the condition that makes it right.
+//!
+//! The code says where it takes one, and the tests fail unless their random searches reach each beside each feature. A length,
+//! an estimate or a guess may choose among shortcuts, but is never part of a condition.
+
+macro_rules! shortcuts {
+    ($($(#[$condition:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Shortcut {
+            $($(#[$condition])* $name,)*
+        }
+
+        #[cfg(test)]
+        pub const ALL: &[Shortcut] = &[$(Shortcut::$name),*];
+    };
+}
+
+shortcuts! {
+    /// Passes take a document to be in no earlier list. The query must pass `may_overlook_words`, and have no aggregations.
+    MergedPasses,
+    /// A keyword's list stands for the commoner words of a union, in such passes. Every match must have the keyword.
+    SharedUnionMerged,
+    /// The same in passes that exclude each other. The words must also pass `are_interchangeable`.
+    SharedUnionExcluded,
+    /// The rarer words of another union drive too. More drivers lose no match.
+    RarerAlternatives,
+    /// A driver tells of other lists of the same word. They must be ones whose absence makes no match.
+    Namesakes,
+    /// Rare words are scored whole, and dealt out. The query must pass `may_overlook_words`, and have no aggregations.
+    RareWordsDrive,
+    /// The same, but another list drives. The rare words may be of several fields, so no signature speaks for them.
+    RareWordsProbed,
+    /// The page and the counts are found by a search each. Both read one epoch, so this is always right.
+    PageApart,
+    /// A list is taken to be empty. It must have been measured at the search's epoch.
+    EmptyList,
+    /// The total is above its limit. A list that was measured at the search's epoch must be longer, and all of it must match.
+    TotalFromStatistics,
+    /// Each piece of a list counts only its share. If they fall short together, they count again.
+    SharesOfTheCount,
+    /// A pass is dropped, or only counts. The best scores must come first, and its bound must be below a true hit's.
+    Outscored,
+    /// A group declines a driver, and the search is planned anew. Nothing of the first plan is kept.
+    Declined,
+    /// Only the best candidates of a phrase or a prefix are read. Its bound may cost no document its match or its place.
+    TwoPhases,
+    /// A group lists the terms of a pattern for itself. The field must be indexed, and not be of nested objects.
+    Surveyed,
+    /// A pass takes its count from the dictionary. See `count_from_statistics`.
+    CountFromDictionary,
+    /// A pass is cut into ranges of seqs. They do not overlap, and those that fall short together count again.
+    Ranges,
+    /// A list is counted by an earlier tally. Nothing but a posting itself may decide what it counts for: see `tallies::key`.
+    Tally,
+    /// Facets are counted by the codes beside the postings. Each aggregation must offer a facet for that.
+    FacetsByCodes,
+    /// Postings are skipped by a bound of their scores. The best must come first, and the weights must be known.
+    PrunedByScore,
+    /// Postings are skipped by their numbers. That field must be the first key of the order.
+    PrunedByField,
+    /// A filter bounds the field that is sorted by. No row of the part may have several values.
+    BoundedByFilter,
+    /// Only the best candidates are probed for. The pass goes on until the page beats the bound of all others.
+    Nominees,
+    /// Postings are held against a guess at the threshold. They are ranked again unless the true one reaches it.
+    Guess,
+    /// A window waits for its probes as masks. See `can_defer`.
+    Deferred,
+    /// A list is fetched in place of probes. It speaks only for the seqs that were fetched.
+    Fetched,
+    /// A copy of a filter's list stands for probes. It speaks only for the seqs and the epochs that it covers.
+    CopiedList,
+    /// A mark in the rows stands for a list. The index must say that every version has been marked.
+    Mark,
+}
+
+#[cfg(test)]
+thread_local! {
+    /// A simulated cluster runs on one thread.
+    pub static TAKEN: std::cell::RefCell<std::collections::BTreeSet<Shortcut>> = Default::default();
+}
+
+impl Shortcut {
+    /// Tells the tests that it is taken. Otherwise it does nothing.
+    #[inline(always)]
+    pub fn note(self) {
+        #[cfg(test)]
+        TAKEN.with_borrow_mut(|taken| taken.insert(self));
+    }
+
+    /// The same, if something is so. Only the tests ask.
+    #[inline(always)]
+    pub fn note_if(self, is_taken: impl FnOnce() -> bool) {
+        if cfg!(test) && is_taken() {
+            self.note();
+        }
+    }
+}
