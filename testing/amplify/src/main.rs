@@ -48,6 +48,9 @@ struct Cli {
     /// Leave out these kinds of request, separated by commas. The others stay as they were
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(generate::kinds()))]
     skip: Vec<String>,
+    /// Send only these kinds, and what makes and stocks the indexes
+    #[arg(long, value_delimiter = ',', conflicts_with = "skip", value_parser = PossibleValuesParser::new(generate::kinds()))]
+    only: Vec<String>,
     /// Each of the three nodes' budget, in megabytes. All are killed as soon as one passes it
     #[arg(long, default_value_t = 1024)]
     memory: u64,
@@ -84,6 +87,12 @@ struct Limits {
 }
 
 impl Cli {
+    fn sends(&self, kind: &str) -> bool {
+        let is_among = |names: &[String]| names.iter().any(|name| name == kind);
+        let is_setup = generate::kinds().all(|name| name != kind);
+        is_setup || if self.only.is_empty() { !is_among(&self.skip) } else { is_among(&self.only) }
+    }
+
     fn limits(&self) -> Limits {
         let seconds = |count| Duration::from_secs(count) * if self.short { SHORT_PATIENCE } else { 1 };
         Limits {

@@ -1,6 +1,6 @@
 //! Sends cases to one cluster until one of them finds something, and judges the answers.
 
-use crate::generate::{self, PREFIX, Shot};
+use crate::generate::{self, ID, PREFIX, ROUNDS, Shot};
 use crate::summary::Summary;
 use crate::watch::{Watch, bystanders_write};
 use crate::{Cli, Limits};
@@ -21,6 +21,10 @@ const MAX_DISK_BYTES: u64 = 3 << 30;
 const REST: Duration = Duration::from_millis(300);
 const MAX_SLOWINGS: usize = 3;
 const FURTHER_PAGES: usize = 2;
+/// What [`ROUNDS`] stands for, in one try after another. A script may have a million iterations.
+const GROWTH: [usize; 11] = [1, 4, 16, 64, 250, 1000, 4000, 16_000, 64_000, 250_000, 990_000];
+/// A request that has been growing for so long has shown what it can.
+const MAX_GROWING_TIME: Duration = Duration::from_secs(5);
 
 /// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
 struct Launch<'a> {
@@ -39,7 +43,9 @@ struct Trial<'a> {
 /// Starts a cluster, and takes cases until they run out or the cluster has to be replaced.
 pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, summary: &mut Summary) -> Result<()> {
     let launch = Launch { epochal, dir: TempDir::with_prefix("amplify-")? };
-    launch.run(&["up", "--port", &cli.port.to_string(), "--memory", &format!("{}M", cli.memory)])?;
+    let snapshots = TempDir::with_prefix("amplify-snapshots-")?;
+    let folder = format!("--snapshot-folder={}", snapshots.path().display());
+    launch.run(&["up", "--port", &cli.port.to_string(), "--memory", &format!("{}M", cli.memory), &folder])?;
     let cluster = Cluster::open(launch.dir.path())?;
     let gateways: Vec<Node> =
         cluster.nodes.iter().flat_map(|node| &node.url).map(|url| Node::new(url)).collect::<Result<_>>()?;
@@ -73,7 +79,7 @@ impl Trial<'_> {
         let mut story = String::new();
         let shots = generate::case(self.cli.seed, number, self.gateways.len());
         let shots = shots.take(if self.cli.short { generate::ORDINARY_REQUESTS } else { usize::MAX });
-        for shot in shots.filter(|shot| !self.cli.skip.iter().any(|kind| kind == shot.kind.name)) {
+        for shot in shots.filter(|shot| self.cli.sends(shot.kind.name)) {
             let outcome = self.fire(&shot, summary);
             self.watch.wait_for_bystander();
             let peaks = self.watch.take_peaks();
@@ -102,40 +108,56 @@ impl Trial<'_> {
         self.watch.finding().map(|finding| format!("{finding}\n{story}    and while its indexes were deleted"))
     }
 
-    /// Sends all the copies at once, and tells how the slowest fared.
+    /// Sends it, with ever more rounds if it has those, until one is refused. Tells how the slowest of the last try fared.
     fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
-        let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).ok();
+        if !shot.sequels.iter().chain([&shot.request]).any(|request| request.body.contains(ROUNDS)) {
+            return describe_slowest(&self.send_copies(shot, 0, summary));
+        }
+        let began = Instant::now();
+        let mut outcome = String::new();
+        for rounds in GROWTH {
+            let answers = self.send_copies(shot, rounds, summary);
+            outcome = format!("at {rounds} rounds, {}", describe_slowest(&answers));
+            let is_refused = answers.is_empty() || answers.iter().any(|it| it.status == 400 || it.has_timed_out());
+            if is_refused || began.elapsed() > MAX_GROWING_TIME {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Sends all the copies at once.
+    fn send_copies(&self, shot: &Shot, rounds: usize, summary: &mut Summary) -> Vec<Answer> {
+        let send = || self.converse(shot, rounds).inspect_err(|finding| self.blame(finding)).unwrap_or_default();
         let answers: Vec<Answer> = std::thread::scope(|scope| {
             let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
-            clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
+            clients.into_iter().flat_map(|client| client.join().expect("a client does not panic")).collect()
         });
         for answer in &answers {
             summary.note_answer(shot.kind.name, answer.status, answer.bytes);
         }
-        let is_timeout = |it: &Answer| it.status == 503 || (it.status == 429 && it.reason.contains("[timeout]"));
-        let has_timed_out = shot.kind.only_reads && answers.iter().any(is_timeout);
+        let has_timed_out = shot.kind.only_reads && answers.iter().any(Answer::has_timed_out);
         // The wait stays in any case, so that the next request meets the same cluster.
         if has_timed_out && !self.comes_to_rest() && !self.cli.allow_busy {
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
         }
-        match answers.iter().max_by_key(|answer| answer.took) {
-            Some(Answer { status, bytes, took, reason, .. }) => {
-                format!("{status} of {} KB in {took:.1?}{reason}", bytes >> 10)
-            }
-            None => "no good answer".into(),
-        }
+        answers
     }
 
-    /// Sends one copy. If that begins a scroll, it asks for some further pages, and tells how the last fared.
-    fn converse(&self, shot: &Shot) -> Result<Answer, String> {
-        let mut answer = self.exchange(shot, &shot.request)?;
-        for _ in 0..FURTHER_PAGES {
-            let Some(id) = answer.scroll_id.take() else { break };
-            let path = format!("/_search/scroll?timeout={}s", shot.timeout.as_secs());
-            let body = serde_json::json!({"scroll_id": id}).to_string();
-            answer = self.exchange(shot, &Request::new("POST", path, body))?;
+    /// Sends one copy, and then its sequels. If it begins a scroll, those are some further pages.
+    fn converse(&self, shot: &Shot, rounds: usize) -> Result<Vec<Answer>, String> {
+        let send = |request: &Request| self.exchange(shot, &filled(request, ROUNDS, &rounds.to_string()));
+        let mut first = send(&shot.request)?;
+        if shot.kind.name == "scroll" {
+            for _ in 0..FURTHER_PAGES {
+                let Some(id) = first.id.take() else { break };
+                let path = format!("/_search/scroll?timeout={}s", shot.timeout.as_secs());
+                first = send(&Request::new("POST", path, serde_json::json!({"scroll_id": id}).to_string()))?;
+            }
         }
-        Ok(answer)
+        let id = first.id.take().unwrap_or_default();
+        let sequels = if first.status < 300 { &shot.sequels[..] } else { &[] };
+        [Ok(first)].into_iter().chain(sequels.iter().map(|sequel| send(&filled(sequel, ID, &id)))).collect()
     }
 
     fn exchange(&self, shot: &Shot, request: &Request) -> Result<Answer, String> {
@@ -171,8 +193,8 @@ impl Trial<'_> {
         if took > shot.timeout + self.limits.lateness {
             return Err(format!("an answer took {took:.1?}, with a timeout of {:?}", shot.timeout));
         }
-        let scroll_id = if shot.kind.name == "scroll" { scroll_id(response) } else { None };
-        Ok(Answer { status, bytes, took, reason, scroll_id })
+        let id = if shot.kind.name == "scroll" || !shot.sequels.is_empty() { id_in(response) } else { None };
+        Ok(Answer { status, bytes, took, reason, id })
     }
 
     /// On a machine so slow that the bystander alone keeps a new cluster from resting, no cluster could pass. So there,
@@ -229,15 +251,37 @@ struct Answer {
     took: Duration,
     /// Of a refusal, in brackets.
     reason: String,
-    scroll_id: Option<String>,
+    /// Of the scroll, the point in time, the task or the backup that it has begun.
+    id: Option<String>,
 }
 
-fn scroll_id(response: &Response) -> Option<String> {
-    #[derive(Deserialize)]
-    struct Page {
-        _scroll_id: String,
+impl Answer {
+    fn has_timed_out(&self) -> bool {
+        self.status == 503 || (self.status == 429 && self.reason.contains("[timeout]"))
     }
-    serde_json::from_slice(&response.body).ok().map(|page: Page| page._scroll_id)
+}
+
+fn describe_slowest(answers: &[Answer]) -> String {
+    match answers.iter().max_by_key(|answer| answer.took) {
+        Some(Answer { status, bytes, took, reason, .. }) => {
+            format!("{status} of {} KB in {took:.1?}{reason}", bytes >> 10)
+        }
+        None => "no good answer".into(),
+    }
+}
+
+/// With a value in the place of a mark.
+fn filled(Request { method, path, body, .. }: &Request, mark: &str, value: &str) -> Request {
+    Request::new(method, path.replace(mark, value), body.replace(mark, value))
+}
+
+fn id_in(response: &Response) -> Option<String> {
+    #[derive(Deserialize)]
+    struct Begun {
+        #[serde(alias = "_scroll_id", alias = "pit_id", alias = "task")]
+        id: String,
+    }
+    serde_json::from_slice(&response.body).ok().map(|begun: Begun| begun.id)
 }
 
 fn cause(response: &Response) -> serde_json::Value {

@@ -17,6 +17,7 @@ mod patterns;
 mod query;
 mod reads;
 mod scripts;
+mod shop;
 mod writes;
 
 use dice::Dice;
@@ -28,8 +29,9 @@ use std::time::Duration;
 const JSON_ROOM: usize = 7 << 20;
 /// Bytes for a `_bulk`, whose limit is 16 MB when a node has 1G.
 const BULK_ROOM: usize = 15 << 20;
-/// Two that make and stock the index, and ten more. The extremes follow them.
+/// Two that make and stock the index, and ten more. Those of the [`shop`] follow them, and then the extremes.
 pub const ORDINARY_REQUESTS: usize = 12;
+const SHOP_REQUESTS: usize = 10;
 const EXTREMES_IN_A_CASE: usize = 5;
 const MAX_COPIES: usize = 24;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -37,10 +39,17 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// All of a case's indexes have names that begin with this.
 pub const PREFIX: &str = "case";
 
+/// In a sequel, this stands for the id that the first answer gave.
+pub const ID: &str = "$ID";
+/// In a body, this stands for a number that grows from one try to the next.
+pub const ROUNDS: &str = "$ROUNDS";
+
 /// One request of a case.
 pub struct Shot {
     pub kind: &'static Kind,
     pub request: Request,
+    /// What its client sends next, if it has succeeded.
+    pub sequels: Vec<Request>,
     /// What is sent in place of the request's body, if that is encoded.
     pub gzip: Option<Vec<u8>>,
     /// How many clients send it at once.
@@ -67,10 +76,10 @@ const fn write(name: &'static str, weight: usize, draw: fn(&mut Dice, &Index) ->
     Kind { name, only_reads: false, weight, draw }
 }
 
-static CREATE: Kind = write("create-index", 0, |dice, index| {
-    Draft::new("PUT", format!("/{}", index.name), String::new(), index.definition(dice))
-});
-static STOCK: Kind = write("stock", 0, writes::stock);
+static SETUP: [Kind; 2] = [
+    write("create-index", 0, |dice, index| Draft::plain("PUT", format!("/{}", index.name), index.definition(dice))),
+    write("stock", 0, writes::stock),
+];
 static KINDS: [Kind; 31] = [
     read("search", 20, reads::search),
     read("search-several", 1, reads::search_of_several),
@@ -115,7 +124,7 @@ static EXTREMES: [Kind; 6] = [
 
 /// The names of the kinds of request that follow a case's setup.
 pub fn kinds() -> impl Iterator<Item = &'static str> {
-    KINDS.iter().chain(&EXTREMES).map(|kind| kind.name)
+    KINDS.iter().chain(&shop::KINDS).chain(&EXTREMES).map(|kind| kind.name)
 }
 
 /// A request that has no timeout yet.
@@ -126,34 +135,76 @@ struct Draft {
     parameters: String,
     body: String,
     gzip: Option<Vec<u8>>,
+    sequels: Vec<Draft>,
 }
 
 impl Draft {
     fn new(method: &'static str, path: String, parameters: String, body: String) -> Draft {
-        Draft { method, path, parameters, body, gzip: None }
+        Draft { method, path, parameters, body, gzip: None, sequels: Vec::new() }
+    }
+
+    /// One whose parameters, if it has any, are in its URL.
+    fn plain(method: &'static str, url: impl AsRef<str>, body: impl Into<String>) -> Draft {
+        let url = url.as_ref();
+        let (path, parameters) =
+            url.split_once('?').map_or((url, String::new()), |(path, rest)| (path, format!("&{rest}")));
+        Draft::new(method, path.into(), parameters, body.into())
+    }
+
+    /// Adds a [sequel](Shot::sequels).
+    fn then(mut self, method: &'static str, url: impl AsRef<str>, body: impl Into<String>) -> Draft {
+        self.sequels.push(Draft::plain(method, url, body));
+        self
+    }
+
+    fn into_request(self, timeout: Duration) -> Request {
+        Request::new(self.method, format!("{}?timeout={}s{}", self.path, timeout.as_secs(), self.parameters), self.body)
     }
 }
 
-/// The requests of one case, in order, each made when it is needed.
-pub fn case(seed: u64, number: u64, gateways: usize) -> impl Iterator<Item = Shot> {
-    let mut dice = Dice::new(&[seed, number]);
-    let index = Index::draw(&mut dice, format!("{PREFIX}{number}"));
-    let weigh = |kinds: &'static [Kind]| Vec::from_iter(kinds.iter().flat_map(|kind| vec![kind; kind.weight]));
-    let (ordinary, extremes) = (weigh(&KINDS), weigh(&EXTREMES));
-    (0..ORDINARY_REQUESTS + EXTREMES_IN_A_CASE).map(move |place| {
-        let (kind, copies, timeout) = match [&CREATE, &STOCK].get(place) {
-            Some(&kind) => (kind, 1, SETUP_TIMEOUT),
+/// Draws the requests for one index.
+struct Part {
+    dice: Dice,
+    index: Index,
+    /// Those that have yet to make and stock it.
+    setup: std::slice::Iter<'static, Kind>,
+}
+
+impl Part {
+    fn new(key: &[u64], name: String, setup: &'static [Kind]) -> Part {
+        let mut dice = Dice::new(key);
+        Part { index: Index::draw(&mut dice, name), dice, setup: setup.iter() }
+    }
+
+    fn draw(&mut self, kinds: &'static [Kind], gateways: usize) -> Shot {
+        let Part { dice, index, setup } = self;
+        let (kind, copies, timeout) = match setup.next() {
+            Some(kind) => (kind, 1, SETUP_TIMEOUT),
             None => {
                 let copies = if dice.one_in(4) { 2 + dice.below(MAX_COPIES - 1) } else { 1 };
-                let kind = dice.pick(if place < ORDINARY_REQUESTS { &ordinary } else { &extremes });
+                let kind = dice.pick(&Vec::from_iter(kinds.iter().flat_map(|kind| vec![kind; kind.weight])));
                 // A write may first have to wait for seconds, until the one before it has left the nodes' memory.
                 let seconds = dice.pick(if kind.only_reads { &[1, 1, 3] } else { &[1, 10, 10] });
                 (kind, copies, Duration::from_secs(seconds))
             }
         };
-        let Draft { method, path, parameters, body, gzip } = (kind.draw)(&mut dice, &index);
-        let request = Request::new(method, format!("{path}?timeout={}s{parameters}", timeout.as_secs()), body);
-        Shot { kind, request, gzip, copies, gateway: dice.below(gateways), timeout, sizes: dice.take_notes() }
+        let mut draft = (kind.draw)(dice, index);
+        let sequels = draft.sequels.drain(..).map(|sequel| sequel.into_request(timeout)).collect();
+        let (gzip, request) = (draft.gzip.take(), draft.into_request(timeout));
+        Shot { kind, request, sequels, gzip, copies, gateway: dice.below(gateways), timeout, sizes: dice.take_notes() }
+    }
+}
+
+/// The requests of one case, in order, each made when it is needed.
+pub fn case(seed: u64, number: u64, gateways: usize) -> impl Iterator<Item = Shot> {
+    let mut first = Part::new(&[seed, number], format!("{PREFIX}{number}"), &SETUP);
+    let mut shop = Part::new(&[seed, number, 1], format!("{PREFIX}{number}shop"), &shop::SETUP);
+    (0..ORDINARY_REQUESTS + SHOP_REQUESTS + EXTREMES_IN_A_CASE).map(move |place| {
+        match place.checked_sub(ORDINARY_REQUESTS) {
+            None => first.draw(&KINDS, gateways),
+            Some(..SHOP_REQUESTS) => shop.draw(&shop::KINDS, gateways),
+            Some(_) => first.draw(&EXTREMES, gateways),
+        }
     })
 }
 
@@ -171,9 +222,42 @@ mod tests {
     #[test]
     fn every_body_is_json() {
         for shot in (0..20).flat_map(|number| case(1, number, 3)) {
-            for value in serde_json::Deserializer::from_str(&shot.request.body).into_iter::<IgnoredAny>() {
-                assert!(value.is_ok(), "{} with {}: {value:?}", shot.kind.name, shot.sizes);
+            for request in shot.sequels.iter().chain([&shot.request]) {
+                for value in serde_json::Deserializer::from_str(&request.body).into_iter::<IgnoredAny>() {
+                    assert!(value.is_ok(), "{} with {}: {value:?}", shot.kind.name, shot.sizes);
+                }
             }
         }
+    }
+
+    /// So a feature cannot be added to the manual without being added here.
+    #[test]
+    fn every_endpoint_query_aggregation_and_key_of_a_search_in_the_manual_is_sent() {
+        // These take no input that could make them costly, or need a cluster with keys, or change its nodes.
+        let left_out = "live ready console gateway keys upgrade finish evacuation policy version seq_no_primary_term";
+        let manual = include_str!("../../../../docs/api.md");
+        let mut missing = std::collections::BTreeSet::new();
+        for heading in ["## Endpoints", "## Searches", "### Queries", "### Aggregations"] {
+            let lines = manual.lines().skip_while(|line| *line != heading).skip_while(|line| !line.starts_with('|'));
+            let cells = lines.map_while(|line| line.split('|').nth(1));
+            let names = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
+            let words = names.flat_map(|name| name.split([' ', '/', '[', ']', '?', '=']));
+            missing.extend(words.filter(|word| !word.is_empty() && word.chars().all(is_of_a_name)));
+        }
+        assert!(missing.len() > 120, "the tables were not found: {missing:?}");
+        missing.retain(|word| !left_out.split(' ').any(|it| it == *word));
+        for shot in (0..400).flat_map(|number| case(1, number, 3)) {
+            for text in shot.sequels.iter().chain([&shot.request]).flat_map(|it| [&it.path, &it.body]) {
+                text.split(|it| !is_of_a_name(it)).take(20_000).for_each(|word| _ = missing.remove(word));
+            }
+            if missing.is_empty() {
+                return;
+            }
+        }
+        panic!("never sent: {missing:?}");
+    }
+
+    fn is_of_a_name(character: char) -> bool {
+        character.is_ascii_lowercase() || character == '_'
     }
 }
