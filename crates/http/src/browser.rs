@@ -5,6 +5,7 @@
 //! index. It can also point its own name at this machine (DNS rebinding), and then read everything.
 
 use epochal_dsl::failure::{Failure, Result};
+use epochal_model::Pattern;
 use hyper::header::{ACCEPT_LANGUAGE, AsHeaderName, CONTENT_TYPE, HOST, HeaderName, ORIGIN, USER_AGENT};
 use hyper::http::uri::Authority;
 use hyper::{HeaderMap, Method, Uri};
@@ -15,7 +16,9 @@ const SEC_FETCH_DEST: HeaderName = HeaderName::from_static("sec-fetch-dest");
 
 /// Refuses a request that came by a name that anybody could have registered, unless the operator has allowed it.
 pub fn check_host(headers: &HeaderMap, allowed: &[String]) -> Result<()> {
-    let is_allowed = |host: &str| is_local(host) || allowed.iter().any(|name| name.eq_ignore_ascii_case(host));
+    let plain = |name: &str| name.trim_end_matches('.').to_ascii_lowercase();
+    let is_allowed =
+        |host: &str| is_local(host) || allowed.iter().any(|it| Pattern::new(&plain(it)).fits(&plain(host)));
     match text(headers, HOST) {
         Some(host) if !host.parse().is_ok_and(|authority: Authority| is_allowed(authority.host())) => {
             Err(forbidden(format!(

@@ -46,12 +46,8 @@ const URL_EXPANSION: usize = 40;
 
 /// Whom a gateway answers.
 pub enum Access {
-    /// Whoever is on this machine. It listens on loopback, and has no keys.
-    Loopback,
-    /// Whoever reaches it by one of these names, or by one that no web page can have. It has no keys.
+    /// Whoever reaches it by a name that fits one of these patterns, or by one that no web page can have. It has no keys.
     Named(Vec<String>),
-    /// Whoever reaches it, by any name.
-    Open,
     /// Whoever has a key.
     Guarded(Guard),
 }
@@ -108,7 +104,7 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
     let mut listener = Listener::new(listener);
     let keys = match &access {
         Access::Guarded(guard) => guard.keys.count() + keys::SHARES,
-        Access::Loopback | Access::Named(_) | Access::Open => 1,
+        Access::Named(_) => 1,
     };
     let connections = Connections::new(gateway.memory(), keys);
     let budget = Budget::new(gateway.memory(), keys);
@@ -164,7 +160,7 @@ impl Server {
     fn guard(&self) -> Option<&Guard> {
         match &self.access {
             Access::Guarded(guard) => Some(guard),
-            Access::Loopback | Access::Named(_) | Access::Open => None,
+            Access::Named(_) => None,
         }
     }
 
@@ -383,10 +379,8 @@ impl Server {
         work: Option<Work>,
         deadline: &Deadline,
     ) -> Result<(Caller, Option<AddedKey>)> {
-        match &self.access {
-            Access::Loopback => browser::check_host(&head.headers, &[])?,
-            Access::Named(names) => browser::check_host(&head.headers, names)?,
-            Access::Open | Access::Guarded(_) => {}
+        if let Access::Named(names) = &self.access {
+            browser::check_host(&head.headers, names)?;
         }
         browser::check_origin(&head.method, &head.uri, &head.headers)?;
         let (caller, added) = match self.guard() {

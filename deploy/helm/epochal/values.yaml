@@ -31,6 +31,8 @@ security:
   # So it is off, but for a network where everybody is trusted. It saves 4% to 5% of the CPU. See
   # journal/operations/closed-by-default.md.
   insecure: false
+  # With `insecure`, the names by which clients may come beside those under `.svc`, such as an ingress's.
+  allowedHosts: []
 
 # Each pool is a StatefulSet in each zone, and takes from `defaults` what it does not say.
 pools:

@@ -29,6 +29,8 @@ const AUTHORITY: &str = "ca.pem";
 const CERTIFICATE: &str = "node.pem";
 const PRIVATE_KEY: &str = "node.key";
 const API_KEYS: &str = "api-keys";
+/// The names that clouds and Kubernetes give out. Public DNS has none of them, so no web page has.
+const PRIVATE_NAMES: [&str; 3] = ["*.internal", "*.svc", "*.cluster.local"];
 
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -50,7 +52,7 @@ pub struct Security {
     #[arg(long, requires = "secrets")]
     #[serde(skip_serializing_if = "Not::not")]
     pub insecure_http: bool,
-    /// A name by which clients without keys may reach this node, such as a proxy's. Other public names are then refused, even with --insecure. May be repeated
+    /// A name by which clients without keys may reach this node, such as a proxy's, or a pattern with `*`. Other public names are refused, even with --insecure. May be repeated
     #[arg(long = "allow-host", value_name = "NAME")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allowed_hosts: Vec<String>,
@@ -86,15 +88,17 @@ impl Security {
 
     /// For a node that listens on these addresses, and that other nodes know as `advertised`.
     pub fn protect(&self, listen: &str, http: Option<&str>, advertised: &str) -> Result<Protection> {
-        let named_or =
-            |usual| if self.allowed_hosts.is_empty() { usual } else { Access::Named(self.allowed_hosts.clone()) };
+        let beyond_loopback = || {
+            let own = http.into_iter().chain([advertised]).filter_map(|address| Some(address.rsplit_once(':')?.0));
+            Access::Named(own.chain(PRIVATE_NAMES).map(String::from).chain(self.allowed_hosts.clone()).collect())
+        };
         let Some(dir) = &self.secrets else {
             ensure!(!self.insecure_http, "`insecure_http` goes with `secrets`");
             if self.insecure {
-                return Ok(Protection { nodes: None, clients: named_or(Access::Open) });
+                return Ok(Protection { nodes: None, clients: beyond_loopback() });
             }
             http.into_iter().chain([listen]).try_for_each(ensure_loopback)?;
-            return Ok(Protection { nodes: None, clients: named_or(Access::Loopback) });
+            return Ok(Protection { nodes: None, clients: Access::Named(self.allowed_hosts.clone()) });
         };
         ensure!(!self.insecure, "`secrets` and `insecure` contradict each other");
         let hosts = dir.join(HOSTS);
@@ -113,11 +117,8 @@ impl Security {
                 let keys = Keys::parse(&read(API_KEYS)?).map_err(|complaint| anyhow!("{API_KEYS}: {complaint}"))?;
                 anyhow::Ok(Guard { tls: tls.clone(), keys })
             };
-            let clients = if http.is_some() && self.guards_clients() {
-                Access::Guarded(guard()?)
-            } else {
-                named_or(Access::Open)
-            };
+            let clients =
+                if http.is_some() && self.guards_clients() { Access::Guarded(guard()?) } else { beyond_loopback() };
             anyhow::Ok(Protection { nodes: Some(tls), clients })
         };
         load().with_context(|| format!("the host's secrets in {}", dir.display()))

@@ -64,3 +64,24 @@ fn the_name_of_a_proxy_can_be_allowed_and_then_no_other_is() {
         refused(client.with_header("Host", "evil.example").get("/"), 403, FORBIDDEN, "--allow-host");
     }
 }
+
+#[test]
+fn an_insecure_gateway_takes_no_public_name_unless_it_is_told_to() {
+    let cluster = crate::harness::Cluster::start_with(&["--nodes", "3"]);
+    let names = [
+        "10.1.2.3:9200",
+        "search",
+        "epochal.shop.svc:9200",
+        "A1.ec2.internal.",
+        "Search.shop.example",
+        "svc.evil.example",
+    ];
+    for (flags, expected) in [
+        (&["--insecure"][..], [200, 200, 200, 200, 403, 403]),
+        (&["--insecure", "--allow-host", "*.shop.example"], [200, 200, 200, 200, 200, 403]),
+        (&["--insecure", "--allow-host", "*"], [200; 6]),
+    ] {
+        let (_gateway, client) = cluster.start_gateway_with(flags);
+        assert_eq!(names.map(|name| client.with_header("Host", name).get("/").status), expected, "{flags:?}");
+    }
+}

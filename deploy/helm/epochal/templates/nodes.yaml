@@ -101,6 +101,10 @@ spec:
             - --secrets=/secrets
             {{- else }}
             - --insecure
+            - {{ printf "--allow-host=*.svc.%s" $.Values.clusterDomain | quote }}
+            {{- range $.Values.security.allowedHosts }}
+            - {{ printf "--allow-host=%s" . | quote }}
+            {{- end }}
             {{- end }}
           ports:
             - {name: nodes, containerPort: 9300}
