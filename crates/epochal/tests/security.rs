@@ -660,6 +660,24 @@ fn a_key_with_a_filter_gets_the_same_answers_however_many_terms_are_hidden() {
     assert_eq!(answers(), alone);
 }
 
+#[test]
+fn a_key_with_a_filter_is_not_charged_for_the_hidden_documents_that_it_asks_for() {
+    let (_cluster, admin, ann) = with_added_key(json!({"filter": {"term": {"seller": "ann"}}}));
+    admin
+        .put(
+            "/shop?timeout=25s",
+            json!({"mappings": {"dynamic": false, "properties": {"seller": {"type": "keyword"}}}}),
+        )
+        .ok();
+    admin.put("/shop/_doc/own", json!({"seller": "ann"})).ok();
+    let ids = Vec::from_iter(std::iter::repeat_n("other", 3000).chain(["own"]));
+    let answer = || ann.post("/shop/_mget?timeout=25s", json!({"ids": ids})).ok()["docs"].take();
+    let while_absent = answer();
+    assert_eq!(while_absent[3000]["_source"], json!({"seller": "ann"}));
+    admin.put("/shop/_doc/other?timeout=25s", json!({"seller": "bob", "note": "x".repeat(1 << 20)})).ok();
+    assert!(answer() == while_absent);
+}
+
 fn add_key(admin: &Client, name: &str, definition: serde_json::Value) -> String {
     admin.put(&format!("/_epochal/keys/{name}"), definition).ok()["key"].as_str().unwrap().into()
 }

@@ -98,12 +98,15 @@ impl Reader {
     ) -> BoxFuture<'a, Result<Vec<Option<Document>>, Error>> {
         Box::pin(async move {
             self.check_revealed(index)?;
-            let wanted = ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect();
-            let mut documents = self.documents(self.account(), index, wanted, filter).await?;
-            if self.sight.is_some() {
-                futures::FutureExt::boxed(self.keep_visible(index, ids, &mut documents)).await?;
+            let by_id = |id: &String| (Slot::of(id), Wanted::Id(id.clone()));
+            if self.filter_of_key(index)?.is_none() {
+                return self.documents(self.account(), index, ids.iter().map(by_id).collect(), filter).await;
             }
-            Ok(documents)
+            // A hidden document is not even fetched, since what that costs would tell of it.
+            let visible = futures::FutureExt::boxed(self.visible_among(index, ids)).await?;
+            let wanted = ids.iter().filter(|id| visible.contains(*id)).map(by_id).collect();
+            let mut found = self.documents(self.account(), index, wanted, filter).await?.into_iter();
+            Ok(ids.iter().map(|id| if visible.contains(id) { found.next().flatten() } else { None }).collect())
         })
     }
 

@@ -147,16 +147,8 @@ impl Reader {
         Ok(Cow::Owned(search))
     }
 
-    /// Leaves of some documents only those that its key may see.
-    pub(super) async fn keep_visible(
-        &self,
-        index: &Index,
-        ids: &[String],
-        documents: &mut [Option<Document>],
-    ) -> Result<(), Error> {
-        if self.filter_of_key(index)?.is_none() {
-            return Ok(());
-        }
+    /// Those of some ids whose documents its key may see.
+    pub(super) async fn visible_among(&self, index: &Index, ids: &[String]) -> Result<BTreeSet<String>, Error> {
         let (query, sort) = (
             Query::Ids(Vec::from_iter(BTreeSet::from_iter(ids.iter().cloned()))),
             vec![SortKey::new(SortBy::SeqNo, true)],
@@ -165,8 +157,6 @@ impl Reader {
             Search { query, sort, after: None, from: 0, size: ids.len(), count_up_to: 0, aggregations: Vec::new() };
         let hits = Reader { narrowing: None, ..self.clone() }.search(index, &search).await?.hits;
         let visible = self.fetch_for(self.account(), index, &hits, &epochal_model::SourceFilter::Nothing).await?;
-        let visible = BTreeSet::from_iter(visible.iter().map(|document| &document.id));
-        documents.iter_mut().for_each(|document| _ = document.take_if(|it| !visible.contains(&it.id)));
-        Ok(())
+        Ok(visible.into_iter().map(|document| document.id).collect())
     }
 }
