@@ -7,7 +7,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Piece, Quoted, emit};
 use epochal_gateway::{Expiry, Read};
-use epochal_model::{Account, Epoch};
+use epochal_model::{Account, Epoch, Unread};
 use epochal_platform::Deadline;
 use epochal_platform::in_proportion_to;
 use flate2::{Compression, write::GzEncoder};
@@ -136,6 +136,11 @@ impl Reply {
         Reply { body, ..self }
     }
 
+    /// The reply to a read, or a refusal if [too many others](Account::check_answer) are waiting for its client.
+    pub fn unless_backed_up(self, account: &Account) -> Reply {
+        account.check_answer(self.body.len()).map_or_else(|refusal| Failure::from(refusal).into(), |()| self)
+    }
+
     /// A reply that there is no time or no memory to compress is sent as it is. The account stays charged for the body,
     /// and for no more, until the client has taken it.
     pub fn into_response(self, may_compress: bool, account: Account, deadline: Deadline) -> Response<Body> {
@@ -196,7 +201,7 @@ fn in_pieces(head: Vec<u8>, batches: Batches, account: Account) -> Body {
 /// A body that waits for its client.
 struct Unsent {
     body: Vec<u8>,
-    _account: Account,
+    _memory: Unread,
 }
 
 impl Unsent {
@@ -205,10 +210,7 @@ impl Unsent {
         if body.len() <= STRETCH_BYTES {
             return body.into();
         }
-        let held = account.part();
-        drop(account);
-        held.overdraw(body.len());
-        Bytes::from_owner(Unsent { body, _account: held })
+        Bytes::from_owner(Unsent { _memory: account.into_unread(body.len()), body })
     }
 }
 

@@ -24,6 +24,9 @@ const MAX_STEPS_IN_A_POOL: usize = 5;
 /// transit.
 const MAX_SHORT_STEP_BYTES: usize = 2 << 20;
 
+/// Unread answers may take one of so many parts of the pool, for each holder. Only their clients decide when that is free again.
+const UNREAD_SHARE_DIVISOR: usize = 3;
+
 /// The memory that all of a node's requests share.
 #[derive(Debug)]
 pub struct Pool {
@@ -31,6 +34,8 @@ pub struct Pool {
     budget: usize,
     capacity: usize,
     drawn: Drawn,
+    /// The unread answers that have no holder.
+    unread: Drawn,
     /// How far large requests may fill it just now.
     ceiling: AtomicUsize,
     /// What the process really has, once it has been measured.
@@ -41,8 +46,14 @@ impl Pool {
     /// For a node with a budget of so many bytes.
     pub fn new(budget: usize) -> Arc<Pool> {
         let capacity = Quota::Accounts.of(budget);
-        let pool =
-            Pool { budget, capacity, drawn: Drawn::default(), ceiling: 0.into(), resident_bytes: usize::MAX.into() };
+        let pool = Pool {
+            budget,
+            capacity,
+            drawn: Drawn::default(),
+            unread: Drawn::default(),
+            ceiling: 0.into(),
+            resident_bytes: usize::MAX.into(),
+        };
         pool.ceiling.store(pool.max_for_one(), Relaxed);
         Arc::new(pool)
     }
@@ -95,7 +106,13 @@ impl Pool {
 
 /// One of several clients that share a pool, such as those with the same API key.
 #[derive(Clone, Debug, Default)]
-pub struct Holder(Arc<Drawn>);
+pub struct Holder(Arc<Holdings>);
+
+#[derive(Debug, Default)]
+struct Holdings {
+    drawn: Drawn,
+    unread: Drawn,
+}
 
 /// Bytes. They are signed, since one thread may give a chunk back a moment before another has drawn it.
 #[derive(Debug, Default)]
@@ -124,8 +141,8 @@ impl Balance {
         let change = drawn_for(after) as isize - drawn_for(before) as isize;
         if change != 0 {
             self.pool.drawn.0.fetch_add(change, Relaxed);
-            if let Some(Holder(drawn)) = self.holder.get() {
-                drawn.0.fetch_add(change, Relaxed);
+            if let Some(Holder(held)) = self.holder.get() {
+                held.drawn.0.fetch_add(change, Relaxed);
             }
         }
         change > 0
@@ -139,7 +156,11 @@ impl Balance {
 
     fn fits_under(&self, ceiling: usize) -> bool {
         let Some(free) = ceiling.checked_sub(self.pool.drawn()) else { return false };
-        self.holder.get().is_none_or(|Holder(drawn)| drawn.get() <= MAX_HELD_FOR_EACH_FREE * free)
+        self.holder.get().is_none_or(|Holder(held)| held.drawn.get() <= MAX_HELD_FOR_EACH_FREE * free)
+    }
+
+    fn unread(&self) -> &Drawn {
+        self.holder.get().map_or(&self.pool.unread, |Holder(held)| &held.unread)
     }
 }
 
@@ -175,7 +196,7 @@ impl Account {
 
     /// A number for whose request it is, if others share the pool.
     pub fn holder(&self) -> Option<usize> {
-        self.request.holder.get().map(|Holder(drawn)| Arc::as_ptr(drawn).addr())
+        self.request.holder.get().map(|Holder(held)| Arc::as_ptr(held).addr())
     }
 
     /// An account for something that is freed earlier or later than the rest of the request. They share one limit.
@@ -227,6 +248,26 @@ impl Account {
         self.add(bytes);
     }
 
+    /// Refuses a read's large answer while its client leaves too many others unread. It could otherwise fill the pool, and
+    /// keep out all bulks for as long as it liked. One answer alone always passes.
+    pub fn check_answer(&self, bytes: usize) -> Result<(), Error> {
+        let (unread, max) = (self.request.unread().get(), self.request.pool.capacity / UNREAD_SHARE_DIVISOR);
+        if bytes <= SMALL_BYTES || unread <= SMALL_BYTES || unread + bytes <= max {
+            return Ok(());
+        }
+        Err(ErrorKind::Overloaded
+            .because(format!("{} MB of earlier answers have yet to be read by their clients", unread >> 20)))
+    }
+
+    /// Gives back all that it was charged, and holds the memory of an answer instead.
+    pub fn into_unread(self, bytes: usize) -> Unread {
+        let held = self.part();
+        drop(self);
+        held.overdraw(bytes);
+        held.request.unread().0.fetch_add(bytes as isize, Relaxed);
+        Unread(held)
+    }
+
     /// Gives back some of what this account was charged.
     pub fn refund(&self, bytes: usize) {
         let charged = self.charged.fetch_sub(bytes, Relaxed);
@@ -269,6 +310,16 @@ impl Drop for Account {
         if self.charged() > 0 {
             self.refund(self.charged());
         }
+    }
+}
+
+/// The memory of an answer that waits for its client.
+#[derive(Debug)]
+pub struct Unread(Account);
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        self.0.request.unread().0.fetch_sub(self.0.charged() as isize, Relaxed);
     }
 }
 
@@ -326,6 +377,21 @@ mod tests {
         assert!(take_all(&Holder::default(), 8 << 20).len() >= 8);
         let _small = take_all(&greedy, SMALL_BYTES);
         assert!(take_all(&Holder::default(), 8 << 20).len() >= 4);
+    }
+
+    #[test]
+    fn unread_answers_keep_out_only_the_large_answers_of_their_own_holder() {
+        let (pool, frozen) = (Pool::new(BUDGET), Holder::default());
+        let answer = |holder: &Holder, bytes| {
+            let account = pool.open();
+            account.assign_to(holder);
+            account.check_answer(bytes).ok().map(|()| account.into_unread(bytes))
+        };
+        let unread = Vec::from_iter(std::iter::from_fn(|| answer(&frozen, 8 << 20)).take(1000));
+        assert!((pool.capacity / 4..=pool.capacity / 3).contains(&pool.drawn()));
+        assert!(answer(&frozen, SMALL_BYTES).is_some() && answer(&Holder::default(), 8 << 20).is_some());
+        drop(unread);
+        assert!(answer(&frozen, pool.capacity / 2).is_some());
     }
 
     #[test]

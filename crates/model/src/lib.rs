@@ -47,7 +47,7 @@ mod weight;
 mod wildcard;
 mod write;
 
-pub use account::{Account, Holder, MAX_HELD_FOR_EACH_FREE, Pool};
+pub use account::{Account, Holder, MAX_HELD_FOR_EACH_FREE, Pool, Unread};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Branch, Fork, ScriptedValues, Stats, Subtree};
 pub use analyzer::{
     AnalysisRules, Analyzers, CharFilter, CharacterClass, Characters, Decompounding, Delimiting, Grams, Namesakes,

@@ -149,7 +149,7 @@ fn a_step_over_huge_arrays_stops_at_the_timeout_and_a_cheaper_one_is_exact() {
 }
 
 #[test]
-fn an_unread_answer_holds_its_memory_so_that_large_requests_wait_and_small_ones_pass() {
+fn unread_answers_hold_their_memory_but_leave_most_of_it_to_bulks() {
     let (_cluster, client) = cramped_shop();
     client.send("PUT", "/shop/_doc/1?timeout=30s", format!("{{{}}}", " ".repeat(500_000))).ok();
     let mget = json!({"ids": vec!["1"; 20]}).to_string();
@@ -168,16 +168,16 @@ fn an_unread_answer_holds_its_memory_so_that_large_requests_wait_and_small_ones_
         unread.push(stream);
     }
 
-    let bulk = "{\"index\":{}}\n{}\n".repeat(25_000);
-    refused(client.send("POST", "/shop/_bulk?timeout=30s", &bulk), 429, "rejected_execution_exception", "MB");
+    // Each item is charged about 1 KB, and one request may have 74 MB.
+    let bulk = |items| client.send("POST", "/shop/_bulk?timeout=30s", "{\"delete\":{\"_id\":\"x\"}}\n".repeat(items));
+    refused(bulk(70_000), 429, "rejected_execution_exception", "MB");
+    bulk(35_000).ok();
     assert_still_serves(&client);
     assert_eq!(count(&client), 2);
 
     drop(unread);
-    crate::harness::wait_until("there is room again", || {
-        client.send("POST", "/shop/_bulk?timeout=30s", &bulk).status != 429
-    });
-    assert_eq!(count(&client), 25_002);
+    wait_until("there is room again", || bulk(70_000).status == 200);
+    client.send("POST", "/shop/_mget?timeout=30s", mget).ok();
 }
 
 #[test]
