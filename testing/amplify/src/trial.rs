@@ -1,6 +1,6 @@
 //! Sends cases to one cluster until one of them finds something, and judges the answers.
 
-use crate::generate::{self, ID, PREFIX, ROUNDS, Shot};
+use crate::generate::{self, ID, PREFIX, ROUNDS, Race, SLOWEST, Shot};
 use crate::summary::Summary;
 use crate::watch::{Watch, bystanders_write};
 use crate::{Cli, Limits};
@@ -21,10 +21,12 @@ const MAX_DISK_BYTES: u64 = 3 << 30;
 const REST: Duration = Duration::from_millis(300);
 const MAX_SLOWINGS: usize = 3;
 const FURTHER_PAGES: usize = 2;
-/// What [`ROUNDS`] stands for, in one try after another. A script may have a million iterations.
-const GROWTH: [usize; 11] = [1, 4, 16, 64, 250, 1000, 4000, 16_000, 64_000, 250_000, 990_000];
+/// A script may have a million iterations.
+const MAX_ROUNDS: usize = 990_000;
+/// What [`ROUNDS`] stands for, in one try after another.
+const GROWTH: [usize; 11] = [1, 4, 16, 64, 250, 1000, 4000, 16_000, 64_000, 250_000, MAX_ROUNDS];
 /// A request that has been growing for so long has shown what it can.
-const MAX_GROWING_TIME: Duration = Duration::from_secs(5);
+const MAX_GROWING_TIME: Duration = Duration::from_secs(10);
 
 /// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
 struct Launch<'a> {
@@ -79,7 +81,10 @@ impl Trial<'_> {
         let mut story = String::new();
         let shots = generate::case(self.cli.seed, number, self.gateways.len());
         let shots = shots.take(if self.cli.short { generate::ORDINARY_REQUESTS } else { usize::MAX });
-        for shot in shots.filter(|shot| self.cli.sends(shot.kind.name)) {
+        for mut shot in shots.filter(|shot| self.cli.sends(shot.kind.name)) {
+            if let Some(race) = shot.race.take() {
+                shot.request = filled(&shot.request, SLOWEST, self.slowest_of(&race, &shot));
+            }
             let outcome = self.fire(&shot, summary);
             self.watch.wait_for_bystander();
             let peaks = self.watch.take_peaks();
@@ -108,9 +113,17 @@ impl Trial<'_> {
         self.watch.finding().map(|finding| format!("{finding}\n{story}    and while its indexes were deleted"))
     }
 
+    fn slowest_of<'r>(&self, race: &'r Race, shot: &Shot) -> &'r str {
+        let time = |text: &&String| {
+            let request = filled(&filled(&race.request, SLOWEST, text), ROUNDS, &MAX_ROUNDS.to_string());
+            self.exchange(shot, &request).inspect_err(|finding| self.blame(finding)).ok().map(|answer| answer.took)
+        };
+        race.texts.iter().max_by_key(time).expect("a race has a text")
+    }
+
     /// Sends it, with ever more rounds if it has those, until one is refused. Tells how the slowest of the last try fared.
     fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
-        if !shot.sequels.iter().chain([&shot.request]).any(|request| request.body.contains(ROUNDS)) {
+        if !shot.request.body.contains(ROUNDS) {
             return describe_slowest(&self.send_copies(shot, 0, summary));
         }
         let began = Instant::now();
@@ -118,7 +131,7 @@ impl Trial<'_> {
         for rounds in GROWTH {
             let answers = self.send_copies(shot, rounds, summary);
             outcome = format!("at {rounds} rounds, {}", describe_slowest(&answers));
-            let is_refused = answers.is_empty() || answers.iter().any(|it| it.status == 400 || it.has_timed_out());
+            let is_refused = answers.is_empty() || answers.iter().any(|it| it.status == 400);
             if is_refused || began.elapsed() > MAX_GROWING_TIME {
                 break;
             }

@@ -31,7 +31,7 @@ const JSON_ROOM: usize = 7 << 20;
 const BULK_ROOM: usize = 15 << 20;
 /// Two that make and stock the index, and ten more. Those of the [`shop`] follow them, and then the extremes.
 pub const ORDINARY_REQUESTS: usize = 12;
-const SHOP_REQUESTS: usize = 10;
+const SHOP_REQUESTS: usize = 11;
 const EXTREMES_IN_A_CASE: usize = 5;
 const MAX_COPIES: usize = 24;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -44,12 +44,22 @@ pub const ID: &str = "$ID";
 /// In a body, this stands for a number that grows from one try to the next.
 pub const ROUNDS: &str = "$ROUNDS";
 
+/// In a body, this stands for the winner of a [`Race`].
+pub const SLOWEST: &str = "$SLOWEST";
+
+/// Finds which of some texts makes a small request take the longest.
+pub struct Race {
+    pub request: Request,
+    pub texts: Vec<String>,
+}
+
 /// One request of a case.
 pub struct Shot {
     pub kind: &'static Kind,
     pub request: Request,
     /// What its client sends next, if it has succeeded.
     pub sequels: Vec<Request>,
+    pub race: Option<Race>,
     /// What is sent in place of the request's body, if that is encoded.
     pub gzip: Option<Vec<u8>>,
     /// How many clients send it at once.
@@ -136,11 +146,14 @@ struct Draft {
     body: String,
     gzip: Option<Vec<u8>>,
     sequels: Vec<Draft>,
+    race: Option<Race>,
+    /// How many clients send it and with what timeout, if that is not left to chance.
+    sending: Option<(usize, Duration)>,
 }
 
 impl Draft {
     fn new(method: &'static str, path: String, parameters: String, body: String) -> Draft {
-        Draft { method, path, parameters, body, gzip: None, sequels: Vec::new() }
+        Draft { method, path, parameters, body, gzip: None, sequels: Vec::new(), race: None, sending: None }
     }
 
     /// One whose parameters, if it has any, are in its URL.
@@ -189,9 +202,20 @@ impl Part {
             }
         };
         let mut draft = (kind.draw)(dice, index);
+        let (copies, timeout) = draft.sending.unwrap_or((copies, timeout));
         let sequels = draft.sequels.drain(..).map(|sequel| sequel.into_request(timeout)).collect();
-        let (gzip, request) = (draft.gzip.take(), draft.into_request(timeout));
-        Shot { kind, request, sequels, gzip, copies, gateway: dice.below(gateways), timeout, sizes: dice.take_notes() }
+        let (gzip, race, request) = (draft.gzip.take(), draft.race.take(), draft.into_request(timeout));
+        Shot {
+            kind,
+            request,
+            sequels,
+            race,
+            gzip,
+            copies,
+            gateway: dice.below(gateways),
+            timeout,
+            sizes: dice.take_notes(),
+        }
     }
 }
 

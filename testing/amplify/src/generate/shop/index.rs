@@ -1,4 +1,4 @@
-//! An index with every type of field, and perhaps thousands of them. Its documents are many and small, or few and large.
+//! An index with every type of field, and perhaps thousands of them. It has many small documents, and perhaps some large ones.
 
 use crate::generate::dice::{Dice, joined, list};
 use crate::generate::index::Index;
@@ -26,6 +26,13 @@ pub fn create(dice: &mut Dice, index: &Index) -> Draft {
         dice.pick(&["", r#""*o*e""#]),
     );
     Draft::new("PUT", format!("/{}", index.name), String::new(), body)
+}
+
+/// Whatever is paid for by the document needs many of them.
+pub fn crowd(_: &mut Dice, index: &Index) -> Draft {
+    let item =
+        |n| format!("{{\"index\":{{\"_id\":\"small{n}\"}}}}\n{{\"group\":\"g{n}\",\"tags\":\"t\",\"price\":{n}}}\n");
+    Draft::plain("POST", format!("/{}/_bulk?filter_path=errors", index.name), joined(MAX_DOCUMENTS, "", item))
 }
 
 pub fn stock(dice: &mut Dice, index: &Index) -> Draft {
@@ -69,9 +76,9 @@ pub fn change(dice: &mut Dice, index: &Index) -> Draft {
                 r#"{"blocks.write":null}"#,
             );
         }
-        2 => list(dice.size("similarities", 2000), |number| format!(r#""similarity.s{number}.type":"BM25""#)),
+        2 => list(dice.size("similarities", 60), |number| format!(r#""similarity.s{number}.type":"BM25""#)),
         _ => {
-            let rule = list(dice.size("synonyms", 400), |number| index.word(number));
+            let rule = list(dice.size("synonyms", 200), |number| index.word(number));
             format!(
                 r#""analysis":{{"filter":{{"same":{{"type":"synonym_graph","synonyms":["{rule}"]}}}},
                 "analyzer":{{"default_search":{{"tokenizer":"standard","filter":["same"]}}}}}}"#

@@ -7,9 +7,14 @@ mod searches;
 
 use super::{Kind, read, write};
 
-pub static SETUP: [Kind; 2] = [write("create-shop", 0, index::create), write("stock-shop", 0, index::stock)];
-pub static KINDS: [Kind; 15] = [
-    read("growing-search", 10, programs::search),
+pub static SETUP: [Kind; 3] = [
+    write("create-shop", 0, index::create),
+    write("crowd-shop", 0, index::crowd),
+    write("stock-shop", 0, index::stock),
+];
+pub static KINDS: [Kind; 16] = [
+    read("few-scripts", 5, programs::few_on_all_documents),
+    read("many-scripts", 5, programs::many_on_one_document),
     write("growing-write", 3, programs::write),
     read("mustache", 2, programs::template),
     write("stored-script", 1, programs::stored),

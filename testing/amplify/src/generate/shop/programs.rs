@@ -1,13 +1,19 @@
 //! Scripts and templates that repeat one operation. The trial lets the [rounds](ROUNDS) of a script grow until it is refused, so
 //! it meets the costliest that is taken, whatever the price of the operation.
 
-use super::searches::in_any_form;
 use crate::generate::dice::{Dice, joined, list};
 use crate::generate::index::Index;
-use crate::generate::{Draft, ROUNDS};
+use crate::generate::{Draft, MAX_COPIES, ROUNDS, Race, SLOWEST};
+use referee::http::Request;
+use std::time::Duration;
 
-/// Each is a statement about the string `s`, the list `l`, the map `m`, the double `x` or the date `d`.
-const OPERATIONS: &str = "r = Double.parseDouble(s); r = Long.parseLong('9223372036854775807'); r = String.valueOf(x); r = s + x; \
+const ONE_DOCUMENT: &str = r#"{"ids":{"values":["small0"]}}"#;
+const MANY_SEARCHES: usize = 24;
+
+/// Each is a statement about the string `s`, the list `l`, the map `m`, the double `x` or the date `d`. The long number lies
+/// almost halfway between two doubles.
+const OPERATIONS: &str = "r = Double.parseDouble(s); r = Double.parseDouble('2.4703282292062327208828e-324'); \
+    r = Long.parseLong('9223372036854775807'); r = String.valueOf(x); r = s + x; \
     r = s.indexOf(t); r = s.lastIndexOf(t); r = s.contains(t); r = s.replace('', 'b'); r = s.toUpperCase(); r = s.toLowerCase(); \
     r = s.trim(); r = s.substring(s.length() / 2); r = s.charAt(s.length() - 1); r = s.equalsIgnoreCase(s); r = s.compareTo(t); \
     r = s.splitOnToken('a'); r = String.join(s, ['a', 'b', 'c']); r = new StringBuilder(s).append(s).toString(); r = '' + l; \
@@ -19,14 +25,25 @@ const OPERATIONS: &str = "r = Double.parseDouble(s); r = Long.parseLong('9223372
     m.put(0, m.remove(0)); r = Math.tan(x); r = Math.pow(x, 1.0001); r = x % 3e-300; r = Math.exp(x); r = sigmoid(x, 2, 0.6); \
     r = ZonedDateTime.parse('2025-01-31T00:00:00Z'); r = d.plusDays(i).toString(); r = ChronoUnit.DAYS.between(d, d)";
 
-/// Its source, which ends in some statement.
-fn source(dice: &mut Dice, last: &str) -> String {
-    // The number lies almost halfway between two doubles.
-    let text = dice.pick(&["a", "ßİ", "😀", " ", "2.4703282292062327208828e-324"]);
+fn any_loop(dice: &mut Dice) -> String {
+    let operation = dice.pick(&Vec::from_iter(OPERATIONS.split("; ")));
+    looped(dice, operation)
+}
+
+/// Some loops run on one document until their budget is used up. The slowest has the price that is furthest from the truth.
+fn race(dice: &mut Dice, index: &Index) -> Race {
+    let odds = dice.pick(&[1, 4, 16]);
+    let mut texts = vec![any_loop(dice)];
+    texts.extend(OPERATIONS.split("; ").filter_map(|operation| dice.one_in(odds).then(|| looped(dice, operation))));
+    let body = format!(r#"{{"query":{ONE_DOCUMENT},"script_fields":{{"a":{{"script":"{SLOWEST}"}}}}}}"#);
+    Race { request: Request::new("POST", format!("/{}/_search?timeout=1s", index.name), body), texts }
+}
+
+fn looped(dice: &mut Dice, operation: &str) -> String {
+    let text = dice.pick(&["a", "ßİ", "😀", " ", "7"]);
     let double = dice.pick(&["0.1", "1e308", "4.9e-324"]);
     let (texts, lists) = (dice.size("string_doublings", 12) - 1, dice.size("list_doublings", 12) - 1);
     let entries = dice.size("entries", 1000) - 1;
-    let operation = dice.pick(&Vec::from_iter(OPERATIONS.split("; ")));
     // Only what the operation uses is made, which leaves the budget to that.
     let uses = |name| operation.split(|it: char| !it.is_alphanumeric()).any(|word| word == name);
     let preparations = [
@@ -37,16 +54,38 @@ fn source(dice: &mut Dice, last: &str) -> String {
         ("d", "def d = ZonedDateTime.parse('2025-01-31T00:00:00Z');".into()),
     ];
     let preparations = String::from_iter(preparations.into_iter().filter(|(name, _)| uses(*name)).map(|(_, it)| it));
-    format!(
-        "def r, s = '{text}', x = {double}; {preparations} for (int i = 0; i < {ROUNDS}; i++) {{ {operation} }} {last}"
-    )
+    format!("def r, s = '{text}', x = {double}; {preparations} for (int i = 0; i < {ROUNDS}; i++) {{ {operation} }}")
 }
 
-pub fn search(dice: &mut Dice, index: &Index) -> Draft {
+/// Small searches from many clients, which can take time.
+pub fn few_on_all_documents(dice: &mut Dice, index: &Index) -> Draft {
+    let members = with_scripts(dice, SLOWEST, |dice, _| dice.size("scripts", 4));
+    let draft = Draft::plain("POST", format!("/{}/_search", index.name), format!("{{{members}}}"));
+    Draft { race: Some(race(dice, index)), sending: Some((MAX_COPIES, Duration::from_secs(1))), ..draft }
+}
+
+/// One large request with little to do for each script, which can take memory.
+pub fn many_on_one_document(dice: &mut Dice, index: &Index) -> Draft {
+    let program = any_loop(dice);
+    let members = with_scripts(dice, &program, |_, max| max);
+    let members = match members.strip_prefix(r#""query":"#) {
+        Some(query) => format!(r#""query":{{"bool":{{"filter":{ONE_DOCUMENT},"must":{query}}}}}"#),
+        None => format!(r#""query":{ONE_DOCUMENT},{members}"#),
+    };
+    let draft = Draft::plain(
+        "POST",
+        format!("/{}/_msearch", index.name),
+        format!("{{}}\n{{{members}}}\n").repeat(MANY_SEARCHES),
+    );
+    Draft { sending: Some((2, Duration::from_secs(5))), ..draft }
+}
+
+/// The members of a search with scripts in one of their places. `count` is told how many there may be.
+fn with_scripts(dice: &mut Dice, program: &str, count: fn(&mut Dice, usize) -> usize) -> String {
     // How many there may be, the script's result, the search, and each of its PARTS.
     let (max, result, whole, part) = dice.pick(&[
-        (500, "true", r#""query":{"bool":{"filter":[PARTS]}}"#, r#"{"script":{SCRIPT}}"#),
-        (100, "1", r#""query":{"function_score":{"functions":[PARTS]}}"#, r#"{"script_score":{SCRIPT}}"#),
+        (30, "true", r#""query":{"bool":{"filter":[PARTS]}}"#, r#"{"script":{SCRIPT}}"#),
+        (30, "1", r#""query":{"function_score":{"functions":[PARTS]}}"#, r#"{"script_score":{SCRIPT}}"#),
         (
             8,
             "1",
@@ -72,20 +111,19 @@ pub fn search(dice: &mut Dice, index: &Index) -> Draft {
             r#""NAME":{"bucket_selector":{"buckets_path":"_count",SCRIPT}}"#,
         ),
     ]);
-    let source = source(dice, &format!("return {result}"));
-    let parts = list(dice.size("scripts", max), |number| {
+    let source = format!("{program} return {result}");
+    let parts = list(count(dice, max), |number| {
         let script = format!(r#""script":{{"source":"{source}","params":{{"n":{number}}}}}"#);
         part.replace("NAME", &format!("s{number}")).replace("SCRIPT", &script)
     });
-    let members = whole.replace("BUCKETS", &dice.size("buckets", 4000).to_string()).replace("PARTS", &parts);
-    in_any_form(dice, index, &members)
+    whole.replace("BUCKETS", &dice.size("buckets", 4000).to_string()).replace("PARTS", &parts)
 }
 
 pub fn write(dice: &mut Dice, index: &Index) -> Draft {
     let name = &index.name;
     let last = dice.pick(&["ctx._source.price++", "ctx._source.kept = r", "ctx._source.title = s", "ctx.op = 'noop'"]);
-    let script = format!(r#""script":"{}""#, source(dice, last));
-    match dice.below(5) {
+    let script = format!(r#""script":"{SLOWEST} {last}""#);
+    let draft = match dice.below(5) {
         0 => Draft::plain("POST", format!("/{name}/_update/0"), format!("{{{script}}}")),
         1 => Draft::plain(
             "POST",
@@ -104,17 +142,16 @@ pub fn write(dice: &mut Dice, index: &Index) -> Draft {
             };
             Draft::plain("POST", format!("/{name}/_bulk"), joined(dice.size("updates", 10_000), "", item))
         }
-    }
+    };
+    Draft { race: Some(race(dice, index)), ..draft }
 }
 
 /// A small request can name a large script many times.
 pub fn stored(dice: &mut Dice, index: &Index) -> Draft {
     let padding = "x += 1; ".repeat(dice.size("statements", 8000));
-    let script =
-        format!(r#"{{"script":{{"lang":"painless","source":"{}"}}}}"#, source(dice, &format!("{padding}return true")));
-    let filters = list(dice.size("scripts", 1000), |n| {
-        format!(r#"{{"script":{{"script":{{"id":"one","params":{{"n":{n}}}}}}}}}"#)
-    });
+    let script = format!(r#"{{"script":{{"lang":"painless","source":"{} {padding}return true"}}}}"#, any_loop(dice));
+    let filters =
+        list(dice.size("scripts", 30), |n| format!(r#"{{"script":{{"script":{{"id":"one","params":{{"n":{n}}}}}}}}}"#));
     Draft::plain("PUT", "/_scripts/one", script)
         .then("POST", format!("/{}/_search", index.name), format!(r#"{{"query":{{"bool":{{"filter":[{filters}]}}}}}}"#))
         .then("DELETE", "/_scripts/one", "")

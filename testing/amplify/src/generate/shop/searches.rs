@@ -6,7 +6,7 @@ use crate::generate::{Draft, ID, JSON_ROOM, query};
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 /// A search with these members: alone, many times in one request, or as a slice under a point in time.
-pub fn in_any_form(dice: &mut Dice, index: &Index, members: &str) -> Draft {
+fn in_any_form(dice: &mut Dice, index: &Index, members: &str) -> Draft {
     let name = &index.name;
     match dice.below(5) {
         0 | 1 => Draft::plain("POST", format!("/{name}/_search"), format!("{{{members}}}")),
@@ -28,7 +28,7 @@ pub fn search(dice: &mut Dice, index: &Index) -> Draft {
     let size = dice.size("size", 10_000);
     let more = match dice.below(8) {
         0 => format!(r#""terminate_after":{}"#, dice.size("matches", 1_000_000)),
-        1 => format!(r#""indices_boost":[{}]"#, list(dice.size("boosts", 1000), |it| format!(r#"{{"*a*e*{it}*":2}}"#))),
+        1 => format!(r#""indices_boost":[{}]"#, list(dice.size("boosts", 256), |it| format!(r#"{{"*a*e*{it}*":2}}"#))),
         2 => format!(r#""highlight":{}"#, query::highlight(dice)),
         3 | 4 => format!(r#""aggs":{{{}}}"#, aggregations(dice)),
         _ => dice
@@ -105,7 +105,7 @@ pub fn completion(dice: &mut Dice, index: &Index) -> Draft {
         0 => r#"{"context":"w","prefix":true}"#.into(),
         _ => format!(r#"{{"context":"{}","boost":{number}}}"#, index.word(number)),
     };
-    let contexts = list(dice.size("contexts", 200), context);
+    let contexts = list(dice.size("contexts", 64), context);
     let (size, more) = (
         dice.size("size", 1000),
         dice.pick(&["", r#","skip_duplicates":true"#, r#","fuzzy":{"min_length":0,"prefix_length":0}"#]),
