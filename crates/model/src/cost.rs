@@ -20,6 +20,8 @@ pub const MAX_DOCUMENT_COST: u64 = 320_000_000;
 pub const MAX_GROWN_COST: u64 = 2 * MAX_DOCUMENT_COST;
 /// The most that a write may make an outgrown document cost. Every later write waits for it, as for the largest bulk.
 pub const MAX_OUTGROWN_COST: u64 = 4_000_000_000;
+/// The same while other clients are writing. One thread does all of it, and their writes must not time out meanwhile.
+const MAX_OUTGROWN_COST_BESIDE_WRITES: u64 = RESERVE;
 /// The largest source.
 pub const MAX_SOURCE_BYTES: usize = 16 << 20;
 /// The allowances of an epoch's batches, not counting its first.
@@ -35,6 +37,10 @@ const MAX_ALLOWANCE_PER_BYTE: u64 = 8 * ALLOWANCE_PER_BYTE;
 pub const ALLOWANCE_PER_ITEM: u64 = 20_000;
 /// Enough to patch one of 10 KB.
 const ALLOWANCE_PER_REQUEST: u64 = 256_000;
+
+/// What a request's allowance may come to for each of a node's threads, unless its bytes earn more. The costliest shapes take
+/// some 6 ns a unit, so with its draw that keeps a write behind it within the default timeout, even on two threads.
+const MAX_ALLOWANCE_PER_THREAD: u64 = MAX_DOCUMENT_COST;
 
 /// A few large documents need not spread evenly over more partitions than this.
 const MAX_PARALLEL_PARTITIONS: u64 = 4;
@@ -65,6 +71,11 @@ impl Grant {
     pub fn for_any_write(memory: usize) -> Grant {
         let outgrown = (Quota::Amplified.of(memory) as u64).clamp(MAX_GROWN_COST, MAX_OUTGROWN_COST);
         Grant { allowance: 2 * MAX_DOCUMENT_COST, max_draw: MAX_DRAW, outgrown: Since(Some(outgrown)) }
+    }
+
+    /// The same, but for no document that would keep other clients' writes waiting for too long.
+    pub fn beside_writes(self) -> Grant {
+        Grant { outgrown: Since(self.outgrown.0.map(|cost| cost.min(MAX_OUTGROWN_COST_BESIDE_WRITES))), ..self }
     }
 
     /// The same, for the portion with an [outlier](is_outlier).
@@ -129,17 +140,19 @@ impl Estimate {
     }
 }
 
-/// The grant for each portion of a usual request, in a cluster of so many partitions, from a gateway with this memory budget.
+/// The grant for each portion of a usual request, in a cluster of so many partitions, from a gateway with this memory budget
+/// and many threads.
 pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl Iterator<Item = Grant> {
-    grants_by(Estimate::Usual, portions, partitions, memory)
+    grants_by(Estimate::Usual, portions, partitions, memory, usize::MAX)
 }
 
-/// The same for any request.
+/// The same for any request, and any number of threads.
 pub fn grants_by(
     estimate: Estimate,
     portions: &[Portion],
     partitions: usize,
     memory: usize,
+    threads: usize,
 ) -> impl Iterator<Item = Grant> {
     let among = |partitions: usize| (partitions as u64).clamp(1, MAX_PARALLEL_PARTITIONS);
     // No request is allowed more than the largest body would need. Partitions work side by side and the epoch waits for
@@ -148,7 +161,8 @@ pub fn grants_by(
     // A small node cannot hold that much unless it is spent on new documents, which only a large body can bring.
     let of_small_body = of_largest_body.min(Quota::Amplified.of(memory) as u64);
     let bytes: usize = portions.iter().map(|portion| portion.bytes).sum();
-    let max_total = (ALLOWANCE_PER_BYTE * bytes as u64).clamp(of_small_body, of_largest_body);
+    let in_good_time = MAX_ALLOWANCE_PER_THREAD.saturating_mul(threads.max(2) as u64);
+    let max_total = (ALLOWANCE_PER_BYTE * bytes as u64).clamp(of_small_body.min(in_good_time), of_largest_body);
     // A write that comes alone cannot be made smaller, so it must do for any document.
     let max_draw = match portions {
         [Portion { items: 1, .. }] => MAX_DRAW,
@@ -245,6 +259,33 @@ pub fn is_too_costly(error: &Error) -> bool {
     error.kind == ErrorKind::BadDocument && error.reason.ends_with(TOO_COSTLY)
 }
 
+const OUTGROWN: &str = "with the fields that it has gained, the document is too costly to index for";
+
+/// The error of an outgrown document that costs more than it was [granted](Grant::outgrown).
+pub fn too_far_outgrown(granted: u64) -> Error {
+    let limit = if granted < MAX_OUTGROWN_COST { "nodes of this --memory" } else { "any cluster" };
+    ErrorKind::BadDocument.because(format!("{OUTGROWN} {limit}; shorten their values, or reindex it into fewer fields"))
+}
+
+/// Whether it is [`too_far_outgrown`].
+pub fn is_too_far_outgrown(error: &Error) -> bool {
+    error.kind == ErrorKind::BadDocument && error.reason.starts_with(OUTGROWN)
+}
+
+#[test]
+fn a_bulk_of_ten_megabytes_is_granted_only_what_the_threads_get_through_in_time() {
+    let total = |estimate, items, bytes, threads| -> u64 {
+        grants_by(estimate, &[Portion { items, bytes }; 4], 4, 8 << 30, threads)
+            .map(|it| it.allowance + it.max_draw)
+            .sum()
+    };
+    for estimate in [Estimate::Usual, Estimate::PerByte(100_000), Estimate::HeavyDocument, Estimate::Unknown] {
+        assert!([2, 5000, 160_000].iter().all(|&items| total(estimate, items, 10 << 18, 2) <= 1_120_000_000));
+    }
+    assert!(total(Estimate::Usual, 160_000, 10 << 18, 16) > 4_000_000_000);
+    assert!(total(Estimate::Usual, 50_000, 25_000_000, 2) > ALLOWANCE_PER_BYTE * 100_000_000);
+}
+
 #[test]
 fn no_request_is_granted_much_more_than_the_largest_ordinary_bulk() {
     for (partitions, memory) in [(1, 8 << 30), (4, 8 << 30), (4, 1 << 30), (256, 8 << 30)] {
@@ -265,7 +306,7 @@ fn no_request_is_granted_much_more_than_the_largest_ordinary_bulk() {
 #[test]
 fn an_estimate_moves_a_grant_only_within_what_the_memory_and_one_thread_can_bear() {
     let total = |estimate, portions: &[Portion], memory| -> u64 {
-        grants_by(estimate, portions, 4, memory).map(|grant| grant.allowance + grant.max_draw).sum()
+        grants_by(estimate, portions, 4, memory, 16).map(|grant| grant.allowance + grant.max_draw).sum()
     };
     let listings = [Portion { items: 5000, bytes: 2_500_000 }; 4];
     assert!(total(Estimate::PerByte(150), &listings, 4 << 30) > 300 * 10_000_000);

@@ -373,6 +373,16 @@ impl IdempotencyKey {
         IdempotencyKey { key: xxh3_128(&(!self.key).to_le_bytes()), ..self }
     }
 
+    /// For the try that may follow a second one, from version 9. It is made from the client's own key.
+    pub fn for_last_try(self) -> IdempotencyKey {
+        IdempotencyKey { key: xxh3_128(&(!self.key).to_be_bytes()), ..self }
+    }
+
+    /// Those of the tries that may have applied its write long after this key came, the latest first.
+    pub fn of_later_tries(self) -> impl Iterator<Item = IdempotencyKey> {
+        [Self::for_last_try, Self::for_second_try].into_iter().map(move |derive| derive(self))
+    }
+
     /// The hash of the key with its request.
     pub fn with_body(self) -> u128 {
         xxh3_128([self.key, self.body.into()].map(u128::to_le_bytes).as_flattened())

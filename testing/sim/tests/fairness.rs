@@ -101,38 +101,11 @@ fn small_documents_that_their_mapping_makes_costly_take_turns() {
 #[test]
 fn the_time_for_which_an_outgrown_document_has_held_up_writes_is_owed_at_every_gateway() {
     Simulation::run(0, shape(1), async |Simulation { cluster, .. }| {
-        let text = |name: &str| Field { name: name.into(), ..Field::new("title", FieldKind::Text) };
-        let schema = Schema { fields: vec![text("title")], unknown_fields: UnknownFields::Ignore, ..Schema::default() };
-        let outgrow = async move |it: Gateway| {
-            it.create_index(INDEX, 1, schema, 5 * SECOND).await.unwrap();
-            let source = format!(r#"{{"title":"{}"}}"#, "-".repeat(1_000_000));
-            it.write(vec![write("1", Action::Index(source.into()))], None, 5 * SECOND).await.unwrap();
-            let fields = (0..110).map(|number| text(&format!("title.{number}"))).collect();
-            let change = MappingChange { fields, ..Default::default() };
-            it.remap(INDEX, |_| Ok(change.clone()), Default::default(), 5 * SECOND).await.unwrap();
-        };
-        cluster.run_on(GATEWAYS[0], outgrow).unwrap().await.unwrap();
-        let edit = async |gateway: usize, write: Write, key: &[u8], timeout: Duration| {
-            let key = Some(IdempotencyKey::new(key, &[]));
-            let edit = async move |it: Gateway| it.write(vec![write], key, timeout).await;
-            let outcomes = cluster.run_on(GATEWAYS[gateway], edit).unwrap().await.unwrap();
-            outcomes.and_then(|mut it| it.remove(0).result).map(|written| written.version).map_err(|error| error.kind)
-        };
+        outgrow(cluster, 110).await;
+        let edit = |gateway, write, key: &'static [u8], timeout| edit(cluster, gateway, write, key, timeout);
 
         let slowness = cluster.impose(&GROUPS, &[SlowNetwork(SECOND)]);
-        let bystander = async {
-            loop {
-                let _ = cluster
-                    .run_on(GATEWAYS[2], async |it: Gateway| it.write(vec![put("2", 10)], None, SECOND).await)
-                    .unwrap()
-                    .await;
-            }
-        };
-        tokio::select! {
-            biased;
-            edited = edit(0, patch("1"), b"first", 60 * SECOND) => assert_eq!(edited, Ok(2)),
-            () = bystander => {}
-        }
+        assert_eq!(beside_writes(cluster, edit(0, patch("1"), b"first", 60 * SECOND)).await, Ok(2));
         cluster.lift(slowness);
 
         let delete = || write("1", Action::Delete);
@@ -141,6 +114,63 @@ fn the_time_for_which_an_outgrown_document_has_held_up_writes_is_owed_at_every_g
         assert_eq!([hasty, retry], [Err(ErrorKind::Overloaded), Ok(2)]);
         assert_eq!(edit(1, delete(), b"hasty", 60 * SECOND).await, Ok(3));
     });
+}
+
+#[test]
+fn an_edit_that_would_outlast_other_writes_waits_until_nobody_writes_and_is_applied_once() {
+    Simulation::run(0, shape(1), async |Simulation { cluster, .. }| {
+        outgrow(cluster, 150).await;
+        let edit = |gateway| edit(cluster, gateway, patch("1"), b"first", 30 * SECOND);
+        assert_eq!(beside_writes(cluster, edit(0)).await, Err(ErrorKind::Overloaded));
+        assert_eq!(edit(1).await, Ok(2));
+        assert_eq!(beside_writes(cluster, edit(0)).await, Ok(2));
+    });
+}
+
+/// Writes the document `1`, and then gives its field so many more.
+async fn outgrow(cluster: &Cluster, copies: usize) {
+    let text = |name: &str| Field { name: name.into(), ..Field::new("title", FieldKind::Text) };
+    let schema = Schema { fields: vec![text("title")], unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+    let outgrow = async move |it: Gateway| {
+        it.create_index(INDEX, 1, schema, 5 * SECOND).await.unwrap();
+        let source = format!(r#"{{"title":"{}"}}"#, "-".repeat(1_000_000));
+        it.write(vec![write("1", Action::Index(source.into()))], None, 5 * SECOND).await.unwrap();
+        let fields = (0..copies).map(|number| text(&format!("title.{number}"))).collect();
+        let change = MappingChange { fields, ..Default::default() };
+        it.remap(INDEX, |_| Ok(change.clone()), Default::default(), 5 * SECOND).await.unwrap();
+    };
+    cluster.run_on(GATEWAYS[0], outgrow).unwrap().await.unwrap();
+}
+
+/// Gives the new version.
+async fn edit(
+    cluster: &Cluster,
+    gateway: usize,
+    write: Write,
+    key: &[u8],
+    timeout: Duration,
+) -> Result<u64, ErrorKind> {
+    let key = Some(IdempotencyKey::new(key, &[]));
+    let edit = async move |it: Gateway| it.write(vec![write], key, timeout).await;
+    let outcomes = cluster.run_on(GATEWAYS[gateway], edit).unwrap().await.unwrap();
+    outcomes.and_then(|mut it| it.remove(0).result).map(|written| written.version).map_err(|error| error.kind)
+}
+
+/// Another client writes for as long as the work takes.
+async fn beside_writes<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+    let bystander = async {
+        loop {
+            let _ = cluster
+                .run_on(GATEWAYS[2], async |it: Gateway| it.write(vec![put("2", 10)], None, SECOND).await)
+                .unwrap()
+                .await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        never = bystander => never,
+    }
 }
 
 /// Has 36 clients send a request again and again for 8 s, while another writes to the same documents' partition and index,

@@ -10,6 +10,7 @@
 //!
 //! A [second try](crate::Batch::second_try) can be a patch of ten bytes that takes many seconds. That time is owed afterwards, and
 //! no other second try is taken until it has been paid. Only here can that be counted, as they may go to any gateway and partition.
+//! One that may take longer than other writes can wait is taken only after a [`LULL`] in those.
 
 use crate::tuning::pace::{MAX_EPOCH_WORK, MAX_TRANSIT_BESIDE_BULKS};
 use crate::{Intent, Proposal, ProposalId, Sender};
@@ -43,6 +44,8 @@ const FREE_TIME: Duration = Duration::from_secs(1);
 /// So other writes have three quarters of the time.
 const DEBT_FOR_A_SECOND: u32 = 3;
 const MAX_DEBT: Duration = Duration::from_secs(60);
+/// No client may have written for so long before a second try with more than [`MAX_UNDER_WAY`].
+const LULL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -52,6 +55,8 @@ pub(super) struct Backlog {
     last_middling: Duration,
     last_finished: Duration,
     light_spell_ends: Duration,
+    /// When a client's write last came.
+    last_write: Duration,
     /// How long an epoch takes to reach the watermark while no heavy batch is under way.
     usual_transit: Duration,
     /// How long the quickest of those have lately taken. Unlike the usual time, it does not grow with the flushes that bulks cause.
@@ -102,6 +107,9 @@ impl Backlog {
             Some(..=MIDDLING) => self.last_middling = now,
             Some(_) => {}
         }
+        if sender != Sender::Cluster && is_other_write(proposal) {
+            self.last_write = now;
+        }
         if let Some(under_way) = &mut self.second_try {
             under_way.holds_up_writes |= is_other_write(proposal);
         }
@@ -121,9 +129,11 @@ impl Backlog {
         if has_bulks && now < self.light_spell_ends { measured.min(most) } else { measured }
     }
 
-    /// How long a proposal has to wait for what earlier second tries owe, if at all.
+    /// How long a proposal has to wait for what earlier second tries owe, or for a lull, if at all.
     pub fn debt(&self, proposal: &Proposal, now: Duration) -> Option<Duration> {
-        self.debts.get(&second_try(proposal)?)?.debt_at(now)
+        let owed = self.debts.get(&second_try(proposal)?).and_then(|debts| debts.debt_at(now));
+        let needs_lull = allowance(proposal) > MAX_UNDER_WAY && !self.under_way.contains_key(&proposal.id);
+        owed.max((self.last_write + LULL).checked_sub(now).filter(|wait| needs_lull && !wait.is_zero()))
     }
 
     /// Those of these proposals that have to wait for a later epoch.
@@ -274,14 +284,25 @@ mod tests {
         }
     }
 
+    fn as_second_try(mut proposal: Proposal, sender: Sender) -> Proposal {
+        let Intent::Write(batch) = &mut proposal.intent else { unreachable!() };
+        batch.second_try.0 = Some(sender);
+        proposal
+    }
+
+    #[test]
+    fn only_the_greatest_second_tries_wait_for_a_lull_in_the_writes_of_clients() {
+        let mut backlog = Backlog::default();
+        backlog.note_arrival(&batch(1, 1), Sender::AnyClient, SECOND);
+        backlog.note_arrival(&batch(2, 1), Sender::Cluster, LULL);
+        let debt = |allowance, now| backlog.debt(&as_second_try(batch(3, allowance), Sender::AnyClient), now);
+        assert_eq!([LULL, LULL + SECOND].map(|now| debt(MAX_UNDER_WAY + 1, now)), [Some(SECOND), None]);
+        assert_eq!(debt(MAX_UNDER_WAY, LULL), None);
+    }
+
     #[test]
     fn a_second_try_that_has_held_up_a_write_keeps_out_only_those_of_its_sender() {
-        let second_try = |number, sender| {
-            let mut proposal = batch(number, MAX_UNDER_WAY / 2 + 1);
-            let Intent::Write(batch) = &mut proposal.intent else { unreachable!() };
-            batch.second_try.0 = Some(sender);
-            proposal
-        };
+        let second_try = |number, sender| as_second_try(batch(number, MAX_UNDER_WAY / 2 + 1), sender);
         for in_its_epoch in [1, 2] {
             let mut backlog = Backlog::default();
             let first = backlog.begin(&[second_try(1, Sender::AnyClient), batch(2, 1)][..in_its_epoch]);

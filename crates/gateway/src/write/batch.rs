@@ -4,6 +4,7 @@ use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
 use crate::write::growth::documents_of;
+use crate::write::no_room::Try;
 use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
 use crate::{Shared, no_majority, proposal_deadline};
@@ -18,6 +19,7 @@ use epochal_model::{
     Action, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime, PartitionId, Partitioning, Provenance,
     ReplicaSet, Slot, Write,
 };
+use epochal_platform::Host;
 use epochal_replica::messages::{
     Item, ItemResult, Keep, Kept, LARGE_SLICE_BYTES, ReadResults, Slice, SliceRequest, Stage, Unstage,
 };
@@ -94,9 +96,10 @@ impl BatchTask {
     async fn see_through(mut self, turn: Option<OwnedSemaphorePermit>) {
         let began = Instant::now();
         let mut sealed = self.seal(turn).await;
+        let mut has_waited = false;
         while let Err(Unsealed::PutOff(wait)) = sealed {
-            let Some(patient) = self.wait_out(wait).await else { return };
-            self = patient;
+            let Some(patient) = self.wait_out(wait, has_waited).await else { return };
+            (self, has_waited) = (patient, true);
             sealed = self.seal(None).await;
         }
         match sealed {
@@ -119,17 +122,22 @@ impl BatchTask {
         }
     }
 
-    /// Answers a request that has been put off, unless it is new and can wait with half of its time.
-    async fn wait_out(mut self, wait: Duration) -> Option<BatchTask> {
+    /// Answers a request that has been put off, unless it is new and can wait with half of its time. A last try waits only
+    /// once, since a busy cluster may never have a lull.
+    async fn wait_out(mut self, wait: Duration, has_waited: bool) -> Option<BatchTask> {
         let (gateway, deadline, ends) = (&self.gateway, self.deadline, Instant::now() + wait);
         let request = self.requests.pop().filter(|request| request.claim.reopen())?;
         request.claim.note_put_off();
-        let refusal = ErrorKind::Overloaded.because(format!(
-            "this write is costly, and other writes have their turn for {} s more",
-            wait.as_secs() + 1
-        ));
+        let refusal = ErrorKind::Overloaded.because(match request.which_try {
+            Try::Last => {
+                "with the fields that it has gained, this document would hold up all other writes; shorten it, or \
+                          send this with a [timeout] of a minute while nobody else writes"
+                    .into()
+            }
+            _ => format!("this write is costly, and other writes have their turn for {} s more", wait.as_secs() + 1),
+        });
         match gateway.refuse_unless_applied(refusal, request.keyed.as_ref(), deadline).await {
-            Stop::Refused(_) if ends + wait < deadline => {
+            Stop::Refused(_) if ends + wait < deadline && !(has_waited && request.which_try == Try::Last) => {
                 sleep_until(ends).await;
                 self.requests.push(request);
                 Some(self)
@@ -322,9 +330,11 @@ impl BatchTask {
                 *counts.entry((item.index, partition)).or_default() += 1;
                 items.entry(partition).or_default().push(item);
             }
-            let grants = request.grants(&items, partitions, version, self.gateway.host.memory());
+            let grants = request.grants(&items, partitions, version, &self.gateway.host);
             for ((partition, items), grant) in items.into_iter().zip(grants) {
                 allowance += grant.allowance + if request.targets.estimate.is_amplified() { grant.max_draw } else { 0 };
+                // By this the leader knows a last try.
+                allowance += grant.outgrown.0.filter(|_| request.which_try == Try::Last).unwrap_or(0);
                 slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, grant, items });
                 if keep.is_some() {
                     *counts.entry((RESULTS, partition)).or_default() += 1;
@@ -522,7 +532,7 @@ impl Shared {
 impl Request {
     /// Its sender, if it is one. A restore has the same grant, but only an operator can ask for that.
     fn second_try(&self) -> Option<Sender> {
-        let write = self.writes.first().filter(|_| self.must_fit)?;
+        let write = self.writes.first().filter(|_| self.which_try != Try::First)?;
         match write.extras.as_ref().and_then(|extras| extras.provenance.0.as_ref()) {
             Some(Provenance::Backup) => None,
             _ if write.action == Action::Reissue => Some(Sender::Cluster),
@@ -536,17 +546,17 @@ impl Request {
         items: &BTreeMap<PartitionId, Vec<Item>>,
         partitions: Partitioning,
         version: ClusterVersion,
-        memory: usize,
+        host: &Host,
     ) -> Vec<Grant> {
-        if self.must_fit {
-            let grant = |items: &Vec<Item>| (items[0].position == 0).then(|| Grant::for_any_write(memory));
-            return items.values().map(|items| grant(items).unwrap_or_default()).collect();
+        if let Some(grant) = self.which_try.grant(host.memory()) {
+            return items.values().map(|items| if items[0].position == 0 { grant } else { Grant::default() }).collect();
         }
         let bytes = |item: &Item| item.action.bytes();
         let portion = |items: &Vec<Item>| Portion { items: items.len(), bytes: items.iter().map(bytes).sum() };
         let portions = Vec::from_iter(items.values().map(portion));
+        let (estimate, partitions) = (self.targets.estimate, partitions.count.into());
         let mut grants =
-            Vec::from_iter(cost::grants_by(self.targets.estimate, &portions, partitions.count.into(), memory));
+            Vec::from_iter(cost::grants_by(estimate, &portions, partitions, host.memory(), host.parallelism()));
         let largest = items.values().map(|items| items.iter().map(bytes).max().unwrap_or(0));
         let outliers = largest.zip(0..).filter(|&(bytes, place)| cost::is_outlier(bytes, portions[place]));
         if let Some((_, place)) = outliers.max().filter(|_| version >= ClusterVersion::V8) {

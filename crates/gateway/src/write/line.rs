@@ -14,10 +14,12 @@ const MAX_WAITING: usize = 256;
 pub(super) enum Line {
     /// Every write waits for all that was sealed before it, so only this many bytes of large requests go on at once.
     Large(usize),
-    /// For a client's write that is [sure to fit](super::Request::must_fit).
+    /// For a client's write that is [sure to fit](super::no_room::Try).
     ToFit,
     /// The same for a reissue, which clients must not be able to keep out.
     ToReissue,
+    /// The same for one that waits until nobody else writes, which may be for long.
+    ToALull,
     /// For those that their mapping [amplifies](super::dry_run).
     Amplified,
     /// For those of one API key that a partition has put off. A replica gives its next turn to whoever happens to ask, so
@@ -42,7 +44,7 @@ impl Lines {
     pub async fn enter(&self, line: Line, bytes: usize, by: Instant) -> Option<OwnedSemaphorePermit> {
         let (taken, width) = match line {
             Line::Large(window_bytes) => (bytes.min(window_bytes), window_bytes),
-            Line::ToFit | Line::ToReissue => (1, 1),
+            Line::ToFit | Line::ToReissue | Line::ToALull => (1, 1),
             // The coordinator lets no more amplified ones be under way. A costly one may be waiting for another partition too.
             Line::Amplified | Line::Costly(..) => (1, 2),
         };

@@ -26,6 +26,7 @@ use crate::tuning::batches::{FULL_BATCH_BYTES, SMALL_BATCHES_AT_ONCE};
 use crate::write::batch::BatchTask;
 use crate::write::claim::Claim;
 use crate::write::line::{Line, Lines};
+use crate::write::no_room::Try;
 use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
 use crate::write::space::LastRefresh;
@@ -78,8 +79,7 @@ pub(crate) struct Request {
     pub keyed: Option<Keyed>,
     /// Its API key, if that covers only some indexes.
     pub limits: Option<Arc<ApiKey>>,
-    /// Its first write is granted enough for any document. Any others are refusals.
-    pub must_fit: bool,
+    pub which_try: Try,
     pub deadline: Instant,
     /// Set once it has been turned away with [new fields](growth).
     contest_ends: Option<Instant>,
@@ -163,25 +163,34 @@ impl Gateway {
         let first = writes.first().cloned();
         let names = no_room::Names::of(&writes);
         let mut keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        let mut outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
+        let mut outcomes = self.attempt(account, writes, keyed.clone(), Try::First, timeout).await?;
         *was_decided = true;
         for _ in 0..TRIES_TO_FORESEE {
             let Some(again) = first.as_ref().filter(|_| rehearsal::was_unforeseen(&outcomes)) else { break };
             // As below, the key has the failure for its result, which leads every retry to the next key.
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
             let left = timeout.saturating_sub(began.elapsed());
-            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), false, left)).await?;
+            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), Try::First, left)).await?;
         }
         no_room::withdraw_later_refusals(&names, &mut outcomes);
+        let Some(first) = first else { return Ok(outcomes) };
+        let second = Try::second_of(&first, self.0.coordinator.roster().cluster_version);
+        let mut had_to_fit = false;
         // Its client would send the very same request again, and the reserve may never do for that.
-        let Some(again) = first.and_then(|first| no_room::second_try(first, &outcomes)) else {
-            return Ok(no_room::classify(outcomes, false));
-        };
-        // The key has the failure for its result. A retry finds that again, and so comes to this other key too.
-        let keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
-        let mut second = self.attempt(account, again, keyed, true, timeout.saturating_sub(began.elapsed())).await?;
-        second.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
-        Ok(no_room::classify(second, true))
+        for which in [second, Try::Last] {
+            // The key has the failure for its result. A retry finds that again, and so comes to the next key too.
+            let (again, next_key) = match which {
+                Try::Last if which.grant(self.memory()) == second.grant(self.memory()) => break,
+                Try::Last => (no_room::last_try(&first, &outcomes), key.map(IdempotencyKey::for_last_try)),
+                _ => (no_room::second_try(&first, &outcomes), keyed.as_ref().map(|it| it.key.for_second_try())),
+            };
+            let Some(again) = again else { continue };
+            let keyed = keyed.clone().zip(next_key).map(|(it, key)| Keyed { key, ..it });
+            let mut later = self.attempt(account, again, keyed, which, timeout.saturating_sub(began.elapsed())).await?;
+            later.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
+            (outcomes, had_to_fit) = (later, true);
+        }
+        Ok(no_room::classify(outcomes, had_to_fit))
     }
 
     /// What an index's mapping shows of a source, by a catalog that is at least as new as this gateway's last write went by.
@@ -200,7 +209,7 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup));
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        Ok(no_room::classify(self.attempt(account, vec![write], keyed, true, timeout).await?, true))
+        Ok(no_room::classify(self.attempt(account, vec![write], keyed, Try::Second, timeout).await?, true))
     }
 
     /// Reissues documents. Some may be put off, but not the first that is too costly to share a request.
@@ -217,7 +226,7 @@ impl Gateway {
         account: &Account,
         writes: Vec<Write>,
         keyed: Option<Keyed>,
-        must_fit: bool,
+        which_try: Try,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let Shared { queue, .. } = &*self.0;
@@ -231,8 +240,12 @@ impl Gateway {
         // Its batch may go on after the client has been answered.
         let account = account.part();
         let memory = writes.iter().map(|write| memory_to_carry(write, self.copies())).sum();
-        let window = if must_fit {
-            let line = if writes[0].action == Action::Reissue { Line::ToReissue } else { Line::ToFit };
+        let window = if which_try != Try::First {
+            let line = match which_try {
+                Try::Last => Line::ToALull,
+                _ if writes[0].action == Action::Reissue => Line::ToReissue,
+                _ => Line::ToFit,
+            };
             Some(queue.enter(line, size.bytes, timeout).await?)
         } else if self.0.goes_alone(writes.len(), size.bytes) {
             Some(queue.enter(Line::Large(Quota::Window.of(self.memory())), size.bytes, timeout).await?)
@@ -248,7 +261,7 @@ impl Gateway {
         };
         account.charge((1 + self.copies()) * by_name::added_bytes(&writes, &targets))?;
         let mut turn = None;
-        if targets.estimate.is_amplified() && !must_fit {
+        if targets.estimate.is_amplified() && which_try == Try::First {
             // Those that wait here are no sign of an overload.
             drop(ticket);
             turn = Some(
@@ -266,7 +279,7 @@ impl Gateway {
             targets,
             keyed,
             limits: self.limits().cloned(),
-            must_fit,
+            which_try,
             deadline,
             contest_ends: None,
             claim: claim.clone(),

@@ -2,11 +2,43 @@
 //!
 //! Their client sends just those items again, in their order, until none is left. That is safe because the later items of
 //! a document are refused with the first. It ends because a request of which no item could be paid for gets a
-//! [second try](second_try), which is sure to decide one.
+//! [second try](second_try), which is sure to decide one. Only a document that is far outgrown needs a [last try](last_try).
 
 use crate::write::targets::Targets;
+use epochal_compat::ClusterVersion;
+use epochal_model::cost::{Grant, is_too_far_outgrown};
 use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
 use std::collections::BTreeMap;
+
+/// Which of a request's tries it is. In all but the first, its first write has a grant of its own, and any others are refusals.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Try {
+    First,
+    /// With enough for any document.
+    Second,
+    /// The same, but for one that would make other clients' writes time out.
+    SecondBesideWrites,
+    /// For such a one. The leader takes it only once nobody has written for a while.
+    Last,
+}
+
+impl Try {
+    /// The cluster's own writes and copies must get through, however busy it is.
+    pub(super) fn second_of(write: &Write, version: ClusterVersion) -> Try {
+        let is_copy = write.extras.as_ref().is_some_and(|extras| extras.provenance.0.is_some() || extras.mirrors.0);
+        let may_wait = version >= ClusterVersion::V9 && write.action != Action::Reissue && !is_copy;
+        if may_wait { Try::SecondBesideWrites } else { Try::Second }
+    }
+
+    /// What its first write is granted, at a gateway with this memory budget.
+    pub(super) fn grant(self, memory: usize) -> Option<Grant> {
+        match self {
+            Try::First => None,
+            Try::SecondBesideWrites => Some(Grant::for_any_write(memory).beside_writes()),
+            Try::Second | Try::Last => Some(Grant::for_any_write(memory)),
+        }
+    }
+}
 
 impl Targets {
     /// Refuses the writes that follow a temporary refusal of their document.
@@ -64,18 +96,28 @@ pub(super) fn withdraw_later_refusals(names: &Names, outcomes: &mut [WriteOutcom
 ///
 /// This goes by the first try's results alone, so that every retry with a key does the same. A gateway of cluster version 7
 /// gives a second try only to a write that came alone, and there no result is [`ErrorKind::NoRoom`].
-pub(super) fn second_try(first: Write, outcomes: &[WriteOutcome]) -> Option<Vec<Write>> {
+pub(super) fn second_try(first: &Write, outcomes: &[WriteOutcome]) -> Option<Vec<Write>> {
     // The cluster sends such a reissue again by itself, which seldom needs the one turn that a second try waits for.
     if outcomes.len() > 1 && first.action == Action::Reissue {
         return None;
     }
     let is_due = |error: &Error| if outcomes.len() == 1 { is_unpaid(error) } else { error.kind == ErrorKind::NoRoom };
+    outcomes.iter().all(|it| it.result.as_ref().is_err_and(is_due)).then(|| before_refusals(first, outcomes))?
+}
+
+/// The same for a request whose second try was granted too little for an outgrown document.
+pub(super) fn last_try(first: &Write, outcomes: &[WriteOutcome]) -> Option<Vec<Write>> {
+    outcomes.first()?.result.as_ref().is_err_and(is_too_far_outgrown).then(|| before_refusals(first, outcomes))?
+}
+
+/// A request's first write, and in place of the others the errors that they have got. `None` if any has succeeded.
+fn before_refusals(first: &Write, outcomes: &[WriteOutcome]) -> Option<Vec<Write>> {
     let refusal = |WriteOutcome { id, result, .. }: &WriteOutcome| {
-        let error = result.as_ref().err().filter(|error| is_due(error))?;
+        let error = result.as_ref().err()?;
         Some(Write { action: Action::Refuse(error.clone()), ..Write::reissue(&first.index, id.clone()) })
     };
     let mut writes = outcomes.iter().map(refusal).collect::<Option<Vec<_>>>()?;
-    *writes.first_mut()? = first;
+    *writes.first_mut()? = first.clone();
     Some(writes)
 }
 

@@ -86,10 +86,14 @@ impl Shared {
     }
 
     pub(super) async fn kept_results(&self, retry: Retry, partitions: Partitioning) -> Option<Kept> {
-        let kept = self.kept_of_try(retry, partitions).await?;
-        // A second try is remembered for longer than the first.
-        let second_try = Retry { key: retry.key.for_second_try(), ..retry };
-        if kept.results.is_empty() { self.kept_of_try(second_try, partitions).await } else { Some(kept) }
+        let mut kept = self.kept_of_try(retry, partitions).await?;
+        // A later try is remembered for longer than the first.
+        for key in retry.key.of_later_tries() {
+            if kept.results.is_empty() {
+                kept = self.kept_of_try(Retry { key, ..retry }, partitions).await?;
+            }
+        }
+        Some(kept)
     }
 
     /// Every partition is asked, which saves working out where the request had writes.

@@ -18,7 +18,9 @@ use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_indexer::{Indexers, Width};
-use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, is_too_costly, too_costly};
+use epochal_model::cost::{
+    CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, is_too_costly, too_costly, too_far_outgrown,
+};
 use epochal_model::{
     Action, Change, EpochHead, Error, ErrorKind, FieldId, GroupId, Index, Provenance, Schema, Seq, Unmappable, Written,
 };
@@ -528,13 +530,7 @@ impl Pricing<'_> {
                 Ok(self.accept(price, cost))
             }
             Err(error) if !is_too_costly(&error) => Err(error),
-            _ => {
-                let limit = if granted < MAX_OUTGROWN_COST { "nodes of this --memory" } else { "any cluster" };
-                Err(ErrorKind::BadDocument.because(format!(
-                    "with the fields that it has gained, the document is too costly to index for {limit}; shorten \
-                     their values, or reindex it into fewer fields"
-                )))
-            }
+            _ => Err(too_far_outgrown(granted)),
         }
     }
 

@@ -133,8 +133,8 @@ impl Keys {
             return self.find_try(wanted);
         }
         // A second try may have applied the write minutes after this key came, and the promised time counts from then.
-        let second_try = || self.find_try(wanted.for_second_try()).filter(|it| matches!(it, Repeat::Of(..)));
-        self.find_try(wanted).or_else(second_try)
+        let applied_by = |key| self.find_try(key).filter(|it| matches!(it, Repeat::Of(..)));
+        self.find_try(wanted).or_else(|| wanted.of_later_tries().find_map(applied_by))
     }
 
     fn find_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {

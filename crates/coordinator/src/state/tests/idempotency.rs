@@ -39,6 +39,15 @@ fn a_key_is_as_good_as_new_in_time_once_every_member_goes_by_version_7() {
 
 #[test]
 fn a_key_lasts_as_long_as_that_of_the_second_try_which_applied_its_write() {
+    check_that_a_key_lasts_as_long_as(IdempotencyKey::for_second_try);
+}
+
+#[test]
+fn a_key_lasts_as_long_as_that_of_the_last_try_which_applied_its_write() {
+    check_that_a_key_lasts_as_long_as(IdempotencyKey::for_last_try);
+}
+
+fn check_that_a_key_lasts_as_long_as(later_try: fn(IdempotencyKey) -> IdempotencyKey) {
     let mut state = cluster();
     let key = IdempotencyKey::new(b"k", &[b"oak"]).of(7);
     let repeat = |state: &mut State, number, key| {
@@ -48,7 +57,7 @@ fn a_key_lasts_as_long_as_that_of_the_second_try_which_applied_its_write() {
     };
     assert!(repeat(&mut state, 1, key).is_none());
     pass(&mut state, Duration::from_secs(300));
-    assert!(repeat(&mut state, 2, key.for_second_try()).is_none());
+    assert!(repeat(&mut state, 2, later_try(key)).is_none());
     let applied = state.sealed;
     pass(&mut state, Duration::from_secs(600));
     assert!(matches!(repeat(&mut state, 3, key), Some(Repeat::Of(epoch, _)) if epoch == applied));
