@@ -34,7 +34,8 @@ fn any_loop(dice: &mut Dice) -> String {
 fn race(dice: &mut Dice, index: &Index) -> Race {
     let odds = dice.pick(&[1, 4, 16]);
     let mut texts = vec![any_loop(dice)];
-    texts.extend(OPERATIONS.split("; ").filter_map(|operation| dice.one_in(odds).then(|| looped(dice, operation))));
+    let chosen = Vec::from_iter(OPERATIONS.split("; ").filter(|_| dice.one_in(odds)));
+    texts.extend(chosen.into_iter().map(|operation| looped(dice, operation)));
     let body = format!(r#"{{"query":{ONE_DOCUMENT},"script_fields":{{"a":{{"script":"{SLOWEST}"}}}}}}"#);
     Race { request: Request::new("POST", format!("/{}/_search?timeout=1s", index.name), body), texts }
 }
