@@ -1,5 +1,7 @@
 # R6: A member that was replaced while it was only cut off gave old answers as fresh
 
+[Tenures](../repair/one-process-for-a-seat.md) have since replaced the fix below, and cure what it left.
+
 An independent test of recovery cut c1 off, and gave its DNS name to a new c1. The cut then moved, so that the old c1 reached b1, and the new one a1. The latter two acknowledged writes, and the former two answered without them.
 
 ## The cause

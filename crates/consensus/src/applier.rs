@@ -13,6 +13,7 @@ use epochal_platform::Host;
 use crate::image::{Image, Position, Snapshot};
 use crate::inbox::Proposer;
 use crate::machine::StateMachine;
+use crate::tenure::Tenure;
 use crate::tuning::MIN_TAIL_BYTES;
 
 /// What an entry weighs besides its command.
@@ -37,6 +38,10 @@ impl<S: StateMachine> Applier<S> {
 
     pub fn may_vacate(&self) -> bool {
         self.machine.may_vacate()
+    }
+
+    pub fn note_tenure(&self, tenure: Tenure) {
+        self.machine.note_tenure(tenure);
     }
 
     /// Fails if the image lacks something that has been applied, which takes the loss of two disks, or of the only one.

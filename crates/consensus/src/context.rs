@@ -3,12 +3,14 @@
 use std::sync::{Arc, atomic::AtomicBool};
 use std::time::Duration;
 
+use epochal_compat::ClusterVersion;
 use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Peer, Rpc};
 use tokio::sync::watch;
 use tracing::{error, info, warn};
 
 use crate::seating::Seating;
+use crate::tenure::{Holders, Tenures};
 
 /// Who the replicas are.
 #[derive(Clone, Debug)]
@@ -60,6 +62,10 @@ pub enum Obstacle {
         /// As above.
         has_state: bool,
     },
+    /// This peer finds another process at this replica's address, which takes part in its seat.
+    SeatTaken(usize),
+    /// This replica's disk is empty, and the process that answers for this peer is not the last that has held its seat.
+    NotTheHolder(usize),
     /// No replica has any state, and this one may not found a cluster.
     NotFounded,
     /// Two replicas have lost their disks, and with them whatever they had committed without this one.
@@ -79,6 +85,7 @@ pub struct Context {
     pub must_step_down: Arc<AtomicBool>,
     /// Whether the log has committed that this process has its place.
     pub is_admitted: watch::Sender<bool>,
+    pub holders: watch::Sender<Holders>,
 }
 
 impl Context {
@@ -97,6 +104,23 @@ impl Context {
 
     pub fn is_alone(&self) -> bool {
         self.config.peers.len() == 1
+    }
+
+    pub fn holders(&self) -> Holders {
+        *self.holders.borrow()
+    }
+
+    /// Whether every replica's build is known to number its tenures.
+    pub fn has_tenures(&self) -> bool {
+        let is_of_version_9 = self.rpc.cluster_version() >= ClusterVersion::V9;
+        !self.is_alone() && is_of_version_9 || self.holders().known != Tenures::default()
+    }
+
+    /// See [`Holders::learn`].
+    pub fn learn(&self, from: usize, told: Tenures, is_claim: bool) {
+        if told != self.holders().known {
+            self.holders.send_modify(|holders| holders.learn(self.config.me, from, told, is_claim));
+        }
     }
 
     pub fn publish_seating(&self, seating: Seating) {

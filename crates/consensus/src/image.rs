@@ -9,6 +9,7 @@ use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use serde::{Deserialize, Serialize};
 
 use crate::seating::Seating;
+use crate::tenure::Tenures;
 
 /// A Raft term, which has nothing to do with the terms that are searched for.
 pub type RaftTerm = u64;
@@ -27,6 +28,8 @@ pub struct Ballot {
     pub term: RaftTerm,
     /// A Raft id, or zero while the vote is unspent.
     pub vote: u64,
+    /// Those of the processes that it takes part with.
+    pub tenures: Since<9, Tenures>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,7 +146,7 @@ pub struct Storage {
 impl raft::Storage for Storage {
     fn initial_state(&self) -> raft::Result<RaftState> {
         // The commit index is not saved: the first message from a leader brings it.
-        let Ballot { term, vote } = self.image.ballot;
+        let Ballot { term, vote, .. } = self.image.ballot;
         let commit = self.image.snapshot.last.index;
         Ok(RaftState::new(eraftpb::HardState { term, vote, commit, ..Default::default() }, self.voters.clone()))
     }

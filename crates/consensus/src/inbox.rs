@@ -1,14 +1,18 @@
 //! The one queue through which proposals and peers' requests reach the replica, whatever it is doing.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use epochal_platform::rpc::{Peer, Rpc};
+use epochal_compat::Since;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
+use crate::context::{Context, Standing};
 use crate::image::Image;
 use crate::machine::{ProposeError, StateMachine};
-use crate::wire::{Envelope, Fence, Report, Survey};
+use crate::tuning::KNOCK_PATIENCE;
+use crate::wire::{Envelope, Fence, Knock, Report, Survey};
 
 pub type Proposer<S> = oneshot::Sender<Result<<S as StateMachine>::Output, ProposeError>>;
 
@@ -25,30 +29,38 @@ pub struct Inbox<S: StateMachine> {
 
 impl<S: StateMachine> Inbox<S> {
     /// Routes the peers' requests into a new inbox.
-    pub fn serve(rpc: &Rpc, peers: Vec<Peer>) -> (mpsc::UnboundedSender<Event<S>>, Self) {
+    pub fn serve(context: &Arc<Context>) -> (mpsc::UnboundedSender<Event<S>>, Self) {
+        let rpc = &context.rpc;
         let (sender, events) = mpsc::unbounded_channel();
         let [envelopes, fences, surveys] = [sender.clone(), sender.clone(), sender.clone()];
         rpc.serve(move |envelope: Envelope| {
             let _ = envelopes.send(Event::Deliver(envelope));
             async {}
         });
-        let resolver = rpc.clone();
-        rpc.serve(move |fence: Fence| {
+        rpc.serve_with(context, move |context, fence: Fence| {
             let (reply, done) = oneshot::channel();
             // A replica on a new machine takes part only once both peers have stopped talking to the old one.
-            if peers.get(fence.from).is_some_and(|peer| **resolver.resolve(peer).address() == *fence.address) {
+            if context.is_other(fence.from)
+                && **context.rpc.resolve(&context.config.peers[fence.from]).address() == *fence.address
+            {
+                context.learn(fence.from, fence.tenures.0, true);
                 let _ = fences.send(Event::Fence(fence, reply));
             }
             async { done.await.ok() }
         });
-        rpc.serve(move |survey: Survey| {
+        rpc.serve_with(context, move |context, survey: Survey| {
             let (reply, report) = oneshot::channel();
             let _ = surveys.send(Event::Survey(survey, reply));
-            async { report.await.ok() }
+            async move { Some(with_holders(&context, report.await.ok()?)) }
+        });
+        rpc.serve_with(context, async |context, Knock { from }| {
+            let call = context.rpc.call(context.config.peers.get(from)?, &Survey::BRIEF);
+            Some(matches!(timeout(KNOCK_PATIENCE, call).await, Ok(Ok(Some(report))) if report.takes_part.0))
         });
         // An empty disk learns its cluster from the log. Tickets and the fence's address keep other clusters out of that.
         rpc.serve_before_joining::<Envelope>();
         rpc.serve_before_joining::<Fence>();
+        rpc.serve_before_joining::<Knock>();
         rpc.serve_before_joining::<Survey>();
         (sender, Self { events })
     }
@@ -73,4 +85,13 @@ impl<S: StateMachine> Inbox<S> {
             }
         }
     }
+}
+
+fn with_holders(context: &Context, report: Report) -> Report {
+    if !context.has_tenures() {
+        return report;
+    }
+    let takes_part = matches!(*context.standing.borrow(), Standing::Following(_) | Standing::Leading);
+    let seating = Since(*context.seating.borrow());
+    Report { holders: Since(Some(context.holders())), takes_part: Since(takes_part), seating, ..report }
 }

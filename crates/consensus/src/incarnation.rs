@@ -2,11 +2,12 @@
 
 use epochal_events::{Event, emit};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
 use tokio::time::sleep;
-use tracing::error;
+use tracing::{error, warn};
 
 use crate::applier::Applier;
 use crate::context::{Context, Standing};
@@ -20,7 +21,7 @@ use crate::replica::Replica;
 
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn run<S: StateMachine>(context: Context, mut inbox: Inbox<S>, mut applier: Applier<S>) {
+pub async fn run<S: StateMachine>(context: Arc<Context>, mut inbox: Inbox<S>, mut applier: Applier<S>) {
     // Outlasts an incarnation, so that a replica whose disk is full does not keep its peers from recovering.
     let mut known = None;
     loop {
@@ -62,19 +63,20 @@ async fn live<S: StateMachine>(
     };
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     check_place::<S>(context, &own)?;
+    context.holders.send_modify(|holders| holders.remember(own.ballot.tenures.0));
     let own = known.insert(own);
 
     // What the disk had may be out of date, so it is only what we offer the peers until we have heard from them.
     let mut admission = context.is_admitted.subscribe();
-    let image = loop {
+    let (image, tenure) = loop {
         let is_admitted = *admission.borrow_and_update();
-        let Recovered { image, peers_last } =
+        let Recovered { image, tenure, peers_last } =
             inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
         context.obstacle.send_replace(None);
         applier.check_within(&image)?;
         check_place::<S>(context, &image)?;
         if is_admitted || !awaits_admission::<S>(context, own, &image, peers_last) {
-            break image;
+            break (image, tenure);
         }
         // The peers commit the change between them, so both their disks have it. Had we helped, one of them could lose
         // its disk, and recover from our predecessor and the other without ever hearing of us.
@@ -89,17 +91,23 @@ async fn live<S: StateMachine>(
     inbox.abstain(Some(own), disk.begin(image.clone())).await?;
 
     let (writes, writer) = disk.clone().writer();
-    let replica = Replica::new(context, image, writes, applier)?;
+    let replica = Replica::new(context, tenure, image, writes, applier)?;
     // It would soon be a second copy of all the state. The replica leaves its own when it ends.
     *known = None;
     // The next incarnation must not open the files while this one's writes are still under way.
     let take_part = async {
-        let (error, image) = replica.run(inbox, &disk).await;
-        context.publish(Standing::Failed(error.to_string()));
+        let (outcome, image) = replica.run(inbox, &disk).await;
+        context.publish(match &outcome {
+            Ok(()) => {
+                warn!("the coordinator's other members know of another process in this one's seat");
+                Standing::Recovering
+            }
+            Err(error) => Standing::Failed(error.to_string()),
+        });
         *known = Some(image);
-        error
+        outcome
     };
-    Err(join(take_part, writer).await.0)
+    join(take_part, writer).await.0
 }
 
 /// Settings can be wrong or out of date, so the log has the last word on whether this replica is one of its own.

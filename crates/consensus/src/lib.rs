@@ -28,12 +28,14 @@ mod recovery;
 mod remains;
 mod replica;
 mod seating;
+mod tenure;
 mod tuning;
 mod wire;
 
 pub use context::{Config, Obstacle, Standing};
 pub use machine::{ProposeError, StateMachine};
 pub use seating::Seating;
+pub use tenure::{Tenure, Tenures};
 pub use tuning::VACATE_AFTER;
 
 use std::io;
@@ -49,6 +51,7 @@ use crate::context::Context;
 use crate::image::Image;
 use crate::inbox::{Event, Inbox};
 use crate::remains::Remains;
+use crate::tenure::Holders;
 
 /// A handle to this process's replica.
 pub struct Consensus<S: StateMachine> {
@@ -56,6 +59,7 @@ pub struct Consensus<S: StateMachine> {
     standing: watch::Receiver<Standing>,
     obstacle: watch::Receiver<Option<Obstacle>>,
     seating: watch::Receiver<Seating>,
+    holders: watch::Receiver<Holders>,
     is_disk_stalled: Arc<AtomicBool>,
     must_step_down: Arc<AtomicBool>,
     is_admitted: watch::Sender<bool>,
@@ -64,9 +68,8 @@ pub struct Consensus<S: StateMachine> {
 impl<S: StateMachine> Consensus<S> {
     /// Starts the replica, which runs for as long as the process does, in the subdirectory `coordinator`.
     pub fn start(host: &Host, rpc: &Rpc, config: Config, machine: Arc<S>) -> Self {
-        let (events, inbox) = Inbox::serve(rpc, config.peers.clone());
         let (publisher, standing) = watch::channel(Standing::Recovering);
-        let context = Context {
+        let context = Arc::new(Context {
             host: host.clone(),
             rpc: rpc.clone(),
             config,
@@ -76,14 +79,17 @@ impl<S: StateMachine> Consensus<S> {
             is_disk_stalled: Arc::default(),
             must_step_down: Arc::default(),
             is_admitted: Default::default(),
-        };
+            holders: Default::default(),
+        });
+        let (events, inbox) = Inbox::serve(&context);
+        let holders = context.holders.subscribe();
         let obstacle = context.obstacle.subscribe();
         let seating = context.seating.subscribe();
         let is_disk_stalled = context.is_disk_stalled.clone();
         let must_step_down = context.must_step_down.clone();
         let is_admitted = context.is_admitted.clone();
         host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
-        Self { events, standing, obstacle, seating, is_disk_stalled, must_step_down, is_admitted }
+        Self { events, standing, obstacle, seating, holders, is_disk_stalled, must_step_down, is_admitted }
     }
 
     /// Says that a command has been committed which gives this process its place. One that takes the place
@@ -123,6 +129,12 @@ impl<S: StateMachine> Consensus<S> {
         *self.seating.borrow()
     }
 
+    /// Who holds the seats, unless this process has another tenure than `own`, or none.
+    pub fn tenures_while_holding(&self, own: Tenure) -> Option<Tenures> {
+        let holders = self.holders.borrow();
+        (holders.own == Some(own)).then_some(holders.known)
+    }
+
     /// What recovery is waiting for, if it is not just a matter of a moment.
     pub fn obstacle(&self) -> Option<Obstacle> {
         self.obstacle.borrow().clone()
@@ -156,6 +168,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             standing: self.standing.clone(),
             obstacle: self.obstacle.clone(),
             seating: self.seating.clone(),
+            holders: self.holders.clone(),
             is_disk_stalled: self.is_disk_stalled.clone(),
             must_step_down: self.must_step_down.clone(),
             is_admitted: self.is_admitted.clone(),

@@ -5,8 +5,8 @@
 //! out what the peer's earlier incarnations sent. A ticket is told to anyone who shows a wrong one: an incarnation that
 //! has ended cannot hear it, and so a fence that arrives late costs the living no more than a few lost messages.
 //!
-//! But a machine that was replaced under its own address may only be cut off, and hear the new ticket later. So a peer is
-//! also known by the ticket that it issues. Once another has followed it across a fence, it is shut out for good.
+//! But a machine that was replaced under its own address may only be cut off, and hear the new ticket later. So an envelope
+//! must also be from the latest [tenure](crate::tenure) of its seat.
 
 use epochal_compat::Since;
 use futures::future::BoxFuture;
@@ -17,13 +17,13 @@ use raft::eraftpb::{self, MessageType};
 use crate::context::Context;
 use crate::lag::Lag;
 use crate::seating::{Contact, Seating};
+use crate::tenure::Tenure;
 use crate::tuning::{GREETING_TICKS, SLOW_LINK_RATIO, SLOW_LINK_TICKS, TICK, UNREACHABLE_TICKS};
 use crate::wire::{Envelope, Message, raft_id};
 
-const MAX_RETIRED: usize = 64;
-
 pub struct Links<'a> {
     context: &'a Context,
+    pub tenure: Tenure,
     tickets: Vec<Tickets>,
     lags: Vec<Lag>,
     /// When each peer last showed that it takes part.
@@ -39,28 +39,10 @@ pub struct Links<'a> {
 struct Tickets {
     issued: u64,
     held: u64,
-    /// What the peer had issued in its last valid envelope, and whether a fence has come since.
-    last_heard: Option<(u64, bool)>,
-    /// What its last few predecessors had issued.
-    retired: Vec<u64>,
-}
-
-impl Tickets {
-    /// A successor's envelopes need not be valid, since its address may still lead our own to the machine that it replaces.
-    fn hear(&mut self, issued: u64, is_valid: bool) {
-        if let Some((earlier, _)) = self.last_heard.take_if(|&mut (earlier, is_fenced)| is_fenced && earlier != issued)
-        {
-            self.retired.insert(0, earlier);
-            self.retired.truncate(MAX_RETIRED);
-        }
-        if is_valid {
-            self.last_heard = Some((issued, false));
-        }
-    }
 }
 
 impl<'a> Links<'a> {
-    pub fn new(context: &'a Context) -> Self {
+    pub fn new(context: &'a Context, tenure: Tenure) -> Self {
         let tickets = context
             .config
             .peers
@@ -72,6 +54,7 @@ impl<'a> Links<'a> {
         let told = vec![Contact::Unsure; context.config.peers.len()];
         Self {
             context,
+            tenure,
             tickets,
             lags,
             heard_at,
@@ -85,18 +68,26 @@ impl<'a> Links<'a> {
     /// Refuses from now on whatever `peer` has sent so far.
     pub fn fence(&mut self, peer: usize) {
         self.tickets[peer].issued = self.context.host.random();
-        self.tickets[peer].last_heard.iter_mut().for_each(|(_, is_fenced)| *is_fenced = true);
     }
 
     /// Whether the envelope's messages may be acted on.
     pub fn admit(&mut self, envelope: &Envelope) -> bool {
-        if !self.context.is_other(envelope.from) || self.tickets[envelope.from].retired.contains(&envelope.issued) {
+        let &Envelope { from, tenures: Since(told), .. } = envelope;
+        if !self.context.is_other(from) {
             return false;
         }
-        let tickets = &mut self.tickets[envelope.from];
+        let me = self.context.config.me;
+        if told.0[me] != self.tenure {
+            self.context.holders.send_modify(|holders| holders.doubt(me, from, told));
+            return false;
+        }
+        self.context.learn(from, told, false);
+        if told.0[from] != self.context.holders().known.0[from] {
+            return false;
+        }
+        let tickets = &mut self.tickets[from];
         tickets.held = envelope.issued;
         let valid = envelope.held == tickets.issued;
-        tickets.hear(envelope.issued, valid);
         if valid {
             self.heard_at[envelope.from] = Some(self.ticks);
             self.hearsay[self.context.third(envelope.from)] = envelope.third.0;
@@ -190,13 +181,17 @@ impl<'a> Links<'a> {
     }
 
     fn envelope(&self, peer: usize, messages: Vec<Message>) -> Envelope {
-        let Tickets { issued, held, .. } = self.tickets[peer];
+        let Tickets { issued, held } = self.tickets[peer];
+        let mut tenures = self.context.holders().known;
+        // We may just have heard of a successor.
+        tenures.0[self.context.config.me] = self.tenure;
         Envelope {
             from: self.context.config.me,
             held,
             issued,
             messages,
             third: Since(self.told[self.context.third(peer)]),
+            tenures: Since(tenures),
         }
     }
 }

@@ -7,7 +7,7 @@ use epochal_platform::rpc::Address;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Config;
+use crate::{Config, Tenure};
 
 /// The state that is replicated. It is shared with its owner, through interior locking.
 ///
@@ -24,6 +24,9 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Says, after any commands, how many of the last that were applied a leader may be alone in knowing to be committed.
     /// If it stopped now, the others would apply those only after an election.
     fn note_unshared(&self, _commands: u64) {}
+
+    /// Says that all which was committed before this process took part under this tenure has been applied.
+    fn note_tenure(&self, _: Tenure) {}
 
     /// Fails if this build must not apply any more, as after a command that changes the rules. The replica then stops.
     fn check(&self) -> io::Result<()> {

@@ -17,7 +17,8 @@
 //!
 //! Both rounds must be answered by one machine, and not by one that has been replaced, which old settings can lead to.
 //! It knows nothing of what its successor has decided with us. A successor takes part only once both of its peers have
-//! it in their logs, so one of those can still tell.
+//! it in their logs, so one of those can still tell. One that has its predecessor's address is known by its
+//! [tenure](crate::tenure), which the same two rounds claim.
 //!
 //! One peer is enough if the better of its log and ours has the other's [seat](crate::seating) vacant. Our own log alone
 //! does not show that, since the seat may have been given back after an older copy was made.
@@ -28,6 +29,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochal_compat::Since;
 use epochal_platform::rpc::{Address, Peer, Request};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -37,7 +39,8 @@ use crate::context::{Context, Obstacle};
 use crate::image::{Ballot, Image};
 use crate::machine::StateMachine;
 use crate::seating::Seating;
-use crate::wire::{Fence, Report, Survey, raft_id};
+use crate::tenure::{Holders, Tenure, Tenures};
+use crate::wire::{Fence, Knock, Report, Survey, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A survey carries the survivor's whole image, so it is not repeated eagerly.
@@ -51,6 +54,7 @@ const SILENCE: Duration = Duration::from_secs(1);
 pub struct Recovered {
     /// What it takes part with.
     pub image: Image,
+    pub tenure: Tenure,
     /// The last index of the better of the peers' own logs.
     pub peers_last: u64,
 }
@@ -62,7 +66,7 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
     let absent = config.absent.filter(|_| own.ballot.term > 0);
     let mut successors = BTreeMap::new();
     loop {
-        let Heard { surveyed, reports, mut image } = tokio::select! {
+        let Heard { surveyed, reports, mut image, tenure } = tokio::select! {
             biased;
             heard = hear(context, own, &successors, absent) => heard,
             heard = hear_all_but_vacant(context, own, &successors) => heard,
@@ -88,6 +92,14 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
             sleep(PAUSE_AFTER_SURVEY).await;
             continue;
         }
+        // A replaced machine lacks what its successor has decided with us, and we are known to have forgotten that.
+        let known = context.holders().known;
+        let is_holder = |peer: usize| reports[&peer].holders().own.unwrap_or_default() == known.0[peer];
+        if let Some(&peer) = surveyed.keys().find(|&&peer| own.ballot.term == 0 && !is_holder(peer)) {
+            context.obstacle.send_replace(Some(Obstacle::NotTheHolder(peer)));
+            sleep(PAUSE_AFTER_SURVEY).await;
+            continue;
+        }
         let highest_term = reports.values().map(|report| report.term).fold(0, u64::max);
         if highest_term == 0 {
             if !config.may_found || is_damaged {
@@ -99,9 +111,9 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
             // So it has either happened or not, and two replicas that both do it agree.
             info!("no coordinator replica has any state: founding a cluster");
         }
-        image.ballot = Ballot { term: highest_term.max(1), vote: raft_id(config.me) };
+        image.ballot = Ballot { term: highest_term.max(1), vote: raft_id(config.me), tenures: Since(known) };
         let peers_last = surveyed.keys().map(|peer| reports[peer].last).max().map_or(0, |last| last.index);
-        return Recovered { image, peers_last };
+        return Recovered { image, tenure, peers_last };
     }
 }
 
@@ -113,19 +125,49 @@ struct Heard {
     reports: BTreeMap<usize, Report>,
     /// The one with the best log.
     image: Image,
+    /// Every peer has it for ours.
+    tenure: Tenure,
 }
 
 /// Makes both rounds, with every peer but `absent`.
 async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, absent: Option<usize>) -> Heard {
-    let fence = Fence { from: context.config.me, address: context.rpc.address().to_string() };
-    let survey = Survey { last: own.last() };
+    let (me, survey) = (context.config.me, Survey { last: own.last() });
+    // Without the third member, as its seat is vacant or an operator says so, we have nothing but a peer's own word.
+    let is_sole_peer = |report: &Report| {
+        absent.is_some_and(|seat| absent == context.config.absent || report.seating.0 == Seating::Vacant(seat))
+    };
+    let learn = |reports: &BTreeMap<usize, Report>| {
+        reports.iter().for_each(|(&peer, it)| context.learn(peer, it.holders().known, is_sole_peer(it)));
+    };
+    let fence = |tenures| Fence { from: me, address: context.rpc.address().to_string(), tenures: Since(tenures) };
+    let mut has_fenced = false;
     loop {
-        let (fenced, _) = ask(context, own, successors, absent, &fence).await;
+        let Holders { known, own: Some(tenure) } = context.holders() else {
+            // A claim must wait for both peers, but either may as well stop relying on our disk at once.
+            if !std::mem::replace(&mut has_fenced, true) {
+                ask(context, own, successors, absent, &fence(Tenures::default())).await;
+            }
+            let (_, reports) = ask(context, own, successors, absent, &Survey::BRIEF).await;
+            learn(&reports);
+            let is_numbered = reports.values().any(|it| it.holders.0.is_some()) || context.has_tenures();
+            if is_numbered
+                && let (_, answers) = ask(context, own, successors, absent, &Knock { from: me }).await
+                && let Some((peer, _)) = answers.into_iter().find(|&(_, is_taken)| is_taken)
+            {
+                context.obstacle.send_replace(Some(Obstacle::SeatTaken(peer)));
+                sleep(PAUSE_AFTER_SURVEY).await;
+                continue;
+            }
+            context.holders.send_modify(|it| it.claim(me, is_numbered.then(|| context.host.random() as u32)));
+            continue;
+        };
+        let (fenced, _) = ask(context, own, successors, absent, &fence(known)).await;
         let (surveyed, mut reports) = ask(context, own, successors, absent, &survey).await;
-        if fenced == surveyed {
-            reports.insert(context.config.me, survey.answer(own));
+        learn(&reports);
+        if fenced == surveyed && reports.values().all(|report| report.holders().known.0[me] == tenure) {
+            reports.insert(me, survey.answer(own));
             let better = reports.values_mut().filter_map(|report| report.better.take()).max_by_key(Image::last);
-            return Heard { surveyed, reports, image: better.unwrap_or_else(|| own.clone()) };
+            return Heard { surveyed, reports, image: better.unwrap_or_else(|| own.clone()), tenure };
         }
         sleep(RETRY_PAUSE).await;
     }

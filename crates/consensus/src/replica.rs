@@ -5,7 +5,6 @@
 //! leader replicates while it syncs, and an entry is applied as soon as any majority has it.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -24,6 +23,7 @@ use crate::inbox::{Event, Inbox, Proposer};
 use crate::links::Links;
 use crate::machine::{ProposeError, StateMachine};
 use crate::seating::{Contact, Seating};
+use crate::tenure::Tenure;
 use crate::tuning::{
     CANDIDATE_PATIENCE, ELECTION_TICKS, HEARTBEAT_TICKS, KEPT_BYTES, KEPT_ENTRIES, LEASE_TICKS, STAGGER_TICKS,
     STALLED_DISK_TICKS, TICK,
@@ -48,6 +48,8 @@ pub struct Replica<'a, S: StateMachine> {
     seating: (Seating, u64),
     /// An operator has given up a peer whose consent the excluded seat would need in order to vote again.
     is_seating_overruled: bool,
+    /// Where the log ended that it recovered, until as much of that as was committed has been applied.
+    inherited: Option<Position>,
 }
 
 /// What is left to do for one of the library's `Ready` batches once write number `write` is durable.
@@ -61,7 +63,13 @@ struct Unsynced {
 
 impl<'a, S: StateMachine> Replica<'a, S> {
     /// `image` must be durable.
-    pub fn new(context: &'a Context, image: Image, writes: Writes, applier: &'a mut Applier<S>) -> io::Result<Self> {
+    pub fn new(
+        context: &'a Context,
+        tenure: Tenure,
+        image: Image,
+        writes: Writes,
+        applier: &'a mut Applier<S>,
+    ) -> io::Result<Self> {
         assert!(image.ballot.term > 0, "a replica takes part only once it has recovered");
         let replicas = context.config.peers.len();
         let config = raft::Config {
@@ -75,6 +83,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             ..Default::default()
         };
         let seating = image.seating();
+        let inherited = Some(image.last());
         let lost = context.config.absent.filter(|_| context.config.is_absent_for_good);
         let is_seating_overruled = lost.zip(seating.0.excluded()).is_some_and(|(it, seat)| it != seat);
         context.publish_seating(seating.0);
@@ -85,7 +94,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         if context.is_alone() {
             node.campaign().map_err(io::Error::other)?;
         }
-        let links = Links::new(context);
+        let links = Links::new(context, tenure);
         Ok(Self {
             context,
             node,
@@ -98,40 +107,55 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             last_leader: 0,
             seating,
             is_seating_overruled,
+            inherited,
         })
     }
 
-    /// Takes part until something fails. Returns the cause, and all that the replica knew.
-    pub async fn run(mut self, inbox: &mut Inbox<S>, disk: &Disk) -> (io::Error, Image) {
-        let Err(error) = self.serve(inbox, disk).await;
+    /// Takes part until its tenure ends or something fails. Also returns all that the replica knew.
+    pub async fn run(mut self, inbox: &mut Inbox<S>, disk: &Disk) -> (io::Result<()>, Image) {
+        let outcome = self.serve(inbox, disk).await;
         self.applier.abandon_proposers();
-        (error, std::mem::take(&mut self.node.mut_store().image))
+        (outcome, std::mem::take(&mut self.node.mut_store().image))
     }
 
-    async fn serve(&mut self, inbox: &mut Inbox<S>, disk: &Disk) -> io::Result<Infallible> {
+    async fn serve(&mut self, inbox: &mut Inbox<S>, disk: &Disk) -> io::Result<()> {
         // Ticks missed while this process was not running are dropped: they say nothing about the leader.
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
         let mut scrub = disk.scrub();
-        loop {
+        while self.context.holders().own == Some(self.links.tenure) {
             self.act()?;
             tokio::select! {
-                            biased;
-                            _ = ticks.tick() => self.tick(),
-                            progress = self.writes.advance() => progress?,
-                            error = &mut scrub => {
-                                tracing::error!(%error, "the coordinator's files will be written anew from memory");
-            emit(epochal_events::Event::CoordinatorMended);
-                                self.context.host.count_damage();
-                                self.writes.push(Write::Mend(self.node.store().image.clone()));
-                                scrub = disk.scrub();
-                            }
-                            Some((peer, status)) = self.links.transferred() => self.node.report_snapshot(raft_id(peer), status),
-                            1.. = inbox.events.recv_many(&mut events, MAX_EVENTS_AT_ONCE) => {
-                                events.drain(..).try_for_each(|event| self.handle(event))?;
-                            }
-                        }
+                biased;
+                _ = ticks.tick() => self.tick(),
+                progress = self.writes.advance() => progress?,
+                error = &mut scrub => {
+                    tracing::error!(%error, "the coordinator's files will be written anew from memory");
+                    emit(epochal_events::Event::CoordinatorMended);
+                    self.context.host.count_damage();
+                    self.writes.push(Write::Mend(self.node.store().image.clone()));
+                    scrub = disk.scrub();
+                }
+                Some((peer, status)) = self.links.transferred() => self.node.report_snapshot(raft_id(peer), status),
+                1.. = inbox.events.recv_many(&mut events, MAX_EVENTS_AT_ONCE) => {
+                    events.drain(..).try_for_each(|event| self.handle(event))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves the peers' new tenures ahead of anything that is decided with them.
+    fn follow_tenures(&mut self) {
+        let (known, saved) = (self.context.holders().known, self.node.store().image.ballot.tenures.0);
+        if known != saved {
+            // A peer's fence may have gone to another machine.
+            let context = self.context;
+            context.others().filter(|&peer| known.0[peer] != saved.0[peer]).for_each(|peer| self.forget(peer));
+            let ballot = &mut self.node.mut_store().image.ballot;
+            ballot.tenures.0 = known;
+            self.writes.push(Write::Append(Record::Ballot(*ballot)));
         }
     }
 
@@ -273,6 +297,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
 
     /// Carries out all that the library has decided.
     fn act(&mut self) -> io::Result<()> {
+        self.follow_tenures();
         loop {
             if self.node.has_ready() {
                 let ready = self.node.ready();
@@ -313,7 +338,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         // The ballot goes first, so that no entry is on disk before the term that it belongs to.
         let image = &mut self.node.mut_store().image;
         if let Some(state) = ready.hs()
-            && let ballot = (Ballot { term: state.term, vote: state.vote })
+            && let ballot = (Ballot { term: state.term, vote: state.vote, ..image.ballot })
             && ballot != image.ballot
         {
             image.ballot = ballot;
@@ -348,7 +373,11 @@ impl<'a, S: StateMachine> Replica<'a, S> {
     fn apply(&mut self) -> io::Result<()> {
         let log = &mut self.node.raft.raft_log;
         self.applier.catch_up(&log.store.image, log.committed)?;
-        log.applied = self.applier.applied().index;
+        let applied = self.applier.applied();
+        log.applied = applied.index;
+        if self.inherited.take_if(|last| applied.index >= last.index || applied.term > last.term).is_some() {
+            self.applier.note_tenure(self.links.tenure);
+        }
 
         let image = &mut log.store.image;
         if let Some(snapshot) = self.applier.snapshot_if_due(&self.context.host, image) {

@@ -29,6 +29,9 @@ pub const STALLED_DISK_TICKS: u64 = 160;
 /// A replica whose seat is vacant cannot stand in for another until both have given it back. So a restart or a short cut
 /// in the network should not cost it its seat.
 pub const VACATE_AFTER: Duration = Duration::from_secs(30);
+/// A process that takes longer to answer may lose its seat to another machine with its address. A member that returns from a
+/// power cut waits this long.
+pub const KNOCK_PATIENCE: Duration = Duration::from_millis(250);
 /// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
 pub const KEPT_ENTRIES: usize = 256;
 /// Fewer if they are large, or they would be a second copy of what the snapshot has.

@@ -9,7 +9,8 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::image::{Entry, Image, Position, RaftTerm, Snapshot};
-use crate::seating::Contact;
+use crate::seating::{Contact, Seating};
+use crate::tenure::{Holders, Tenures};
 
 /// Raft messages, with the tickets that [`crate::links`] explains.
 #[derive(Serialize, Deserialize)]
@@ -22,11 +23,23 @@ pub struct Envelope {
     pub messages: Vec<Message>,
     /// What the sender can say of the third replica, if that bears on its seat.
     pub third: Since<8, Contact>,
+    pub tenures: Since<9, Tenures>,
 }
 
 impl Request for Envelope {
     const METHOD: u16 = 100;
     type Reply = ();
+}
+
+/// Before a claim: "does another process take part at my address?" From cluster version 9.
+#[derive(Serialize, Deserialize)]
+pub struct Knock {
+    pub from: usize,
+}
+
+impl Request for Knock {
+    const METHOD: u16 = 103;
+    type Reply = Option<bool>;
 }
 
 /// Recovery's first round: "forget all that I have told you".
@@ -35,6 +48,8 @@ pub struct Fence {
     pub from: usize,
     /// Where the sender listens.
     pub address: String,
+    /// With the one that it claims.
+    pub tenures: Since<9, Tenures>,
 }
 
 impl Request for Fence {
@@ -62,12 +77,35 @@ pub struct Report {
     pub last: Position,
     /// Present if its log is better than the caller's.
     pub better: Option<Image>,
+    /// Present once it knows that the cluster has version 9.
+    pub holders: Since<9, Option<Holders>>,
+    pub takes_part: Since<9, bool>,
+    /// As of when it last took part.
+    pub seating: Since<9, Seating>,
 }
 
 impl Survey {
+    /// Asks for no log.
+    pub const BRIEF: Survey = Survey { last: Position { term: u64::MAX, index: u64::MAX } };
+
+    /// All that the image has to say.
     pub fn answer(&self, image: &Image) -> Report {
         let last = image.last();
-        Report { term: image.ballot.term, last, better: (last > self.last).then(|| image.clone()) }
+        let better = (last > self.last).then(|| image.clone());
+        Report {
+            term: image.ballot.term,
+            last,
+            better,
+            holders: Since(None),
+            takes_part: Since(false),
+            seating: Since::default(),
+        }
+    }
+}
+
+impl Report {
+    pub fn holders(&self) -> Holders {
+        self.holders.0.unwrap_or(Holders { known: Tenures::default(), own: Some(Default::default()) })
     }
 }
 

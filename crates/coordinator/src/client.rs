@@ -1,6 +1,7 @@
 //! How any node talks to the coordinator's members: to register, propose, follow the sealed epochs and report.
 
 mod following;
+mod namesakes;
 mod seats;
 
 use crate::messages::*;
@@ -44,6 +45,7 @@ pub struct Client {
     sealed: watch::Sender<Epoch>,
     pause: Mutex<Pause>,
     following: Mutex<following::Following>,
+    process: Mutex<Process>,
 }
 
 /// What was left of the leader's pause between epochs, when it last answered.
@@ -81,6 +83,7 @@ impl Client {
             sealed: Default::default(),
             pause,
             following: Mutex::default(),
+            process: Mutex::default(),
         })
     }
 
@@ -171,6 +174,8 @@ impl Client {
         founding: Option<Founding>,
         versions: Supported,
     ) -> Result<Joined, String> {
+        self.process.lock().is_registered = false;
+        let holds_data = member.roles.coordinator || member.roles.documents || member.roles.terms;
         let mut replaces = 0;
         loop {
             let operation = Operation::Registration(Registration {
@@ -200,10 +205,14 @@ impl Client {
                     self.rpc.require_version(joined.cluster_version);
                     self.trust_rosters_from(joined.roster);
                     self.learn_sealed(joined.sealed);
+                    self.process.lock().is_registered = true;
                     return Ok(joined);
                 }
                 Ok((Answer::Admission(Admission::Replace(incarnation)), _)) => {
-                    let obstacle = if new && !takes_back { self.why_not_replace(member).await } else { None };
+                    let mut obstacle = if new && !takes_back { self.why_not_replace(member).await } else { None };
+                    if obstacle.is_none() {
+                        obstacle = self.why_not_at_address(member, new && holds_data).await;
+                    }
                     if let Some(obstacle) = obstacle {
                         tracing::warn!("cannot register yet: {obstacle}");
                         sleep(PAUSE_FOR_SUCCESSOR).await;
@@ -233,6 +242,7 @@ impl Client {
             return Some("no majority of the coordinator is in reach".into());
         }
         let roster = overviews.into_iter().filter_map(|overview| overview.roster).max_by_key(|it| it.version)?;
+        self.rpc.require_version(roster.cluster_version);
         let Member { name, address, .. } = member;
         // Even a successor that is lost may only be cut off.
         let node = roster.find(name).filter(|&node| !roster.is_removed(node))?;

@@ -27,13 +27,13 @@ pub use catalog::{
     Catalog, ChangeLog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target, UnknownPath,
 };
 pub use client::{Client, Unanswered};
-pub use epochal_consensus::{Config as Seat, VACATE_AFTER};
+pub use epochal_consensus::{Config as Seat, Tenures, VACATE_AFTER};
 pub use growth::{DocumentHash, Growth, MAX_LISTED_DOCUMENTS, Premise};
 pub use job::{
     Followed, GlobalState, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep,
     NewJob, RunId, Switch,
 };
-pub use messages::{Headroom, Incarnations, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
+pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,
     MAX_LEAD_OF_TICK, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share,

@@ -27,6 +27,8 @@ requests! {
     240 => ReadJobs -> Option<Vec<JobInfo>>,
     241 => ReadJobRequest -> Option<Option<(Arc<JobRequest>, IdempotencyKey)>>,
     247 => ReadHistory -> Option<crate::RecentHistory>,
+    260 => CallBack -> Option<Process>,
+    261 => Identify -> Process,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -255,19 +257,26 @@ pub struct Watermark {
     /// Unused, like [`ReadWatermark::expired`].
     pub expired: Since<7, Epoch>,
     /// Whose answers it may be counted with.
-    pub incarnations: Since<9, Incarnations>,
+    pub tenures: Since<9, crate::Tenures>,
 }
 
-/// By seat, the number of a member's own incarnation, and the latest that it knows of its peers. Zeros say nothing, and
-/// a peer without a vote has the highest number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Incarnations(pub(crate) [u64; 3]);
+/// Has a member call a node, and say which process has answered. From cluster version 9.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CallBack {
+    pub name: String,
+    pub address: String,
+}
 
-impl Incarnations {
-    /// Whether another member knows that the one which has told these, in this seat, has a successor.
-    pub fn is_superseded(&self, seat: usize, other: &Incarnations) -> bool {
-        (1..other.0[seat]).contains(&self.0[seat])
-    }
+/// The call that it makes, which any node answers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Identify;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Process {
+    /// Chosen at random when it starts.
+    pub id: u64,
+    /// Whether its incarnation is the node's latest, for all that it knows.
+    pub is_registered: bool,
 }
 
 /// Asks for the roster, if it is newer than this version and has a layout. Until then it changes with each founding
@@ -290,6 +299,5 @@ pub struct Overview {
     pub obstacle: Option<String>,
     /// The seat that is vacant by its log.
     pub vacant_seat: Since<8, Option<usize>>,
-    pub(crate) incarnations: Since<9, Incarnations>,
     pub(crate) roster: Option<Arc<Roster>>,
 }

@@ -21,8 +21,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -77,8 +77,8 @@ pub struct Node {
     is_nameless: AtomicBool,
     /// Why the last incarnation ended, and until when that explains the node's state.
     failure: Mutex<Option<(String, Duration)>>,
-    /// Why there will be no other incarnation.
-    retirement: OnceLock<String>,
+    /// Why there will be no other incarnation, or none while another process has its place.
+    retirement: Mutex<Option<String>>,
     /// As it was last measured.
     disk: Mutex<Option<DiskSpace>>,
     /// Its number in the roster, unless its disk has been found without room to spare.
@@ -124,6 +124,7 @@ impl Node {
         let founding = found.map(|size| Founding { cluster: host.random().max(1), size, copies: seeds.len() });
 
         let client = Client::new(&rpc, &seeds);
+        client.answer_as(host.random());
         let routes = Routes::new(host, &rpc, &client, &member.zone);
         let pool = Pool::new(host.memory());
         if member.roles.documents {
@@ -147,7 +148,7 @@ impl Node {
             cluster_version: Mutex::new(identity.as_ref().map_or(ClusterVersion::FIRST, |identity| identity.version)),
             is_nameless: cluster.is_none().into(),
             failure: Mutex::default(),
-            retirement: OnceLock::new(),
+            retirement: Mutex::default(),
             disk: Mutex::default(),
             with_room: Mutex::default(),
             host: host.clone(),
@@ -193,7 +194,7 @@ impl Node {
         let worst = [coordinator, gateway, failure, space].into_iter().flatten().fold(replicas, Ord::max);
         Health {
             // Whatever ailed the replicas of its last incarnation, nothing will mend it now.
-            state: self.retirement.get().cloned().map_or(worst, NodeState::Failed),
+            state: self.retirement.lock().clone().map_or(worst, NodeState::Failed),
             durable,
             catch_up: self.replicas.catch_up(),
             calls_served: self.rpc.calls_served(),
@@ -204,7 +205,7 @@ impl Node {
         }
     }
 
-    /// Goes through one incarnation after another, until the node is refused, superseded or removed.
+    /// Goes through one incarnation after another, until the node is refused or removed.
     async fn run_incarnations(
         self: Arc<Self>,
         seat: Option<usize>,
@@ -224,7 +225,7 @@ impl Node {
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             if let Some(coordinator) = &self.coordinator {
-                coordinator.rejoined(&joined, new);
+                coordinator.rejoined(&joined);
             }
             if coordinator || documents || terms {
                 watching_space.get_or_insert_with(|| {
@@ -250,11 +251,20 @@ impl Node {
             };
             match stopped {
                 Stopped::Disk(reason) => self.wait_for_disk(reason, cluster).await,
-                Stopped::Superseded => break format!("another process has registered as {}", self.member.name),
+                Stopped::Superseded => {
+                    self.retire(format!("another process has registered as {}", self.member.name));
+                    self.client.until_called_again(&self.member).await;
+                    *self.retirement.lock() = None;
+                    *self.failure.lock() = None;
+                }
                 Stopped::Removed => break "it has been removed from the cluster, and can be stopped".into(),
             }
         };
-        self.retirement.get_or_init(|| reason.clone());
+        self.retire(reason);
+    }
+
+    fn retire(&self, reason: String) {
+        *self.retirement.lock() = Some(reason.clone());
         self.fail(reason, Duration::MAX);
     }
 

@@ -242,3 +242,89 @@ fn a_replaced_member_makes_no_read_fresh_with_one_whose_seat_was_vacant() {
         assert_ne!(old.sees("shop").await, Ok(false));
     });
 }
+
+#[test]
+fn a_member_that_restarts_and_finds_the_replaced_machine_makes_no_majority_with_it() {
+    play(async |members| {
+        let (world, old) = (members.world.clone(), replace_a_living_member(members).await);
+        world.heal();
+        world.misdirect("a", "c", "new");
+        cut(&world, &["c"], &["a", "new"]);
+        cut(&world, &["b"], &["new"]);
+        members.start(1, false);
+        // With no leader in reach, it gets no further than to recover.
+        world.machine("new").freeze();
+        sleep(SECOND / 4).await;
+        cut(&world, &["b"], &["a"]);
+        world.machine("new").thaw();
+        members.gateway(0).create("shop").await.unwrap();
+        sleep(15 * SECOND).await;
+        assert_ne!(old.sees("shop").await, Ok(false));
+        assert_eq!(members.gateway(1).leader().await, None);
+    });
+}
+
+#[test]
+fn a_member_that_is_cut_off_just_as_a_successor_registers_makes_no_read_fresh_with_the_replaced_one() {
+    play(async |members| {
+        let (world, old) = (members.world.clone(), members.gateway(2));
+        world.machine("new");
+        cut(&world, &["c"], &["a", "b", "new"]);
+        sleep(5 * SECOND).await;
+        // Both peers answer the successor, but b1 gets no more of the log.
+        cut(&world, &["a"], &["b"]);
+        world.misdirect("a", "c", "new");
+        members.machines[2] = "new";
+        members.start(2, false);
+        sleep(SECOND).await;
+        world.heal();
+        world.misdirect("a", "c", "new");
+        cut(&world, &["b", "c"], &["a", "new"]);
+        sleep(40 * SECOND).await;
+        members.gateway(0).create("shop").await.unwrap();
+        assert_ne!(old.sees("shop").await, Ok(false));
+    });
+}
+
+/// Replaces c1 under its own address, and then starts the old machine again, while the new one may be frozen.
+async fn boot_a_replaced_machine(members: &mut Members, is_emptied: bool, is_successor_frozen: bool) {
+    let world = members.world.clone();
+    world.machine("c").kill();
+    let new = world.machine("new");
+    ["a", "b"].iter().for_each(|asker| world.misdirect(asker, "c", "new"));
+    members.machines[2] = "new";
+    members.start(2, false);
+    members.await_serving("after a replacement").await;
+    let successor = (members.hosts[2].clone(), members.nodes[2].clone());
+    if is_emptied {
+        world.machine("c").wipe();
+    }
+    if is_successor_frozen {
+        new.freeze();
+    }
+    members.machines[2] = "c";
+    members.start(2, false);
+    (members.hosts[2], members.nodes[2]) = successor;
+    for _ in 0..150 {
+        sleep(SECOND / 10).await;
+        let state = members.nodes[2].lock().as_ref().unwrap().health().state;
+        assert!(is_successor_frozen || state == NodeState::Serving, "{state:?}");
+    }
+    new.thaw();
+}
+
+#[test]
+fn a_replaced_machine_that_boots_again_leaves_its_address_to_its_successor() {
+    play(async |members| {
+        let cases = [("one", false, false), ("two", false, true), ("three", true, false), ("four", true, true)];
+        for (index, is_emptied, is_successor_frozen) in cases {
+            boot_a_replaced_machine(members, is_emptied, is_successor_frozen).await;
+            sleep(10 * SECOND).await;
+            members.await_serving("beside the old machine").await;
+            members.world.machine("a").kill();
+            members.gateway(1).create(index).await.unwrap();
+            members.start(0, false);
+            members.await_serving("after a restart").await;
+        }
+    });
+}

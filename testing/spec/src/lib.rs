@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `restarting` | The coordinator's log keeps what it has acknowledged, though a member goes back to an older disk. |
 //! | `vacating` | And though two members vacate the third's seat, and then recover from each other alone. |
+//! | `succession` | One process at a time has a seat, though a replaced machine still runs, and the members go on. |
 //! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
@@ -39,6 +40,7 @@ mod restarting;
 mod sealing;
 mod staleness;
 mod standstill;
+mod succession;
 mod vacating;
 mod watermark;
 

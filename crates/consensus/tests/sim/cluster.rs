@@ -128,6 +128,10 @@ impl Cluster {
         let peers = Vec::from_iter(self.machines.iter().map(|it| Peer::anyone_at(&format!("{}:1", it.name()))));
         let host = self.machines[me].boot();
         let rpc = Rpc::bind(&host, peers[me].address(), peers[me].address()).await.unwrap();
+        // So tenures are numbered from some start on, as after an upgrade.
+        if host.random().is_multiple_of(4) {
+            rpc.require_version(epochal_compat::ClusterVersion::V9);
+        }
         let ledger = Arc::new(Ledger {
             history: self.history.clone(),
             applied: Default::default(),

@@ -6,7 +6,7 @@ use crate::state::{Command, State};
 use crate::{Roster, Seat, Verdict};
 use bytes::Bytes;
 use epochal_compat::Supported;
-use epochal_consensus::StateMachine;
+use epochal_consensus::{StateMachine, Tenure};
 use epochal_model::Epoch;
 use epochal_platform::rpc::Address;
 use parking_lot::Mutex;
@@ -36,8 +36,11 @@ pub(crate) struct Reached {
     pub announced: Epoch,
     /// What the replicas' reports add up to.
     quorum_epoch: Epoch,
-    /// The last epoch sealed before this process registered, or a tighter bound on the watermark of that time.
+    /// The last epoch sealed before this process had registered and got its seat, or a tighter bound on the watermark of then.
     pub rejoined_at: Option<Epoch>,
+    /// The process's hold on its seat, and the last epoch that may have been sealed before that began.
+    pub tenure: Tenure,
+    inherited: Epoch,
     /// The latest epoch that any node is known to have seen.
     pub seen_elsewhere: Epoch,
     /// What that was when the watermark got to `rejoined_at`, or is until then.
@@ -88,6 +91,11 @@ impl Ledger {
             progress.sealed = progress.sealed.max(sealed);
             progress.watermark = progress.watermark.max(watermark);
         });
+    }
+
+    /// Takes note of the last epoch that was sealed before this process registered.
+    pub fn rejoin_at(&self, sealed: Epoch) {
+        self.progress.send_modify(|progress| progress.rejoined_at = Some(sealed.max(progress.inherited)));
     }
 
     /// Takes note that the watermark had never been above an epoch, at some time after this process registered.
@@ -166,6 +174,16 @@ impl StateMachine for Ledger {
     /// No command seals more than one epoch.
     fn note_unshared(&self, commands: u64) {
         self.change_progress(|at| at.shared = at.shared.max(Epoch(at.sealed.0.saturating_sub(commands))));
+    }
+
+    /// Another machine may have given out watermarks from this seat even after this process had registered.
+    fn note_tenure(&self, tenure: Tenure) {
+        self.change_progress(|at| {
+            if std::mem::replace(&mut at.tenure, tenure) != tenure {
+                at.inherited = at.sealed;
+                at.rejoined_at = at.rejoined_at.map(|epoch| epoch.max(at.sealed));
+            }
+        });
     }
 
     /// A member takes part before it registers. So one that went back just as an upgrade was finished gets here.

@@ -51,7 +51,7 @@ use quorum::QuorumTracker;
 use renewals::Renewals;
 use sealer::Sealer;
 use standstill::Standstill;
-use std::sync::{Arc, OnceLock, atomic::AtomicU64};
+use std::sync::{Arc, OnceLock};
 use tokio::sync::watch;
 use watchdog::Watchdog;
 
@@ -83,8 +83,6 @@ pub struct Coordinator {
     failure_detector: FailureDetector,
     /// The first incarnation of this process.
     incarnation: OnceLock<Incarnation>,
-    /// The number of its last.
-    latest_incarnation: AtomicU64,
 }
 
 impl Coordinator {
@@ -115,7 +113,6 @@ impl Coordinator {
             headrooms: Default::default(),
             watchdog: Default::default(),
             incarnation: Default::default(),
-            latest_incarnation: Default::default(),
         });
         host.spawn(this.notice.clone().run(this.ledger.clone())).detach();
         host.spawn(Watchdog::run(this.clone())).detach();
@@ -127,6 +124,9 @@ impl Coordinator {
         rpc.serve_with(&this, Self::read_laid_out);
         rpc.serve_with(&this, Self::read_overview);
         rpc.serve_before_joining::<ReadOverview>();
+        rpc.serve_with(&this, async |this, CallBack { name, address }| {
+            this.rpc.call_once(&Peer::node(&name, &address), &Identify).await.ok()
+        });
         rpc.serve_with(&this, Self::check_in);
         rpc.serve_with(&this, Self::share_headroom);
         rpc.serve_with(&this, Self::read_indexes);
@@ -151,13 +151,15 @@ impl Coordinator {
         if let Some(loss) = self.lost_history() {
             return NodeState::Failed(loss);
         }
+        let progress = *self.ledger.progress.borrow();
         match &*self.standing.borrow() {
             Standing::Failed(reason) => NodeState::Failed(reason.clone()),
             Standing::Recovering => self.loss().map_or(NodeState::CatchingUp, NodeState::Failed),
             Standing::Following(None) if self.watchdog.misses_leader(self.host.now()) => NodeState::CatchingUp,
             _ if self.consensus.seating().excluded() == Some(self.me) => NodeState::CatchingUp,
             _ if self.consensus.is_disk_stalled() => NodeState::CatchingUp,
-            _ if !has_log || !self.ledger.progress.borrow().remembers_all() => NodeState::CatchingUp,
+            _ if self.consensus.tenures_while_holding(progress.tenure).is_none() => NodeState::CatchingUp,
+            _ if !has_log || !progress.remembers_all() => NodeState::CatchingUp,
             _ => NodeState::Serving,
         }
     }
@@ -329,6 +331,7 @@ impl Coordinator {
         // A member that cannot hear the leader falls behind with the log, and may still be all that makes a majority.
         let state = self.ledger.state.lock();
         let progress = *self.ledger.progress.borrow();
+        let tenures = Since(self.tenures(&state, progress.tenure).filter(|_| progress.remembers_all())?);
         let (catalog, omitted) = if state.catalog.version <= asked.catalog {
             Default::default()
         } else if asked.may_omit.0 {
@@ -349,7 +352,7 @@ impl Coordinator {
             omitted,
             times_of_day: Since(state.times_of_day(first)),
             expired: Since::default(),
-            incarnations: self.incarnations(&state),
+            tenures,
         })
     }
 
@@ -382,9 +385,7 @@ impl Coordinator {
     async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {
         // Until this member knows its cluster, the asker may be of another.
         let roster = self.rpc.cluster().and_then(|_| newer_roster(&self.ledger.state.lock(), roster));
-        let incarnations = self.incarnations(&self.ledger.state.lock());
         Overview {
-            incarnations,
             progress: self.progress(),
             leading: self.leader() == Some(self.me),
             obstacle: self.obstacle(),

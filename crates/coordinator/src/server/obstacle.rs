@@ -40,6 +40,16 @@ impl Coordinator {
                 let awaited = format!("{successor} (what answers at {} has been replaced by it)", address(peer));
                 waiting(&[peer], awaited, has_state)
             }
+            Obstacle::SeatTaken(peer) => format!(
+                "a second process has been started as the coordinator's member at {me}, and takes no part while {} finds \
+                 the first there. Turn off the one that is not wanted",
+                address(peer)
+            ),
+            Obstacle::NotTheHolder(peer) => format!(
+                "the coordinator's member at {me} has an empty disk, and waits until what answers at {} has got its seat. \
+                 If that is a machine which has been replaced, turn it off",
+                address(peer)
+            ),
             Obstacle::NotFounded => "no member of the coordinator has any state. A new cluster takes --found; \
                                      otherwise put the disks back, or restore a backup into a new cluster"
                 .into(),

@@ -73,7 +73,7 @@ impl Server {
     async fn read_view(self: Arc<Self>, asker: ReadView) -> Option<Watermark> {
         let View { epoch, sealed, time, catalog, .. } = self.watermarks().fresh().await.ok()?;
         Some(Watermark {
-            incarnations: Default::default(),
+            tenures: Default::default(),
             epoch,
             sealed,
             time,

@@ -15,7 +15,7 @@ mod tests;
 use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_compat::Since;
-use epochal_coordinator::{Catalog, Client, Incarnations, ReadWatermark, Roster, Watermark};
+use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Tenures, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
@@ -434,16 +434,17 @@ impl Watermarks {
         silent.sort_by_key(|&member| (!self.rpc.is_responsive(&members[member]), shunned == Some(member)));
         let spare = silent.get(needed).copied();
         let mut calls = FuturesUnordered::new();
+        let ask = |member, request| self.ask(member, request).map(move |reply| (member, reply));
         let mut lowest = Epoch(u64::MAX);
         let mut highest = Epoch(0);
-        let mut told = [Incarnations::default(); 3];
+        let mut told = [None::<Tenures>; 3];
         // Many reads share the cost of a third call, and are spared waiting for the slowest member.
         let is_shared = asker == Asker::Round && (self.waves.are_full() || self.speculates());
         let mut to_ask = if is_shared { members.len() } else { needed };
         loop {
             let request = self.request(highest, least, asker);
             for &member in silent.iter().take(to_ask) {
-                calls.push(self.ask(member, request).map(move |reply| (member, reply)));
+                calls.push(ask(member, request));
             }
             let again = Instant::now() + patience;
             loop {
@@ -455,30 +456,34 @@ impl Watermarks {
                 let Some(watermark) = reply else { continue };
                 lowest = lowest.min(watermark.epoch);
                 highest = highest.max(watermark.epoch);
-                told[member] = watermark.incarnations.0;
+                let is_news = told[member].replace(watermark.tenures.0) != Some(watermark.tenures.0);
                 match asker {
                     Asker::Round => self.hear(watermark),
                     Asker::Waiter => self.coordinator.learn_roster(watermark.roster),
                 }
                 silent.retain(|&other| other != member);
                 // A machine that has been replaced may still answer, and lacks what its successor has confirmed.
-                for seat in 0..members.len() {
-                    let witness = told.iter().position(|other| told[seat].is_superseded(seat, other));
-                    if let Some(witness) = witness.filter(|_| !silent.contains(&seat)) {
-                        // Both are asked again, since a seat may get its vote back.
-                        silent.retain(|&other| other != witness);
-                        silent.extend([seat, witness]);
-                    }
-                }
+                let agrees = |&other: &usize| {
+                    let about_both = |seat: usize| told[seat].map(|Tenures(it)| [it[member], it[other]]);
+                    about_both(other) == about_both(member)
+                };
                 // The answer may have brought the first roster, and with it the true number of members.
-                if members.len() - silent.len() >= self.coordinator.majority() {
+                if (0..members.len()).filter(agrees).count() >= self.coordinator.majority() {
                     if let Some(&outrun) = silent.first().filter(|&&member| Some(member) != spare) {
                         *self.shunned.lock() = Some((outrun, self.host.now() + SHUN));
                     }
                     return lowest;
                 }
+                // Another member may have answered before this one restarted.
+                for other in (0..members.len()).filter(|&other| is_news && other != member && told[other].is_some()) {
+                    calls.push(ask(other, request));
+                }
             }
             silent.iter().for_each(|&member| self.rpc.suspect(&members[member]));
+            // Members that disagree are asked again, since a seat may get its vote back.
+            if members.len() - silent.len() > 1 {
+                silent = Vec::from_iter(0..members.len());
+            }
             to_ask = members.len();
             patience = (patience * 2).min(MAX_HEDGE);
         }

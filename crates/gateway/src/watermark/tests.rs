@@ -32,7 +32,7 @@ fn answer(sealed: Epoch) -> Watermark {
         omitted: Since::default(),
         times_of_day: Since::default(),
         expired: Since::default(),
-        incarnations: Since::default(),
+        tenures: Since::default(),
     }
 }
 

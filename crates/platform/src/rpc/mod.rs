@@ -232,6 +232,11 @@ impl Rpc {
         self.0.oldest_version.fetch_max(version.min(self.0.host.versions.newest).0, Relaxed);
     }
 
+    /// The newest version that the cluster is known to have reached.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.versions().oldest
+    }
+
     fn versions(&self) -> Supported {
         Supported { oldest: ClusterVersion(self.0.oldest_version.load(Relaxed)), ..self.0.host.versions }
     }
@@ -335,6 +340,13 @@ impl Rpc {
             Some(Ok(())) => Way::Own(own::call(self, request)),
             Some(Err(cause)) => Way::Own(own::Outcome::Known(Some(Err(Error::NotSent(cause))))),
         })
+    }
+
+    /// Like [`Rpc::call`], on a new connection that ends with the call. So it goes to whoever has the address now.
+    pub async fn call_once<R: Request>(&self, to: &Peer, request: &R) -> Result<R::Reply, Error> {
+        let link = Arc::new(Link::new(to.clone()));
+        let _running = self.0.host.spawn(link.clone().run(self.clone()));
+        link.call(self, request, Kind::Request).await
     }
 
     /// Whether a node is running where it should be, as a connection of its own shows.

@@ -1,0 +1,66 @@
+//! Leaves a node's name to the process that its address leads to.
+//!
+//! A machine that was replaced under its own DNS name may boot again, with any disk. Nothing that it can say tells it from its
+//! successor. So before it ends another's incarnation, it has the members call its address and say who has answered. Safety does
+//! not rest on this, since the log disregards all but the last incarnation. It takes cluster version 9.
+
+use super::{Client, PAUSE_FOR_SUCCESSOR};
+use crate::messages::{CallBack, Identify, Process};
+use crate::tuning::client::CALM_RETRY;
+use epochal_compat::ClusterVersion;
+use epochal_model::Member;
+use futures::future::join_all;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// A member's connection to a machine that has lost power lasts for less than this.
+const LONG_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Client {
+    /// Answers the members' calls as the process with this random number.
+    pub fn answer_as(self: &Arc<Self>, id: u64) {
+        self.process.lock().id = id;
+        self.rpc.serve_with(self, |this, Identify| async move { *this.process.lock() });
+        self.rpc.serve_before_joining::<Identify>();
+    }
+
+    /// After another process has registered at this one's address, waits until that leads here again.
+    pub async fn until_called_again(&self, member: &Member) {
+        self.process.lock().is_registered = false;
+        loop {
+            sleep(PAUSE_FOR_SUCCESSOR).await;
+            let may_ask = self.rpc.cluster_version() >= ClusterVersion::V9 && self.roster().has(member).is_some();
+            if may_ask && self.why_not_at_address(member, true).await.is_none() {
+                return;
+            }
+        }
+    }
+
+    /// Says so if the address is another process's, or if this one `must_answer` there and does not.
+    pub(super) async fn why_not_at_address(&self, member: &Member, must_answer: bool) -> Option<String> {
+        let others = Vec::from_iter(self.members.iter().filter(|it| !self.rpc.is_me(&self.rpc.resolve(it))));
+        if others.is_empty() || self.rpc.cluster_version() < ClusterVersion::V9 {
+            return None;
+        }
+        let Member { name, address, .. } = member;
+        let (request, id) = (CallBack { name: name.clone(), address: address.clone() }, self.process.lock().id);
+        for patience in [CALM_RETRY, CALM_RETRY, LONG_PATIENCE] {
+            let calls = Vec::from_iter(others.iter().map(|it| timeout(patience, self.rpc.call(it, &request))));
+            let found = Vec::<Process>::from_iter(join_all(calls).await.into_iter().filter_map(|it| it.ok()?.ok()?));
+            if found.iter().any(|process| process.id != id && process.is_registered) {
+                return Some(format!(
+                    "another process runs as {name} at {address}; to replace it, stop that one first"
+                ));
+            }
+            if !must_answer || found.iter().any(|process| process.id == id) {
+                return None;
+            }
+            sleep(CALM_RETRY).await;
+        }
+        Some(format!(
+            "this process would replace {name}, but no member of the coordinator reaches it at {address}. If that address \
+             is another machine's by now, turn this one off"
+        ))
+    }
+}
