@@ -5,7 +5,7 @@ use crate::coverage::{self, Landmark};
 use crate::timeline::{Timeline, Trouble};
 use epochal_compat::Supported;
 use epochal_gateway::Gateway;
-use epochal_model::NodeState;
+use epochal_model::{Member, NodeState};
 use epochal_node::{Config, Node};
 use epochal_platform::Host;
 use epochal_platform::sim::{DiskCopy, Machine, World};
@@ -22,6 +22,8 @@ const POLL: Duration = Duration::from_millis(100);
 const CONVALESCENCE: Duration = Duration::from_secs(4);
 /// How long a cluster without faults may take until every node serves.
 const RECOVERY: Duration = Duration::from_secs(30);
+/// A member that keeps moving comes back to its first address after so many.
+const ADDRESSES: u16 = 3;
 
 /// A fault that lasts until it is lifted.
 #[derive(Clone, Debug, PartialEq)]
@@ -99,12 +101,16 @@ struct State {
     /// The builds that have been installed since the founding.
     builds: BTreeMap<usize, Supported>,
     last_install: Option<Duration>,
+    /// How often each node has changed its address.
+    relocations: BTreeMap<usize, u16>,
 }
 
 #[derive(Clone)]
 struct Process {
     host: Host,
     node: Arc<OnceLock<Arc<Node>>>,
+    /// Where the members were when it started.
+    seeds: Vec<String>,
 }
 
 impl Cluster {
@@ -136,10 +142,10 @@ impl Cluster {
         // With other seeds too, it would be an order for another cluster.
         let found = (may_found && members[node].roles.coordinator && wrong_seeds.is_none()).then(|| self.shape.size());
         let seeds = wrong_seeds.unwrap_or_else(|| self.shape.coordinators());
-        let seeds = seeds.into_iter().map(|seed| members[seed].address.clone()).collect();
+        let seeds = seeds.into_iter().map(|seed| self.address_of(seed)).collect();
         let config = Config {
-            member: members[node].clone(),
-            listen: members[node].address.clone(),
+            member: Member { address: self.address_of(node), ..members[node].clone() },
+            listen: self.address_of(node),
             seeds,
             found,
             without: None,
@@ -149,7 +155,7 @@ impl Cluster {
         let host = machine.boot().with_versions(build.unwrap_or(self.shape.versions));
         let host = host.with_memory(self.shape.memory.unwrap_or(Host::USUAL_MEMORY));
         let has_own_cores = host.random().is_multiple_of(2) || self.shape.has_own_cores;
-        let process = Process { host: host.with_own_cores(has_own_cores), node: Arc::default() };
+        let process = Process { host: host.with_own_cores(has_own_cores), node: Arc::default(), seeds: self.seeds() };
         self.state.lock().processes.insert(node, process.clone());
         let host = process.host.clone();
         let start = async move {
@@ -162,6 +168,37 @@ impl Cluster {
             }
         };
         host.spawn(start).detach();
+    }
+
+    fn address_of(&self, node: usize) -> String {
+        let relocations = self.state.lock().relocations.get(&node).copied().unwrap_or(0);
+        format!("{}:{}", self.machines[node].name(), 9300 + relocations % ADDRESSES)
+    }
+
+    fn seeds(&self) -> Vec<String> {
+        self.shape.coordinators().into_iter().map(|member| self.address_of(member)).collect()
+    }
+
+    /// Moves members to other addresses with their disks. As the manual says for a vacant seat, the `others` get the new seeds
+    /// at once. So does any node that would be left with fewer than two right ones, and the rest at their next start.
+    pub fn relocate(&self, members: &[usize], others: &[usize]) {
+        tracing::info!("nodes {members:?} move to other addresses");
+        members.iter().for_each(|&member| *self.state.lock().relocations.entry(member).or_default() += 1);
+        let seeds = self.seeds();
+        let is_astray = |it: Process| it.seeds.iter().zip(&seeds).filter(|(given, right)| given == right).count() < 2;
+        for node in self.shape.nodes() {
+            if members.contains(&node) || others.contains(&node) || self.process(node).is_some_and(is_astray) {
+                self.strike(node).kill();
+            }
+        }
+    }
+
+    /// Restarts a node if it has old seeds, and does not serve.
+    pub(crate) fn correct_seeds(&self, node: usize) {
+        if self.process(node).is_some_and(|it| it.seeds != self.seeds()) && self.state_of(node) != NodeState::Serving {
+            tracing::info!("node {node} is given the new seeds");
+            self.strike(node).kill();
+        }
     }
 
     /// Restarts dead processes, and notes when nodes have got over their faults.

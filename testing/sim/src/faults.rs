@@ -127,7 +127,14 @@ pub(crate) async fn befall(simulation @ Simulation { cluster, dice, .. }: &Simul
             }
         }
     };
-    join_all((0..lanes).map(lane)).await;
+    // Otherwise no fault would find the cluster recovered.
+    let relocate = async |is_alone: bool| {
+        if cluster.shape.relocates && is_alone == (lanes == 1) {
+            nemesis.relocate_beside_a_vacancy().await;
+        }
+    };
+    relocate(true).await;
+    join(join_all((0..lanes).map(lane)), relocate(false)).await;
 }
 
 impl Nemesis<'_> {
@@ -181,6 +188,33 @@ impl Nemesis<'_> {
                 cluster.hold(&[node], &[dice.pick(&away).clone()], dice.millis(25_000..55_000)).await;
             }
         }
+    }
+
+    /// A member is away until its seat is vacant, or nearly so. Any of the three move meanwhile, and it may lose its disk.
+    async fn relocate_beside_a_vacancy(&self) {
+        let Nemesis { cluster, dice, .. } = self;
+        let members = cluster.shape.coordinators();
+        let absent = *dice.pick(&members);
+        let survivors = Vec::from_iter(members.iter().copied().filter(|&member| member != absent));
+        let victims = if dice.one_in(2) { cluster.shape.zone_of(absent) } else { vec![absent] };
+        let outages = [Condition::Down, Condition::Frozen, Condition::Deaf(cluster.shape.except(&victims))];
+        members.iter().for_each(|&node| self.backups.borrow_mut()[node].push(cluster.disk(node)));
+        let away = cluster.impose(&victims, &[dice.pick(&outages).clone()]);
+        dice.pause(29_000..36_000).await;
+        for _ in 0..dice.within(1..4) {
+            self.catch_clients_at_work().await;
+            let first = *dice.pick(&members);
+            let movers = Vec::from_iter(members.iter().copied().filter(|&it| it == first || dice.one_in(4)));
+            cluster.relocate(&movers, &survivors);
+            if dice.one_in(6) {
+                self.lose_disk(absent);
+            }
+            dice.pause(dice.pick(&[0..2000, 2000..8000]).clone()).await;
+        }
+        cluster.lift(away);
+        // A member with old seeds finds its peers only while those have a leader.
+        dice.pause(5000..10_000).await;
+        cluster.correct_seeds(absent);
     }
 
     /// A node starts again with wrong seeds; or it does while another has its address, or the two have each other's.

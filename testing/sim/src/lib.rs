@@ -33,6 +33,7 @@ mod repartitioning;
 mod shape;
 mod splits;
 mod sweep;
+mod tight_disks;
 mod timeline;
 mod upgrade;
 mod workload;
@@ -81,6 +82,10 @@ pub const FIRST_CHANGING_SEED: u64 = 1_000_000_000;
 pub const FIRST_REGROUPING_SEED: u64 = 2_000_000_000;
 /// From this one on, the number of partitions changes, with or without all of that.
 pub const FIRST_REPARTITIONING_SEED: u64 = 3_000_000_000;
+/// From this one on, members of the coordinator change their addresses beside a vacant seat.
+pub const FIRST_RELOCATING_SEED: u64 = 4_000_000_000;
+/// From this one on, documents of very uneven size come and go on disks that stay tight.
+pub const FIRST_TIGHT_SEED: u64 = 5_000_000_000;
 
 /// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
 pub fn run_seed(seed: u64, log: bool) -> Report {
@@ -88,7 +93,9 @@ pub fn run_seed(seed: u64, log: bool) -> Report {
         ..FIRST_CHANGING_SEED => Shape::draw,
         FIRST_CHANGING_SEED..FIRST_REGROUPING_SEED => Shape::draw_changing,
         FIRST_REGROUPING_SEED..FIRST_REPARTITIONING_SEED => Shape::draw_regrouping,
-        FIRST_REPARTITIONING_SEED.. => Shape::draw_repartitioning,
+        FIRST_REPARTITIONING_SEED..FIRST_RELOCATING_SEED => Shape::draw_repartitioning,
+        FIRST_RELOCATING_SEED..FIRST_TIGHT_SEED => Shape::draw_relocating,
+        FIRST_TIGHT_SEED.. => return Simulation::play(seed, log, Shape::draw_for_tight_disks, tight_disks::play),
     };
     Simulation::play(seed, log, draw, Simulation::random_script)
 }

@@ -25,6 +25,8 @@ pub struct Shape {
     pub(crate) memory: Option<usize>,
     pub(crate) has_varied_titles: bool,
     pub(crate) has_scripts: bool,
+    /// Whether members change their addresses while a seat is vacant.
+    pub(crate) relocates: bool,
 }
 
 /// Who changes the number of partitions, or of groups.
@@ -62,6 +64,7 @@ impl Shape {
             memory: None,
             has_varied_titles: false,
             has_scripts: false,
+            relocates: false,
         }
     }
 
@@ -118,6 +121,15 @@ impl Shape {
     /// Whether replica sets are added and retired.
     pub(crate) fn changes_sets(&self) -> bool {
         self.repartitions() || self.regroups()
+    }
+
+    pub(crate) fn draw_relocating(dice: &Dice) -> Shape {
+        Shape { relocates: true, ..if dice.one_in(4) { Shape::draw_changing(dice) } else { Shape::draw(dice) } }
+    }
+
+    pub(crate) fn draw_for_tight_disks(dice: &Dice) -> Shape {
+        let shape = Shape::draw(dice);
+        if dice.one_in(3) { shape.with_ordered_groups().with_ordered_partitions() } else { shape }
     }
 
     pub(crate) fn draw_repartitioning(dice: &Dice) -> Shape {

@@ -1,6 +1,6 @@
 //! Random runs, and a long one.
 
-use epochal_sim::{Landmark, Shape, Simulation, run_seed, sweep};
+use epochal_sim::{FIRST_RELOCATING_SEED, FIRST_TIGHT_SEED, Landmark, Shape, Simulation, run_seed, sweep};
 use std::time::Duration;
 
 /// Each takes about a second of one core.
@@ -17,6 +17,21 @@ fn every_promise_holds_under_random_faults() {
     let is_expected = |it: &Landmark| !of_changes.contains(it) && !Landmark::OF_VARIED_TITLES.contains(it);
     let unseen = Vec::from_iter(sweep.coverage.counts().filter(|(it, count)| *count == 0 && is_expected(it)));
     assert_eq!(unseen, [], "the runs never came across these");
+}
+
+fn assert_holds(seeds: std::ops::Range<u64>) {
+    let failures = sweep(seeds, 2, 1).failures;
+    assert!(failures.is_empty(), "replay with `--seeds N --log`: {failures:#?}");
+}
+
+#[test]
+fn the_cluster_goes_on_after_members_have_moved_beside_a_vacant_seat() {
+    assert_holds(FIRST_RELOCATING_SEED..FIRST_RELOCATING_SEED + 10);
+}
+
+#[test]
+fn the_cluster_goes_on_with_documents_of_very_uneven_size_on_tight_disks() {
+    assert_holds(FIRST_TIGHT_SEED..FIRST_TIGHT_SEED + 6);
 }
 
 #[test]
