@@ -26,6 +26,8 @@ pub struct Config {
     /// A further override: give the third seat its vote back without that peer. It is safe only if that one never runs again
     /// with its disk, where the seat would still be vacant.
     pub is_absent_for_good: bool,
+    /// An operator's word that this is not the machine which was once replaced at its address.
+    pub takes_back: bool,
     /// How long both of its peers must have missed a replica before they vacate its seat.
     pub vacate_after: Duration,
 }

@@ -73,7 +73,8 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
         };
 
         // Even an empty disk there will not do: it would hide what the successor has, and so count as a second loss.
-        let replaced = BTreeMap::from_iter(surveyed.iter().filter_map(|(&peer, address)| {
+        let unvouched = surveyed.iter().filter(|(peer, _)| !reports[peer].takes_back.0);
+        let replaced = BTreeMap::from_iter(unvouched.filter_map(|(&peer, address)| {
             let is_empty = reports[&peer].term == 0;
             let successor = S::successor(peer, address, is_empty, &image.snapshot().state, image.commands())?;
             Some((peer, Peer::member(peer, &successor)))

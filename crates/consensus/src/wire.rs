@@ -80,6 +80,8 @@ pub struct Report {
     /// Present once it knows that the cluster has version 9.
     pub holders: Since<9, Option<Holders>>,
     pub takes_part: Since<9, bool>,
+    /// See [`Config::takes_back`](crate::Config::takes_back).
+    pub takes_back: Since<9, bool>,
     /// As of when it last took part.
     pub seating: Since<9, Seating>,
 }
@@ -98,6 +100,7 @@ impl Survey {
             better,
             holders: Since(None),
             takes_part: Since(false),
+            takes_back: Since(false),
             seating: Since::default(),
         }
     }

@@ -185,6 +185,7 @@ impl Client {
                 replaces,
                 founding,
                 versions,
+                takes_back: Since(takes_back && self.rpc.cluster_version() >= epochal_compat::ClusterVersion::V9),
             });
             let answer = tokio::select! {
                 biased;

@@ -435,6 +435,8 @@ pub(crate) struct Registration {
     pub replaces: u64,
     pub founding: Option<Founding>,
     pub versions: Supported,
+    /// An operator's word that it has moved, with its directory, to the address of a machine that it had replaced.
+    pub takes_back: Since<9, bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

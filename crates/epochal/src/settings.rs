@@ -60,7 +60,7 @@ pub struct Options {
     // Gains a node its name back at a former address. Off, since an old machine that returned would oust a successor
     // that is only down. Give it once that successor is gone for good. There is no gain to measure. See
     // journal/bugs/c10-an-old-machine-ousted-its-successor.md.
-    /// With an empty --dir, at an address that was replaced: the node that replaced it is gone for good, so take its name
+    /// At an address that was replaced: the node that replaced it is gone for good, or has moved here with its disk
     #[arg(long)]
     take_back: bool,
 }

@@ -82,12 +82,16 @@ struct Groups {
     groupings: Vec<epochal_model::Grouping>,
     wanted: Option<u16>,
     regrouping: Vec<String>,
+    obstacle: Option<String>,
 }
 
 impl Groups {
     /// How their number is changing, if it is.
     fn change(&self) -> Option<String> {
         let newest = self.groupings.last()?.count;
+        if let Some(obstacle) = &self.obstacle {
+            return Some(format!("the {newest} new groups wait for their documents, since {obstacle}"));
+        }
         match (&self.regrouping[..], self.wanted) {
             ([index], _) => Some(format!("[{index}] is being written to {newest} new groups")),
             (indexes @ [_, ..], _) => {

@@ -60,7 +60,7 @@ fn a_cluster_that_outgrows_its_partitions_and_groups_makes_more_without_a_failed
     let hits = pinned(&clients[0]);
 
     let groupings = json!([{"first": 0, "count": 4}, {"first": 4, "count": 6}]);
-    let regrouped = json!({"groupings": groupings, "wanted": null, "regrouping": []});
+    let regrouped = json!({"groupings": groupings, "wanted": null, "regrouping": [], "obstacle": null});
     let repartitioned = json!({"partitionings": groupings, "wanted": null, "repartitioning": false, "obstacle": null});
     under_load(&ledger, &clients, || {
         stdout(cluster.run(&["cluster", "add", "--nodes", "6"]));

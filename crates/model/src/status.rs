@@ -50,6 +50,8 @@ pub struct Status {
     pub wanted_groups: Option<u16>,
     /// The indexes that are not searched in the newest groups yet.
     pub regrouping: Vec<String>,
+    /// What those wait for, if it is a disk.
+    pub regrouping_obstacle: Option<String>,
     /// The indexes whose [`Conversion`](crate::Conversion) has not ended, each with the percentage that is done.
     pub converting: Vec<(String, u8)>,
     /// What those are waiting for, if it is a node.

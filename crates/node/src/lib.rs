@@ -48,7 +48,7 @@ pub struct Config {
     /// An operator's override for a coordinator: start without waiting for this seed. It vouches that the data
     /// directory is not an older copy.
     pub without: Option<AbsentSeed>,
-    /// An operator's word that the node which replaced this machine is gone for good. An empty directory then replaces it.
+    /// An operator's word that the node which replaced this machine is gone for good, or has brought its disk here.
     pub takes_back: bool,
 }
 
@@ -137,6 +137,7 @@ impl Node {
                 may_found: found.is_some(),
                 absent,
                 is_absent_for_good: without.is_some_and(|it| it.is_lost_for_good),
+                takes_back: takes_back && identity.as_ref().is_some_and(|it| it.version >= ClusterVersion::V9),
                 vacate_after: epochal_coordinator::VACATE_AFTER,
             };
             Coordinator::start(host, &rpc, seat, &seeds)

@@ -21,6 +21,8 @@ const MAX_MARGIN_FOR_LOGS_BYTES: u64 = 512 << 20;
 const FASTEST_FILLING: f64 = 1e9;
 const MIN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// After its disk has failed, a node takes no replica for this long.
+const DISTRUST: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Node {
@@ -80,7 +82,8 @@ impl Node {
             let mut may_block_writes = true;
             let roster = self.client.roster();
             // An older roster may lack what an earlier process reported.
-            if roster.layout.is_some() && roster.version >= joined.roster && is_member(&roster, node) {
+            let is_current = roster.layout.is_some() && roster.version >= joined.roster;
+            if is_current && is_member(&roster, node) && self.retirement.lock().is_none() {
                 let on_record = roster.space_report(node);
                 let was_short = is_short.unwrap_or(on_record.room() >= Room::Short);
                 let has_recovered = || has_room && self.replicas.health().0 == NodeState::Serving;
@@ -91,7 +94,7 @@ impl Node {
                     _ => {}
                 }
 
-                let fits = self.has_room_for_arrival(space, &mut declined_bytes);
+                let fits = self.has_room_for_arrival(space, &mut declined_bytes) && !self.has_lately_failed();
                 let room = match (is_short, fits) {
                     (true, _) if is_exhausted => Room::Exhausted,
                     (true, _) => Room::Short,
@@ -131,6 +134,12 @@ impl Node {
             *declined_bytes = total;
         }
         fits
+    }
+
+    /// A node whose disk fails is never lost, so a replica could wait for it for ever.
+    fn has_lately_failed(&self) -> bool {
+        let failure = self.failure.lock();
+        failure.as_ref().is_some_and(|(_, until)| self.host.now() < until.saturating_add(DISTRUST))
     }
 
     /// Whether writes may still be refused on this node's account, though its disk has room again.

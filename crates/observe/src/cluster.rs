@@ -74,6 +74,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
             "groupings": status.groupings,
             "wanted": status.wanted_groups,
             "regrouping": status.regrouping,
+            "obstacle": status.regrouping_obstacle,
         },
         "conversion": {
             "indexes": Json::from_iter(status.converting.iter().map(|(index, percent)| json!({"index": index, "percent": percent}))),

@@ -12,11 +12,13 @@ use epochal_platform::rpc::{self, Lane, MaxReply, Peer, Request, Rpc};
 use epochal_platform::{DiskClaims, Host};
 use epochal_store::Commons;
 use futures::stream::{FuturesUnordered, StreamExt};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::{future::pending, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const PING: Duration = Duration::from_millis(150);
+/// A connection does not outlast a longer silence.
+const MAX_PINGS: u32 = 20;
 /// So many bytes are a part of some answer, and not just refusals and pongs.
 const PROGRESS_BYTES: u64 = 1 << 10;
 /// They may be another replica's answers, so they excuse a peer for only so long.
@@ -44,6 +46,9 @@ pub(crate) struct Context {
     pub claims_on_groups: Arc<DiskClaims>,
     /// Whether that might be more if every node were in action.
     pub groups_lack_a_node: AtomicBool,
+    /// How many peers in a row were given up on, with no quick answer in between. Each has the next waited for longer, since it
+    /// may be this node's own link that is slow.
+    pub silent_peers: AtomicU32,
 }
 
 impl Context {
@@ -159,9 +164,15 @@ impl Context {
             sleep(PATIENCE_FOR_LARGE).await;
             self.rpc.download(peer, request).await
         };
+        let asked = self.host.now();
         tokio::select! {
             biased;
-            reply = download => reply.unwrap_or(Err(Refusal::Behind)),
+            reply = download => {
+                if reply.is_ok() && self.host.now() < asked + PING {
+                    self.silent_peers.store(0, Relaxed);
+                }
+                reply.unwrap_or(Err(Refusal::Behind))
+            }
             () = self.falls_silent(peer) => Err(Refusal::Behind),
         }
     }
@@ -173,9 +184,10 @@ impl Context {
             sleep(PING).await;
             if self.rpc.bytes_from(peer) == before {
                 self.rpc.suspect(peer);
-                sleep(PING).await;
+                sleep(PING * self.silent_peers.load(Relaxed).clamp(1, MAX_PINGS)).await;
             }
             if self.rpc.bytes_from(peer) == before {
+                self.silent_peers.fetch_add(1, Relaxed);
                 return;
             }
         }

@@ -328,3 +328,18 @@ fn a_replaced_machine_that_boots_again_leaves_its_address_to_its_successor() {
         }
     });
 }
+
+#[test]
+fn a_replacement_moves_with_its_disk_to_the_address_of_the_machine_that_it_replaced() {
+    play(async |members| {
+        for others in [&[][..], &[1, 2]] {
+            members.replace(0, 9301 + others.len() as u16).await;
+            others.iter().for_each(|&seat: &usize| members.world.machine(ZONES[seat]).kill());
+            members.seeds[0] = "a:9300".into();
+            members.start_with(0, false, true);
+            others.iter().for_each(|&seat| members.start(seat, false));
+            members.await_serving("after a move back").await;
+            members.cut_power().await;
+        }
+    });
+}

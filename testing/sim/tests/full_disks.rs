@@ -5,8 +5,8 @@ use epochal_compat::Supported;
 use epochal_gateway::{Gateway, PinUse, ReadOptions, Reader};
 use epochal_model::ErrorKind::{DisksFull, Unavailable};
 use epochal_model::{
-    Action, Error, Expect, Field, FieldKind, IdempotencyKey, NodeState, NodeStatus, PartitionId, Schema, Status,
-    UnknownFields, Update, Write,
+    Action, Error, Expect, Field, FieldId, FieldKind, IdempotencyKey, NodeState, NodeStatus, PartitionId, Schema,
+    Status, Term, UnknownFields, Update, Write,
 };
 use epochal_sim::Condition::{DiskNearlyFull, DiskRoom, Down, SlowNetwork};
 use epochal_sim::{Cluster, Imposed, Landmark, Shape, Simulation};
@@ -524,6 +524,20 @@ fn a_disk_with_a_few_hundred_megabytes_refuses_no_ordinary_write() {
     }
 }
 
+async fn leave_little_beyond_the_reserve(cluster: &Cluster) -> Imposed {
+    // The reserve depends on the size of the disk.
+    let mut limit = cluster.impose(&[0, 1, 2], &[DiskRoom(4 * ROOM)]);
+    for _ in 0..4 {
+        sleep(TIMEOUT).await;
+        let nodes = cluster.status(GATEWAY).await.unwrap().nodes;
+        let reserve = nodes.iter().map(|node| node.disk.unwrap().reserve_bytes).max().unwrap();
+        cluster.lift(limit);
+        limit = cluster.impose(&[0, 1, 2], &[DiskRoom(reserve * 13 / 10)]);
+    }
+    sleep(TIMEOUT).await;
+    limit
+}
+
 #[test]
 fn a_conversion_stops_short_of_the_reserve() {
     Simulation::run(0, Shape::new(["gcdt"; 3]).of_previous_build(), async |Simulation { cluster, .. }| {
@@ -538,16 +552,7 @@ fn a_conversion_stops_short_of_the_reserve() {
             cluster.await_serving().await;
         }
         sleep(Duration::from_secs(120)).await;
-        // The reserve depends on the size of the disk.
-        let mut limit = cluster.impose(&[0, 1, 2], &[DiskRoom(4 * ROOM)]);
-        for _ in 0..4 {
-            sleep(TIMEOUT).await;
-            let nodes = cluster.status(GATEWAY).await.unwrap().nodes;
-            let reserve = nodes.iter().map(|node| node.disk.unwrap().reserve_bytes).max().unwrap();
-            cluster.lift(limit);
-            limit = cluster.impose(&[0, 1, 2], &[DiskRoom(reserve * 13 / 10)]);
-        }
-        sleep(TIMEOUT).await;
+        let limit = leave_little_beyond_the_reserve(cluster).await;
         cluster.finish_upgrade(GATEWAY).await.unwrap().unwrap();
         let mut percent = None;
         for _ in 0..200 {
@@ -573,5 +578,93 @@ fn a_repartitioning_names_the_one_disk_that_it_waits_for() {
         assert_eq!(status.repartitioning_obstacle.unwrap(), "c0 has too little room on its disk");
         cluster.lift(tight);
         assert_eq!(cluster.await_repartitioned(1).await.repartitioning_obstacle, None);
+    });
+}
+
+/// Loads documents that all have the tag `sale`, and sees that what `begin` starts costs no client a write for want of space.
+fn reissue_on_tight_disks(begin: impl AsyncFn(&Cluster), is_over: impl Fn(&Status) -> bool) {
+    Simulation::run(0, Shape::new(["gcdt"; 3]).with_ordered_groups(), async |Simulation { cluster, .. }| {
+        let fields = vec![Field::new("tag", FieldKind::Keyword)];
+        let schema = Schema { fields, unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+        call(cluster, |gateway| async move { gateway.create_index(JUNK, 4, schema, TIMEOUT).await }).await.unwrap();
+        for id in 0..DOCUMENTS {
+            let Action::Index(source) = junk(id) else { unreachable!() };
+            write(cluster, id, Action::Index([br#"{"tag":"sale","#, &source[1..]].concat().into())).await.unwrap();
+        }
+        sleep(Duration::from_secs(120)).await;
+        let limit = leave_little_beyond_the_reserve(cluster).await;
+        begin(cluster).await;
+        for _ in 0..200 {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(cluster.status(GATEWAY).await.unwrap().write_block, None);
+        }
+        cluster.lift(limit);
+        cluster.await_status(GATEWAY, |status| status.has_all_shards && is_over(status)).await;
+    });
+}
+
+#[test]
+fn a_regrouping_stops_short_of_the_reserve() {
+    let regroup = async |cluster: &Cluster| cluster.regroup(GATEWAY, 2).await.unwrap().unwrap();
+    reissue_on_tight_disks(regroup, |status| status.regrouping.is_empty());
+}
+
+#[test]
+fn the_move_of_a_hot_term_stops_short_of_the_reserve() {
+    let place = |gateway: Gateway| async move {
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
+        let index = gateway.read(options, |reader: Reader| async move { reader.index(JUNK) }).await?.value;
+        let term = Term::new(FieldId(0), b"sale");
+        let away = (index.shard_of(term.as_bytes()) + 1) % index.shards;
+        gateway.place_term(index.id, term, vec![away]).await.map(drop)
+    };
+    let is_settled = |status: &Status| status.split_terms.iter().all(|split| !split.is_reissuing);
+    reissue_on_tight_disks(async |cluster| call(cluster, place).await.unwrap(), is_settled);
+}
+
+#[test]
+fn one_short_disk_holds_up_a_change_of_the_sets_no_longer_than_a_dead_node_is_waited_for() {
+    let shape = Shape::new(["gc dt"; 3]).with_sets(2).with_ordered_partitions().with_ordered_groups();
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
+        fill(cluster).await;
+        cluster.rebuild_after(Duration::from_secs(20)).await;
+        let _tight = cluster.impose(&[5], &[DiskNearlyFull]);
+        sleep(TIMEOUT).await;
+
+        // While a peer is down, the cluster cannot do without that disk.
+        let down = cluster.impose(&[3], &[Down]);
+        cluster.repartition(GATEWAY, 3).await.unwrap().unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert!(cluster.status(GATEWAY).await.unwrap().is_repartitioning);
+        cluster.lift(down);
+        cluster.await_repartitioned(GATEWAY).await;
+
+        cluster.regroup(GATEWAY, 3).await.unwrap().unwrap();
+        sleep(3 * TIMEOUT).await;
+        assert_ne!(cluster.status(GATEWAY).await.unwrap().regrouping, [""; 0]);
+        cluster.await_regrouped(GATEWAY).await;
+    });
+}
+
+/// Each delete puts the whole of its document into the change log.
+#[test]
+fn deletes_of_large_documents_that_are_followed_leave_room_too() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let settings = [(Schema::CHANGES.into(), "both".into())].into();
+        let schema = Schema { unknown_fields: UnknownFields::Ignore, settings, ..Schema::default() };
+        call(cluster, |gateway| async move { gateway.create_index(JUNK, 2, schema, TIMEOUT).await }).await.unwrap();
+        for id in 0..DOCUMENTS {
+            write(cluster, id, junk(id)).await.unwrap();
+        }
+        sleep(24 * TIMEOUT).await;
+        let _limited = cluster.impose(&cluster.shape.except(&[]), &[DiskRoom(5 * ROOM / 4)]);
+        sleep(TIMEOUT).await;
+        let mut ids = 0..;
+        let delete = || Write {
+            action: Action::Delete,
+            expect: Expect::Index,
+            ..Write::reissue(JUNK, ids.next().unwrap().to_string())
+        };
+        flood(simulation, &[GATEWAY], 1, DOCUMENTS, delete).await;
     });
 }

@@ -139,3 +139,12 @@ fn a_member_that_lacks_the_only_peer_with_a_vote_names_the_cure() {
         cluster.await_status(2, |status| status.obstacles.is_empty() && status.vacant_seat.is_none()).await;
     });
 }
+
+#[test]
+fn the_status_keeps_its_watermark_while_no_member_remembers_one() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let written = simulation.client().write(0).await.unwrap();
+        let _down = cluster.impose(&cluster.shape.coordinators(), &[Down]);
+        assert!(cluster.status(0).await.unwrap().watermark >= written);
+    });
+}

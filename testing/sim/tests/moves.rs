@@ -4,7 +4,7 @@
 
 use epochal_gateway::Gateway;
 use epochal_model::NodeState::Failed;
-use epochal_model::{ErrorKind, NodeStatus, Order, Status};
+use epochal_model::{Action, ErrorKind, Expect, NodeStatus, Order, Roles, Status, Write};
 use epochal_sim::Condition::{self, Down, Frozen, Mute, SyncsFailing};
 use epochal_sim::Landmark::{self, CheckpointCopied, DiskFailed, PinCopied, StagerMoved};
 use epochal_sim::{Client, FIRST_CHANGING_SEED, Shape, Simulation, sweep};
@@ -275,5 +275,77 @@ fn a_groups_move_gives_way_to_the_rebuild_of_partitions_that_it_waits_for() {
             .await_status(gateway, |it| it.nodes.iter().any(|it| it.member.name == name && it.holds.is_empty()))
             .await;
         client.write(gateway).await.unwrap();
+    });
+}
+
+/// Zone a has three nodes for one partition. The one that would get it next is in some condition when its holder is removed.
+fn remove_beside_an_unfit_node(condition: impl Fn(&Simulation) -> Condition) {
+    let [holder, unfit, sound] = [1, 2, 3];
+    Simulation::run(0, Shape::new(["gct d +d +d", "gcdt", "gcdt"]).with_sets(1), async |simulation| {
+        let cluster = &simulation.cluster;
+        for node in [unfit, sound] {
+            cluster.switch_on(node);
+            cluster.await_serving().await;
+        }
+        let _unfit = cluster.impose(&[unfit], &[condition(simulation)]);
+        cluster.strike(unfit).kill();
+        sleep(2 * SECOND).await;
+        cluster.remove(0, holder).await.unwrap().unwrap();
+        let has_it = |node: &NodeStatus| node.member.name == "a3" && !node.holds.is_empty();
+        cluster.await_status(0, |status| status.nodes.iter().any(has_it)).await;
+    });
+}
+
+#[test]
+fn a_removal_does_not_wait_for_a_dead_node_if_another_can_take_the_replica() {
+    remove_beside_an_unfit_node(|_| Down);
+}
+
+#[test]
+fn nor_for_one_whose_disk_fails() {
+    remove_beside_an_unfit_node(|_| SyncsFailing);
+}
+
+#[test]
+fn a_replica_is_not_handed_to_a_node_that_cannot_be_called() {
+    remove_beside_an_unfit_node(|it| Condition::AddressTaken { by: 0, misled: it.cluster.shape.except(&[]) });
+}
+
+#[test]
+fn a_replica_is_handed_over_while_a_load_keeps_every_replica_behind() {
+    move_under_a_load(|roles| roles.documents);
+}
+
+#[test]
+fn a_replica_catches_up_over_slow_links() {
+    move_under_a_load(|roles| roles.terms);
+}
+
+fn move_under_a_load(has_slow_links: fn(Roles) -> bool) {
+    Simulation::run(0, Shape::new(["gc d t +t", "gc d t", "gc d t"]).with_sets(1), async |simulation| {
+        let cluster = &simulation.cluster;
+        cluster.switch_on(3);
+        cluster.await_serving().await;
+        let _slow = cluster.impose(&cluster.shape.having(has_slow_links), &[Condition::SlowNetwork(SECOND / 5)]);
+        let load = async {
+            loop {
+                let write = Write { action: Action::Index("{}".into()), ..Write::reissue("load", "1".into()) };
+                let write = Write { expect: Expect::Nothing, ..write };
+                drop(cluster.run_on(0, |gateway| async move { gateway.write(vec![write], None, 5 * SECOND).await }));
+                sleep(SECOND / 20).await;
+            }
+        };
+        let change = async {
+            sleep(2 * SECOND).await;
+            cluster.remove(0, 2).await.unwrap().unwrap();
+            let began = Instant::now();
+            cluster.await_status(0, is_handed_over).await;
+            assert!(began.elapsed() < 15 * SECOND, "it took {:?}", began.elapsed());
+        };
+        tokio::select! {
+            biased;
+            () = change => {}
+            () = load => {}
+        }
     });
 }

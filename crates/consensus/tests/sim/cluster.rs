@@ -137,7 +137,15 @@ impl Cluster {
             applied: Default::default(),
             restores: Default::default(),
         });
-        let config = Config { peers, me, may_found, absent, is_absent_for_good, vacate_after: self.vacate_after };
+        let config = Config {
+            peers,
+            me,
+            may_found,
+            absent,
+            is_absent_for_good,
+            takes_back: false,
+            vacate_after: self.vacate_after,
+        };
         let consensus = Consensus::start(&host, &rpc, config, ledger.clone());
         self.processes.lock()[me] = Some(Process { host, consensus, ledger });
     }

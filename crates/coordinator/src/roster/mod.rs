@@ -13,6 +13,7 @@ pub(crate) use moves::{Change, MAX_QUORUM_LEAD};
 pub use space::{Room, SpaceReport};
 
 use crate::Founding;
+use crate::proposal::Registration;
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
     Grouping, GroupingLayout, Layout, Member, NodeId, Partitioning, PartitioningLayout, Policy, ReplicaSet, Roles,
@@ -26,6 +27,7 @@ use std::{collections::BTreeMap, num::NonZeroU16, sync::OnceLock};
 const MIN_SETS: usize = 4;
 /// Some nodes get a new address at every start, and every node has a copy of the roster.
 const MAX_MOVES_REMEMBERED: usize = 4;
+pub(crate) const TAKING_BACK: &str = "If that very node has moved here with its disk, start it once with --take-back";
 
 /// The cluster's nodes and layout. A copy may be out of date; a higher `version` is newer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -165,8 +167,9 @@ impl Roster {
         &mut self.nodes[usize::from(node.0)]
     }
 
-    /// Why a process may not register as this member, if it may not. It is `new` if its directory is.
-    pub(crate) fn objection(&self, member: &Member, seat: Option<usize>, new: bool) -> Option<String> {
+    /// Why a process may not register as this member, if it may not.
+    pub(crate) fn objection(&self, registration: &Registration) -> Option<String> {
+        let &Registration { ref member, seat, new, takes_back: Since(takes_back), .. } = registration;
         let Member { name, zone, roles, address } = member;
         let known = self.find(name);
         if known.is_none() && self.nodes.len() > usize::from(u16::MAX) {
@@ -186,8 +189,8 @@ impl Roster {
                 if (old_zone, old_roles) != (zone, roles) {
                     return Some(format!("{name} joined in zone {old_zone} with {old_roles:?}, and must keep both"));
                 }
-                let is_replaced = !new && old.replaced.iter().any(|former| **former == **address);
-                is_replaced.then(|| format!("{name} has been replaced by the node at {}", old.address))
+                let is_replaced = !new && !takes_back && old.replaced.iter().any(|former| **former == **address);
+                is_replaced.then(|| format!("{name} has been replaced by the node at {}. {TAKING_BACK}", old.address))
             }
             _ if (roles.documents || roles.terms) && !zones.contains(&zone.as_str()) => {
                 Some(format!("the data is kept in the zones {zones:?}, and {zone} is not one of them"))

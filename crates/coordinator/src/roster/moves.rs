@@ -16,7 +16,7 @@
 //!
 //! Moves are planned here too, by the replicated state, so that a change of leader interrupts nothing.
 
-use super::{Membership, Roster, SpaceReport};
+use super::{Membership, Room, Roster, SpaceReport};
 use epochal_compat::ClusterVersion;
 use epochal_model::{Epoch, Layout, Member, NodeId, Order, Policy, ReplicaSet, Roles};
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,19 @@ impl Roster {
     /// The move that is bringing a replica to a node, until that is handed over. There is one at most.
     pub fn arriving_at(&self, node: NodeId) -> Option<&Move> {
         self.moves.iter().find(|it| it.to == node && it.handed_over.is_none())
+    }
+
+    /// The change that has a node's replica go to another node, if it is on its way there and another could take it. The node
+    /// undoes that with its next report of its space.
+    pub(crate) fn pass_over(&self, node: NodeId) -> Option<Change> {
+        let &Move { set, .. } = self.arriving_at(node)?;
+        let could_take_it = |(other, Member { zone, roles, .. }): (NodeId, &Member)| {
+            let is_willing = if matches!(set, ReplicaSet::Partition(_)) { roles.documents } else { roles.terms };
+            let is_near = *zone == self.member(node).zone || self.evacuated_zone().is_some();
+            is_willing && is_near && self.takes_replicas(other) && !self.sets_of(other).contains(&set)
+        };
+        let report = self.space_report(node).updated(Room::NotForAReplica);
+        self.members().any(could_take_it).then_some(Change::Space(node, report))
     }
 
     /// Makes a change, or leaves all as it was and says why. Making one twice does no harm.

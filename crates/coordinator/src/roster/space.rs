@@ -7,7 +7,7 @@
 use super::Roster;
 use crate::majority;
 use epochal_compat::ClusterVersion;
-use epochal_model::{Error, ErrorKind, Layout, NodeId};
+use epochal_model::{Error, ErrorKind, Layout, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// How much room a node has, from the most to the least.
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub enum Room {
     /// It has its reserve, and can take a replica as far as it knows.
     Enough,
-    /// It has its reserve, but would not with the replica that was last sent its way.
+    /// It has its reserve, but would not with the replica that was last sent its way. Or its disk fails, or it cannot be called.
     NotForAReplica,
     /// Less than its reserve is free.
     Short,
@@ -85,14 +85,17 @@ impl Roster {
         )))
     }
 
-    /// Why new partitions are not being filled, if that is for want of space. No majority excuses a node that is getting some,
-    /// since the transfer can wait.
+    /// Why new partitions are not being filled, if that is for want of space.
     pub fn obstacle_to_repartitioning(&self) -> Option<String> {
+        self.short_of_space_for_repartitioning().map(|it| format!("{} has too little room on its disk", it.name))
+    }
+
+    /// A node that is short of space while new partitions are being filled, if it gets some or blocks writes.
+    pub fn short_of_space_for_repartitioning(&self) -> Option<&Member> {
         let layout = self.layout.as_ref().filter(|layout| layout.partitions_being_filled().is_some())?;
         let receivers = layout.newest_partitions().replicas.iter().flatten();
         let mut short = receivers.filter(|&&node| self.is_short_of_space(node) && !self.is_lost(node));
-        let name = &self.member(*short.next().or(self.blocking_writes.first())?).name;
-        Some(format!("{name} has too little room on its disk"))
+        Some(self.member(*short.next().or(self.blocking_writes.first())?))
     }
 
     fn names(&self, nodes: &[NodeId]) -> String {
@@ -116,7 +119,7 @@ impl Roster {
 
 #[test]
 fn a_late_report_of_a_full_disk_is_ignored() {
-    use epochal_model::{Epoch, Member, Roles};
+    use epochal_model::{Epoch, Roles};
 
     let roles = Roles { gateway: true, coordinator: true, documents: true, terms: true };
     let member = Member { name: "a0".into(), zone: "a".into(), address: "a0:9300".into(), roles };

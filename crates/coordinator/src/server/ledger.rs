@@ -1,7 +1,7 @@
 //! One member's copy of the replicated state, and its watermark, which is not replicated through the log.
 
 use crate::messages::Answer;
-use crate::roster::Change;
+use crate::roster::{Change, TAKING_BACK};
 use crate::state::{Command, State};
 use crate::{Roster, Seat, Verdict};
 use bytes::Bytes;
@@ -210,8 +210,8 @@ impl StateMachine for Ledger {
                 "this directory's cluster was founded with {founded} seeds, and the node was given {given}"
             ));
         }
-        let successor = state.roster.successor(seat.me, address)?;
-        Some(format!("this member of the coordinator has been replaced by the node at {successor}"))
+        let successor = state.roster.successor(seat.me, address).filter(|_| !seat.takes_back)?;
+        Some(format!("this member of the coordinator has been replaced by the node at {successor}. {TAKING_BACK}"))
     }
 
     fn successor(

@@ -2,12 +2,13 @@
 //!
 //! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`quorum`]), of
 //! which it may give [`notice`]. The leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have
-//! fallen silent ([`failure_detector`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to
+//! fallen silent ([`failure_detector`], [`destinations`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to
 //! taking part. At a poison epoch, [`standstill`] keeps reads going, and so do [`renewals`] during an election.
 //! Partitions are told the [`headroom`] on the groups' disks. A member that replaces another sees to its [`succession`].
 
 mod backlog;
 mod burden;
+mod destinations;
 mod failure_detector;
 mod haste;
 mod headroom;
@@ -139,6 +140,7 @@ impl Coordinator {
         rpc.serve_with(&this, Self::hold_renewal);
         host.spawn(this.clone().keep_renewals()).detach();
         host.spawn(this.clone().detect_failures()).detach();
+        host.spawn(this.clone().watch_destinations()).detach();
         host.spawn(this.clone().step_down_if_unreachable()).detach();
         this
     }
@@ -216,6 +218,9 @@ impl Coordinator {
                 None => Command::Register(registration),
             },
             Operation::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
+            Operation::Change(Change::TakeOver(it, _)) if !self.can_call(it.to).await => {
+                return Answer::Changed(Err("the new node cannot be called".into()));
+            }
             Operation::Change(change) => match version_gate::check(&change, &self.ledger.state.lock().roster) {
                 Ok(()) => Command::Change(change),
                 Err(reason) => return Answer::Changed(Err(reason)),
@@ -230,10 +235,10 @@ impl Coordinator {
 
     /// Where another process is that a registration would oust. A machine that was given up may come back with any disk,
     /// and at any address, so only its successor's being alive tells it from a replacement.
-    async fn running_namesake(&self, Registration { member, seat, new, .. }: &Registration) -> Option<Address> {
+    async fn running_namesake(&self, registration @ Registration { member, .. }: &Registration) -> Option<Address> {
         let roster = self.ledger.state.lock().roster.clone();
         // The log's own reasons say more.
-        let is_allowed = roster.objection(member, *seat, *new).is_none();
+        let is_allowed = roster.objection(registration).is_none();
         let node = roster.find(&member.name).filter(|&node| is_allowed && !roster.is_removed(node))?;
         let holder = Some(roster.peer(node)).filter(|holder| **holder.address() != *member.address)?;
         let is_running = tokio::time::timeout(NAMESAKE_PATIENCE, self.rpc.finds_running(holder)).await.ok()?;

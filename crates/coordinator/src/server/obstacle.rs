@@ -37,7 +37,10 @@ impl Coordinator {
                 waiting(&peers, mismatches.fold(silent, |silent, mismatch| format!("{silent} ({mismatch})")), has_state)
             }
             Obstacle::Replaced { peer, successor, has_state } => {
-                let awaited = format!("{successor} (what answers at {} has been replaced by it)", address(peer));
+                let awaited = format!(
+                    "{successor} (what answers at {} has been replaced by it, unless it has that one's disk, and must be started once with --take-back)",
+                    address(peer)
+                );
                 waiting(&[peer], awaited, has_state)
             }
             Obstacle::SeatTaken(peer) => format!(

@@ -181,7 +181,7 @@ impl State {
 
     /// Begins a node's next incarnation, and adds the node to the roster if it is new.
     pub fn register(&mut self, registration: Registration) -> Admission {
-        let Registration { member, seat, new, replaces, founding, versions } = registration;
+        let Registration { member, seat, new, replaces, founding, versions, .. } = registration.clone();
         // The first node that asks to found the cluster does, and later such wishes are ignored.
         if let (None, Some(Founding { size, .. })) = (self.founding, founding) {
             self.founding = founding;
@@ -199,7 +199,7 @@ impl State {
         }
         let cluster_version = self.roster.cluster_version;
         let unsupported = versions.check("the cluster", cluster_version).err();
-        if let Some(reason) = unsupported.or_else(|| self.roster.objection(&member, seat, new)) {
+        if let Some(reason) = unsupported.or_else(|| self.roster.objection(&registration)) {
             return Admission::Refused(reason);
         }
 

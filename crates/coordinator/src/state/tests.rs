@@ -19,7 +19,15 @@ fn registration(node: u16, replaces: u64) -> Registration {
     let member = Member { name: format!("n{node}"), zone: format!("z{node}"), roles, address: format!("n{node}:1") };
     let size = Size { nodes: 3, partitions: NonZeroU16::new(1), groups: NonZeroU16::new(1), origin: Epoch(0) };
     let founding = Some(Founding { cluster: 7, size, copies: 3 });
-    Registration { member, seat: None, new: false, replaces, founding, versions: Supported::BUILD }
+    Registration {
+        member,
+        seat: None,
+        new: false,
+        replaces,
+        founding,
+        versions: Supported::BUILD,
+        takes_back: Since(false),
+    }
 }
 
 /// Three nodes in their first incarnation, and one index, made in epoch 1.
@@ -556,6 +564,7 @@ fn the_log_keeps_a_replaced_members_old_machine_out_before_anything_is_committed
         may_found: false,
         absent: None,
         is_absent_for_good: false,
+        takes_back: false,
         vacate_after: crate::VACATE_AFTER,
     };
     let objection = |address, entries: usize| {

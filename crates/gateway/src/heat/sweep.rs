@@ -4,6 +4,7 @@
 //! posting goes where the newest placement says. So every epoch on the way is exact, and pins keep what they need.
 
 use super::{TIMEOUT, WriteRates};
+use crate::regroup::DiskPace;
 use crate::tuning::sweeping::{BETWEEN_BATCHES, MAX_BATCH, MIN_BATCH, REST, SHARE_OF_WRITES, SPELL};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::Intent;
@@ -18,6 +19,7 @@ const IDLE: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(gateway: &Gateway, rates: &WriteRates) {
     let mut spell = Spell::default();
+    let mut pace = DiskPace::default();
     loop {
         sleep(IDLE).await;
         let Ok(view) = gateway.0.watermarks.good_enough().await else { continue };
@@ -29,7 +31,9 @@ pub(super) async fn run(gateway: &Gateway, rates: &WriteRates) {
         gateway.0.watermarks.confirm(view.sealed).await;
         for index in view.catalog.current() {
             for split in index.splits.iter().filter(|split| split.unsettled() > 0) {
-                if let Err(error) = sweep(gateway, rates, &mut spell, index, &split.term, split.newest().from).await {
+                if let Err(error) =
+                    sweep(gateway, rates, (&mut spell, &mut pace), index, &split.term, split.newest().from).await
+                {
                     tracing::debug!("the sweep of {:?} is put off: {error}", split.term);
                     // Its other terms would fail alike, and the indexes after it would wait for each.
                     if error.kind == ErrorKind::IndexNotFound {
@@ -62,7 +66,7 @@ impl Spell {
 async fn sweep(
     gateway: &Gateway,
     rates: &WriteRates,
-    spell: &mut Spell,
+    (spell, pace): (&mut Spell, &mut DiskPace),
     index: &Index,
     term: &Term,
     below: Seq,
@@ -71,9 +75,11 @@ async fn sweep(
     let mut batch = MIN_BATCH;
     for _ in 0..BATCHES_A_TURN {
         spell.rest_if_over().await;
+        let allowed = pace.allow(gateway, batch).await;
         let began = Instant::now();
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
-        match gateway.read(options, |reader| holders(reader, index, term, unswept, batch)).await?.value {
+        match gateway.read(options, |reader| holders(reader, index, term, unswept, allowed.unwrap_or(1))).await?.value {
+            Some(_) if allowed.is_none() => return Err(ErrorKind::DisksFull.because("the disks have no room to spare")),
             Some((ids, oldest)) => {
                 let reissue = |id| Write::reissue(&index.name, id);
                 gateway.reissue(ids.into_iter().map(reissue).collect(), TIMEOUT).await?;

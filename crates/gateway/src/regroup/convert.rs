@@ -41,7 +41,7 @@ pub(super) async fn run(gateway: &Gateway) {
             if last_obstacle.is_some() {
                 break;
             }
-            if let Err(error) = convert(gateway, index, conversion, (until, &mut pace)).await {
+            if let Err(error) = convert(gateway, index, conversion, &mut pace, until).await {
                 tracing::debug!("the conversion of [{}] is put off: {error}", index.name);
             }
         }
@@ -52,12 +52,13 @@ async fn convert(
     gateway: &Gateway,
     index: &Index,
     conversion: Conversion,
-    limits: (Instant, &mut DiskPace),
+    pace: &mut DiskPace,
+    until: Instant,
 ) -> Result<(), Error> {
     let old = Old { below: conversion.end, since: conversion.since, groups: index.groups.count };
     let mut unfinished = Unfinished::from(gateway, conversion.done)?;
     // What has been done counts even if the rest fails.
-    let outcome = reissue_old(gateway, index, old, &mut unfinished, Some(limits)).await;
+    let outcome = reissue_old(gateway, index, old, &mut unfinished, pace, Some(until)).await;
     let done = unfinished.first().unwrap_or(conversion.end);
     if done > conversion.done {
         gateway.0.decide(Intent::AdvanceConversion(index.id, done), deadline(TIMEOUT)).await?;

@@ -8,7 +8,7 @@
 //! - [`fill`] reissues each index's documents into the new groups, and has its searches switched to them.
 //! - [`transfer`] has the documents sent to the new partitions.
 //! - [`convert`] likewise reissues the documents from before an upgrade. Both use [`reissue`].
-//! - [`duty_cycle`] keeps them all from taking too much time, and [`disk_pace`] a conversion from taking too much room.
+//! - [`duty_cycle`] keeps them all from taking too much time, and [`disk_pace`] from taking too much room.
 
 mod convert;
 mod disk_pace;
@@ -17,6 +17,8 @@ mod fill;
 mod reissue;
 mod transfer;
 mod watch;
+
+pub(crate) use disk_pace::DiskPace;
 
 use crate::{Gateway, deadline, no_majority};
 use epochal_coordinator::Intent;

@@ -44,23 +44,19 @@ impl Unfinished {
     }
 }
 
-/// Goes on until none is left, or with `limits` until a time or until the disks have no more room to spare.
+/// Goes on until none is left, or `until` some time, or until the disks have no more room to spare.
 pub(super) async fn reissue_old(
     gateway: &Gateway,
     index: &Index,
     old: Old,
     Unfinished(unfinished): &mut Unfinished,
-    mut limits: Option<(Instant, &mut DiskPace)>,
+    pace: &mut DiskPace,
+    until: Option<Instant>,
 ) -> Result<(), Error> {
     let mut duty_cycle = DutyCycle::default();
-    while !unfinished.is_empty() {
+    while !unfinished.is_empty() && until.is_none_or(|until| Instant::now() < until) {
         let wanted = BATCH_FOR_A_GROUP * usize::from(old.groups);
-        let allowed = match &mut limits {
-            None => Some(wanted),
-            Some((until, _)) if Instant::now() >= *until => None,
-            Some((_, pace)) => pace.allow(gateway, wanted).await,
-        };
-        let Some(allowed) = allowed else { break };
+        let Some(allowed) = pace.allow(gateway, wanted).await else { break };
         let began = Instant::now();
         let options = ReadOptions { min_epoch: Some(old.since), pin: None, timeout: TIMEOUT };
         let batch = if duty_cycle.wants_probe() { 1 } else { allowed };

@@ -3,6 +3,7 @@
 //! Nothing here is needed for a fresh read or a write.
 
 mod addresses;
+mod room;
 mod shards;
 mod survey;
 mod usage;
@@ -18,6 +19,7 @@ use epochal_model::{
 };
 use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
+use room::{obstacle_to_converting, obstacle_to_reissuing};
 use serde::{Deserialize, Serialize};
 use shards::Indexes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,7 +84,7 @@ impl Gateway {
     pub async fn status(&self) -> Status {
         let gateway = &*self.0;
         let known = gateway.coordinator.roster();
-        let healths = self.healths(&known, known.members().map(|(node, _)| node).collect());
+        let healths = self.all_healths(&known);
         let ((overviews, mut healths), Indexes { shards, has_all_shards, split_terms, groups, converting }) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
         // After a pause or a cut, it is the overviews that bring the roster up to date.
@@ -91,8 +93,9 @@ impl Gateway {
         let newcomers = roster.members().filter(|&(node, member)| known.present(node) != Some(member));
         healths.extend(self.healths(&roster, newcomers.map(|(node, _)| node).collect()).await);
 
-        let watermark =
-            overviews.iter().flatten().map(|overview| overview.progress.watermark).max().unwrap_or_default();
+        // Members that have just restarted have forgotten theirs.
+        let told = overviews.iter().flatten().map(|overview| overview.progress.watermark);
+        let watermark = told.fold(gateway.watermarks.last_confirmed(), Ord::max);
         let leader = overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
         let obstacles: BTreeSet<String> = overviews.iter().flatten().filter_map(|it| it.obstacle.clone()).collect();
         let vacant_seat =
@@ -144,7 +147,7 @@ impl Gateway {
         });
         let groupings = Vec::from_iter(roster.layout.iter().flat_map(|layout| &layout.groupings).map(|it| it.groups));
         let behind = groups.into_iter().filter(|(_, groups)| Some(groups) != groupings.last());
-        let regrouping = behind.map(|(index, _)| index).collect();
+        let regrouping = Vec::from_iter(behind.map(|(index, _)| index));
         Status {
             watermark,
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
@@ -165,6 +168,7 @@ impl Gateway {
             repartitioning_obstacle: roster.obstacle_to_repartitioning(),
             groupings,
             wanted_groups: roster.wanted_groups(),
+            regrouping_obstacle: obstacle_to_reissuing(&roster, &healths).filter(|_| !regrouping.is_empty()),
             regrouping,
             conversion_obstacle: obstacle_to_converting(&roster, &healths).filter(|_| !converting.is_empty()),
             converting,
@@ -176,17 +180,8 @@ impl Gateway {
         }
     }
 
-    /// See [`Status::conversion_obstacle`].
-    pub(crate) async fn obstacle_to_converting(&self) -> Option<String> {
-        let roster = self.0.coordinator.roster();
-        obstacle_to_converting(&roster, &self.healths(&roster, roster.members().map(|(node, _)| node).collect()).await)
-    }
-
-    /// The least that any node's disk can spare for a conversion. `None` if one has nothing.
-    pub(crate) async fn room_for_converting(&self) -> Option<u64> {
-        let roster = self.0.coordinator.roster();
-        let healths = self.healths(&roster, roster.members().map(|(node, _)| node).collect()).await;
-        healths.values().map(room_for_converting).min()?
+    async fn all_healths(&self, roster: &Roster) -> BTreeMap<NodeId, Health> {
+        self.healths(roster, roster.members().map(|(node, _)| node).collect()).await
     }
 
     /// Of those that answer in time.
@@ -231,21 +226,6 @@ fn best_informed(overviews: Vec<Option<Overview>>) -> Option<Progress> {
     overviews.into_iter().flatten().map(|overview| overview.progress).max_by_key(|progress| {
         let reports = progress.sets.iter().flat_map(|set| &set.replicas).filter_map(|(_, durable)| *durable);
         (reports.map(|durable| durable.0).sum::<u64>(), progress.sealed)
-    })
-}
-
-/// It stops well before a disk is down to its reserve, since clients' writes would then be refused on its account.
-fn room_for_converting(health: &Health) -> Option<u64> {
-    health.disk.map_or(Some(u64::MAX), |disk| disk.free_bytes.checked_sub(disk.reserve_bytes + disk.reserve_bytes / 4))
-}
-
-fn obstacle_to_converting(roster: &Roster, healths: &BTreeMap<NodeId, Health>) -> Option<String> {
-    healths.iter().find_map(|(&node, health)| {
-        let name = &roster.present(node)?.name;
-        if room_for_converting(health).is_none() {
-            return Some(format!("{name} has too little room on its disk"));
-        }
-        (health.state == NodeState::CatchingUp).then(|| format!("{name} is catching up"))
     })
 }
 

@@ -65,6 +65,8 @@ pub(crate) struct Watermarks {
     /// A member, and until when.
     shunned: Mutex<Option<(usize, Duration)>>,
     rounds_begun: AtomicU64,
+    /// The highest epoch that has been waited for, which may be beyond the last view.
+    awaited: AtomicU64,
     pub waves: Arc<Waves>,
     wanted: Notify,
     latest: watch::Sender<Latest>,
@@ -165,6 +167,7 @@ impl Watermarks {
             relay,
             heard: Default::default(),
             shunned: Default::default(),
+            awaited: AtomicU64::default(),
             rounds_begun: Default::default(),
             waves: Waves::new(host.has_own_cores()),
             wanted: Default::default(),
@@ -239,6 +242,11 @@ impl Watermarks {
         self.latest.borrow().view.clone()
     }
 
+    /// The highest epoch that this gateway knows to be visible.
+    pub fn last_confirmed(&self) -> Epoch {
+        self.last_view().map_or(Epoch(0), |view| view.epoch).max(Epoch(self.awaited.load(SeqCst)))
+    }
+
     /// The highest watermark that any member has told of.
     pub fn last_epoch(&self) -> Epoch {
         self.heard.lock().epoch
@@ -253,6 +261,7 @@ impl Watermarks {
     pub async fn confirm(&self, epoch: Epoch) {
         if self.latest.borrow().view.as_ref().is_none_or(|view| view.epoch < epoch) {
             self.wait_for_majority(epoch, HEDGE_WHEN_WAITING, Asker::Waiter).await;
+            self.awaited.fetch_max(epoch.0, SeqCst);
         }
     }
 

@@ -61,6 +61,7 @@ impl Replicas {
             commons: Default::default(),
             claims_on_groups: Default::default(),
             groups_lack_a_node: Default::default(),
+            silent_peers: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
         let filters = FilterCache::new(Quota::Filters.of(host.memory()));

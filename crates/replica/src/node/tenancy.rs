@@ -4,7 +4,7 @@
 use crate::context::Context;
 use crate::node::reports::Reporter;
 use crate::node::supervisor::{Ending, Stopped, Supervisor};
-use epochal_coordinator::{Joined, Move, Roster};
+use epochal_coordinator::{Joined, MAX_EPOCHS_UNDER_WAY, Move, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, Layout, ReplicaSet};
 use parking_lot::RwLock;
@@ -15,8 +15,10 @@ use tokio::time::{Instant, sleep};
 const CHECK_IN: Duration = Duration::from_secs(3);
 /// A node with no replica sends no reports, so this is how it hears of new sets, which the watermark soon waits for.
 const IDLE_CHECK_IN: Duration = Duration::from_millis(100);
-/// A new replica has caught up when it holds all that was sealed this long ago.
+/// A new replica has caught up when it holds all that was sealed this long ago. Under a load no replica may, and then
+/// it is enough to be where the watermark was.
 const CLOSE_BEHIND: Duration = Duration::from_millis(200);
+const LOOKS_FOR_A_WATERMARK: u64 = 5;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// `None` until the node knows which it holds.
@@ -147,11 +149,17 @@ impl<'a> Tenancy<'a> {
         let Some(it) = arriving else { return pending().await };
         let coordinator = &self.context.coordinator;
         let (supervisor, _) = &self.running[&it.set];
-        loop {
-            let sealed = *coordinator.sealed().borrow();
+        let durable = || supervisor.slot.read().replica().and_then(|replica| replica.durable());
+        for look in 1.. {
+            let mut goal = *coordinator.sealed().borrow();
+            if look % LOOKS_FOR_A_WATERMARK == 0 && durable().is_some() {
+                let overviews = coordinator.overviews(PATIENCE / 5).await.into_iter().flatten();
+                let watermark = overviews.map(|overview| overview.progress.watermark).max().unwrap_or(goal);
+                // A member that has just restarted has forgotten its own.
+                goal = watermark.max(Epoch(goal.0.saturating_sub(MAX_EPOCHS_UNDER_WAY)));
+            }
             sleep(CLOSE_BEHIND).await;
-            let durable = supervisor.slot.read().replica().and_then(|replica| replica.durable());
-            if durable >= Some(sealed) {
+            if durable() >= Some(goal) {
                 tracing::info!("{}: has caught up here, and asks to take over", it.set);
                 emit(Event::TakenOver);
                 coordinator.take_over(it, self.joined.incarnation, Instant::now() + PATIENCE).await;

@@ -12,7 +12,7 @@ use crate::messages::{ItemRef, Refusal, Slice, Stage};
 use crate::replica::Replica;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::cost::{self, ALLOWANCE_PER_BYTE};
-use epochal_model::{EpochHead, Index, IndexId, NodeId};
+use epochal_model::{EpochHead, Index, IndexId, NodeId, Recording};
 use epochal_platform::WriteClaim;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -104,11 +104,15 @@ fn measure(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: u
     let mut budget = Budget::new(cost::reserve(1), patience);
     let writes = sort_by_index(&requests, |grant| budget.admit(grant));
     let epoch = replica.progress.borrow().applied.next();
+    // Only the coordinator knows which indexes a job follows.
+    let recording =
+        |index: &Index| Recording { volume: index.id, keeps_old: index.schema.wanted_changes() == Some(true) };
     // The newest rules take the most documents, and may hold by the time that the slice is sealed.
     let head = EpochHead {
         epoch,
         time: stage.deadline,
         cluster_version: Since(ClusterVersion::NEWEST),
+        recorded: Since(indexes.iter().map(|index| (index.id, recording(index))).collect()),
         ..EpochHead::default()
     };
     let footprint = dry_run(replica, (indexes.iter(), &head), &writes, &mut budget)?;
