@@ -28,6 +28,7 @@ Each time, the forgotten claim came back on its owner's word, after the peers ha
 The model then held in 8.6 million states, with two restarts and four claims. CI runs it with three claims. It also checks that the members come together from every state, once either machine is off.
 
 The simulation found what the model leaves out. A member whose seat had been vacant while both others restarted believed neither of them. It now takes each one's word for the other.
+And a moved member that lost its claim while it waited to be admitted made no other, though a peer with an empty disk was waiting for that.
 
 ## What it costs
 

@@ -81,7 +81,16 @@ async fn live<S: StateMachine>(
         // The peers commit the change between them, so both their disks have it. Had we helped, one of them could lose
         // its disk, and recover from our predecessor and the other without ever hearing of us.
         context.publish(Standing::Recovering);
-        let _ = inbox.abstain(Some(own), admission.changed()).await;
+        // A peer with an empty disk waits until we hold our seat.
+        let mut holders = context.holders.subscribe();
+        let news = async {
+            tokio::select! {
+                biased;
+                _ = admission.changed() => {}
+                _ = holders.wait_for(|holders| holders.own != Some(tenure)) => {}
+            }
+        };
+        inbox.abstain(Some(own), news).await;
     };
     let disk = match disk {
         Some(disk) => disk,

@@ -65,12 +65,22 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
     // Whatever the operator says, an empty disk is known to have forgotten.
     let absent = config.absent.filter(|_| own.ballot.term > 0);
     let mut successors = BTreeMap::new();
+    // A machine that answers for a vacant seat, and is not the one that had it, is as good as silent.
+    let mut impostor = None;
     loop {
-        let Heard { surveyed, reports, mut image, tenure } = tokio::select! {
-            biased;
-            heard = hear(context, own, &successors, absent) => heard,
-            heard = hear_all_but_vacant(context, own, &successors) => heard,
+        let Heard { surveyed, reports, mut image, tenure } = match impostor {
+            Some(_) => hear(context, own, &successors, impostor).await,
+            None => tokio::select! {
+                biased;
+                heard = hear(context, own, &successors, absent) => heard,
+                heard = hear_all_but_vacant(context, own, &successors) => heard,
+            },
         };
+        let is_vacant = |peer| image.seating().0 == Seating::Vacant(peer);
+        if impostor.take().is_some_and(|peer| !is_vacant(peer)) {
+            continue;
+        }
+        let can_do_without = |&peer: &usize| is_vacant(peer) && surveyed.len() > 1;
 
         // Even an empty disk there will not do: it would hide what the successor has, and so count as a second loss.
         let unvouched = surveyed.iter().filter(|(peer, _)| !reports[peer].takes_back.0);
@@ -79,6 +89,10 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
             let successor = S::successor(peer, address, is_empty, &image.snapshot().state, image.commands())?;
             Some((peer, Peer::member(peer, &successor)))
         }));
+        impostor = replaced.keys().copied().find(can_do_without);
+        if impostor.is_some() {
+            continue;
+        }
         if let Some((&peer, successor)) = replaced.first_key_value() {
             let (successor, has_state) = (successor.address().clone(), own.ballot.term > 0);
             context.obstacle.send_replace(Some(Obstacle::Replaced { peer, successor, has_state }));
@@ -97,6 +111,7 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
         let known = context.holders().known;
         let is_holder = |peer: usize| reports[&peer].holders().own.unwrap_or_default() == known.0[peer];
         if let Some(&peer) = surveyed.keys().find(|&&peer| own.ballot.term == 0 && !is_holder(peer)) {
+            impostor = Some(peer).filter(can_do_without);
             context.obstacle.send_replace(Some(Obstacle::NotTheHolder(peer)));
             sleep(PAUSE_AFTER_SURVEY).await;
             continue;

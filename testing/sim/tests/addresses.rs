@@ -343,3 +343,18 @@ fn a_replacement_moves_with_its_disk_to_the_address_of_the_machine_that_it_repla
         }
     });
 }
+
+#[test]
+fn survivors_meet_though_a_machine_that_was_once_replaced_answers_for_the_vacant_seat() {
+    play(async |members| {
+        members.replace(0, 9301).await;
+        members.world.machine("a").wipe();
+        sleep(40 * SECOND).await;
+        members.seeds[0] = "a:9300".into();
+        (0..3).for_each(|seat| members.start(seat, false));
+        sleep(10 * SECOND).await;
+        members.gateway(1).create("shop").await.unwrap();
+        members.start_with(0, false, true);
+        members.await_serving("once it takes its place back").await;
+    });
+}
