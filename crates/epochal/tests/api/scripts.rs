@@ -179,3 +179,16 @@ fn searches_and_writes_by_a_query_run_scripts_by_the_rules_of_their_epoch() {
     assert_eq!(tags_after_an_edit(), json!(["sale"]));
     assert_eq!(day("/goods/_search", json!({"aggs": aggs})), "2030-01-31T00:00Z");
 }
+
+#[test]
+fn a_conditional_knows_that_a_score_is_a_double_and_nothing_of_a_value() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/goods/_doc/1", json!({"wood": "oak"})).ok();
+    let scored = json!({"query": {"match_all": {}}, "script": "(_score > 0 ? 7 : _score) / 2"});
+    let lengths = json!({"field": "wood.keyword", "script": "'' + (_value != null ? _value.length() : 0.5)"});
+    let search = json!({"query": {"script_score": scored}, "aggs": {"lengths": {"terms": lengths}}});
+    let answer = client.post("/goods/_search", search).ok();
+    let length = &answer["aggregations"]["lengths"]["buckets"][0]["key"];
+    assert_eq!((&answer["hits"]["max_score"], length), (&json!(3.5), &json!("3")));
+}

@@ -302,7 +302,7 @@ impl Parser<'_> {
                     // No script has both this and `ctx`, so they share a slot.
                     (None, _) if name == "_value" && self.globals > 0 => {
                         self.program.first_use_of_value.get_or_insert(at);
-                        Kind::Variable(1)
+                        return Ok(Expression { is_def: true, ..self.node(at, ty, Kind::Variable(1))? });
                     }
                     (None, Some(class)) if self.word(0) == "." && self.word(2) == "(" => {
                         self.next += 1;

@@ -53,6 +53,7 @@ impl Parser<'_> {
         match kind {
             _ if self.is_version_8 => Type::def,
             Kind::Variable(slot) if *slot >= self.globals => self.variables[*slot].1,
+            Kind::Variable(slot) if self.variables[*slot].0 == "_score" => Type::double,
             Kind::Function(function, _) => self.signatures[*function].2,
             Kind::Member { owner, .. } | Kind::Call { owner, .. } | Kind::Index(owner, _) if owner.is_def => Type::def,
             Kind::Member { getter: None, .. } => Type::def,
