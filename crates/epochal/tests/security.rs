@@ -742,6 +742,9 @@ fn a_request_that_was_begun_before_its_key_was_revoked_can_neither_write_nor_rea
         stream
     };
     let mut waiting = begin(&format!("GET /shop/_changes?after={epoch}&wait=1m&"), "");
+    let later = epoch.as_u64().unwrap() + 50;
+    let pinning = ["/point_in_time?keep_alive", "?scroll"]
+        .map(|path| begin(&format!("POST /shop/_search{path}=1h&min_epoch={later}&"), ""));
     let unfinished = ["PUT /shop/_doc/2?", "POST /shop/_search?"].map(|line| {
         let mut stream = begin(line, "Expect: 100-continue\r\nContent-Length: 2\r\n");
         assert_eq!(status(&mut stream), "100");
@@ -755,6 +758,9 @@ fn a_request_that_was_begun_before_its_key_was_revoked_can_neither_write_nor_rea
     }
     assert_eq!(status(&mut waiting), "401");
     admin.get("/shop/_doc/2").expect(404);
+    while admin.put("/shop/_doc/1", json!({})).ok()["_epoch"].as_u64().unwrap() < later {}
+    assert_eq!(pinning.map(|mut stream| status(&mut stream)), ["401"; 2]);
+    wait_until("no pin is open", || admin.get("/_epochal/status").ok()["progress"]["pins"] == 0);
 }
 
 /// A cluster, its admin, and a client with an added key.

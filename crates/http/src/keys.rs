@@ -16,8 +16,7 @@ use serde_json::{Value as Json, json};
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
+use std::{future::poll_fn, pin::Pin, sync::Arc, task::Context, time::Duration};
 
 const PREFIX: &str = "epochal.";
 const MAX_NAME_BYTES: usize = 64;
@@ -36,6 +35,22 @@ impl AddedKey {
     /// Fails if it has been revoked or replaced since.
     pub fn check_among(&self, keys: &BTreeMap<String, Arc<ApiKey>>) -> Result<()> {
         keys.get(&self.name).filter(|key| key.digest == self.key.digest).map(drop).ok_or_else(crate::access::unknown)
+    }
+
+    /// Runs a read, and ends it once the gateway knows of a revocation. It may wait for an epoch that comes after that,
+    /// and must then neither tell of that epoch nor pin it.
+    pub async fn while_valid(
+        &self,
+        gateway: &Gateway,
+        mut read: Pin<&mut impl Future<Output = Result<Reply>>>,
+    ) -> Result<Reply> {
+        let check = || self.check_among(&gateway.last_known_keys());
+        let step = |cx: &mut Context| {
+            check()?;
+            read.as_mut().poll(cx)
+        };
+        let outcome = poll_fn(step).await;
+        check().and(outcome)
     }
 
     /// The key, if anything is hidden from it.

@@ -299,7 +299,7 @@ impl Server {
         let mut sent = line.dates.of_last_read();
         let note_end = || sent = line.dates.of_last_read();
         let (body, _charge) = upload.receive(&head.headers, budget, payer, &self.aside, deadline, note_end).await?;
-        // The body may have been made up after the key was revoked. A read is checked once it has its answer.
+        // The body may have been made up after the key was revoked. A read is checked as it runs.
         if let Some(added) = added.as_ref().filter(|_| has_body && !is_read) {
             added.check_among(&*Box::pin(self.gateway.keys(deadline.left())).await?)?;
         }
@@ -331,12 +331,12 @@ impl Server {
             return Box::pin(keys::answer(request, name, self.guard().map(|guard| &guard.keys))).await;
         }
         let endpoint = pin!(Some(route(&head.method, head.uri.path(), request, &self.more_endpoints)));
-        let outcome = self.aside.run(account, deadline, endpoint).await;
-        // It may have waited for an epoch that came after the revocation.
-        if let Some(added) = added.as_ref().filter(|_| is_read) {
-            added.check_among(&self.gateway.last_known_keys())?;
-        }
-        let mut reply = outcome?;
+        let running = pin!(self.aside.run(account, deadline, endpoint));
+        let only_reads = || is_read || Right::needed(&head.method, head.uri.path()) == Some(Right::Read);
+        let mut reply = match added.as_ref().filter(|_| only_reads()) {
+            Some(added) => added.while_valid(&self.gateway, running).await?,
+            None => running.await?,
+        };
         // It may have joined its cluster only meanwhile.
         self.check_cluster(&head)?;
         match filter.map(|filter| reply.filter(filter, self.meter_for(&reply, deadline, account))) {
