@@ -5,8 +5,7 @@ use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_json::Raw;
 use epochal_model::Pattern;
-use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
-use std::collections::BTreeMap;
+use serde::de::{MapAccess, SeqAccess, Visitor};
 
 const MAX_PARTS: usize = 256;
 /// What each member or element of a value takes while that is being copied.
@@ -73,15 +72,13 @@ fn copy(
     }
     let members = (text.len() > METERED_BYTES).then(|| meter.account.part());
     if let Some(members) = &members {
-        meter.on(members).spend(MEMBER_BYTES * count_members(text))?;
+        let mut count = 0;
+        each_member(text, |_, _| count += 1);
+        meter.on(members).spend(MEMBER_BYTES * count)?;
     }
     let is_object = text.starts_with('{');
-    let inside: Vec<(Option<String>, Raw)> = if is_object {
-        let members: BTreeMap<String, _> = epochal_json::from_str(text).unwrap_or_default();
-        members.into_iter().map(|(key, value)| (Some(key), value)).collect()
-    } else {
-        epochal_json::from_str::<Vec<_>>(text).unwrap_or_default().into_iter().map(|value| (None, value)).collect()
-    };
+    let mut inside = Vec::new();
+    each_member(text, |key, value| inside.push((key, value)));
 
     out.push(if is_object { b'{' } else { b'[' });
     let empty = out.len();
@@ -108,25 +105,31 @@ fn copy(
     Ok(is_shown)
 }
 
-/// Of an array or an object, without holding them.
-fn count_members(text: &str) -> usize {
-    struct Counter;
-    impl<'de> Visitor<'de> for Counter {
-        type Value = usize;
+/// Gives the elements of an array, or the members of an object with their keys, in their order.
+fn each_member<'a>(text: &'a str, each: impl FnMut(Option<String>, Raw<'a>)) {
+    struct Each<F>(F);
+    impl<'de, F: FnMut(Option<String>, Raw<'de>)> Visitor<'de> for Each<F> {
+        type Value = ();
 
         fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
             f.write_str("an array or an object")
         }
 
-        fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> std::result::Result<usize, A::Error> {
-            Ok(std::iter::from_fn(|| input.next_element::<IgnoredAny>().ok()?).count())
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut input: A) -> std::result::Result<(), A::Error> {
+            while let Some(value) = input.next_element()? {
+                self.0(None, value);
+            }
+            Ok(())
         }
 
-        fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> std::result::Result<usize, A::Error> {
-            Ok(std::iter::from_fn(|| input.next_entry::<IgnoredAny, IgnoredAny>().ok()?).count())
+        fn visit_map<A: MapAccess<'de>>(mut self, mut input: A) -> std::result::Result<(), A::Error> {
+            while let Some((key, value)) = input.next_entry()? {
+                self.0(Some(key), value);
+            }
+            Ok(())
         }
     }
-    serde_json::Deserializer::from_str(text).deserialize_any(Counter).unwrap_or(0)
+    _ = epochal_json::visit(text.as_bytes(), Each(each));
 }
 
 /// The rests of the paths that lead into a member or an element. `None` if one of them ends there.

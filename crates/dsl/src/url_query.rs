@@ -1,5 +1,6 @@
 //! `q`: a query in the URL, which takes the place of the body's.
 
+use crate::failure::{Failure, Result};
 use crate::json::Object;
 use crate::params::Params;
 use serde_json::json;
@@ -23,4 +24,16 @@ pub fn move_into(body: &mut Object, params: &mut Params<'_>) {
         }
     }
     body.set("query", json!({"query_string": options}));
+}
+
+/// The same for the requests in which OpenSearch refuses a `q` beside a body.
+pub fn move_into_vacant(body: &mut Object, params: &mut Params<'_>) -> Result<()> {
+    let own = body.take("query");
+    move_into(body, params);
+    let Some(own) = own else { return Ok(()) };
+    if body.take("query").is_some() {
+        return Err(Failure::illegal("this request takes a [q] in its URL or a [query] in its body, but not both"));
+    }
+    body.set("query", own);
+    Ok(())
 }

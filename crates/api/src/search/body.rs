@@ -134,10 +134,12 @@ impl SearchBody {
             }
         }
         url_query::move_into(&mut body, params);
-        for name in ["stored_fields", "docvalue_fields"] {
-            if let Some(names) = params.take(name) {
-                body.set(name, names.split_terminator(',').collect());
-            }
+        if let Some(names) = params.take("stored_fields") {
+            body.set("stored_fields", names.split_terminator(',').collect());
+        }
+        if let Some(names) = params.take("docvalue_fields") {
+            let own = body.read("docvalue_fields", json::array)?.unwrap_or_default();
+            body.set("docvalue_fields", own.into_iter().chain(names.split_terminator(',').map(Json::from)).collect());
         }
         let mut search = SearchBody::parse_without_url(body, index)?;
         search.selection = Selection::from_params(params)?;

@@ -50,8 +50,10 @@ struct Outline {
 pub async fn document(mut request: Request<'_>, index: &str, id: &str) -> Result<Reply> {
     let before = request.account.charged();
     let mut given = request.search_object("explain")?;
+    // As in OpenSearch, here the body's query comes before a `q`.
+    let of_body = given.take("query");
     url_query::move_into(&mut given, &mut request.params);
-    let query = given.take("query").ok_or_else(|| Failure::invalid("query is missing"))?;
+    let query = of_body.or(given.take("query")).ok_or_else(|| Failure::invalid("query is missing"))?;
     given.set("query", query);
     let mut body = SearchBody::parse_count(given, Some(index))?;
     body.bytes = request.account.charged() - before;

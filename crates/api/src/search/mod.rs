@@ -104,7 +104,7 @@ pub async fn search(mut request: Request<'_>, index: Option<&str>, form: Form) -
 pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     let before = request.account.charged();
     let mut given = request.search_object("count")?;
-    url_query::move_into(&mut given, &mut request.params);
+    url_query::move_into_vacant(&mut given, &mut request.params)?;
     let mut body = SearchBody::parse_count(given, index)?;
     body.bytes = request.account.charged() - before;
     body.selection = Selection::from_params(&mut request.params)?;

@@ -23,7 +23,7 @@ const WORK_FOR_A_BYTE: usize = 8;
 pub async fn validate(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     let before = request.account.charged();
     let mut given = request.search_object("validate")?;
-    url_query::move_into(&mut given, &mut request.params);
+    url_query::move_into_vacant(&mut given, &mut request.params)?;
     let mut body = SearchBody::parse_count(given, index)?;
     body.bytes = request.account.charged() - before;
     body.selection = Selection::from_params(&mut request.params)?;

@@ -158,3 +158,30 @@ fn javas_high_level_client_is_understood_and_can_read_errors() {
     }
     assert!(client.put("/shop/_create/1", json!({})).expect(409)["_epoch"].is_u64());
 }
+
+#[test]
+fn the_url_drops_nothing_that_opensearch_takes_from_the_body() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop/_doc/1", json!({"price": 70, "stock": 2})).ok();
+    let answer = client.post("/shop/_search?docvalue_fields=stock", json!({"docvalue_fields": ["price"]})).ok();
+    assert_eq!(hits(&answer)[0]["fields"], json!({"price": [70], "stock": [2]}));
+    let ask = |path: &str| client.post(&format!("/shop/{path}?q=stock:9"), json!({"query": {"term": {"price": 70}}}));
+    assert_eq!(ask("_search").ok()["hits"]["total"]["value"], 0);
+    assert_eq!(ask("_explain/1").ok()["matched"], true);
+    for path in ["_count", "_validate/query"] {
+        refused(ask(path), 400, "illegal_argument_exception", "[q]");
+    }
+}
+
+#[test]
+fn filter_path_keeps_the_order_of_keyed_buckets() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop/_doc/1", json!({"price": 70})).ok();
+    let range = json!({"field": "price", "keyed": true, "ranges": [{"from": 50, "to": 100}, {"from": 100}]});
+    let path = "/shop/_search?filter_path=aggregations.*.buckets.*.doc_count";
+    let answer = client.post(path, json!({"aggs": {"prices": {"range": range}}})).ok();
+    let buckets = answer["aggregations"]["prices"]["buckets"].as_object().unwrap();
+    assert_eq!(Vec::from_iter(buckets.keys()), ["50.0-100.0", "100.0-*"]);
+}
