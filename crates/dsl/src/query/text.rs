@@ -331,7 +331,8 @@ impl Compiler<'_> {
             }
         }
         let completions = (wanted.manner == Manner::PhraseAsTyped).then_some(wanted.completions);
-        self.add_expansions(ways.len() * completions.unwrap_or(0))?;
+        // Clients give a huge number to mean all, and few prefixes have so many words.
+        self.add_expansions(ways.len() * completions.unwrap_or(0).min(MAX_CLAUSES))?;
         let phrase = |mut places: Vec<Vec<String>>| {
             while places.pop_if(|words| words.is_empty()).is_some() {}
             places.drain(..places.iter().take_while(|words| words.is_empty()).count());
@@ -391,6 +392,8 @@ impl Compiler<'_> {
         match lengths.iter().filter(|&&least| length >= least.max(1)).count() as u8 {
             0 => Ok(Query::Term(field, word)),
             edits => {
+                // Lucene takes no more for a fuzzy word, whatever is asked.
+                let max_words = max_words.min(MAX_CLAUSES);
                 self.add_expansions(max_words)?;
                 Ok(Query::Fuzzy(Fuzzy { field, word, edits, swaps, fixed: fixed.min(length), max_words }))
             }
@@ -434,7 +437,7 @@ impl Fuzziness {
             lengths,
             swaps: options.read(swaps, json::flag)?.unwrap_or(true),
             fixed: options.read("prefix_length", json::count)?.unwrap_or(0) as usize,
-            max_words: max_words.min(MAX_CLAUSES as u64) as usize,
+            max_words: max_words.min(u32::MAX.into()) as usize,
         })
     }
 }

@@ -62,3 +62,17 @@ fn index_prefixes_lifts_the_limit_on_the_last_word_of_a_phrase_from_version_9() 
     assert_eq!(client.post("/shop/_delete_by_query", all).ok()["deleted"], 75);
     assert_eq!(count_of(&client, json!({"match_phrase_prefix": {"title": "cu"}})), 0);
 }
+
+#[test]
+fn a_prefix_stands_for_as_many_words_as_max_expansions_says() {
+    let server = Server::start();
+    let client = server.client();
+    let lines = (0..1200).flat_map(|n| [json!({"index": {}}), json!({"title": format!("sku a{n}")})]);
+    assert_eq!(client.post_lines("/shop/_bulk?timeout=60s", lines).ok()["errors"], false);
+    for text in ["sku a", "a"] {
+        for most in [1100, u64::MAX] {
+            let query = json!({"match_phrase_prefix": {"title": {"query": text, "max_expansions": most}}});
+            assert_eq!(client.post("/shop/_count?timeout=60s", json!({"query": query})).ok()["count"], most.min(1200));
+        }
+    }
+}

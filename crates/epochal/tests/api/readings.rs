@@ -58,3 +58,31 @@ fn a_synonym_does_not_count_without_its_last_word() {
     let (_server, client) = shop_of(&["stop"], &["same", "stop"], &["retinol", "vitamin c"]);
     assert_eq!(found(&client, json!({"match": {"title": "retinol"}})), "1");
 }
+
+/// The counts are OpenSearch's.
+#[test]
+fn the_filter_synonym_lets_one_word_stand_for_all_that_it_is_equivalent_to() {
+    let server = Server::start();
+    let client = server.client();
+    for (index, rule, expected) in
+        [("same", "ny, new york", [2, 2, 2]), ("replaced", "new york => ny, new york", [3, 1, 1])]
+    {
+        let analysis = json!({
+            "filter": {"same": {"type": "synonym", "synonyms": [rule]}},
+            "analyzer": {"asking": {"tokenizer": "standard", "filter": ["same"]}},
+        });
+        let title = json!({"type": "text", "analyzer": "standard", "search_analyzer": "asking"});
+        let definition = json!({"settings": {"analysis": analysis}, "mappings": {"properties": {"title": title}}});
+        client.put(&format!("/{index}"), definition).ok();
+        for title in ["ny poster", "new york poster", "york poster"] {
+            client.post(&format!("/{index}/_doc"), json!({"title": title})).ok();
+        }
+        let counts = [
+            json!({"match": {"title": "new york"}}),
+            json!({"match": {"title": {"query": "new york", "operator": "and"}}}),
+            json!({"match_phrase": {"title": "new york poster"}}),
+        ]
+        .map(|query| client.post(&format!("/{index}/_count"), json!({"query": query})).ok()["count"].take());
+        assert_eq!(counts, expected, "{rule}");
+    }
+}

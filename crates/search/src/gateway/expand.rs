@@ -120,7 +120,7 @@ impl<G: Groups> Searcher<'_, G> {
         mut counts: impl FnMut(&str) -> bool,
     ) -> Result<Vec<String>, Error> {
         let mut progress = self.begin(range);
-        let mut budget = 2 * wanted.div_ceil(progress.unfinished.len()) + 3;
+        let mut budget = 2 * wanted.min(MAX_TERMS).div_ceil(progress.unfinished.len()) + 3;
         loop {
             self.go_on(range, &mut progress, budget).await?;
             let mut missing = wanted;
@@ -130,10 +130,11 @@ impl<G: Groups> Searcher<'_, G> {
                 is_needed
             };
             let words: Vec<String> = progress.first_words().take_while(is_needed).cloned().collect();
-            if missing == 0 || progress.unfinished.is_empty() {
-                return Ok(words);
-            } else if words.len() > self.refusing_above(MAX_TERMS) {
+            let is_done = missing == 0 || progress.unfinished.is_empty();
+            if (if is_done { wanted - missing } else { words.len() }) > self.refusing_above(MAX_TERMS) {
                 return Err(self.too_many_terms(range));
+            } else if is_done {
+                return Ok(words);
             }
             budget = budget.saturating_mul(BUDGET_GROWTH);
         }

@@ -24,6 +24,8 @@ const MAX_STEPS_OF_TERMS: usize = 8;
 const FEW_MATCHES: u64 = 100;
 /// A lone prefix that stands for all of its words is scored as one word, unless they are more than this. It then scores 1.
 const MAX_SCORED_COMPLETIONS: usize = 256;
+/// Likewise for any other lone prefix, each of whose words is a clause. OpenSearch refuses more.
+const MAX_CLAUSES_OF_A_PREFIX: usize = 1024;
 
 /// Whether a query can be compiled as it is.
 fn is_plain(index: &Index, query: &Query) -> bool {
@@ -328,6 +330,9 @@ impl<G: Groups> Searcher<'_, G> {
             return Ok(Query::None);
         }
         if let [words] = &places[..] {
+            if words.len() > MAX_CLAUSES_OF_A_PREFIX {
+                return self.rewrite(&Query::Terms(id, words.clone()), setting).await;
+            }
             let should = words.iter().map(|word| Query::Term(id, word.clone())).collect();
             let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
             return if self.is_nested(id) { self.rewrite_for_objects(&any, setting.is_scored).await } else { Ok(any) };

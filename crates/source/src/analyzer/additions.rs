@@ -96,10 +96,16 @@ impl Run<'_> {
                         for (offset, new) in words.iter().enumerate() {
                             self.meter.charge(LOOKUP_COST + ADDED_WORD_COST + new.len())?;
                             let mut span = all[(place + offset).min(all.len() - 1)].1.span.clone();
+                            let mut positions = 1;
                             if words.len() == 1 {
                                 span.end = span.end.max(all[matched_until - 1].1.span.end);
+                                // In Lucene it covers them all unless its rule has a `=>`. Such a rule seldom leads back.
+                                let leads_back = || rules.get(words).is_some_and(|back| back.contains(from));
+                                if self.has_wide_synonyms && from.len() > 1 && keeps_own && leads_back() {
+                                    positions = from.len() as u32;
+                                }
                             }
-                            added[offset].push(Token::new(new, 0, span, TokenType::Synonym));
+                            added[offset].push(Token { positions, ..Token::new(new, 0, span, TokenType::Synonym) });
                         }
                     }
                 }

@@ -18,6 +18,7 @@ pub(super) struct Run<'a> {
     pub text: &'a str,
     pub meter: &'a CostMeter,
     pub rules: AnalysisRules,
+    pub has_wide_synonyms: bool,
 }
 
 impl Run<'_> {

@@ -57,6 +57,7 @@ pub fn inspect_analysis(schema: Option<&Schema>, request: &Json, rules: Analysis
 }
 
 fn tokens(analyzer: Analyzer, texts: &[String], gap: u32) -> Result<Vec<Json>, Error> {
+    let analyzer = Analyzer { has_wide_synonyms: analyzer.shingles == 0, ..analyzer };
     let meter = CostMeter::new(MAX_SEARCH_COST);
     let mut shown = Vec::new();
     let mut first_position = 0;

@@ -62,23 +62,22 @@ pub struct Analyzer<'a> {
     shingles: u8,
     /// Whether those follow each reading of the text. Otherwise they join the words in a row, as in the documents of older fields.
     follows_readings: bool,
+    /// Whether the filter `synonym` lets one word cover the positions of several. Documents are indexed without that.
+    has_wide_synonyms: bool,
 }
 
 impl<'a> From<&'a Pipeline> for Analyzer<'a> {
     fn from(Pipeline { char_filters, tokenizer, filters, rules }: &'a Pipeline) -> Analyzer<'a> {
-        Analyzer { char_filters, tokenizer, filters, rules: rules.0, shingles: 0, follows_readings: false }
+        Analyzer { char_filters, tokenizer, filters, rules: rules.0, ..Analyzer::KEYWORD }
     }
 }
 
 impl<'a> Analyzer<'a> {
     /// Unicode words, lower-cased.
     pub const STANDARD: Analyzer<'static> = Analyzer {
-        char_filters: &[],
         tokenizer: &Tokenizer::Standard,
         filters: &[WordFilter::Edit(WordEdit::Lowercase)],
-        rules: BUILT_IN_RULES,
-        shingles: 0,
-        follows_readings: false,
+        ..Analyzer::KEYWORD
     };
 
     const KEYWORD: Analyzer<'static> = Analyzer {
@@ -88,6 +87,7 @@ impl<'a> Analyzer<'a> {
         rules: BUILT_IN_RULES,
         shingles: 0,
         follows_readings: false,
+        has_wide_synonyms: false,
     };
 
     /// One that the index defines, or one that is built in.
@@ -217,7 +217,7 @@ impl<'a> Analyzer<'a> {
                 sink(Token { span: filtered.original(&token.span), ..token })
             })
         };
-        let run = filters::Run { text, meter, rules: self.rules };
+        let run = filters::Run { text, meter, rules: self.rules, has_wide_synonyms: self.has_wide_synonyms };
         if self.shingles == 0 {
             return run.through(self.filters, &words, sink);
         }
@@ -287,7 +287,7 @@ impl<'a> Analyzer<'a> {
     fn by_position(self, text: &str, most: usize, purpose: Purpose, meter: &CostMeter) -> Option<Vec<Stretch>> {
         // Shingles and bigrams cover several positions too, but OpenSearch takes them for synonyms of their first words.
         let has = |is_meant: fn(&WordFilter) -> bool| self.filters.iter().any(is_meant);
-        let is_graph = has(|filter| matches!(filter, WordFilter::Delimit(_) | WordFilter::Synonyms(_)))
+        let is_graph = has(|filter| matches!(filter, WordFilter::Delimit(_)) || filter.is_synonyms())
             && self.shingles == 0
             && !has(|filter| matches!(filter, WordFilter::Shingles(_) | WordFilter::CjkBigrams { .. }));
         let gap = || vec![(None, 1)];
@@ -308,7 +308,8 @@ impl<'a> Analyzer<'a> {
             }
             Ok(())
         };
-        let positions = self.run(text, meter, &mut add).ok().filter(|&positions| positions as usize <= most)?;
+        let analyzer = Analyzer { has_wide_synonyms: is_graph, ..self };
+        let positions = analyzer.run(text, meter, &mut add).ok().filter(|&positions| positions as usize <= most)?;
         edges.resize_with(edges.len().max(positions as usize), gap);
         if is_graph && purpose == Purpose::Phrase {
             graph::replace_dropped_first_parts(&mut edges);
