@@ -134,6 +134,11 @@ impl<'a> Discovery<'a> {
         if outcome.is_ok() && schema.objects.len() > before.objects && !self.has_precedents {
             outcome = check_copies(self.known, &[], &schema.objects[before.objects..], &schema.nested);
         }
+        // Likewise if it has this member, which in OpenSearch makes a document count so many times.
+        let adds_doc_count = schema.fields[before.fields..].iter().any(|field| field.path == "_doc_count");
+        if adds_doc_count && !self.has_precedents && self.version >= ClusterVersion::V9 {
+            outcome = Err(bad("the metadata field [_doc_count] is not supported; rename it, and use a [sum]".into()));
+        }
         let weight = self.weight + schema.weight_beyond(before);
         let check = || match check_fit(self.version, schema, before, source, leave) {
             Err(error) if !(self.has_precedents && is_too_costly(&error)) => Err(error),
