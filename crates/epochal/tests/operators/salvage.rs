@@ -331,9 +331,9 @@ fn a_salvage_applies_no_write_that_the_groups_checkpoints_show_was_refused() {
 }
 
 /// What a salvage prints, the documents that it saves, and the ids of those whose versions it calls estimates.
-fn numbered(data: &Path) -> (String, Vec<Value>, Vec<Value>) {
+fn numbered(from: &[&Path]) -> (String, Vec<Value>, Vec<Value>) {
     let to = TempDir::new().unwrap();
-    let report = stdout(salvage(to.path(), &[data], &["--accept-loss"]));
+    let report = stdout(salvage(to.path(), from, &["--accept-loss"]));
     let estimated = list(to.path(), "estimated-versions.ndjson").iter().map(|line| line["_id"].clone()).collect();
     (report, documents(to.path()), estimated)
 }
@@ -362,13 +362,13 @@ fn a_salvage_counts_lost_writes_in_a_version_and_lists_those_that_it_cannot_be_s
     let versions = |documents: &[Value]| {
         Value::from_iter(documents.iter().map(|it| (it["_id"].as_str().unwrap(), it["_version"].clone())))
     };
-    let (report, documents, estimated) = numbered(&data);
+    let (report, documents, estimated) = numbered(&[&data]);
     assert!(report.contains(&format!("acknowledged through epoch {} is left", first_lost - 1)), "{report}");
     assert_eq!(versions(&documents), json!({"earlier": 2, "counted": 3, "spared": 2, "numbered": 70, "patched": 3}));
     assert_eq!(estimated, ["counted"]);
 
     groups_in(&data).iter().for_each(|group| fs::remove_dir_all(group).unwrap());
-    let (report, documents, estimated) = numbered(&data);
+    let (report, documents, estimated) = numbered(&[&data]);
     // An external version is a condition, so now that write is set aside too.
     assert_eq!(documents.iter().find(|it| it["_id"] == "numbered").unwrap()["_source"]["title"], "spoon");
     assert_eq!(versions(&documents), json!({"earlier": 2, "counted": 2, "spared": 2, "numbered": 1, "patched": 2}));
@@ -409,7 +409,7 @@ fn every_salvaged_document_has_the_version_of_its_source_unless_it_is_listed() {
 
     // Gives the percentages of the documents that are certain, and that are right.
     let check = || {
-        let (_, documents, estimated) = numbered(&data);
+        let (_, documents, estimated) = numbered(&[&data]);
         let is_right = |it: &&Value| it["_version"] == acknowledged[it["_source"]["write"].as_u64().unwrap() as usize];
         let certain = Vec::from_iter(documents.iter().filter(|it| !estimated.contains(&it["_id"])));
         assert_eq!(certain.iter().find(|it| !is_right(it)), None);
@@ -502,4 +502,48 @@ fn after_a_record_that_no_log_has_a_salvage_keeps_every_write_and_invents_no_doc
     assert_eq!(set_aside[..2], first);
     // The groups spare the operator the three that were refused, and no other.
     assert_eq!(acknowledged, [&first[..], &set_aside[6..8]].concat());
+}
+
+#[test]
+fn copies_that_lack_different_segments_of_two_indexes_lose_no_edit_and_list_each_version_that_they_reset() {
+    const SMALL: usize = 2000;
+    let dir = TempDir::new().unwrap();
+    let (data, manifest) = (dir.path().join("data"), "partition-0/store/manifest");
+    let segment = |data: &Path, number: usize| data.join(format!("partition-0/store/{number:08}.rows"));
+    let mut first_manifest = None;
+    // Segment 1 is the zoo's. Segment 0 has the first versions of the small documents, and 2 the second ones of some.
+    run_server(&data, |client| {
+        let lines = (0..SMALL).flat_map(|id| [json!({"index": {"_id": id}}), json!({"writes": 1})]);
+        let of_zoo = [json!({"index": {"_index": "zoo"}}), json!({})];
+        client.post_lines("/shop/_bulk?timeout=60s", lines.chain(of_zoo)).ok();
+        let (mut words, mut ids) = ((0..).map(|n| format!("{n:x} ")), 0..SMALL);
+        wait_until("the manifest names segment 2", || {
+            if let Some(id) = ids.next() {
+                let large = json!({"writes": 1, "text": String::from_iter(words.by_ref().take(10_000))});
+                let lines = [json!({"index": {"_id": id}}), json!({"writes": 2}), json!({"index": {}}), large];
+                client.post_lines("/shop/_bulk?timeout=60s", lines).ok();
+            }
+            first_manifest = first_manifest.take().or(fs::read(data.join(manifest)).ok());
+            segment(&data, 3).exists()
+        });
+        let edit = |id| [json!({"update": {"_id": id}}), json!({"script": "ctx._source.writes++"})];
+        client.post_lines("/shop/_bulk?timeout=60s", (0..SMALL).step_by(7).flat_map(edit)).ok();
+    });
+    lose_first_writes(&data);
+    let without = |numbers: &[usize]| {
+        let copy = TempDir::new().unwrap();
+        copy_files(&data, copy.path());
+        numbers.iter().for_each(|&number| fs::remove_file(segment(copy.path(), number)).unwrap());
+        copy
+    };
+
+    let behind = without(&[0]);
+    fs::write(behind.path().join(manifest), first_manifest.unwrap()).unwrap();
+    let (_, documents, estimated) = numbered(&[without(&[2]).path(), behind.path()]);
+    let is_reset = |it: &&Value| it["_version"] != it["_source"]["writes"] && !estimated.contains(&it["_id"]);
+    let reset = documents.iter().filter(is_reset).count();
+
+    // They are equals for the shop, and the second is the better for the zoo.
+    let (documents, set_aside, _) = salvaged(&[without(&[0, 1]).path(), without(&[2]).path()]);
+    assert_eq!((reset, documents == salvaged(&[&data]).0, set_aside.len()), (0, true, 0));
 }

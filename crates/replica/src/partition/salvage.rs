@@ -24,7 +24,8 @@ use epochal_model::{
 };
 use epochal_platform::{Dir, Host, Wal};
 use epochal_store::{Damage, Flaws, Options, Snapshot, Soundness, Store, lacks_manifest};
-use std::{cmp::Reverse, collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, io, ops::Range, sync::Arc, time::Duration};
 
 /// Nothing is flushed, so these hardly matter.
 const OPTIONS: Options = Options { searched: false, memtable_bytes: 64 << 20, memtable_age: Duration::from_secs(3600) };
@@ -48,6 +49,8 @@ pub struct Survivor {
 
 /// One replica's checkpoint.
 struct Copy {
+    /// Decides between equals, so that an index has the same best copy whichever was read before it.
+    number: usize,
     host: Host,
     dir: Dir,
     replica: Arc<Replica>,
@@ -101,6 +104,7 @@ impl Survivor {
         // The other history's records cannot be applied to such a checkpoint.
         let has_forked = forked_at.is_some_and(|epoch| epoch <= copy.replica.store.checkpoint());
         self.copies.push(Copy {
+            number: self.copies.len(),
             is_outvoted: is_outvoted || has_forked,
             is_replayed: has_forked,
             is_last_resort: has_forked,
@@ -275,9 +279,16 @@ impl Survivor {
     }
 
     /// The ids of the documents that [`scan`](Self::scan) may give another `_version` than their writes were acknowledged with.
-    pub fn estimated_versions(&mut self, index: IndexId) -> io::Result<Vec<&str>> {
-        let documents = self.findings(index)?.into_iter().flat_map(|findings| &findings.estimated);
-        Ok(documents.filter(|(of, _)| *of == index).map(|(_, id)| id.as_str()).collect())
+    pub fn estimated_versions(&mut self, index: IndexId) -> io::Result<BTreeSet<&str>> {
+        if self.findings(index)?.is_none() {
+            return Ok(BTreeSet::new());
+        }
+        let needed = self.prepare(index)?;
+        let best = self.copies[0].snapshot(index)?;
+        // A row that the best copy cannot read comes from another, with the number that it was given there.
+        let is_unreadable = |id: &&str| !Damage::catch(|| fetch(&best, id)).is_ok_and(|document| document.is_some());
+        let of_others = self.copies[1..needed].iter().flat_map(|copy| copy.estimated(index)).filter(is_unreadable);
+        Ok(self.copies[0].estimated(index).chain(of_others).collect())
     }
 
     /// `None` if every write comes out as it did.
@@ -298,7 +309,7 @@ impl Survivor {
     fn prepare(&mut self, index: IndexId) -> io::Result<usize> {
         let rank = |copy: &Copy| {
             let flaws = (copy.has_gap(index), copy.flaws.cause.is_some());
-            ((copy.is_last_resort, copy.is_outvoted), Reverse(copy.whole_through), flaws)
+            ((copy.is_last_resort, copy.is_outvoted), Reverse(copy.whole_through), flaws, copy.number)
         };
         // The others are needed only if the best has flaws. Replaying one may change its rank.
         self.copies.sort_by_key(rank);
@@ -324,12 +335,10 @@ impl Survivor {
         let unseen = Vec::from_iter(unseen.map(|(_, id)| id.clone()));
         for other in others.iter().filter(|other| !other.is_last_resort && !other.is_outvoted) {
             let snapshot = other.snapshot(index)?;
-            let fetch = |id: &String| {
-                documents::fetch(&snapshot, &[Wanted::Id(id.clone())], &SourceFilter::All, None).remove(0)
-            };
             let wanted = unseen.iter().filter(|id| !borrowed.contains_key(*id) && lacks(&snapshot, id) == Some(false));
-            let found =
-                BTreeMap::from_iter(wanted.filter_map(|id| Some((id.clone(), Damage::catch(|| fetch(id)).ok()?))));
+            let found = BTreeMap::from_iter(
+                wanted.filter_map(|id| Some((id.clone(), Damage::catch(|| fetch(&snapshot, id)).ok()?))),
+            );
             best.findings.adopt(&other.findings, index, |id| found.contains_key(id));
             borrowed.extend(found);
         }
@@ -384,8 +393,13 @@ impl Survivor {
             Err(_) if copy.replica.store.damage().is_some() => {
                 let open = |soundness| Copy::open(&copy.host, &copy.dir, self.origin, soundness);
                 let (as_it_was, Copy { replica, flaws, .. }) = (open(Soundness::InPart)?, open(Soundness::Whole)?);
-                let as_it_was =
-                    Copy { is_outvoted: copy.is_outvoted, is_replayed: true, is_last_resort: true, ..as_it_was };
+                let as_it_was = Copy {
+                    number: copy.number,
+                    is_outvoted: copy.is_outvoted,
+                    is_replayed: true,
+                    is_last_resort: true,
+                    ..as_it_was
+                };
                 (copy.replica, copy.flaws) = (replica, flaws);
                 copy.apply(self.id, &self.records, &self.witnesses)?;
                 self.copies.push(as_it_was);
@@ -400,6 +414,7 @@ impl Copy {
     fn open(host: &Host, dir: &Dir, origin: Epoch, soundness: Soundness) -> io::Result<Copy> {
         let (store, flaws) = Store::salvage(host, dir.clone(), OPTIONS, origin, soundness)?;
         Ok(Copy {
+            number: usize::MAX,
             host: host.clone(),
             dir: dir.clone(),
             whole_through: store.checkpoint(),
@@ -411,6 +426,10 @@ impl Copy {
             lacks_records: false,
             findings: Findings::default(),
         })
+    }
+
+    fn estimated(&self, index: IndexId) -> impl Iterator<Item = &str> {
+        self.findings.estimated.iter().filter(move |(of, _)| *of == index).map(|(_, id)| id.as_str())
     }
 
     fn has_gap(&self, index: IndexId) -> bool {
@@ -478,6 +497,10 @@ impl Copy {
             }
         }
     }
+}
+
+fn fetch(snapshot: &Snapshot, id: &str) -> Option<Document> {
+    documents::fetch(snapshot, &[Wanted::Id(id.into())], &SourceFilter::All, None).remove(0)
 }
 
 /// Finds out what came of a record's writes, unless they are sure to come out the same again.
