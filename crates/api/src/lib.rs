@@ -34,7 +34,7 @@ pub mod shared {
     pub use crate::batches::Batches;
     pub use crate::manage::indexes::create_like;
     pub use crate::manage::selection::Selection;
-    pub use crate::manage::templates::read as read_template;
+    pub use crate::manage::templates::{SAVED_RULES_HEADER, read as read_template};
     pub use crate::manage::{aliases, indexes};
     pub use crate::search::scroll::Begun;
     pub use crate::search::{Scroll, SearchBody, count_documents, count_named};

@@ -100,7 +100,8 @@ pub struct Client {
     cluster: Option<String>,
     /// The process that it must be. While that is not running, whoever has its port is a stranger.
     process: Option<Process>,
-    is_restoring: bool,
+    /// Those that every request has.
+    headers: Vec<(&'static str, String)>,
 }
 
 /// An answer with any status but success.
@@ -120,7 +121,7 @@ impl Client {
             config = config.tls_config(credentials.tls.clone());
         }
         let agent = config.max_idle_connections_per_host(16).build().into();
-        Client { agent, url: url.trim_end_matches('/').into(), cluster: None, process: None, is_restoring: false }
+        Client { agent, url: url.trim_end_matches('/').into(), cluster: None, process: None, headers: Vec::new() }
     }
 
     /// It keeps to a cluster that it was given before.
@@ -168,8 +169,8 @@ impl Client {
             if let Some(cluster) = &self.cluster {
                 request = request.header(epochal_http::CLUSTER_HEADER, cluster);
             }
-            if self.is_restoring {
-                request = request.header("Epochal-Restoring", "true");
+            for (name, value) in &self.headers {
+                request = request.header(*name, value);
             }
             if let Some(key) = key {
                 request = request.header("Idempotency-Key", key);
@@ -218,7 +219,11 @@ impl Gateways {
     /// From now on, indexes and templates are taken whatever they weigh together, since some cluster once took them.
     /// And bulks replace nothing that a client has written.
     pub fn begin_restoring(&mut self) {
-        self.clients.iter_mut().for_each(|client| client.is_restoring = true);
+        self.add_header("Epochal-Restoring", "true");
+    }
+
+    pub fn add_header(&mut self, name: &'static str, value: &str) {
+        self.clients.iter_mut().for_each(|client| client.headers.push((name, value.into())));
     }
 
     /// Fails for a cluster whose catalog has no fills.

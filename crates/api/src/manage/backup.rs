@@ -140,7 +140,8 @@ pub fn templates(templates: &[Arc<IndexTemplate>]) -> Json {
         let api = if template.kind == TemplateKind::Legacy { "_template" } else { "_index_template" };
         let definition: Json = template.definition.parse().expect("a gateway wrote it as JSON");
         let definition = super::templates::with_whole_aliases(template, definition);
-        json!({"api": api, "name": template.name, "definition": definition})
+        let rules = if template.schema.analyzers.rules() == Some(AnalysisRules::V7) { 7 } else { 8 };
+        json!({"api": api, "name": template.name, "definition": definition, "analysis_rules": rules})
     };
     templates.iter().map(describe).collect()
 }

@@ -95,7 +95,7 @@ impl Draft {
         let filters =
             settings.remove("common_filters").map_or(Ok(Vec::new()), |it| json::strings("common_filters", it))?;
         // An operator may make an index by hand from its definition in a backup.
-        if is_restored || settings.contains_key(settings::ANALYSIS_RULES) {
+        if is_restored && inherited.is_none() || settings.contains_key(settings::ANALYSIS_RULES) {
             rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
         } else {
             rules = inherited.unwrap_or(rules);

@@ -18,6 +18,8 @@ const MAX_PATTERNS: usize = 16;
 const MAX_PATTERN_BYTES: usize = 255;
 /// Showing a template is like scanning so many bytes for each of its own.
 const WORK_FOR_A_BYTE: usize = 30;
+/// A restore gives in it the `analysis_rules` that a template was saved with. The backups of earlier releases have none.
+pub const SAVED_RULES_HEADER: &str = "epochal-saved-rules";
 
 pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Result<Reply> {
     let must_be_new = request.params.flag("create")?.unwrap_or(false);
@@ -57,6 +59,11 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
     draft.has_prefixes = super::idle_options::has_prefixes(request).await?;
     let rules = request.analysis_rules().await?;
     if request.is_restoring() {
+        if let Some(saved) = request.headers.get(SAVED_RULES_HEADER) {
+            draft.rules = Some(if saved == "7" { AnalysisRules::V7 } else { rules });
+        } else if let Some(present) = fitting(request, kind, name).await?.pop() {
+            keep_what_was_not_saved(&mut draft, &draft_of(request, &present)?);
+        }
         draft = as_it_was_taken(draft, request.gateway.copies(), rules);
     }
     let Definition { sharding, schema, aliases, common_filters } =
@@ -72,6 +79,17 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
         template.check_size()?;
     }
     Ok(template)
+}
+
+/// Earlier releases saved neither the filters of a template's aliases nor its rules of analysis. Its namesake still has them.
+fn keep_what_was_not_saved(saved: &mut Draft, present: &Draft) {
+    for alias in saved.aliases.iter_mut().filter(|alias| alias.filter.0.is_none()) {
+        alias.filter.0 = present.aliases.iter().find(|it| it.name == alias.name).and_then(|it| it.filter.0.clone());
+    }
+    let is_of_analysis = |(name, _): &(&String, &Json)| name.starts_with("analysis.");
+    if saved.settings.iter().filter(is_of_analysis).eq(present.settings.iter().filter(is_of_analysis)) {
+        saved.rules = present.rules;
+    }
 }
 
 /// A template is kept as it was sent, so only a refusal can tell that it is from an older build. This has it read in the
@@ -121,12 +139,15 @@ fn describe(draft: &Draft) -> Map<String, Json> {
 pub async fn draft_for(request: &Request<'_>, index: &str) -> Result<Option<(TemplateKind, Draft)>> {
     let templates = request.gateway.templates(request.deadline.left()).await?;
     let Some(template) = IndexTemplate::choose(&templates, index) else { return Ok(None) };
+    let has_prefixes = super::idle_options::has_prefixes(request).await?;
+    let draft = Draft { has_prefixes, ..draft_of(request, template)? };
+    Ok(Some((template.kind, as_it_was_taken(draft, request.gateway.copies(), request.analysis_rules().await?))))
+}
+
+fn draft_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Draft> {
     let mut shown = definition_of(request, template)?;
     let parts = if template.kind == TemplateKind::Composable { shown["template"].take() } else { shown };
-    let draft = Draft::take(&mut Object::new("template", parts)?)?;
-    let has_prefixes = super::idle_options::has_prefixes(request).await?;
-    let draft = Draft { rules: template.schema.analyzers.rules(), has_prefixes, ..draft };
-    Ok(Some((template.kind, as_it_was_taken(draft, request.gateway.copies(), request.analysis_rules().await?))))
+    Ok(Draft { rules: template.schema.analyzers.rules(), ..Draft::take(&mut Object::new("template", parts)?)? })
 }
 
 pub async fn get(mut request: Request<'_>, kind: TemplateKind, names: Option<&str>) -> Result<Reply> {

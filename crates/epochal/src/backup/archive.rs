@@ -56,6 +56,9 @@ pub struct SavedTemplate {
     pub name: String,
     /// The body of the request that makes it. It may be nested as deeply as a parser allows, so only `epochal_json` reads it.
     pub definition: Value,
+    /// The cluster version whose rules its analyzers follow. Earlier releases did not save that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub analysis_rules: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -18,12 +18,17 @@ pub struct Wanted {
     /// Likewise a time, such as 2027-01-08T13:00:00Z
     #[arg(long, requires = "repository", conflicts_with = "epoch")]
     time: Option<String>,
+}
+
+/// Which indexes to restore.
+#[derive(clap::Args)]
+pub struct Choice {
     /// Only these indexes, separated by commas, and no templates or stored scripts
-    #[arg(long, value_name = "NAMES", requires = "repository")]
-    index: Option<String>,
+    #[arg(long, value_name = "NAMES")]
+    pub index: Option<String>,
     /// Another name for the one index, which then gets no aliases
     #[arg(long = "as", value_name = "NAME", requires = "index")]
-    new_name: Option<String>,
+    pub new_name: Option<String>,
 }
 
 pub fn back_up(target: &Target, repository: &str, name: Option<&str>) -> Result<()> {
@@ -37,7 +42,8 @@ pub fn back_up(target: &Target, repository: &str, name: Option<&str>) -> Result<
 pub fn restore(
     target: &Target,
     repository: &str,
-    Wanted { snapshot, epoch, time, index, new_name }: &Wanted,
+    Wanted { snapshot, epoch, time }: &Wanted,
+    Choice { index, new_name }: &Choice,
 ) -> Result<()> {
     let body = [
         ("epoch", json!(epoch)),

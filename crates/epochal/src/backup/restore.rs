@@ -1,13 +1,14 @@
 //! `epochal restore`: checks a backup from end to end, and only then makes its indexes and loads them.
 
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
-use super::repository::{self, Wanted};
+use super::repository::{self, Choice, Wanted};
 use crate::client::{Gateways, Target, new_key, segment};
 use crate::fill::{FillOptions, Job, OwnIndex, finish};
 use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
-use epochal_model::FillPhase;
+use epochal_api::shared::SAVED_RULES_HEADER;
+use epochal_model::{FillPhase, Pattern};
 use epochal_snapshots::{last_settings, restore_rules, suspend_limits, suspend_rules};
 use indicatif::ProgressBar;
 use serde::Deserialize;
@@ -26,6 +27,8 @@ pub struct Options {
     repository: Option<String>,
     #[command(flatten)]
     wanted: Wanted,
+    #[command(flatten)]
+    choice: Choice,
     // Finds a damaged backup before it is needed, in 0.2 s for a million listings. Off, since it restores nothing. Use
     // it after making or moving a backup. See journal/operations/backups.md.
     /// Only check that the backup is whole. This needs no cluster
@@ -37,11 +40,12 @@ pub struct Options {
     fill: FillOptions,
 }
 
-pub fn run(Options { from, repository, wanted, check, target, fill }: &Options) -> Result<()> {
+pub fn run(Options { from, repository, wanted, choice, check, target, fill }: &Options) -> Result<()> {
     let Some(from) = from else {
-        return repository::restore(target, repository.as_deref().unwrap_or_default(), wanted);
+        return repository::restore(target, repository.as_deref().unwrap_or_default(), wanted, choice);
     };
     let (archive, mut manifest) = Archive::open(from)?;
+    choose(&mut manifest, choice)?;
     let bytes = manifest.files().map(|name| archive.len(name)).sum::<Result<u64>>()?;
     let progress = progress_bar("Checking", Some(bytes))?;
     for name in manifest.files() {
@@ -69,6 +73,25 @@ pub fn run(Options { from, repository, wanted, check, target, fill }: &Options) 
     progress.finish_and_clear();
     restored.context("the restore is unfinished; delete its indexes before trying again")?;
     Ok(writeln!(stdout(), "Restored {}.", manifest.summary())?)
+}
+
+/// Leaves in a manifest only what is to be restored.
+fn choose(manifest: &mut Manifest, Choice { index, new_name }: &Choice) -> Result<()> {
+    let Some(names) = index else { return Ok(()) };
+    let (mut all, mut chosen) = (std::mem::take(&mut manifest.indexes), BTreeMap::new());
+    for name in names.split(',') {
+        let pattern = Pattern::new(name);
+        chosen.extend(all.extract_if(.., |name, _| pattern.fits(name)));
+        ensure!(chosen.keys().any(|name| pattern.fits(name)), "the backup has no index called {name}");
+    }
+    if let Some(new_name) = new_name {
+        let only = chosen.pop_first().filter(|_| chosen.is_empty());
+        let (_, mut index) = only.context("--as needs an --index that names only one")?;
+        index.definition["aliases"] = json!({});
+        chosen.insert(new_name.clone(), index);
+    }
+    (manifest.indexes, manifest.templates, manifest.scripts) = (chosen, Vec::new(), BTreeMap::new());
+    Ok(())
 }
 
 /// Earlier releases saved a long's `null_value` as a double, and so rounded the largest ones out of a long's range.
@@ -134,19 +157,22 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
     let Listing { index_templates } = gateways.ask("GET", "/_index_template", "")?;
     let legacy: BTreeMap<String, Value> = gateways.ask("GET", "/_template", "")?;
     let mut absent = Vec::new();
-    for template @ SavedTemplate { api, name, definition } in templates {
+    for template @ SavedTemplate { api, name, definition, analysis_rules } in templates {
         let present = match api.as_str() {
             "_template" => legacy.get(name),
             _ => index_templates.iter().find(|listed| listed.name == *name).map(|listed| &listed.index_template),
         };
+        let lacks_only_filters = |present| analysis_rules.is_none() && without_filters(present) == *definition;
         ensure!(
-            present.is_none_or(|present| present == definition || without_filters(present) == *definition),
+            present.is_none_or(|present| present == definition || lacks_only_filters(present)),
             "the cluster already has another {api} called {name}; nothing was restored"
         );
         absent.extend(present.is_none().then_some(template));
     }
-    for SavedTemplate { api, name, definition } in absent {
+    for SavedTemplate { api, name, definition, analysis_rules } in absent {
         let path = format!("/{}/{}", segment(api), segment(name));
+        let mut gateways = gateways.clone();
+        analysis_rules.inspect(|rules| gateways.add_header(SAVED_RULES_HEADER, &rules.to_string()));
         let added = gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes());
         added.context("a template of the backup was refused, and no index was restored")?;
     }

@@ -82,3 +82,35 @@ fn a_template_keeps_its_rules_through_an_upgrade_until_it_is_put_again() {
         assert_eq!(counts(&client, index), [count; 2], "{index}");
     }
 }
+
+#[test]
+fn a_template_keeps_its_rules_through_a_backup_and_a_snapshot() {
+    let put = |client: &Client, name: &str| {
+        let template = json!({"index_patterns": format!("{name}-*"), "template": definition()});
+        client.put(&format!("/_index_template/{name}"), template).ok();
+    };
+    let mut server = Server::start_at(ClusterVersion::V7);
+    put(&server.client(), "old");
+    server.upgrade();
+    put(&server.client(), "new");
+    let dir = tempfile::tempdir().unwrap();
+    let other = crate::harness::Cluster::start_with(&["--snapshot-folder", dir.path().to_str().unwrap()]);
+    let client = other.client(0);
+    let assert_kept = |route: &str| {
+        for (index, count) in [(format!("old-{route}"), 2), (format!("new-{route}"), 1)] {
+            fill(&client, &index);
+            assert_eq!(counts(&client, &index), [count; 2], "{index}");
+        }
+    };
+    for (command, client) in [("backup", &server.client()), ("restore", &client)] {
+        stdout(epochal().arg(command).arg(dir.path().join("backup")).args(["--url", &client.url]).output().unwrap());
+    }
+    assert_kept("backup");
+
+    client.put("/_snapshot/vault", json!({"type": "fs", "settings": {"location": "vault"}})).ok();
+    client.put("/_snapshot/vault/all?wait_for_completion=true", json!({})).ok();
+    put(&client, "old");
+    let body = json!({"indices": "-*", "include_global_state": true});
+    client.post("/_snapshot/vault/all/_restore?wait_for_completion=true", body).ok();
+    assert_kept("snapshot");
+}

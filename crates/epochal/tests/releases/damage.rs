@@ -114,6 +114,30 @@ fn a_template_that_was_saved_without_its_filters_keeps_them_in_its_own_cluster()
 }
 
 #[test]
+fn a_snapshot_that_lacks_the_filters_of_a_template_does_not_take_them_from_its_own_cluster() {
+    let cluster = cluster_of("bb576157", with_snapshots);
+    let aliases = json!({"anns": {"filter": {"term": {"seller": "ann"}}}});
+    let client = cluster.client(0);
+    let put_stalls = |order: u64| {
+        client.put("/_template/stalls", json!({"index_patterns": "stall*", "order": order, "aliases": aliases})).ok()
+    };
+    client.put("/_index_template/shops", json!({"index_patterns": "shop*", "template": {"aliases": aliases}})).ok();
+    put_stalls(1);
+    client.put("/_snapshot/vault", json!({"type": "fs", "settings": {"location": "vault"}})).ok();
+    client.put("/_snapshot/vault/all?wait_for_completion=true", json!({})).ok();
+    cluster.down();
+    cluster.up();
+
+    put_stalls(2);
+    client.post("/_snapshot/vault/all/_restore?wait_for_completion=true", json!({"include_global_state": true})).ok();
+    assert_eq!(client.get("/_template/stalls").ok()["stalls"]["order"], 1);
+    for index in ["shop", "stall"] {
+        client.put(&format!("/{index}/_doc/1"), json!({"seller": "bob"})).ok();
+        assert_eq!(client.get(&format!("/{index}/_alias")).ok()[index]["aliases"], aliases);
+    }
+}
+
+#[test]
 fn a_continuous_backup_that_the_release_has_cancelled_is_started_anew() {
     let cluster = cluster_of("bb576157", with_snapshots);
     let is_running = || cluster.client(1).get("/_tasks").ok().to_string().contains("snapshot/continuous");

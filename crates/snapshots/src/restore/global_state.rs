@@ -4,17 +4,18 @@
 //! A step writes one only if it is still as the step before saw it. So a step that is taken again does not undo what a client
 //! has stored since its first try.
 
-use super::send;
-use crate::endpoints::{headers_of_a_restore, segment};
+use super::fenced;
+use crate::endpoints::{call, headers_of_a_restore, segment};
 use crate::format::Definitions;
 use crate::segments::fresh;
 use crate::store::sha256;
 use epochal_api::request::Request;
-use epochal_api::shared::read_template;
+use epochal_api::shared::{SAVED_RULES_HEADER, read_template};
 use epochal_dsl::failure::Result;
 use epochal_gateway::{GlobalState, Reader};
 use epochal_jobs::Step;
 use epochal_model::TemplateKind;
+use hyper::HeaderMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -24,7 +25,7 @@ pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
     let mut templates = Vec::new();
     for template in saved.templates.as_array().into_iter().flatten() {
         let kind = if template["api"] == "_template" { TemplateKind::Legacy } else { TemplateKind::Composable };
-        let (headers, account) = (&headers_of_a_restore(), &step.request().account.part());
+        let (headers, account) = (&headers_for(template), &step.request().account.part());
         let (body, warnings) = (template["definition"].to_string().into(), &Default::default());
         let mut request = Request { headers, account, body, warnings, ..step.request() };
         templates.push(read_template(&mut request, kind, &text(&template["name"])).await?.into());
@@ -34,6 +35,14 @@ pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
     let state = GlobalState { templates, scripts };
     step.gateway().check_global_state(&state, step.time_left()).await?;
     Ok(state)
+}
+
+fn headers_for(template: &Json) -> HeaderMap {
+    let mut headers = headers_of_a_restore();
+    if let Some(rules) = template["analysis_rules"].as_u64() {
+        headers.insert(SAVED_RULES_HEADER, rules.into());
+    }
+    headers
 }
 
 /// The one that is to be written next.
@@ -51,21 +60,21 @@ pub async fn put_next(step: &Step, saved: &Definitions, at: Option<NextGlobal>) 
     let hash_of = |path: &str| parts(&present).find(|it| it.0 == path).map(|it| sha256(it.1.to_string().as_bytes()));
     let part = |place| parts(saved).nth(place);
     if let Some(NextGlobal { place, seen }) = &at
-        && let Some((path, body)) = part(*place).filter(|(path, _)| hash_of(path) == *seen)
+        && let Some((path, body, headers)) = part(*place).filter(|(path, ..)| hash_of(path) == *seen)
     {
-        send(step, &path, body).await?;
+        call(Request { gateway: &fenced(step), headers: &headers, ..step.request() }, &(), "PUT", &path, body).await?;
     }
     let place = at.map_or(0, |at| at.place + 1);
-    Ok(part(place).map(|(path, _)| NextGlobal { place, seen: hash_of(&path) }))
+    Ok(part(place).map(|(path, ..)| NextGlobal { place, seen: hash_of(&path) }))
 }
 
-/// The path and the body of the request that stores each.
-fn parts(definitions: &Definitions) -> impl Iterator<Item = (String, &Json)> {
+/// The path, the body and the headers of the request that stores each.
+fn parts(definitions: &Definitions) -> impl Iterator<Item = (String, &Json, HeaderMap)> {
     let templates = definitions.templates.as_array().into_iter().flatten().map(|template| {
         let [api, name] = ["api", "name"].map(|key| template[key].as_str().unwrap_or_default());
         let api = if api == "_template" { api } else { "_index_template" };
-        (format!("/{api}/{}", segment(name)), &template["definition"])
+        (format!("/{api}/{}", segment(name)), &template["definition"], headers_for(template))
     });
     let scripts = definitions.scripts.as_object().into_iter().flatten();
-    templates.chain(scripts.map(|(id, body)| (format!("/_scripts/{}", segment(id)), body)))
+    templates.chain(scripts.map(|(id, body)| (format!("/_scripts/{}", segment(id)), body, HeaderMap::new())))
 }

@@ -52,3 +52,24 @@ fn an_index_that_is_being_restored_takes_no_alias_and_no_point_in_time() {
     client.put("/*/_alias/front", json!({})).ok();
     assert_eq!(client.get("/front/_count").ok()["count"], 500);
 }
+
+#[test]
+fn one_index_of_a_backup_is_restored_under_another_name_with_documents_that_its_mapping_would_refuse() {
+    let (server, dir) = (crate::harness::Server::start(), TempDir::new().unwrap());
+    let client = server.client();
+    client.put("/shop", json!({"mappings": {"dynamic": false}, "aliases": {"live": {}}})).ok();
+    client.put("/shop/_doc/1", json!({"size": "XL"})).ok();
+    client.put("/other/_doc/1", json!({})).ok();
+    client
+        .put("/shop/_mapping", json!({"_routing": {"required": true}, "properties": {"size": {"type": "long"}}}))
+        .ok();
+    client.send("POST", "/shop/_close", "").ok();
+    let run = |words: &[&str]| epochal().args(words).arg(dir.path()).args(["--url", &client.url]).output().unwrap();
+    stdout(run(&["backup"]));
+    assert_refused(run(&["restore", "--index", "shop,none"]), "no index called none");
+    assert_refused(run(&["restore", "--index", "*", "--as", "copy"]), "only one");
+    stdout(run(&["restore", "--index", "shop", "--as", "copy"]));
+    client.send("POST", "/shop,copy/_open", "").ok();
+    assert_eq!(contents(&client, "copy"), contents(&client, "shop"));
+    assert_eq!(client.get("/live/_count").ok()["count"], 1);
+}
