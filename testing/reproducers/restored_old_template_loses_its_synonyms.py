@@ -3,9 +3,10 @@
 
 Promised: a restore brings the templates back.
 Cause: `put` (crates/api/src/manage/templates.rs) reads it as a new one, which cuts "sofa, couch" into two rules of one word.
-Control: the same rule in an array. It shows only if PREVIOUS names a build of `de33e19`.
+Control: the same rule in an array.
+VERSION_6 is the program of de33e19.
 """
-from rig import *
+from mixed_builds import *
 
 RULES = {"string": "sofa, couch", "array": ["sofa, couch"]}
 
@@ -21,9 +22,15 @@ def body(c):
         title = {"type": "text", "analyzer": "standard", "search_analyzer": "own"}
         template = {"settings": {"analysis": analysis}, "mappings": {"properties": {"title": title}}}
         c.must("PUT", f"/_index_template/{name}", {"index_patterns": [f"{name}-*"], "template": template})
+    assert c.status()["cluster_version"] == 6, "VERSION_6 must be of version 6"
+    # This build cannot serve beside that one, and restores only once the upgrade is finished.
+    assert c.command("down").returncode == 0
     c.binary = NEW
-    assert c.command("restart").returncode == 0
+    assert c.command("up").returncode == 0
+    finish(c)
+    c.must("DELETE", "/canary")
     before = hits(1)
+    assert before == {"string": 1, "array": 1}, f"the upgrade alone gives {before}"
     assert c.cli("backup", f"{c.dir}/backup", "--dir", c.dir).returncode == 0
     for name in RULES:
         c.must("DELETE", f"/{name}-1"), c.must("DELETE", f"/_index_template/{name}")
@@ -33,6 +40,7 @@ def body(c):
     return after != before and f"in an index that a write creates, the hits were {before} before the backup, and are {after} after the restore"
 
 
+assert os.environ.get("VERSION_6"), "set VERSION_6 to the program of de33e19"
 cluster = Cluster(24300, "--memory", "1G")
-NEW, cluster.binary = cluster.binary, os.environ.get("PREVIOUS", cluster.binary)
+cluster.binary = os.path.abspath(os.environ["VERSION_6"])
 cluster.attack(body)
