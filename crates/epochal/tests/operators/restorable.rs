@@ -14,7 +14,7 @@ use std::path::Path;
 
 const HIGHEST_VERSION: u64 = i64::MAX as u64;
 const INDEXES: &[&str] = &["shop", "metrics", "é+%25&a=b", "...", ".a", "b", "c", "d", "e", "f", "g", "h"];
-const IDS: &[&str] = &["1", "2", "a/b\n\"\0\\", " ", "_doc", "😀"];
+pub const IDS: &[&str] = &["1", "2", "a/b\n\"\0\\", " ", "_doc", "😀"];
 /// Few, so that they meet: as a field and an object, or as a mapping's own words.
 const KEYS: &[&str] =
     &["a", "b", "a.b", "b.a.a", "dynamic", "properties", "type", "é \\\"", "_source", "\\ud83d\\ude00", RESERVED];
@@ -42,9 +42,9 @@ const TYPES: &[&str] =
     &["text", "keyword", "integer", "long", "float", "date", "boolean", "flat_object", "object", "nested"];
 
 /// Its method, its path below the index, and its body. Many are refused, which does not matter.
-type Request = (&'static str, String, String);
+pub type Request = (&'static str, String, String);
 
-fn encoded(name: &str) -> String {
+pub fn encoded(name: &str) -> String {
     utf8_percent_encode(name, NON_ALPHANUMERIC).to_string()
 }
 
@@ -100,7 +100,7 @@ fn nested(levels: usize) -> String {
 }
 
 /// Its path and its body.
-fn template() -> impl Strategy<Value = (String, String)> {
+pub fn template() -> impl Strategy<Value = (String, String)> {
     let levels = || prop_oneof![1..4_usize, 118..128_usize];
     let mappings = prop_oneof![
         mapping(),
@@ -132,7 +132,7 @@ fn creation() -> impl Strategy<Value = Request> {
     (settings, mappings).prop_map(|(a, b)| ("PUT", String::new(), format!(r#"{{"settings":{a},"mappings":{b}}}"#)))
 }
 
-fn request() -> impl Strategy<Value = Request> {
+pub fn request() -> impl Strategy<Value = Request> {
     let id = || select(IDS).prop_map(encoded);
     let options = prop_oneof![
         4 => Just(String::new()),
@@ -171,7 +171,7 @@ pub fn contents(client: &Client) -> BTreeMap<String, Value> {
     definitions.into_iter().map(describe).collect()
 }
 
-fn list_fields(prefix: &str, definition: &Value, fields: &mut Vec<String>) {
+pub fn list_fields(prefix: &str, definition: &Value, fields: &mut Vec<String>) {
     for (name, inner) in ["properties", "fields"].iter().filter_map(|key| definition[key].as_object()).flatten() {
         fields.push(format!("{prefix}{name}"));
         list_fields(&format!("{prefix}{name}."), inner, fields);

@@ -3,6 +3,7 @@
 mod closed;
 mod continuous;
 mod definitions;
+mod every_kind;
 mod java;
 mod s3;
 
