@@ -16,6 +16,7 @@ struct Trap {
     beginning: String,
     skipped: usize,
     sprung: Option<oneshot::Sender<HeldCall>>,
+    caller: Option<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -26,6 +27,7 @@ pub struct Bucket {
     dice: Arc<Mutex<fastrand::Rng>>,
     failures_in_1000: Arc<AtomicU32>,
     delay: Arc<Mutex<Duration>>,
+    max_objects: Arc<Mutex<Option<usize>>>,
     /// The node that calls it through this clone, and one whose calls all fail.
     caller: Option<usize>,
     cut_off: Arc<Mutex<Option<usize>>>,
@@ -36,8 +38,8 @@ impl Bucket {
 
     pub fn new(seed: u64) -> Bucket {
         let dice = Arc::new(fastrand::Rng::with_seed(seed).into());
-        let (files, trap, lost_listings, failures_in_1000, delay, cut_off) = Default::default();
-        Bucket { files, trap, lost_listings, dice, failures_in_1000, delay, caller: None, cut_off }
+        let (files, trap, lost_listings, failures_in_1000, delay, max_objects, cut_off) = Default::default();
+        Bucket { files, trap, lost_listings, dice, failures_in_1000, delay, max_objects, caller: None, cut_off }
     }
 
     pub fn seen_by(&self, node: usize) -> Bucket {
@@ -58,6 +60,11 @@ impl Bucket {
         *self.delay.lock() = delay;
     }
 
+    /// Has it take no file while it holds so many objects of snapshots.
+    pub fn limit_objects(&self, count: Option<usize>) {
+        *self.max_objects.lock() = count;
+    }
+
     /// Loses every other object.
     pub async fn damage(&self) {
         for object in self.paths("objects").await.iter().step_by(2) {
@@ -76,7 +83,8 @@ impl Bucket {
 
     /// The one that was written first.
     pub async fn first_object(&self) -> Path {
-        let all: Vec<_> = self.files().list(Some(&"objects".into())).try_collect().await.unwrap();
+        let mut all: Vec<_> = self.files().list(Some(&"objects".into())).try_collect().await.unwrap();
+        all.retain(|it| it.location.filename() != Some("anchor"));
         all.into_iter().min_by_key(|it| it.e_tag.clone().map(|number| (number.len(), number))).unwrap().location
     }
 
@@ -88,8 +96,17 @@ impl Bucket {
     /// Holds up a call whose method and path begin so, once so many have passed, until it is told to go on or to fail.
     pub fn trap(&self, beginning: &str, skipped: usize) -> oneshot::Receiver<HeldCall> {
         let (sprung, receiver) = oneshot::channel();
-        *self.trap.lock() = Some(Trap { beginning: beginning.into(), skipped, sprung: Some(sprung) });
+        *self.trap.lock() = Some(Trap { beginning: beginning.into(), skipped, sprung: Some(sprung), caller: None });
         receiver
+    }
+
+    /// Whose call the trap has caught.
+    pub fn trapped(&self) -> Option<usize> {
+        self.trap.lock().as_ref()?.caller
+    }
+
+    pub fn below(&self, end: usize) -> usize {
+        self.dice.lock().usize(..end)
     }
 
     pub fn disarm(&self) {
@@ -119,7 +136,7 @@ impl Bucket {
     async fn call<T>(&self, line: String, call: impl Future<Output = Result<T>>) -> Result<T> {
         let spring = |trap: &mut Trap| match trap.skipped.checked_sub(1) {
             Some(left) => (trap.skipped = left, None).1,
-            None => trap.sprung.take(),
+            None => trap.sprung.take().inspect(|_| trap.caller = self.caller),
         };
         let sprung = self.trap.lock().as_mut().filter(|trap| line.starts_with(&trap.beginning)).and_then(spring);
         if let Some(sprung) = sprung {
@@ -145,6 +162,12 @@ impl std::fmt::Display for Bucket {
 #[async_trait]
 impl ObjectStore for Bucket {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let max_objects = *self.max_objects.lock();
+        if let Some(max) = max_objects
+            && self.paths("objects").await.len() >= max
+        {
+            return Err(Error::Generic { store: Bucket::NAME, source: "it is full".into() });
+        }
         self.call(format!("PUT {path}"), async { self.files().put_opts(path, payload, options).await }).await
     }
 

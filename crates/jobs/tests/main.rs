@@ -7,5 +7,6 @@ mod live;
 mod new_fields;
 mod retries;
 mod rig;
+mod s3;
 mod sellers;
 mod snapshots;

@@ -1,6 +1,7 @@
 //! Gives each simulated gateway a runner of jobs and a bucket, sends it requests as the server would, and harms the nodes.
 
 use crate::bucket::Bucket;
+use crate::s3;
 use epochal_api::reply::Reply;
 use epochal_api::request::{Deadline, Request};
 use epochal_api::route::route;
@@ -29,6 +30,8 @@ const LIMIT: Duration = Duration::from_secs(900);
 pub struct Rig<'a> {
     pub cluster: &'a Cluster,
     pub bucket: Bucket,
+    /// The number by which the bucket knows node 0.
+    pub first_caller: usize,
     /// A gateway that clients do not choose, as it would not answer.
     pub shunned: Cell<Option<usize>>,
     /// Each with a channel that closes when its process dies.
@@ -47,26 +50,34 @@ pub fn for_seeds_within(limit: Duration, usual: u64, shape: impl Fn() -> Shape, 
     for seed in 0..std::env::var("SEEDS").map_or(usual, |count| count.parse().unwrap()) {
         Simulation::run(seed, shape(), async |simulation| {
             let offset: u64 = std::env::var("SEED_OFFSET").map_or(0, |offset| offset.parse().unwrap());
-            let dice = fastrand::Rng::with_seed(seed + offset).into();
-            let (cluster, bucket) = (&simulation.cluster, Bucket::new(seed + offset));
-            let rig = Rig {
-                cluster,
-                bucket,
-                shunned: Cell::new(None),
-                runners: Default::default(),
-                dice,
-                keys_made: Cell::new(0),
-            };
-            tokio::select! {
-                biased;
-                never = rig.start_runners() => match never {},
-                told = timeout(limit, story(&rig)) => told.expect("the story ends"),
-            }
+            let rig = Rig::new(&simulation.cluster, Bucket::new(seed + offset), seed + offset, 0);
+            timeout(limit, rig.play(&story)).await.expect("the story ends");
         });
     }
 }
 
 impl Rig<'_> {
+    fn new(cluster: &Cluster, bucket: Bucket, seed: u64, first_caller: usize) -> Rig<'_> {
+        let (shunned, runners, keys_made) = Default::default();
+        Rig { cluster, bucket, first_caller, shunned, runners, dice: fastrand::Rng::with_seed(seed).into(), keys_made }
+    }
+
+    async fn play(&self, story: impl AsyncFnOnce(&Rig)) {
+        tokio::select! {
+            biased;
+            never = self.start_runners() => match never {},
+            () = story(self) => {}
+        }
+    }
+
+    /// Plays a story on a second cluster, which has the same bucket.
+    pub async fn with_neighbour(&self, story: impl AsyncFnOnce(&Rig)) {
+        let (seed, first_caller) = (self.dice.borrow_mut().u64(..), self.cluster.shape.nodes().end);
+        let play =
+            async |cluster: &Cluster| Rig::new(cluster, self.bucket.clone(), seed, first_caller).play(story).await;
+        self.cluster.with_neighbour(play).await;
+    }
+
     pub fn below(&self, end: usize) -> usize {
         self.dice.borrow_mut().usize(..end)
     }
@@ -83,7 +94,10 @@ impl Rig<'_> {
             for node in self.cluster.shape.gateways().into_iter().filter(|it| !self.runners.borrow().contains_key(it)) {
                 let mut jobs = None;
                 let life = self.cluster.run_on(node, |gateway| {
-                    let open_buckets = [(Bucket::NAME.into(), Arc::new(self.bucket.seen_by(node)) as _)].into();
+                    let bucket = self.bucket.seen_by(self.first_caller + node);
+                    let open_buckets =
+                        [(s3::NAME.into(), s3::client_of(bucket.clone())), (Bucket::NAME.into(), Arc::new(bucket))]
+                            .into();
                     jobs =
                         Some(Snapshots::start(Jobs::start(&gateway), Settings { open_buckets, ..Settings::default() }));
                     pending()

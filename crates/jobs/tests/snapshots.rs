@@ -1,5 +1,6 @@
 //! Snapshots, a continuous backup and restores, while sellers edit, nodes and the store fail, and the cluster changes.
 
+mod chaos;
 mod global_state;
 mod history;
 mod stops;
@@ -23,24 +24,56 @@ fn shape_at_version_8() -> Shape {
     shape().of_build(Supported { newest: ClusterVersion::V8, ..Supported::BUILD })
 }
 
+/// The definition of a repository in the bucket.
+fn vault(mut settings: Json) -> Json {
+    settings["bucket"] = Bucket::NAME.into();
+    json!({"type": "s3", "settings": settings})
+}
+
 async fn add_vault(rig: &Rig<'_>) {
-    let settings = json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "30s"});
-    rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+    rig.must("PUT /_snapshot/vault", vault(json!({"continuous": true, "snapshot_interval": "30s"}))).await;
     await_coverage(rig, 0).await;
 }
 
 /// With no second snapshot before the story's end.
 async fn add_hourly_vault(rig: &Rig<'_>) {
-    let settings = json!({"bucket": Bucket::NAME, "continuous": true});
-    rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+    rig.must("PUT /_snapshot/vault", vault(json!({"continuous": true}))).await;
     await_coverage(rig, 0).await;
 }
 
 /// The same, so that this gateway runs the backup.
 async fn add_vault_at_gateway_0(rig: &Rig<'_>) {
-    let definition = json!({"type": "s3", "settings": {"bucket": Bucket::NAME, "continuous": true}});
-    rig.send(0, "PUT /_snapshot/vault", None, &definition.to_string()).await.unwrap();
+    rig.send(0, "PUT /_snapshot/vault", None, &vault(json!({"continuous": true})).to_string()).await.unwrap();
     await_coverage(rig, 0).await;
+}
+
+/// Plays a story on a cluster whose `shop` has three documents and an hourly backup.
+fn with_backup(story: impl AsyncFn(&Rig)) {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 3).await;
+        add_hourly_vault(rig).await;
+        story(rig).await;
+        remove_vault(rig).await;
+    });
+}
+
+/// The same, with a repository that is empty.
+fn with_plain_vault(story: impl AsyncFn(&Rig)) {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 3).await;
+        add_plain_vault(rig).await;
+        story(rig).await;
+    });
+}
+
+fn as_copy() -> Json {
+    json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"})
+}
+
+/// Waits until the present epoch is listed, be there gaps before it or not.
+async fn await_listing(rig: &Rig<'_>) {
+    let last = rig.contents("shop").await.0;
+    rig.until("the backup goes on", async || is_listed(rig, last).await).await;
 }
 
 async fn is_listed(rig: &Rig<'_>, epoch: u64) -> bool {
@@ -55,6 +88,10 @@ async fn is_listed(rig: &Rig<'_>, epoch: u64) -> bool {
 /// Nobody resumes a task once the story has ended.
 async fn remove_vault(rig: &Rig<'_>) {
     rig.insist("DELETE /_snapshot/vault", "").await;
+    await_no_task(rig).await;
+}
+
+async fn await_no_task(rig: &Rig<'_>) {
     rig.until("no task runs", async || rig.get("/_tasks").await == json!({"nodes": {}})).await;
 }
 
@@ -78,7 +115,7 @@ async fn run(rig: &Rig<'_>, line: &str, body: Json) -> Option<Json> {
 
 /// Restores a snapshot or an epoch under another name, and watches that no part of it shows before the whole.
 async fn restore(rig: &Rig<'_>, from: Result<&str, u64>) -> Option<(u64, Contents)> {
-    let mut body = json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"});
+    let mut body = as_copy();
     let snapshot =
         from.map(|name| format!("/{name}")).map_err(|epoch| body["epoch"] = epoch.into()).unwrap_or_default();
     let (line, has_ended) = (format!("POST /_snapshot/vault{snapshot}/_restore"), Cell::new(false));
@@ -199,7 +236,7 @@ fn changes_that_are_saved_are_kept_only_for_an_index_that_has_a_feed() {
 }
 
 async fn add_plain_vault(rig: &Rig<'_>) {
-    rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": {"bucket": Bucket::NAME}})).await;
+    rig.must("PUT /_snapshot/vault", vault(json!({}))).await;
 }
 
 /// Gives how many bytes of documents it has added.

@@ -1,7 +1,7 @@
 //! Finds what a repository's logs can restore, without reading all of their segments.
 
 use crate::format::*;
-use crate::store::{AT_ONCE, Store};
+use crate::store::{AT_ONCE, Store, Streams};
 use epochal_dsl::failure::Result;
 use epochal_model::Epoch;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,6 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_WITHOUT_SERIES: usize = 1000;
 /// Such a segment was held up if it came so many milliseconds after the last, which is longer than an idle log waits.
 const LONGEST_USUAL_SEGMENT: Time = 7000;
+
+/// Only reading a segment shows damage. That is done for so many at the end of a stream, which is more than an hour's.
+const MAX_READ_THROUGH: usize = 4000;
 
 /// A part of a stream that has no hole, and has a snapshot to go on from.
 pub struct Coverage {
@@ -35,22 +38,37 @@ pub struct Range {
 }
 
 impl Coverage {
-    /// The oldest first.
+    /// The oldest first. It reads few segments, so it finds those that are missing, but seldom one that is damaged.
     pub async fn all(store: &Store, manifests: &[Manifest]) -> Result<Vec<Coverage>> {
+        Coverage::find(store, manifests, store.streams().await?, 0).await
+    }
+
+    /// The same, for what a client is told. It reads each of the latest segments.
+    pub async fn checked(store: &Store, manifests: &[Manifest], streams: Streams) -> Result<Vec<Coverage>> {
+        Coverage::find(store, manifests, streams, MAX_READ_THROUGH).await
+    }
+
+    async fn find(store: &Store, manifests: &[Manifest], streams: Streams, tail: usize) -> Result<Vec<Coverage>> {
         let mut all = Vec::new();
-        for (stream, mut afters) in store.streams().await? {
+        for (stream, mut afters) in streams {
             let is_base = |it: &&Manifest| it.head.is_base_of(&stream) && afters[0] <= it.head.epoch;
             let mut bases = Vec::from_iter(manifests.iter().filter(is_base));
             bases.sort_by_key(|it| it.head.epoch);
             let Some(oldest) = bases.first() else { continue };
             let newest = afters[afters.len() - 1];
             afters.drain(..afters.partition_point(|&after| after < oldest.head.epoch).saturating_sub(1));
-            let samples = sample(store, &stream, &mut afters).await?;
+            let samples = sample(store, &stream, &mut afters, tail).await?;
             let is_unbroken = |(place, one): &(usize, Segment), (next, other): &(usize, Segment)| {
                 place + 1 < *next || one.epoch == other.after
             };
-            for part in samples.chunk_by(is_unbroken) {
-                let ((first, _), (end, last)) = (&part[0], &part[part.len() - 1]);
+            for mut part in samples.chunk_by(is_unbroken) {
+                // A segment that has reached the store without its objects gets no successor.
+                while let Some(((_, last), rest)) = part.split_last().filter(|_| tail > 0)
+                    && !store.has_all(last.objects()).await?
+                {
+                    part = rest;
+                }
+                let Some(((first, _), (end, last))) = part.first().zip(part.last()) else { continue };
                 let within = bases.iter().filter(|it| (afters[*first]..=last.epoch).contains(&it.head.epoch));
                 let bases = Vec::from_iter(within.copied().cloned());
                 if let Some(oldest) = bases.first() {
@@ -65,12 +83,13 @@ impl Coverage {
     }
 }
 
-/// Reads the first segment and the last, and by halving, both neighbours wherever a series ends. Gives each with its place.
-/// Those that turn out to be missing or damaged are taken out of `afters`.
-async fn sample(store: &Store, stream: &str, afters: &mut Vec<Epoch>) -> Result<Vec<(usize, Segment)>> {
+/// Reads the first segment, the last and a `tail` of so many before that, and by halving, both neighbours wherever a series ends.
+/// Gives each with its place. Those that turn out to be missing or damaged are taken out of `afters`.
+async fn sample(store: &Store, stream: &str, afters: &mut Vec<Epoch>, tail: usize) -> Result<Vec<(usize, Segment)>> {
     let mut known = BTreeMap::<usize, Segment>::new();
     loop {
-        let ends = afters.len().checked_sub(1).into_iter().flat_map(|last| [0, last]);
+        let ends =
+            afters.len().checked_sub(1).into_iter().flat_map(|last| (last.saturating_sub(tail)..=last).chain([0]));
         let mut wanted = BTreeSet::from_iter(ends.filter(|end| !known.contains_key(end)));
         for ((&place, one), (&next, other)) in known.iter().zip(known.iter().skip(1)) {
             let is_settled = match [one, other].map(|it| it.interior.as_ref().map(|it| it.series)) {

@@ -10,7 +10,7 @@ use crate::format::*;
 use crate::moved::{self, Balance};
 use crate::repository::{Repository, check_name, names_in};
 use crate::store::{Store, fault, is_damage};
-use crate::{Settings, alarm, continuous};
+use crate::{Settings, alarm, continuous, delete};
 use bytes::Bytes;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
@@ -219,8 +219,18 @@ impl Job for Create {
             if let Ok(end) = self.find_manifest(&store, progress).await {
                 return Ok(Some(end));
             }
-            store.delete(&anchor_path(&self.name, &progress.uuid)).await?;
-            store.replace_root(&path, &Begun { parent: None, failure: Some(reason.clone()), ..begun }).await?;
+            store.delete_anchors(&self.name, &progress.uuid).await?;
+            let failed = Begun { parent: None, failure: Some(reason.clone()), ..begun };
+            // A full store takes no file until this snapshot's objects are gone.
+            let is_noted = store.replace_root(&path, &failed).await.is_ok();
+            if !is_noted {
+                store.delete(&path).await?;
+            }
+            // If this fails, the next sweep sees to it.
+            let _ = delete::sweep(step, &store).await;
+            if !is_noted {
+                store.replace_root(&path, &failed).await?;
+            }
             return Ok(Some(self.failed(progress)));
         }
         let width = progress.partitions.len();
@@ -298,7 +308,9 @@ impl Create {
         } else if manifest.head.is_anchored {
             store.create_root(&copy_path(&self.name, &progress.uuid), &manifest).await?;
         }
-        if !(store.is_kept(&manifest.head).await? && store.has(&manifest.definitions).await?) {
+        // If the store has been rolled back since `gather`, and lacks any of its objects, it lacks the last.
+        let ends = [manifest.definitions.clone()].into_iter().chain(progress.last_list.clone());
+        if !(store.is_kept(&manifest.head).await? && store.has_all(ends).await?) {
             store.delete_snapshot(&self.name, Some(&progress.uuid)).await?;
             return Err(deleted());
         }
@@ -401,10 +413,10 @@ async fn announce(store: &Store, head: Head, pin: Pin, indexes: &[(IndexId, Opti
     let shared = |it: &Manifest| indexes.iter().filter(|(id, _)| it.indexes.contains_key(id)).count();
     let manifests = store.roots().await?.manifests.into_iter();
     let parent = manifests.filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
-    let anchor = head.is_anchored.then(|| anchor_path(&head.name, &head.uuid));
+    let anchors = head.is_anchored.then(|| anchor_paths(&head.name, &head.uuid));
     let (path, mut begun) = (begun_path(&head.name, &head.uuid), Begun { head, parent, failure: None, pin: Some(pin) });
     store.replace_root(&path, &begun).await?;
-    if let Some(anchor) = anchor {
+    for anchor in anchors.into_iter().flatten() {
         store.replace_root(&anchor, &json!({})).await?;
     }
     // Only a parent that is still there now is sure to have been spared by every sweep.
@@ -603,12 +615,17 @@ fn documents_in(list: &List) -> u64 {
     list.spans.iter().flat_map(|span| &span.pieces).map(|piece| piece.documents).sum()
 }
 
-/// Reads the lists back, and checks them against the groups' counts.
+/// Reads the lists back, and checks them against the groups' counts and the objects that the store has.
 async fn gather(store: &Store, head: Head, progress: &Progress) -> Result<Manifest> {
     let mut indexes = BTreeMap::from_iter(progress.indexes.iter().map(|&(id, _)| (id, Contents::default())));
     let (mut next, mut bytes) = (progress.last_list.clone(), 0);
+    let present = BTreeSet::from_iter(store.list(&folder(&progress.uuid)).await?.into_iter().map(|it| it.path));
+    let is_lost = |it: &&Piece| writer_of(&it.object) == Some(&progress.uuid) && !present.contains(&it.object);
     while let Some(object) = next {
         let list: List = store.json(&object).await?;
+        if let Some(lost) = list.spans.iter().flat_map(|span| &span.pieces).find(is_lost) {
+            return Err(store.damaged(&lost.object, "is missing"));
+        }
         let contents = indexes.entry(list.index).or_default();
         contents.documents += documents_in(&list);
         bytes += list.spans.iter().flat_map(|span| &span.pieces).map(|piece| piece.bytes).sum::<u64>();

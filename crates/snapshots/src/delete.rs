@@ -8,7 +8,7 @@ use crate::endpoints::{choose_snapshots, running_tasks};
 use crate::format::*;
 use crate::repository::{Repository, names_in};
 use crate::store::{AT_ONCE, Store};
-use crate::{Settings, alarm, retention};
+use crate::{Settings, alarm, restore, retention};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
@@ -66,6 +66,12 @@ impl Job for Delete {
             snapshots
                 .extend(all.into_iter().filter(|it| chosen.contains(&it.0)).map(|(name, uuid)| (name, Some(uuid))));
             snapshots.extend(roots.damaged_names().filter(|it| chosen.contains(*it)).map(|name| (name.into(), None)));
+            let tasks = running_tasks(step.gateway(), step.time_left()).await?;
+            let is_read = |uuid: &String| tasks.values().any(|task| restore::reads_snapshot(task, uuid));
+            if let Some((name, _)) = snapshots.iter().find(|(_, uuid)| uuid.as_ref().is_some_and(is_read)) {
+                let reason = format!("[{}:{name}] cannot be deleted while it is being restored", self.repository);
+                return Err(Failure::new(503, "concurrent_snapshot_execution_exception", reason));
+            }
         }
         Ok(Stage::Running(Doomed { repository, snapshots }))
     }
@@ -107,8 +113,9 @@ pub fn description(repository: &str, names: Option<&str>) -> String {
 }
 
 /// Gives how many objects it has deleted, and their bytes.
-async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
+pub async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
     let mut objects = store.list("objects").await?;
+    let spares = Vec::from_iter(objects.iter().filter_map(|it| anchored_by(&it.path)).map(String::from));
     objects.retain(|it| writer_of(&it.path).is_some());
     let writer = |path: &str| writer_of(path).unwrap_or_default().to_owned();
     let mut last_written = BTreeMap::<_, Time>::new();
@@ -139,6 +146,7 @@ async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
     }
     let uuids = BTreeSet::from_iter(roots.heads().map(|it| &it.uuid));
     let loose = roots.anchors.iter().filter(|it| !uuids.contains(&it.1)).map(|(name, uuid)| anchor_path(name, uuid));
+    let loose = loose.chain(spares.iter().filter(|uuid| !uuids.contains(uuid)).map(|uuid| spare_anchor_path(uuid)));
     let remains = Vec::from_iter(loose.chain(roots.remains.iter().cloned()));
     store.delete_all(remains).await?;
 

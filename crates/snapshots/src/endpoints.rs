@@ -265,7 +265,7 @@ impl Snapshots {
                 repository.is_continuous.then_some("it has no task, and the gateways are trying to start one").into()
             }
         };
-        let all = Coverage::all(&store, &store.roots().await?.manifests).await?;
+        let all = Coverage::checked(&store, &store.roots().await?.manifests, store.streams().await?).await?;
         let covered = Vec::from_iter(all.iter().flat_map(|it| &it.ranges).map(Range::to_json));
         Ok(Reply::ok(&json!({"running": task.is_some(), "error": error, "covered": covered})))
     }
@@ -354,7 +354,8 @@ pub fn headers_of_a_restore() -> HeaderMap {
 pub async fn call(job: Request<'_>, more: &dyn MoreEndpoints, method: &str, url: &str, body: &Json) -> Result<()> {
     let line: Option<(Method, Uri)> = method.parse().ok().zip(url.parse().ok());
     let (method, uri) = line.ok_or_else(Failure::panic)?;
-    let headers = headers_of_a_restore();
+    let mut headers = headers_of_a_restore();
+    headers.extend(job.headers.clone());
     let (params, account) = (Params::parse(uri.query().unwrap_or_default())?, job.account.part());
     let (body, warnings) = (body.to_string().into(), Default::default());
     let request = Request {

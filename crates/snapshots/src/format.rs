@@ -8,6 +8,7 @@
 //! | `anchors/NAME.UUID` | A snapshot's [anchor](crate::roots), from its beginning to its deletion |
 //! | `anchors/NAME.UUID.json` | A copy of its manifest |
 //! | `objects/UUID/SHA256` | What the snapshot of that UUID has added: documents, [`List`]s and its [`Definitions`] |
+//! | `objects/UUID/anchor` | A spare of that snapshot's anchor |
 //! | `log/STREAM/EPOCH` | The [`Segment`] of a continuous backup that follows this epoch. It too is written last |
 //! | `changes/STREAM/EPOCH/SHA256` | Its changes, and its [`Replaced`] definitions |
 //! | `changes/STREAM/definitions/SHA256` | [`Definitions`] that segments share |
@@ -175,6 +176,14 @@ pub struct Segment {
     pub interior: Option<Interior>,
 }
 
+impl Segment {
+    /// All that it names.
+    pub fn objects(&self) -> Vec<Object> {
+        let replaced = self.interior.iter().flat_map(|it| &it.replaced);
+        self.changes.iter().map(|it| &it.object).chain(replaced).chain([&self.definitions]).cloned().collect()
+    }
+}
+
 /// What is known of the epochs between a segment's ends.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Interior {
@@ -300,6 +309,20 @@ pub fn begun_path(name: &str, uuid: &str) -> String {
 
 pub fn anchor_path(name: &str, uuid: &str) -> String {
     format!("anchors/{name}.{uuid}")
+}
+
+pub fn spare_anchor_path(uuid: &str) -> String {
+    format!("objects/{uuid}/anchor")
+}
+
+/// In the order in which they are written, and deleted.
+pub fn anchor_paths(name: &str, uuid: &str) -> [String; 2] {
+    [spare_anchor_path(uuid), anchor_path(name, uuid)]
+}
+
+/// The UUID in the path of a spare anchor. Any other file has none.
+pub fn anchored_by(path: &str) -> Option<&str> {
+    path.strip_prefix("objects/")?.strip_suffix("/anchor").filter(|uuid| is_hex(uuid, UUID_DIGITS))
 }
 
 pub fn copy_path(name: &str, uuid: &str) -> String {

@@ -44,7 +44,10 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
         let bases = Vec::from_iter(bases.map(|it| &it.head.uuid));
         // A stream that no job here is writing may be that of a copy of this cluster, so it goes only as a whole.
         let count = match (running.contains(&stream), bases.contains(&&kept.uuid)) {
-            (true, true) => afters.partition_point(|&after| after <= kept.epoch).saturating_sub(1),
+            // The job looks for its last two segments.
+            (true, true) => {
+                afters.partition_point(|&after| after <= kept.epoch).min(afters.len() - 1).saturating_sub(1)
+            }
             (false, false) if last_time(store, &stream, &afters).await? < Some(kept.started) => afters.len(),
             _ => {
                 spared.extend(bases);

@@ -6,6 +6,8 @@
 //! - Its *anchor* is written once, before any other gateway can run its job, and is the first file to be deleted. Without
 //!   it a manifest does not count, so a late write brings no snapshot back.
 //! - A *copy* of its manifest stands in for the original, so a late deletion takes no newer snapshot of the same name.
+//!
+//! A *spare* of the anchor lies among the snapshot's objects, and either will do. So no lost file or folder passes for a deletion.
 
 use crate::format::*;
 use crate::store::{AT_ONCE, Store, fault, is_damage};
@@ -93,7 +95,7 @@ impl Store {
         for path in paths {
             if let Some(copied) = path.strip_prefix("anchors/").and_then(|it| name_and_uuid(it.strip_suffix(".json")?))
                 && !roots.anchors.contains(&copied)
-                && !self.has(&anchor_path(&copied.0, &copied.1)).await?
+                && !self.is_anchored(&copied.0, &copied.1).await?
             {
                 roots.remains.push(path.clone());
             }
@@ -109,9 +111,23 @@ impl Store {
         })
     }
 
-    /// Whether it has its anchor, if it ever had one.
+    /// Whether it has its anchor or the spare, if it ever had them.
     pub async fn is_kept(&self, head: &Head) -> Result<bool> {
-        Ok(!head.is_anchored || self.has(&anchor_path(&head.name, &head.uuid)).await?)
+        Ok(!head.is_anchored || self.is_anchored(&head.name, &head.uuid).await?)
+    }
+
+    async fn is_anchored(&self, name: &str, uuid: &str) -> Result<bool> {
+        Ok(self.has(&anchor_path(name, uuid)).await? || self.has(&spare_anchor_path(uuid)).await?)
+    }
+
+    pub async fn delete_anchors(&self, name: &str, uuid: &str) -> Result<()> {
+        for path in anchor_paths(name, uuid) {
+            self.delete(&path).await?;
+        }
+        if self.is_anchored(name, uuid).await? {
+            return Err(fault(&self.name, format!("still has the snapshot [{name}], so it may have been away")));
+        }
+        Ok(())
     }
 
     /// That of the snapshot which has a name.
@@ -148,7 +164,8 @@ impl Store {
     /// One that is running stops when it finds that. Without a UUID, only a damaged manifest is deleted.
     pub async fn delete_snapshot(&self, name: &str, uuid: Option<&str>) -> Result<()> {
         if let Some(uuid) = uuid {
-            for path in [anchor_path(name, uuid), begun_path(name, uuid), copy_path(name, uuid)] {
+            self.delete_anchors(name, uuid).await?;
+            for path in [begun_path(name, uuid), copy_path(name, uuid)] {
                 self.delete(&path).await?;
             }
         }

@@ -8,8 +8,9 @@ use hyper::{Method, StatusCode};
 use object_store::client::{HttpError, HttpRequest, HttpResponse, HttpService};
 use serde::Deserialize;
 
+/// Goes between `object_store` and what carries its requests, which in the simulator is no network.
 #[derive(Debug)]
-pub struct CheckedClient(pub reqwest::Client);
+pub struct CheckedClient<S>(pub S);
 
 /// By the name of its outermost element.
 #[derive(Deserialize)]
@@ -20,7 +21,7 @@ enum Xml {
 }
 
 #[async_trait]
-impl HttpService for CheckedClient {
+impl<S: HttpService> HttpService for CheckedClient<S> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let method = request.method().clone();
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));

@@ -2,7 +2,7 @@
 
 use crate::format::*;
 use crate::history::Replacements;
-use crate::store::{Store, sha256};
+use crate::store::{Store, fault, sha256};
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
@@ -37,6 +37,9 @@ pub struct End {
 pub struct Last {
     /// The epoch that the segment follows.
     after: Option<Epoch>,
+    /// The same of the segment before it, until both have been seen in the store together.
+    #[serde(default)]
+    previous: Option<Epoch>,
     /// All that was acknowledged by this time is saved.
     pub looked: Time,
     /// How far the wall clock was then ahead of log time.
@@ -115,6 +118,14 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         Some(after) => store.sound_segment(stream, after).await?,
         None => None,
     };
+    let with_previous = |segment: &Segment, previous: Option<Epoch>| {
+        segment.objects().into_iter().chain(previous.map(|after| segment_path(stream, after)))
+    };
+    // It may have been on its way to the store while that was rolled back.
+    let previous = match previous {
+        Some(segment) if store.has_all(with_previous(&segment, end.last.previous)).await? => Some(segment),
+        _ => None,
+    };
     let looked = store.now();
     let survey = Survey::take(step, after).await?;
     let (epoch, now) = (survey.epoch, store.now());
@@ -161,7 +172,7 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
     // Log time never runs fast, so with this lead no epoch seems earlier than it was.
     let lead = survey.times.iter().flatten().last().map(|(_, newest)| now - newest.0 as Time);
     if is_quiet && time < end.time + BETWEEN_EMPTY_SEGMENTS {
-        return Ok(Outcome::EndsAt(End { last: Last { looked, lead, ..end.last }, ..end }));
+        return Ok(Outcome::EndsAt(End { last: Last { previous: None, looked, lead, ..end.last }, ..end }));
     }
     let definitions = match known.filter(|_| previous.is_some()) {
         Some(object) => object.clone(),
@@ -191,8 +202,10 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
     let interior =
         Some(Interior { series, is_exact, lacks_changes, replaced, times, untimed, realiased: survey.realiased });
     let segment = Segment { after, epoch, time, definitions, changes, interior };
-    if store.create_root(&path, &segment).await? {
-        let last = Last { after: Some(after), looked, lead };
+    if !store.has_all(with_previous(&segment, end.last.after)).await? {
+        return Err(fault(&store.name, "has lost files that were just written"));
+    } else if store.create_root(&path, &segment).await? {
+        let last = Last { after: Some(after), previous: end.last.after, looked, lead };
         return Ok(Outcome::EndsAt(End { epoch, time, definitions: Some((hash, segment.definitions)), last }));
     }
     // An earlier try may have written it, with another end.
@@ -206,7 +219,8 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
 
 impl End {
     fn of_another_run(&self, segment: &Segment) -> End {
-        let last = Last { after: Some(segment.after), looked: segment.time, lead: self.last.lead };
+        let last =
+            Last { after: Some(segment.after), previous: self.last.after, looked: segment.time, lead: self.last.lead };
         let definitions = self.definitions.clone().filter(|(_, object)| *object == segment.definitions);
         End { epoch: segment.epoch, time: segment.time, definitions, last }
     }

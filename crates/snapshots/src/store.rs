@@ -1,7 +1,8 @@
 //! Reads and writes a repository's files. Nothing is given out before its hash has been checked.
 //!
 //! A folder may be unmounted, or a bucket replaced, between any two calls. So a file counts as written or as missing, and a
-//! listing as whole, only if `repository.json` has the store's *identity* afterwards.
+//! listing as whole, only if `repository.json` has the store's *identity* afterwards. The store may have come back just
+//! before that was read, so a file that was missing, or a new root, is then looked for once more.
 
 use crate::format::{FORMAT, Object, Segment, Time, segment_path};
 use bytes::Bytes;
@@ -52,6 +53,9 @@ struct Mark {
     #[serde(default)]
     identity: u64,
 }
+
+/// The streams of a log, each with the epochs that its segments follow, ascending.
+pub type Streams = BTreeMap<String, Vec<Epoch>>;
 
 /// An entry of a listing.
 pub struct File {
@@ -118,9 +122,22 @@ impl Store {
 
     async fn get(&self, path: &str) -> Result<Option<Bytes>> {
         match self.download(path).await? {
+            None => self.check_identity().await?,
+            found => return Ok(found),
+        }
+        match self.download(path).await? {
             None => self.check_identity().await.map(|()| None),
             found => Ok(found),
         }
+    }
+
+    /// It downloads none of them, unless one seems to be missing.
+    pub async fn has_all(&self, paths: impl IntoIterator<Item = String>) -> Result<bool> {
+        let has = |path: String| async move {
+            let is_seen = self.call("finding", &path, self.files.head(&self.path(&path)?)).await.is_ok();
+            Ok(is_seen || self.has(&path).await?)
+        };
+        stream::iter(paths).map(has).buffer_unordered(AT_ONCE).try_all(std::future::ready).await
     }
 
     /// Gives false only if it may not replace a file, and there is one.
@@ -247,7 +264,11 @@ impl Store {
 
     /// Tells whether it was written, which it is not if there is such a file.
     pub async fn create_root(&self, path: &str, value: &impl Serialize) -> Result<bool> {
-        self.put(path, seal(value), PutMode::Create).await
+        let is_written = self.put(path, seal(value), PutMode::Create).await?;
+        if is_written && !self.has_all([path.into()]).await? {
+            return Err(fault(&self.name, format!("[{path}] has just been written, and is gone")));
+        }
+        Ok(is_written)
     }
 
     pub async fn replace_root(&self, path: &str, value: &impl Serialize) -> Result<()> {
@@ -269,9 +290,8 @@ impl Store {
         epochal_json::from_str(envelope.body.get()).map_err(|error| self.damaged(path, error))
     }
 
-    /// The streams of its log, each with the epochs that its segments follow, ascending.
-    pub async fn streams(&self) -> Result<BTreeMap<String, Vec<Epoch>>> {
-        let mut streams = BTreeMap::<_, Vec<_>>::new();
+    pub async fn streams(&self) -> Result<Streams> {
+        let mut streams = Streams::new();
         for file in self.list("log").await? {
             if let ["log", stream, after] = Vec::from_iter(file.path.split('/'))[..] {
                 streams.entry(stream.to_owned()).or_default().extend(after.parse().ok().map(Epoch));

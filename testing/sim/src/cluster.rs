@@ -24,6 +24,8 @@ const CONVALESCENCE: Duration = Duration::from_secs(4);
 const RECOVERY: Duration = Duration::from_secs(30);
 /// A member that keeps moving comes back to its first address after so many.
 const ADDRESSES: u16 = 3;
+/// How the names of a second cluster's machines begin.
+pub(crate) const NEIGHBOURS: &str = "other-";
 
 /// A fault that lasts until it is lifted.
 #[derive(Clone, Debug, PartialEq)]
@@ -128,6 +130,23 @@ impl Cluster {
             cluster.harm(node);
         }
         cluster
+    }
+
+    /// Founds another cluster of this shape on machines of its own, and plays a script on it. Nothing checks its history, and
+    /// neither cluster's links may be cut meanwhile.
+    pub async fn with_neighbour(&self, script: impl AsyncFnOnce(&Cluster)) {
+        let mut shape = self.shape.clone();
+        for member in &mut shape.members {
+            member.name.insert_str(0, NEIGHBOURS);
+            member.address.insert_str(0, NEIGHBOURS);
+        }
+        let neighbour = Cluster::found(&self.world, shape);
+        tokio::select! {
+            biased;
+            () = async { neighbour.await_serving().await; script(&neighbour).await } => {}
+            never = neighbour.supervise() => match never {},
+        }
+        neighbour.machines.iter().for_each(Machine::kill);
     }
 
     fn boot(&self, node: usize) {

@@ -12,8 +12,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{fmt, io};
 use tracing::subscriber::DefaultGuard;
+use tracing_subscriber::fmt::{FormattedFields, format::DefaultFields};
 use tracing_subscriber::fmt::{format::Writer, time::FormatTime, writer::BoxMakeWriter};
 use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::registry::{LookupSpan, Registry};
 
 /// Makes [`Landmark`] from the events of nodes, and from what the simulator itself does. An event that is left out
 /// does not compile.
@@ -257,7 +259,7 @@ impl Observer {
         }
         match event {
             Event::VersionSet(version) => self.note_version(ClusterVersion(version)),
-            Event::Sealed { epoch, time } => self.note_seal(Epoch(epoch), LogTime(time)),
+            Event::Sealed { epoch, time } if !is_on_a_neighbour() => self.note_seal(Epoch(epoch), LogTime(time)),
             Event::Reissued { index, epoch, seq, id } if index == MAIN_INDEX => {
                 self.reissues.lock().insert(Reissue { epoch: Epoch(epoch), seq, id: id.into() });
             }
@@ -281,6 +283,15 @@ impl Observer {
         let first = *self.seals.lock().entry(epoch).or_insert(Seal { epoch, time, at: self.world.elapsed() });
         assert_eq!(first.time, time, "members differ about the time of epoch {epoch}");
     }
+}
+
+/// Whether the code that is running is a [neighbour's](crate::Cluster::with_neighbour). Only its span names its machine.
+fn is_on_a_neighbour() -> bool {
+    let found = tracing::Span::current().with_subscriber(|(id, subscriber)| {
+        let machine = subscriber.downcast_ref::<Registry>()?.span(id)?.scope().last()?;
+        Some(machine.extensions().get::<FormattedFields<DefaultFields>>()?.contains(crate::cluster::NEIGHBOURS))
+    });
+    found == Some(Some(true))
 }
 
 struct SimulatedTime(World);

@@ -4,7 +4,7 @@ use super::*;
 use epochal_sim::Condition;
 
 /// All that a restore must bring back, with an epoch that has it.
-async fn everything(rig: &Rig<'_>) -> (u64, Json) {
+pub async fn everything(rig: &Rig<'_>) -> (u64, Json) {
     let mut indexes = rig.get("/shop,old*,brief*").await;
     for (name, index) in indexes.as_object_mut().unwrap() {
         index["settings"] = index["settings"]["index"]["max_result_window"].take();
@@ -15,11 +15,22 @@ async fn everything(rig: &Rig<'_>) -> (u64, Json) {
     (rig.contents("shop").await.0, json!([indexes, templates, script]))
 }
 
-#[test]
-fn each_epoch_of_an_outage_is_restored_with_its_own_indexes_and_definitions() {
+/// Puts all of that back from a repository, and gives the epoch that was restored, or else the error.
+pub async fn restore_everything(rig: &Rig<'_>, from: &str, mut body: Json) -> Result<u64, Json> {
+    for path in ["/shop", "/old", "/brief", "/_scripts/price", "/_index_template/logs"] {
+        rig.insist(&format!("DELETE {path}"), "").await;
+    }
+    (body["indices"], body["include_global_state"]) = ("shop,old*,brief*".into(), true.into());
+    let line = format!("POST /_snapshot/{from}/_restore?wait_for_completion=true");
+    let answer = rig.send(rig.any_gateway(), &line, None, &body.to_string()).await.unwrap().1;
+    answer["snapshot"]["epoch"].as_u64().ok_or(answer)
+}
+
+/// Requests that change each kind of definition, and documents between them.
+pub fn changes() -> Vec<(&'static str, Json)> {
     let script = |source: &str| json!({"script": {"lang": "painless", "source": source}});
     let title = |name: &str| json!({"title": {"type": "text", "analyzer": "standard", "search_analyzer": name}});
-    let changes = [
+    vec![
         ("PUT /old/_doc/new", json!({"n": 1})),
         ("PUT /brief", json!({"mappings": {"dynamic": false, "properties": title("simple")}})),
         ("PUT /brief/_doc/1", json!({"size": 7})),
@@ -36,7 +47,12 @@ fn each_epoch_of_an_outage_is_restored_with_its_own_indexes_and_definitions() {
         ("DELETE /brief", Json::Null),
         ("PUT /old/_doc/again", json!({"size": 7})),
         ("DELETE /_index_template/logs", Json::Null),
-    ];
+    ]
+}
+
+#[test]
+fn each_epoch_of_an_outage_is_restored_with_its_own_indexes_and_definitions() {
+    let changes = changes();
     for_seeds(1, shape, async |rig| {
         rig.load("shop", 1).await;
         rig.load("old", 1).await;
@@ -51,11 +67,7 @@ fn each_epoch_of_an_outage_is_restored_with_its_own_indexes_and_definitions() {
         rig.bucket.fail(0);
         await_coverage(rig, rig.contents("shop").await.0).await;
         for ((epoch, state), (line, _)) in states.into_iter().zip(&changes) {
-            for path in ["/shop", "/old", "/brief", "/_scripts/price", "/_index_template/logs"] {
-                rig.insist(&format!("DELETE {path}"), "").await;
-            }
-            let body = json!({"epoch": epoch, "indices": "shop,old*,brief*", "include_global_state": true});
-            run(rig, "POST /_snapshot/vault/_restore", body).await.unwrap();
+            assert_eq!(restore_everything(rig, "vault", json!({"epoch": epoch})).await, Ok(epoch));
             assert_eq!(everything(rig).await.1, state, "after {line}");
         }
         remove_vault(rig).await;
@@ -64,9 +76,7 @@ fn each_epoch_of_an_outage_is_restored_with_its_own_indexes_and_definitions() {
 
 #[test]
 fn epochs_whose_changes_went_with_a_deleted_index_are_neither_listed_nor_restored() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 1).await;
-        add_hourly_vault(rig).await;
+    with_backup(async |rig| {
         rig.bucket.fail(1000);
         rig.must("PUT /brief", json!({"settings": {"changes": "after", "changes_retention": "5s"}})).await;
         let epoch = rig.must("PUT /brief/_doc/1", json!({})).await["_epoch"].as_u64().unwrap();
@@ -74,15 +84,13 @@ fn epochs_whose_changes_went_with_a_deleted_index_are_neither_listed_nor_restore
         sleep(epochal_model::Schema::USUAL_CHANGES_RETENTION + 40 * SECOND).await;
         rig.bucket.fail(0);
         sleep(10 * SECOND).await;
-        let last = rig.contents("shop").await.0;
-        rig.until("the backup goes on", async || is_listed(rig, last).await).await;
+        await_listing(rig).await;
         assert!(!is_listed(rig, epoch).await);
         assert_eq!(restore(rig, Err(epoch)).await.unwrap().1, rig.contents("shop").await.1);
         assert_eq!(
             rig.insist("POST /_snapshot/vault/_restore", &json!({"epoch": epoch, "indices": "b*"}).to_string()).await.0,
             400
         );
-        remove_vault(rig).await;
     });
 }
 
@@ -126,7 +134,7 @@ fn a_replay_that_is_taken_over_writes_each_change_under_its_own_mapping() {
         let pages = rig.bucket.paths("changes").await;
         let last = pages.iter().rfind(|path| !path.as_ref().contains("definitions")).unwrap();
         let trap = rig.bucket.trap(&format!("GET {last}"), 0);
-        let body = json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"}).to_string();
+        let body = as_copy().to_string();
         let task = rig.send(0, "POST /_snapshot/vault/_restore", None, &body).await.unwrap().1;
         let _held = trap.await.unwrap();
         sleep(3 * SECOND).await;
@@ -151,8 +159,7 @@ fn a_change_that_is_undone_at_once_is_restored_or_before_version_9_refused() {
                 rig.must(&format!("DELETE {path}"), "").await;
                 held.send(Ok(())).unwrap();
                 sleep(10 * SECOND).await;
-                let last = rig.contents("shop").await.0;
-                rig.until("the backup goes on", async || is_listed(rig, last).await).await;
+                await_listing(rig).await;
 
                 rig.must("DELETE /shop", "").await;
                 let body = json!({"epoch": epoch, "indices": "shop,brief*"}).to_string();

@@ -16,10 +16,6 @@ async fn saved_epoch(rig: &Rig<'_>) -> Option<u64> {
     rig.get("/_tasks?group_by=none&detailed&actions=*continuous").await["tasks"][0]["status"]["saved_epoch"].as_u64()
 }
 
-fn as_copy() -> Json {
-    json!({"indices": "shop", "rename_pattern": "shop", "rename_replacement": "copy"})
-}
-
 #[test]
 fn a_gateway_that_cannot_reach_the_store_leaves_the_backup_to_one_that_can() {
     for_seeds(2, shape, async |rig| {
@@ -71,9 +67,11 @@ fn the_backup_goes_on_while_idle_indexes_are_deleted() {
 fn the_retention_spares_what_a_slow_restore_is_reading() {
     for_seeds(1, shape, async |rig| {
         rig.load("shop", 1).await;
-        let settings =
-            json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "10s", "retention": "15s"});
-        rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+        rig.must(
+            "PUT /_snapshot/vault",
+            vault(json!({"continuous": true, "snapshot_interval": "10s", "retention": "15s"})),
+        )
+        .await;
         await_coverage(rig, 0).await;
         await_coverage(rig, write(rig, "shop").await).await;
         run(rig, "POST /_snapshot/vault/_restore?requests_per_second=0.02", as_copy()).await.unwrap();
@@ -153,7 +151,7 @@ fn the_backup_keeps_up_while_its_gateway_turns_writes_away() {
 #[test]
 fn a_late_copy_of_a_keyed_request_undoes_no_later_definition() {
     for_seeds(1, shape, async |rig| {
-        let plain = json!({"type": "s3", "settings": {"bucket": Bucket::NAME}}).to_string();
+        let plain = vault(json!({})).to_string();
         let send_all = async || {
             for (line, body) in
                 [("PUT /_snapshot/vault", &*plain), ("DELETE /_snapshot/vault", ""), ("DELETE /_snapshot/*", "")]
@@ -201,4 +199,17 @@ fn large_documents_are_restored_into_small_nodes() {
             assert_eq!(rig.get("/copy/_count").await["count"], 12);
         },
     );
+}
+
+#[test]
+fn a_snapshot_cannot_be_deleted_while_it_is_restored() {
+    with_plain_vault(async |rig| {
+        take(rig, "nightly").await;
+        let task = rig.must("POST /_snapshot/vault/nightly/_restore?requests_per_second=0.05", as_copy()).await;
+        let (status, refusal) = rig.send(1, "DELETE /_snapshot/vault/*", None, "").await.unwrap();
+        assert_eq!((status, text(&refusal["error"]["type"])), (503, "concurrent_snapshot_execution_exception".into()));
+        rig.wait_for(&task).await;
+        assert_eq!(rig.contents("copy").await.1, rig.contents("shop").await.1);
+        rig.must("DELETE /_snapshot/vault/nightly", "").await;
+    });
 }

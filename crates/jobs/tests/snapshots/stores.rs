@@ -18,9 +18,7 @@ async fn await_last_epoch(rig: &Rig<'_>) {
 
 #[test]
 fn a_conflict_on_any_upload_is_not_taken_for_success() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_plain_vault(rig).await;
+    with_plain_vault(async |rig| {
         for skipped in 0.. {
             let trap = rig.bucket.trap("PUT ", skipped);
             let conflict = Error::AlreadyExists { path: String::new(), source: "the connection was lost".into() };
@@ -39,9 +37,7 @@ fn a_conflict_on_any_upload_is_not_taken_for_success() {
 
 #[test]
 fn a_cleanup_deletes_nothing_after_a_failed_listing_nor_any_file_of_another() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_plain_vault(rig).await;
+    with_plain_vault(async |rig| {
         take(rig, "nightly").await;
         rig.bucket.lose_listings(&["snapshots", "anchors"]);
         assert_eq!(rig.insist("POST /_snapshot/vault/_cleanup", "").await.0, 500);
@@ -58,28 +54,23 @@ fn a_cleanup_deletes_nothing_after_a_failed_listing_nor_any_file_of_another() {
 
 #[test]
 fn a_store_that_is_away_is_not_set_up_anew_and_its_log_gets_no_hole() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_hourly_vault(rig).await;
+    with_backup(async |rig| {
         let mounted = rig.bucket.swap(Default::default());
-        let definition = json!({"type": "s3", "settings": {"bucket": Bucket::NAME, "continuous": true}});
+        let definition = vault(json!({"continuous": true}));
         let again = rig.send(0, "PUT /_snapshot/vault", None, &definition.to_string()).await.unwrap();
-        rig.must("PUT /_snapshot/other", json!({"type": "s3", "settings": {"bucket": Bucket::NAME}})).await;
+        rig.must("PUT /_snapshot/other", vault(json!({}))).await;
         rig.must("PUT /shop/_doc/meanwhile", json!({})).await;
         sleep(10 * SECOND).await;
         rig.bucket.swap(mounted);
         rig.must("PUT /shop/_doc/later", json!({})).await;
         await_last_epoch(rig).await;
         assert!(again.1.to_string().contains("register it again"), "{again:?}");
-        remove_vault(rig).await;
     });
 }
 
 #[test]
 fn a_backup_goes_on_from_a_new_snapshot_if_its_store_is_rolled_back_or_its_snapshots_are_deleted() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_hourly_vault(rig).await;
+    with_backup(async |rig| {
         let image = rig.bucket.files().fork();
         rig.must("PUT /shop/_doc/meanwhile", json!({})).await;
         await_last_epoch(rig).await;
@@ -88,15 +79,12 @@ fn a_backup_goes_on_from_a_new_snapshot_if_its_store_is_rolled_back_or_its_snaps
         await_last_epoch(rig).await;
         rig.must("DELETE /_snapshot/vault/*", "").await;
         await_last_epoch(rig).await;
-        remove_vault(rig).await;
     });
 }
 
 #[test]
 fn no_epoch_behind_a_hole_in_the_log_is_listed() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_hourly_vault(rig).await;
+    with_backup(async |rig| {
         sleep(60 * SECOND).await;
         let epoch = rig.contents("shop").await.0;
         await_coverage(rig, epoch).await;
@@ -104,15 +92,12 @@ fn no_epoch_behind_a_hole_in_the_log_is_listed() {
         let segments = rig.bucket.paths("log").await;
         rig.bucket.files().delete(&segments[segments.len() / 2]).await.unwrap();
         assert!(!is_listed(rig, epoch).await);
-        remove_vault(rig).await;
     });
 }
 
 #[test]
 fn a_restore_of_the_last_epoch_fails_if_it_needs_a_segment_that_is_lost_or_damaged() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_hourly_vault(rig).await;
+    with_backup(async |rig| {
         sleep(60 * SECOND).await;
         add_plain_vault(rig).await;
         sleep(10 * SECOND).await;
@@ -129,15 +114,12 @@ fn a_restore_of_the_last_epoch_fails_if_it_needs_a_segment_that_is_lost_or_damag
             rig.bucket.files().delete(path).await.unwrap();
         }
         assert_fails_for(middle).await;
-        remove_vault(rig).await;
     });
 }
 
 #[test]
 fn a_backup_goes_on_after_its_segments_are_damaged_and_lets_them_expire() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_hourly_vault(rig).await;
+    with_backup(async |rig| {
         let mounted = rig.bucket.swap(Default::default());
         sleep(10 * SECOND).await;
         rig.bucket.swap(mounted);
@@ -147,11 +129,12 @@ fn a_backup_goes_on_after_its_segments_are_damaged_and_lets_them_expire() {
         }
         rig.must("PUT /shop/_doc/later", json!({})).await;
         await_last_epoch(rig).await;
-        let settings =
-            json!({"bucket": Bucket::NAME, "continuous": true, "snapshot_interval": "2s", "retention": "1s"});
-        rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": settings})).await;
+        rig.must(
+            "PUT /_snapshot/vault",
+            vault(json!({"continuous": true, "snapshot_interval": "2s", "retention": "1s"})),
+        )
+        .await;
         rig.until("they have expired", async || !rig.bucket.paths("log").await.contains(&segments[0])).await;
-        remove_vault(rig).await;
     });
 }
 
@@ -228,9 +211,7 @@ fn a_deletion_that_is_paused_at_any_call_spares_a_newer_snapshot_of_its_name() {
 
 #[test]
 fn a_snapshot_that_is_deleted_as_it_ends_does_not_come_back() {
-    for_seeds(1, shape, async |rig| {
-        rig.load("shop", 3).await;
-        add_plain_vault(rig).await;
+    with_plain_vault(async |rig| {
         let manifest = rig.bucket.trap("PUT snapshots/nightly.json", 0);
         let creation = rig.must(&format!("PUT {NIGHTLY}"), "").await;
         let definitions = rig.bucket.first_object().await;
@@ -275,5 +256,84 @@ fn a_paused_restore_and_its_successor_undo_no_script_that_a_client_has_stored() 
         for path in &paths {
             assert_eq!(rig.get(path).await["script"]["source"], "2", "{path}");
         }
+    });
+}
+
+#[test]
+fn a_store_that_has_lost_its_anchors_or_its_manifests_keeps_its_snapshots() {
+    for folder in ["anchors", "snapshots"] {
+        with_plain_vault(async |rig| {
+            take(rig, "nightly").await;
+            for path in rig.bucket.paths(folder).await {
+                rig.bucket.files().delete(&path).await.unwrap();
+            }
+            assert_eq!(rig.must("POST /_snapshot/vault/_cleanup", "").await["results"]["deleted_blobs"], 0);
+            assert_eq!(rig.get(NIGHTLY).await["snapshots"][0]["state"], "SUCCESS");
+            assert_is_current(rig, "nightly").await;
+            rig.must(&format!("DELETE {NIGHTLY}"), "").await;
+            assert_eq!(rig.bucket.paths("").await, ["repository.json".into()]);
+        });
+    }
+}
+
+async fn stop_backup(rig: &Rig<'_>) {
+    add_plain_vault(rig).await;
+    await_no_task(rig).await;
+}
+
+#[test]
+fn a_hole_at_the_only_snapshot_of_the_newest_stream_brings_back_no_older_stream() {
+    with_backup(async |rig| {
+        stop_backup(rig).await;
+        let older = rig.bucket.paths("log").await.len();
+        rig.must("PUT /shop/_doc/between", json!({})).await;
+        rig.must("PUT /_snapshot/vault", vault(json!({"continuous": true}))).await;
+        await_last_epoch(rig).await;
+        let of_snapshot = rig.contents("shop").await.1;
+        let doomed = rig.bucket.paths("log").await.split_off(older);
+        rig.must("PUT /shop/_doc/later", json!({})).await;
+        await_listing(rig).await;
+        stop_backup(rig).await;
+        for path in doomed {
+            rig.bucket.files().delete(&path).await.unwrap();
+        }
+        let line = "POST /_snapshot/vault/_restore?wait_for_completion=true";
+        let (status, answer) = rig.send(0, line, None, &as_copy().to_string()).await.unwrap();
+        assert!(status == 500 && answer.to_string().contains("[continuous-"), "{answer}");
+
+        // With no trace of the log, the snapshot is the last that was saved.
+        for path in rig.bucket.paths("log").await.split_off(older) {
+            rig.bucket.files().delete(&path).await.unwrap();
+        }
+        rig.must(line, as_copy()).await;
+        assert_eq!(rig.contents("copy").await.1, of_snapshot);
+    });
+}
+
+#[test]
+fn no_epoch_behind_any_damaged_segment_is_listed() {
+    with_backup(async |rig| {
+        sleep(60 * SECOND).await;
+        let epoch = rig.contents("shop").await.0;
+        let segments = rig.bucket.paths("log").await;
+        await_coverage(rig, epoch).await;
+        stop_backup(rig).await;
+        for path in &segments[segments.len() - 8..] {
+            let sound = rig.bucket.swap(rig.bucket.files().fork().into());
+            rig.bucket.files().put(path, "?".into()).await.unwrap();
+            assert!(!is_listed(rig, epoch).await, "{path}");
+            rig.bucket.swap(sound);
+        }
+    });
+}
+
+#[test]
+fn a_snapshot_that_fills_its_store_gives_the_room_back() {
+    with_plain_vault(async |rig| {
+        rig.bucket.limit_objects(Some(3));
+        let task = rig.must(&format!("PUT {NIGHTLY}"), "").await;
+        assert!(rig.end_of(&task).await["error"].to_string().contains("it is full"));
+        assert_eq!(rig.bucket.paths("objects").await, []);
+        assert!(text(&rig.get(NIGHTLY).await["snapshots"][0]["reason"]).contains("it is full"));
     });
 }

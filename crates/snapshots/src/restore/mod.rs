@@ -15,13 +15,13 @@ use crate::mappings::{has_only_grown, in_terms_of, last_settings, restore_rules,
 use crate::repository::{Repository, names_in};
 use crate::segments::fresh;
 use crate::store::{Store, fault};
-use crate::{Settings, alarm};
+use crate::{Settings, alarm, continuous};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
-use epochal_gateway::{Gateway, JobEffect, Reader};
+use epochal_gateway::{Gateway, JobEffect, JobInfo, Reader};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::{Epoch, Error, ErrorKind, FillChange, FillPhase, FillToken, IndexId, Pattern, check_index_name};
 use epochal_platform::Task;
@@ -284,8 +284,19 @@ impl Job for Restore {
             Phase::Closing(_) | Phase::Revealing | Phase::Revealed => "revealing",
             Phase::Discarding(..) => "discarding",
         };
-        json!({"phase": phase, "total": progress.total, "created": progress.documents, "changes": progress.changes})
+        json!({
+            "phase": phase,
+            "total": progress.total,
+            "created": progress.documents,
+            "changes": progress.changes,
+            "snapshot_uuid": progress.origin.uuid,
+        })
     }
+}
+
+/// Whether a task is a restore that needs the snapshot of some UUID.
+pub fn reads_snapshot(task: &JobInfo, uuid: &str) -> bool {
+    task.kind == Restore::KIND && continuous::status(task, "snapshot_uuid") == uuid
 }
 
 /// Whether the task of some description is a restore from a repository.

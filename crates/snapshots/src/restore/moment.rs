@@ -2,7 +2,7 @@
 
 use crate::coverage::{Coverage, Range};
 use crate::format::*;
-use crate::store::Store;
+use crate::store::{Store, Streams};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
 use epochal_model::{Epoch, IndexId};
@@ -186,7 +186,8 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
             roots.manifests
         }
     };
-    let all = Coverage::all(store, &manifests).await?;
+    let streams = store.streams().await?;
+    let all = Coverage::checked(store, &manifests, streams.clone()).await?;
     let fitting = Vec::from_iter(all.iter().filter(|it| moment.is_none_or(|moment| it.covers(moment))));
     let Some(coverage) = fitting.last() else {
         let covered = if all.is_empty() {
@@ -196,9 +197,16 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
         };
         return Err(refusal(format!("that moment cannot be restored: the continuous backup covers {covered}")));
     };
+    let is_beyond = |it: &&Manifest| {
+        let is_covered =
+            |part: &Coverage| is_stream_of(&part.stream, it.head.cluster) && it.head.epoch <= part.last.epoch;
+        moment.is_none() && it.head.is_automatic() && !all.iter().any(is_covered)
+    };
+    let beyond = manifests.iter().filter(is_beyond).rfind(|it| it.head.started >= coverage.bases[0].head.started);
     // Whoever has a log of their own here may well mean an epoch of that.
     let own = all.iter().filter(|it| it.bases[0].head.cluster == cluster);
-    if BTreeSet::from_iter(fitting.iter().copied().chain(own).map(|it| it.bases[0].head.cluster)).len() > 1 {
+    let bases = fitting.iter().copied().chain(own).map(|it| &it.bases[0]).chain(beyond);
+    if BTreeSet::from_iter(bases.map(|it| it.head.cluster)).len() > 1 {
         return Err(refusal(
             "it has the logs of several clusters; name a snapshot to go on from, and an [epoch]".into(),
         ));
@@ -208,5 +216,19 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
         Some(Moment::Epoch(epoch)) => epoch,
         Some(Moment::Time(time)) => coverage.epoch_at(store, time).await?,
     };
-    coverage.origin(store, epoch).await
+    match beyond {
+        Some(snapshot) => check_is_last(store, snapshot, &streams).await.map(|()| Origin::of(snapshot)),
+        None => coverage.origin(store, epoch).await,
+    }
+}
+
+/// Fails if a log goes further than a snapshot which no part of it covers.
+async fn check_is_last(store: &Store, Manifest { head, .. }: &Manifest, streams: &Streams) -> Result<()> {
+    for (stream, afters) in streams.iter().filter(|(stream, _)| head.is_base_of(stream)) {
+        if store.sound_segment(stream, afters[afters.len() - 1]).await?.is_none_or(|last| last.epoch > head.epoch) {
+            let how = format!("has a hole at epoch {}; to restore that, name the snapshot [{}]", head.epoch, head.name);
+            return Err(store.damaged(&format!("log/{stream}"), how));
+        }
+    }
+    Ok(())
 }
