@@ -117,6 +117,7 @@ impl HttpService for S3 {
         let body = body.collect().await?.to_bytes();
         if self.0.is_failing() && head.method != Method::GET && self.0.below(100) == 0 {
             let (this, delay) = (self.clone(), SECOND * self.0.below(20) as u32);
+            #[expect(clippy::disallowed_methods, reason = "the request outlives its sender's process")]
             tokio::spawn(async move { (sleep(delay).await, this.serve(&head, body).await) });
             return Err(broken(HttpErrorKind::Timeout));
         }

@@ -220,7 +220,10 @@ impl Progress {
         {
             return Ok(());
         }
-        let all = Coverage::all(store, &store.roots().await?.manifests).await?;
+        // Clients may delete their own at any time.
+        let mut manifests = store.roots().await?.manifests;
+        manifests.retain(|it| it.head.is_automatic());
+        let all = Coverage::all(store, &manifests).await?;
         let own = all.into_iter().find(|it| it.stream == stream && it.last.epoch >= self.epoch);
         let former = std::mem::replace(&mut self.base, own.and_then(|mut it| it.bases.pop()).map(|it| it.head.name));
         match (former, &self.base) {

@@ -379,7 +379,8 @@ pub fn describe(head: &Head, end: std::result::Result<&Manifest, Option<&str>>) 
     });
     match end {
         Ok(manifest) => {
-            shown["documents"] = json!(manifest.indexes.values().map(|it| it.documents).sum::<u64>());
+            shown["documents"] =
+                json!(manifest.indexes.values().filter(|it| !it.is_hidden).map(|it| it.documents).sum::<u64>());
             shown["size_in_bytes"] = json!(manifest.bytes);
             shown["added_in_bytes"] = json!(manifest.added_bytes);
         }
@@ -617,7 +618,12 @@ fn documents_in(list: &List) -> u64 {
 
 /// Reads the lists back, and checks them against the groups' counts and the objects that the store has.
 async fn gather(store: &Store, head: Head, progress: &Progress) -> Result<Manifest> {
-    let mut indexes = BTreeMap::from_iter(progress.indexes.iter().map(|&(id, _)| (id, Contents::default())));
+    let mut indexes = BTreeMap::from_iter(
+        progress
+            .indexes
+            .iter()
+            .map(|&(id, count)| (id, Contents { is_hidden: count.is_none(), ..Contents::default() })),
+    );
     let (mut next, mut bytes) = (progress.last_list.clone(), 0);
     let present = BTreeSet::from_iter(store.list(&folder(&progress.uuid)).await?.into_iter().map(|it| it.path));
     let is_lost = |it: &&Piece| writer_of(&it.object) == Some(&progress.uuid) && !present.contains(&it.object);

@@ -108,6 +108,9 @@ pub struct Contents {
     pub documents: u64,
     /// In the order of their partitions and seqs.
     pub lists: Vec<ListSummary>,
+    /// See [`Definition::is_hidden`].
+    #[serde(default)]
+    pub is_hidden: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -129,6 +129,14 @@ impl Chaos<'_> {
                     (line.into(), body)
                 }
             };
+            // A write that made its own index would pass through one more state.
+            let index = line.strip_prefix("PUT ").and_then(|path| path.split_once("/_doc")).map(|it| it.0);
+            let (line, body) = match index {
+                Some(index) if rig.insist(&format!("GET {index}"), "").await.0 == 404 => {
+                    (format!("PUT {index}"), Json::Null)
+                }
+                _ => (line, body),
+            };
             let before = rig.contents("shop").await.0;
             rig.insist(&line, &if body.is_null() { String::new() } else { body.to_string() }).await;
             owner.states.borrow_mut().last_mut().unwrap().1 = before;
@@ -318,7 +326,7 @@ impl<'a> Owner<'a> {
         // While a change was under way, the state may be the one before it or the one after.
         let (earliest, latest) = (states.iter().rfind(|it| it.0 <= epoch), states.iter().find(|it| epoch <= it.1));
         let expected = [&earliest.unwrap().2, &latest.unwrap().2];
-        // A write makes its index and maps its fields before it is applied.
+        // A write may map its fields before it is applied.
         let is_right = expected.iter().any(|it| documents(it) == documents(&found))
             && expected.iter().any(|it| definitions(it) == definitions(&found));
         assert!(

@@ -213,3 +213,16 @@ fn a_snapshot_cannot_be_deleted_while_it_is_restored() {
         rig.must("DELETE /_snapshot/vault/nightly", "").await;
     });
 }
+
+#[test]
+fn a_snapshot_counts_no_document_of_an_index_that_a_restore_still_hides() {
+    with_plain_vault(async |rig| {
+        take(rig, "nightly").await;
+        let task = rig.must("POST /_snapshot/vault/nightly/_restore?requests_per_second=0.05", as_copy()).await;
+        let path = format!("/_tasks/{}", text(&task["task"]));
+        rig.until("it has loaded some", async || rig.get(&path).await["task"]["status"]["created"] != 0).await;
+        let taken = run(rig, "PUT /_snapshot/vault/meanwhile", json!({})).await.unwrap()["snapshot"].take();
+        assert_eq!(taken["documents"], 3);
+        rig.wait_for(&task).await;
+    });
+}
