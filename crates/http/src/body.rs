@@ -11,7 +11,7 @@ use flate2::write::MultiGzDecoder;
 use http_body_util::BodyExt;
 use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONTENT_ENCODING, EXPECT};
+use hyper::header::CONTENT_ENCODING;
 use std::io::Write;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
@@ -82,19 +82,13 @@ impl Charge<'_> {
 /// A body on its way in.
 pub struct Upload {
     rest: Option<Incoming>,
-    /// False while the client waits for a `100 Continue`, which the first read sends.
-    under_way: bool,
     /// Whether it has more time for its size.
     is_of_write: bool,
 }
 
 impl Upload {
-    pub fn new(headers: &HeaderMap, body: Incoming, is_of_write: bool) -> Upload {
-        Upload {
-            rest: Some(body).filter(|body| !body.is_end_stream()),
-            under_way: !headers.contains_key(EXPECT),
-            is_of_write,
-        }
+    pub fn new(body: Incoming, is_of_write: bool) -> Upload {
+        Upload { rest: Some(body).filter(|body| !body.is_end_stream()), is_of_write }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -153,7 +147,6 @@ impl Upload {
         if declared > charge.budget.for_one {
             return Err(charge.budget.too_large());
         }
-        self.under_way = true;
         while let Some(frame) = rest.frame().await {
             let frame = frame.map_err(|error| Failure::illegal(format!("the request's body is broken: {error}")))?;
             let more = frame.data_ref().map_or(&[][..], |data| data);
@@ -167,8 +160,9 @@ impl Upload {
 
 impl Drop for Upload {
     /// Closing a socket with unread bytes resets it, and a client that is still sending would never see its refusal.
+    /// One that has asked for a `100 Continue` may have stopped waiting for that. None is sent now, since the refusal comes first.
     fn drop(&mut self) {
-        if let Some(mut rest) = self.rest.take().filter(|_| self.under_way) {
+        if let Some(mut rest) = self.rest.take() {
             tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = rest.frame().await {} }));
         }
     }

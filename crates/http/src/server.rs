@@ -26,7 +26,7 @@ use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
 use epochal_snapshots::{Settings, Snapshots};
 use futures::future::{BoxFuture, FutureExt};
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::os::fd::{AsRawFd, RawFd};
@@ -77,6 +77,8 @@ struct Server {
 struct Line<'a> {
     socket: RawFd,
     was_jammed: AtomicBool,
+    /// Whether the client may or may not send the body, since it has asked for a `100 Continue`.
+    may_withhold_body: AtomicBool,
     dates: &'a Dates,
 }
 
@@ -165,7 +167,8 @@ impl Server {
     }
 
     async fn receive(self: Arc<Server>, mut stream: TcpStream, dates: Dates, ticket: Option<Ticket>) {
-        let line = &Line { socket: stream.as_raw_fd(), was_jammed: AtomicBool::new(false), dates: &dates };
+        let (was_jammed, may_withhold_body) = Default::default();
+        let line = &Line { socket: stream.as_raw_fd(), was_jammed, may_withhold_body, dates: &dates };
         let stream = Dated::around(&mut stream, &dates);
         let Some((guard, ticket)) = self.guard().zip(ticket) else {
             return self.converse(stream, line, &self.connections.visit_without_key()).await;
@@ -205,7 +208,8 @@ impl Server {
         line: &Line<'_>,
         visit: &Visit<'_>,
     ) -> io::Result<hyper::Response<Body>> {
-        let &Line { socket, ref was_jammed, dates } = line;
+        let &Line { socket, ref was_jammed, ref may_withhold_body, dates } = line;
+        may_withhold_body.store(request.headers().contains_key(EXPECT), Relaxed);
         let deadline = Deadline::start(since_arrival(socket));
         let passage = self.more_endpoints.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
@@ -248,8 +252,11 @@ impl Server {
         }
         warnings.write_to(response.headers_mut());
         opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert("x-opaque-id", id));
-        // On a new connection, its next request will not be taken for an old one.
-        if !visit.may_stay_open() || dates.is_behind() && (has_key || dates.is_awaited()) {
+        // On a new connection, its next request will not be taken for an old one, nor for the body of this.
+        if !visit.may_stay_open()
+            || may_withhold_body.load(Relaxed)
+            || dates.is_behind() && (has_key || dates.is_awaited())
+        {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         passage.end(response.status());
@@ -266,7 +273,7 @@ impl Server {
         pretty: &mut bool,
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
-        let upload = Upload::new(&head.headers, body, work == Some(Work::Write));
+        let upload = Upload::new(body, work == Some(Work::Write));
         // The timeout covers the look-up of a key, but a stranger is told of no fault in its URL.
         let params = Params::parse(head.uri.query().unwrap_or_default()).and_then(|mut params| {
             params.duration("timeout")?.into_iter().for_each(|timeout| deadline.set(timeout));
@@ -299,6 +306,7 @@ impl Server {
         let mut sent = line.dates.of_last_read();
         let note_end = || sent = line.dates.of_last_read();
         let (body, _charge) = upload.receive(&head.headers, budget, payer, &self.aside, deadline, note_end).await?;
+        line.may_withhold_body.store(false, Relaxed);
         // The body may have been made up after the key was revoked. A read is checked as it runs.
         if let Some(added) = added.as_ref().filter(|_| has_body && !is_read) {
             added.check_among(&*Box::pin(self.gateway.keys(deadline.left())).await?)?;

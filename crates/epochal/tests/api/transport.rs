@@ -85,6 +85,21 @@ fn a_body_over_100_mb_is_a_413_however_it_is_sent() {
 }
 
 #[test]
+fn a_client_that_does_not_wait_for_a_100_continue_can_send_its_body_and_then_read_its_refusal() {
+    let (_server, client) = shop();
+    let (mut stream, body) = (connect(address(&client)), vec![b' '; 32 << 20]);
+    write!(
+        stream,
+        "POST /shop/_bulk?timeout=x HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    )
+    .unwrap();
+    stream.write_all(&body).unwrap();
+    let answer = std::io::read_to_string(stream).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("connection: close"), "{answer}");
+}
+
+#[test]
 fn a_body_that_stalls_or_is_cut_short_applies_nothing() {
     let (_server, client) = shop();
     let half = "HTTP/1.1\r\nContent-Length: 32\r\n\r\n{\"index\":{}}\n{}\n";
