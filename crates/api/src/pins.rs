@@ -7,7 +7,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::parse_duration;
 use epochal_gateway::{Pin, PinInfo, PinPurpose, PinUse, ReadOptions, Reader};
-use epochal_model::Epoch;
+use epochal_model::{Epoch, ErrorKind};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 
@@ -36,12 +36,16 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     ]);
     body.finish()?;
     request.params.finish()?;
-    check(&request, index, min_epoch, None).await?;
-    let purpose = PinPurpose { application: request.application, ..PinPurpose::default() };
-    let pin = request
-        .gateway
-        .open_pin_for(purpose, Some((index, Vec::new())), request.deadline.now, keep_alive, request.deadline.left())
-        .await?;
+    let found = check(&request, index, min_epoch, None).await?;
+    let purpose = || PinPurpose { application: request.application, ..PinPurpose::default() };
+    let Request { gateway, deadline, .. } = request;
+    let open =
+        |name| gateway.open_pin_for(purpose(), Some((name, Vec::new())), deadline.now, keep_alive, deadline.left());
+    let pin = match open(index).await {
+        // The coordinator also counts those indexes of an alias that are hidden from this key.
+        Err(error) if error.kind == ErrorKind::IllegalArgument && found != index => open(&found).await?,
+        opened => opened?,
+    };
     // The name may stand for something else in the epoch that was pinned. A pin that has ended already shows nothing.
     let checking = Box::pin(check(&request, index, None, Some(PinUse { pin, keep_alive: None })));
     if let Err(failure) = request.gateway.before_handing_out(pin, checking).await
@@ -59,7 +63,8 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
 }
 
 /// Refuses a name that a point in time cannot stand for. It knows only its index, and not the alias that it was opened by.
-async fn check(request: &Request<'_>, name: &str, min_epoch: Option<Epoch>, pin: Option<PinUse>) -> Result<()> {
+/// Gives the name of that index.
+async fn check(request: &Request<'_>, name: &str, min_epoch: Option<Epoch>, pin: Option<PinUse>) -> Result<String> {
     let look = |reader: &Reader| {
         let index = crate::manage::indexes::find(reader, name)?;
         reader.check_revealed(&index)?;
@@ -67,7 +72,10 @@ async fn check(request: &Request<'_>, name: &str, min_epoch: Option<Epoch>, pin:
             let reason = format!("[{name}] has a filter, which a point in time would not keep; use a scroll");
             return Err(Failure::illegal(reason));
         }
-        Ok(())
+        if reader.pinned_index().is_some_and(|pinned| pinned.id != index.id) {
+            return Err(ErrorKind::Unavailable.because(format!("[{name}] has just been switched")).into());
+        }
+        Ok(index.name.clone())
     };
     let options = ReadOptions { min_epoch, pin, timeout: request.deadline.left() };
     request.read(options, |reader| std::future::ready(Ok(look(&reader)))).await?.value

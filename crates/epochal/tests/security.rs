@@ -857,3 +857,15 @@ fn a_limited_keys_items_for_too_many_indexes_are_put_off_and_not_applied() {
     assert_eq!([255, 256, 257].map(|place| answer["items"][place]["delete"]["status"].clone()), [404, 429, 429]);
     admin.get("/shop/_doc/1").ok();
 }
+
+#[test]
+fn to_a_limited_key_an_alias_has_only_the_indexes_that_it_may_see() {
+    let (_cluster, admin, partner) = with_added_key(json!({"indexes": ["shop"]}));
+    for index in ["shop", "hidden"] {
+        admin.put(&format!("/{index}?timeout=25s"), json!({"aliases": {"all": {}}})).ok();
+        admin.put(&format!("/{index}/_doc/1?timeout=25s"), json!({})).ok();
+    }
+    assert_eq!(partner.get("/all/_doc/1").ok()["_index"], "shop");
+    let pit = partner.send("POST", "/all/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].take();
+    assert_eq!(partner.post("/_search", json!({"pit": {"id": pit}})).ok()["hits"]["hits"][0]["_index"], "shop");
+}

@@ -472,7 +472,11 @@ impl Reader {
         let found = self.catalog.index_at(name, self.epoch);
         // The refusal of an alias of several indexes names them.
         let found = if self.sight.is_some() {
-            found.ok().filter(|it| self.sees(it)).ok_or_else(|| Error::no_such_index(name))
+            found
+                .ok()
+                .filter(|it| self.sees(it))
+                .or_else(|| self.only_visible_index_of(name))
+                .ok_or_else(|| Error::no_such_index(name))
         } else {
             found
         };

@@ -123,6 +123,12 @@ impl Reader {
         self.sight.as_ref().is_none_or(|sight| sight.key.covers(&index.name))
     }
 
+    /// The index of an alias whose other indexes are all hidden.
+    pub(super) fn only_visible_index_of(&self, name: &str) -> Option<&Arc<Index>> {
+        let [(_, id)] = Vec::from_iter(self.aliases().filter(|(alias, _)| alias.name == name))[..] else { return None };
+        self.catalog.indexes_at(self.epoch).find(|index| index.id == id)
+    }
+
     pub(super) fn filter_of_key(&self, index: &Index) -> Result<Option<Query>, Error> {
         let Some(Sight { key, compile }) = &self.sight else { return Ok(None) };
         if !self.sees(index) {
