@@ -23,8 +23,6 @@ const MAX_SLOWINGS: usize = 3;
 const FURTHER_PAGES: usize = 2;
 /// A script may have a million iterations.
 const MAX_ROUNDS: usize = 990_000;
-/// What [`ROUNDS`] stands for, in one try after another.
-const GROWTH: [usize; 11] = [1, 4, 16, 64, 250, 1000, 4000, 16_000, 64_000, 250_000, MAX_ROUNDS];
 /// A request that has been growing for so long has shown what it can.
 const MAX_GROWING_TIME: Duration = Duration::from_secs(10);
 
@@ -82,9 +80,7 @@ impl Trial<'_> {
         let shots = generate::case(self.cli.seed, number, self.gateways.len());
         let shots = shots.take(if self.cli.short { generate::ORDINARY_REQUESTS } else { usize::MAX });
         for mut shot in shots.filter(|shot| self.cli.sends(shot.kind.name)) {
-            if let Some(race) = shot.race.take() {
-                shot.request = filled(&shot.request, SLOWEST, self.slowest_of(&race, &shot));
-            }
+            self.aim(&mut shot);
             let outcome = self.fire(&shot, summary);
             self.watch.wait_for_bystander();
             let peaks = self.watch.take_peaks();
@@ -121,27 +117,39 @@ impl Trial<'_> {
         race.texts.iter().max_by_key(time).expect("a race has a text")
     }
 
-    /// Sends it, with ever more rounds if it has those, until one is refused. Tells how the slowest of the last try fared.
-    fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
-        if !shot.request.body.contains(ROUNDS) {
-            return describe_slowest(&self.send_copies(shot, 0, summary));
-        }
+    /// The most rounds for which its request is not refused, to within a factor of two.
+    fn most_rounds(&self, shot: &Shot) -> usize {
         let began = Instant::now();
-        let mut outcome = String::new();
-        for rounds in GROWTH {
-            let answers = self.send_copies(shot, rounds, summary);
-            outcome = format!("at {rounds} rounds, {}", describe_slowest(&answers));
-            let is_refused = answers.is_empty() || answers.iter().any(|it| it.status == 400);
-            if is_refused || began.elapsed() > MAX_GROWING_TIME {
-                break;
-            }
-        }
-        outcome
+        let is_taken = |rounds: &usize| {
+            let answer = self.exchange(shot, &filled(&shot.request, ROUNDS, &rounds.to_string()));
+            answer.inspect_err(|finding| self.blame(finding)).is_ok_and(|answer| !answer.has_refused_script)
+        };
+        let doublings = std::iter::successors(Some(1), |rounds| Some(2 * rounds));
+        let tries = doublings.take_while(|&rounds| rounds < MAX_ROUNDS && began.elapsed() < MAX_GROWING_TIME);
+        tries.take_while(is_taken).last().unwrap_or(1)
     }
 
-    /// Sends all the copies at once.
-    fn send_copies(&self, shot: &Shot, rounds: usize, summary: &mut Summary) -> Vec<Answer> {
-        let send = || self.converse(shot, rounds).inspect_err(|finding| self.blame(finding)).unwrap_or_default();
+    /// Fills in what only the cluster can tell of it.
+    fn aim(&self, shot: &mut Shot) {
+        let fill = |shot: &mut Shot, mark, value: &str| {
+            shot.sizes += &format!(" {mark}=[{}]", abridged(value));
+            for request in shot.sequels.iter_mut().chain([&mut shot.request]) {
+                *request = filled(request, mark, value);
+            }
+        };
+        if let Some(race) = shot.race.take() {
+            let slowest = self.slowest_of(&race, shot);
+            fill(shot, SLOWEST, slowest);
+        }
+        if shot.request.body.contains(ROUNDS) {
+            let rounds = self.most_rounds(shot);
+            fill(shot, ROUNDS, &rounds.to_string());
+        }
+    }
+
+    /// Sends all the copies at once, and tells how the slowest fared.
+    fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
+        let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).unwrap_or_default();
         let answers: Vec<Answer> = std::thread::scope(|scope| {
             let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
             clients.into_iter().flat_map(|client| client.join().expect("a client does not panic")).collect()
@@ -154,12 +162,12 @@ impl Trial<'_> {
         if has_timed_out && !self.comes_to_rest() && !self.cli.allow_busy {
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
         }
-        answers
+        describe_slowest(&answers)
     }
 
     /// Sends one copy, and then its sequels. If it begins a scroll, those are some further pages.
-    fn converse(&self, shot: &Shot, rounds: usize) -> Result<Vec<Answer>, String> {
-        let send = |request: &Request| self.exchange(shot, &filled(request, ROUNDS, &rounds.to_string()));
+    fn converse(&self, shot: &Shot) -> Result<Vec<Answer>, String> {
+        let send = |request: &Request| self.exchange(shot, request);
         let mut first = send(&shot.request)?;
         if shot.kind.name == "scroll" {
             for _ in 0..FURTHER_PAGES {
@@ -169,7 +177,7 @@ impl Trial<'_> {
             }
         }
         let id = first.id.take().unwrap_or_default();
-        let sequels = if first.status < 300 { &shot.sequels[..] } else { &[] };
+        let sequels = if first.status < 300 || shot.kind.only_reads { &shot.sequels[..] } else { &[] };
         [Ok(first)].into_iter().chain(sequels.iter().map(|sequel| send(&filled(sequel, ID, &id)))).collect()
     }
 
@@ -207,7 +215,9 @@ impl Trial<'_> {
             return Err(format!("an answer took {took:.1?}, with a timeout of {:?}", shot.timeout));
         }
         let id = if shot.kind.name == "scroll" || !shot.sequels.is_empty() { id_in(response) } else { None };
-        Ok(Answer { status, bytes, took, reason, id })
+        let has_refused_script =
+            shot.request.body.contains(ROUNDS) && String::from_utf8_lossy(&response.body).contains("script_exception");
+        Ok(Answer { status, bytes, took, reason, id, has_refused_script })
     }
 
     /// On a machine so slow that the bystander alone keeps a new cluster from resting, no cluster could pass. So there,
@@ -266,6 +276,8 @@ struct Answer {
     reason: String,
     /// Of the scroll, the point in time, the task or the backup that it has begun.
     id: Option<String>,
+    /// In any of its items. It is looked for only while the rounds grow.
+    has_refused_script: bool,
 }
 
 impl Answer {

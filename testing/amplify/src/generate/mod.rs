@@ -41,7 +41,7 @@ pub const PREFIX: &str = "case";
 
 /// In a sequel, this stands for the id that the first answer gave.
 pub const ID: &str = "$ID";
-/// In a body, this stands for a number that grows from one try to the next.
+/// In a body, this stands for the largest number with which the script of a shot's first request is not refused.
 pub const ROUNDS: &str = "$ROUNDS";
 
 /// In a body, this stands for the winner of a [`Race`].
@@ -57,7 +57,7 @@ pub struct Race {
 pub struct Shot {
     pub kind: &'static Kind,
     pub request: Request,
-    /// What its client sends next, if it has succeeded.
+    /// What its client sends next, unless it is a write that has failed.
     pub sequels: Vec<Request>,
     pub race: Option<Race>,
     /// What is sent in place of the request's body, if that is encoded.

@@ -13,8 +13,8 @@ pub static SETUP: [Kind; 3] = [
     write("stock-shop", 0, index::stock),
 ];
 pub static KINDS: [Kind; 16] = [
-    read("few-scripts", 5, programs::few_on_all_documents),
-    read("many-scripts", 5, programs::many_on_one_document),
+    read("few-scripts", 2, programs::few_on_all_documents),
+    read("many-scripts", 2, programs::many_on_one_document),
     write("growing-write", 3, programs::write),
     read("mustache", 2, programs::template),
     write("stored-script", 1, programs::stored),

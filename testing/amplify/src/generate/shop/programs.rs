@@ -36,7 +36,7 @@ fn race(dice: &mut Dice, index: &Index) -> Race {
     let mut texts = vec![any_loop(dice)];
     let chosen = Vec::from_iter(OPERATIONS.split("; ").filter(|_| dice.one_in(odds)));
     texts.extend(chosen.into_iter().map(|operation| looped(dice, operation)));
-    let body = format!(r#"{{"query":{ONE_DOCUMENT},"script_fields":{{"a":{{"script":"{SLOWEST}"}}}}}}"#);
+    let body = on_one_document(SLOWEST);
     Race { request: Request::new("POST", format!("/{}/_search?timeout=1s", index.name), body), texts }
 }
 
@@ -58,66 +58,78 @@ fn looped(dice: &mut Dice, operation: &str) -> String {
     format!("def r, s = '{text}', x = {double}; {preparations} for (int i = 0; i < {ROUNDS}; i++) {{ {operation} }}")
 }
 
+/// For each place of a script in a search: how many there may be, the script's result, the search, and each of its PARTS.
+const PLACES: [Place; 11] = [
+    (30, "true", r#""query":{"bool":{"filter":[PARTS]}}"#, r#"{"script":{SCRIPT}}"#),
+    (30, "1", r#""query":{"function_score":{"functions":[PARTS]}}"#, r#"{"script_score":{SCRIPT}}"#),
+    (
+        8,
+        "1",
+        r#""rescore":[PARTS]"#,
+        r#"{"window_size":10000,"query":{"rescore_query":{"script_score":{"query":{"match_all":{}},SCRIPT}}}}"#,
+    ),
+    (31, "s", r#""sort":[PARTS]"#, r#"{"_script":{"type":"string",SCRIPT}}"#),
+    (31, "params._source.size()", r#""sort":[PARTS]"#, r#"{"_script":{"type":"number",SCRIPT}}"#),
+    (32, "s", r#""size":10000,"script_fields":{PARTS}"#, r#""NAME":{SCRIPT}"#),
+    (64, "s + doc.price", r#""aggs":{PARTS}"#, r#""NAME":{"terms":{SCRIPT}}"#),
+    (64, "_value", r#""aggs":{PARTS}"#, r#""NAME":{"cardinality":{"field":"tags",SCRIPT}}"#),
+    (64, "true", r#""aggs":{PARTS}"#, r#""NAME":{"filter":{"script":{SCRIPT}}}"#),
+    (
+        60,
+        "1",
+        r#""aggs":{"a":{"terms":{"field":"group","size":BUCKETS},"aggs":{PARTS}}}"#,
+        r#""NAME":{"bucket_script":{"buckets_path":"_count",SCRIPT}}"#,
+    ),
+    (
+        60,
+        "true",
+        r#""aggs":{"a":{"terms":{"field":"group","size":BUCKETS},"aggs":{PARTS}}}"#,
+        r#""NAME":{"bucket_selector":{"buckets_path":"_count",SCRIPT}}"#,
+    ),
+];
+
+type Place = (usize, &'static str, &'static str, &'static str);
+
 /// Small searches from many clients, which can take time.
 pub fn few_on_all_documents(dice: &mut Dice, index: &Index) -> Draft {
-    let members = with_scripts(dice, SLOWEST, |dice, _| dice.size("scripts", 4));
-    let draft = Draft::plain("POST", format!("/{}/_search", index.name), format!("{{{members}}}"));
+    let path = format!("/{}/_search", index.name);
+    let (count, buckets) = (dice.size("scripts", 4), dice.size("buckets", 4000));
+    let [first, others @ ..] = PLACES.map(|place| format!("{{{}}}", with_scripts(place, SLOWEST, count, buckets)));
+    let draft =
+        others.into_iter().fold(Draft::plain("POST", &path, first), |draft, body| draft.then("POST", &path, body));
     Draft { race: Some(race(dice, index)), sending: Some((MAX_COPIES, Duration::from_secs(1))), ..draft }
 }
 
-/// One large request with little to do for each script, which can take memory.
+/// Large requests with little to do for each script, which can take memory.
 pub fn many_on_one_document(dice: &mut Dice, index: &Index) -> Draft {
     let program = any_loop(dice);
-    let members = with_scripts(dice, &program, |_, max| max);
-    let members = match members.strip_prefix(r#""query":"#) {
-        Some(query) => format!(r#""query":{{"bool":{{"filter":{ONE_DOCUMENT},"must":{query}}}}}"#),
-        None => format!(r#""query":{ONE_DOCUMENT},{members}"#),
-    };
-    let draft = Draft::plain(
-        "POST",
-        format!("/{}/_msearch", index.name),
-        format!("{{}}\n{{{members}}}\n").repeat(MANY_SEARCHES),
-    );
-    Draft { sending: Some((2, Duration::from_secs(5))), ..draft }
+    let mut draft = Draft::plain("POST", format!("/{}/_search", index.name), on_one_document(&program));
+    for place @ (count, ..) in PLACES {
+        let members = with_scripts(place, &program, count, 1);
+        let members = match members.strip_prefix(r#""query":"#) {
+            Some(query) => format!(r#""query":{{"bool":{{"filter":{ONE_DOCUMENT},"must":{query}}}}}"#),
+            None => format!(r#""query":{ONE_DOCUMENT},{members}"#),
+        };
+        draft = draft.then(
+            "POST",
+            format!("/{}/_msearch", index.name),
+            format!("{{}}\n{{{members}}}\n").repeat(MANY_SEARCHES),
+        );
+    }
+    Draft { sending: Some((8, Duration::from_secs(2))), ..draft }
 }
 
-/// The members of a search with scripts in one of their places. `count` is told how many there may be.
-fn with_scripts(dice: &mut Dice, program: &str, count: fn(&mut Dice, usize) -> usize) -> String {
-    // How many there may be, the script's result, the search, and each of its PARTS.
-    let (max, result, whole, part) = dice.pick(&[
-        (30, "true", r#""query":{"bool":{"filter":[PARTS]}}"#, r#"{"script":{SCRIPT}}"#),
-        (30, "1", r#""query":{"function_score":{"functions":[PARTS]}}"#, r#"{"script_score":{SCRIPT}}"#),
-        (
-            8,
-            "1",
-            r#""rescore":[PARTS]"#,
-            r#"{"window_size":10000,"query":{"rescore_query":{"script_score":{"query":{"match_all":{}},SCRIPT}}}}"#,
-        ),
-        (31, "s", r#""sort":[PARTS]"#, r#"{"_script":{"type":"string",SCRIPT}}"#),
-        (31, "params._source.size()", r#""sort":[PARTS]"#, r#"{"_script":{"type":"number",SCRIPT}}"#),
-        (32, "s", r#""size":10000,"script_fields":{PARTS}"#, r#""NAME":{SCRIPT}"#),
-        (64, "s + doc.price", r#""aggs":{PARTS}"#, r#""NAME":{"terms":{SCRIPT}}"#),
-        (64, "_value", r#""aggs":{PARTS}"#, r#""NAME":{"cardinality":{"field":"tags",SCRIPT}}"#),
-        (64, "true", r#""aggs":{PARTS}"#, r#""NAME":{"filter":{"script":{SCRIPT}}}"#),
-        (
-            60,
-            "1",
-            r#""aggs":{"a":{"terms":{"field":"group","size":BUCKETS},"aggs":{PARTS}}}"#,
-            r#""NAME":{"bucket_script":{"buckets_path":"_count",SCRIPT}}"#,
-        ),
-        (
-            60,
-            "true",
-            r#""aggs":{"a":{"terms":{"field":"group","size":BUCKETS},"aggs":{PARTS}}}"#,
-            r#""NAME":{"bucket_selector":{"buckets_path":"_count",SCRIPT}}"#,
-        ),
-    ]);
-    let source = format!("{program} return {result}");
-    let parts = list(count(dice, max), |number| {
-        let script = format!(r#""script":{{"source":"{source}","params":{{"n":{number}}}}}"#);
+fn on_one_document(program: &str) -> String {
+    format!(r#"{{"query":{ONE_DOCUMENT},"script_fields":{{"a":{{"script":"{program}"}}}}}}"#)
+}
+
+/// The members of a search with so many scripts in one place.
+fn with_scripts((_, result, whole, part): Place, program: &str, count: usize, buckets: usize) -> String {
+    let parts = list(count, |number| {
+        let script = format!(r#""script":{{"source":"{program} return {result}","params":{{"n":{number}}}}}"#);
         part.replace("NAME", &format!("s{number}")).replace("SCRIPT", &script)
     });
-    whole.replace("BUCKETS", &dice.size("buckets", 4000).to_string()).replace("PARTS", &parts)
+    whole.replace("BUCKETS", &buckets.to_string()).replace("PARTS", &parts)
 }
 
 pub fn write(dice: &mut Dice, index: &Index) -> Draft {
@@ -150,7 +162,10 @@ pub fn write(dice: &mut Dice, index: &Index) -> Draft {
 /// A small request can name a large script many times.
 pub fn stored(dice: &mut Dice, index: &Index) -> Draft {
     let padding = "x += 1; ".repeat(dice.size("statements", 8000));
-    let script = format!(r#"{{"script":{{"lang":"painless","source":"{} {padding}return true"}}}}"#, any_loop(dice));
+    let script = format!(
+        r#"{{"script":{{"lang":"painless","source":"{} {padding}return true"}}}}"#,
+        any_loop(dice).replace(ROUNDS, "1")
+    );
     let filters =
         list(dice.size("scripts", 30), |n| format!(r#"{{"script":{{"script":{{"id":"one","params":{{"n":{n}}}}}}}}}"#));
     Draft::plain("PUT", "/_scripts/one", script)
