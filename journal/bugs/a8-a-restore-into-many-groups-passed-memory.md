@@ -61,3 +61,8 @@ To hold a store back one large generation sooner was tried, and was not enough. 
 `the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups` fails with the old threshold, as [a second reader](../testing/bugs-found.md#from-8964f84-to-5cb3f23) saw, and the script holds. The cost is up to two more segments in each group for each such document, from cluster version 7.
 
 Wide documents were restored, edited and deleted among small ones through kills, freezes, emptied disks, moves, a regrouping and the end of an upgrade from `de33e19`, and 6,000 searches were compared with a cluster of one group; nothing was lost, wrong or stuck.
+
+## A refusal was weighed
+
+A restore could be held to what its gateway's memory grants, as an edit is, and give a 400 that names `--memory`. That was not built. A price counts work as well as memory, so it would also refuse documents that fit,
+such as that of `an_outgrown_document_is_filled_by_a_query_and_restored_into_smaller_nodes`. And a small cluster that has borne such a document could then not restore its own backup.

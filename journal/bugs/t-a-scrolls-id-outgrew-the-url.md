@@ -25,3 +25,6 @@ The pin is now kept open meanwhile, and a search that is not attached in half of
 
 At version 6, and once the 16 MB are used up, the JavaScript client still gets its 414. That the manual says so is no fix. `scroll_id_of_version_6_outgrows_the_url.py` and
 `scroll_id_outgrows_the_url_beside_large_ones.py` in `testing/reproducers` are expected to fail.
+
+Three cures were weighed later, and none was built. To keep some room for each of the 300 pins would only move the limit, and treble what a member holds. A 429 at the opening would refuse the clients that send the id in a body, which work today.
+And a longer URL would have to be kept before its key is checked, which a stranger could use.

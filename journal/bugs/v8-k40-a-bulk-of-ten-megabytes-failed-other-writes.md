@@ -27,7 +27,8 @@ Beyond what its bytes earn, a request's allowance is at most 320 million for eac
 | One limit for all clusters | It would refuse items on large machines, where they hurt nobody. |
 | The lower limit only while others write | The first write after a quiet spell would still fail. |
 
-The test is `a_bulk_of_ten_megabytes_is_granted_only_what_the_threads_get_through_in_time`.
+The test is `a_bulk_of_ten_megabytes_is_granted_only_what_the_threads_get_through_in_time`. Beside the six shapes, in the order of the table, the slowest write now took 4.1, 2.5, 1.8, 1.0, 1.0 and 0.7 s.
+So the first has little margin.
 
 ## What it cost
 

@@ -29,4 +29,4 @@ On a quiet cluster the edit takes some seconds more. A keyed write that is new t
 ## What is left
 
 A write that comes just after the lull still waits for the whole edit. A new leader knows of no earlier writes. And a document that has once been indexed at that size is edited without a lull, or it could never be
-shortened or deleted on a busy cluster.
+shortened or deleted on a busy cluster. That is open, as `testing/reproducers/second_outgrown_edit_fails_other_writes.py`.

@@ -17,3 +17,5 @@ A wide mapping's paths are hashed to a byte each, once for a document, and a mem
 A higher price would have had to wait for cluster version 9, and would have refused bulks that OpenSearch takes. As it is, prices and results are unchanged, so the fix holds at every version.
 
 The test is `a_member_is_compared_with_few_of_a_wide_mappings_paths`, which replaced [one that judged time](v9-a-test-of-wide-mappings-judged-time.md). Mappings of up to 256 fields are read as before.
+
+On quiet cores this script holds even without the fix, so only the test tells the two apart. `costliest_bulks_fail_other_writes.py` sends such an index three shapes of 10 MB, of which one took [a further fix](v8-k40-a-bulk-of-ten-megabytes-failed-other-writes.md).

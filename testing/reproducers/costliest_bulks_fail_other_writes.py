@@ -120,8 +120,6 @@ SHAPES = {
     "an edit of far outgrown words": [*outgrown(TEXT, lambda: prose(50_000), 900), edit],
     "an edit of outgrown keywords": [*outgrown(KEYWORD, lambda: words(50_000), 80), edit],
     "an edit of outgrown numbers": [*outgrown(LONG, lambda: list(range(200_000)), 200), edit],
-    "a second edit of outgrown words": [*outgrown(TEXT, lambda: prose(50_000), 200), edit, lambda: ("POST", "_update/0", patch(1))],
-    "a delete of outgrown words": [*outgrown(TEXT, lambda: prose(50_000), 200), edit, lambda: ("DELETE", "_doc/0", None)],
 }
 
 

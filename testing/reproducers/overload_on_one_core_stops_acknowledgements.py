@@ -2,6 +2,8 @@
 """Three nodes on one core, offered far more searches and edits than they can do, acknowledge no write for seconds.
 
 Promised (docs/overload.md): an overload gives 429s, and the rest is served. "Searches cannot keep a node from applying epochs."
+Cause: searches keep a dozen threads runnable, beside which a commit of the coordinator takes a second. Once no write ends
+within its timeout, the gateways take that for a stall and not for an overload, and so refuse too few.
 Control: the same edits from a few clients, without the searches.
 """
 import random

@@ -1,0 +1,21 @@
+# K54: with far too few cores, an overload stops all acknowledgements (open)
+
+[An earlier entry](../overload/a-share-for-applying.md#a-surge-of-everything-again) saw this on a crowded machine. `testing/reproducers/overload_on_one_core_stops_acknowledgements.py` now shows it on a quiet one.
+Three nodes share one core, beside 120 clients with costly searches and 900 with bulks of 20 edits. In two runs of a release build, no write was acknowledged for 12 s and for 22 s, and most had an unknown outcome.
+
+## The cause
+
+A profile gave most of the core to counting and merging buckets, on 10 to 27 threads in each quarter of a second. A node's large requests and long steps run beside its workers, at the same priority.
+So each commit of the coordinator took 0.4 to 1.4 s, an epoch took up to 5 s to be seen, and in one run the leader was lost. A gateway takes time without progress for a stall, and in that run refused no write at all.
+
+## What was weighed
+
+None of these was built.
+
+| Option | Why not |
+| --- | --- |
+| Fewer turns for large requests, by the number of workers | Bulks need the same turns. Four slow searches could then keep all bulks out, on any node of two threads. |
+| A lower priority for those threads | They come from the pool that replaces the workers, and a thread cannot take its priority back. |
+| Refuse writes during a stall too | An election or a frozen node would then give 429s, where no request is to fail. |
+
+A cure has to give the coordinator and the keepers threads that searches never share.
