@@ -257,8 +257,8 @@ mod tests {
     /// So a feature cannot be added to the manual without being added here.
     #[test]
     fn every_endpoint_query_aggregation_and_key_of_a_search_in_the_manual_is_sent() {
-        // These take no input that could make them costly, or need a cluster with keys, or change its nodes.
-        let left_out = "live ready console gateway keys upgrade finish evacuation policy version seq_no_primary_term";
+        // These take no input that could make them costly, or need API keys or the token of a restore, or change the nodes.
+        let left_out = "live ready console gateway keys upgrade finish evacuation policy fill";
         let manual = include_str!("../../../../docs/api.md");
         let mut missing = std::collections::BTreeSet::new();
         for heading in ["## Endpoints", "## Searches", "### Queries", "### Aggregations"] {
@@ -270,9 +270,13 @@ mod tests {
         }
         assert!(missing.len() > 120, "the tables were not found: {missing:?}");
         missing.retain(|word| !left_out.split(' ').any(|it| it == *word));
-        for shot in (0..400).flat_map(|number| case(1, number, 3)) {
+        // Documents take long to make, and have none of those words.
+        let kinds = KINDS.iter().chain(&shop::KINDS).chain(&EXTREMES);
+        let draws = (0..400).flat_map(|number| kinds.clone().map(move |kind| (number, kind)));
+        for (number, kind) in draws.filter(|(number, kind)| kind.only_reads || *number < 12) {
+            let shot = Part::new(&[number], PREFIX.into(), &[]).draw(std::slice::from_ref(kind), 3);
             for text in shot.sequels.iter().chain([&shot.request]).flat_map(|it| [&it.path, &it.body]) {
-                text.split(|it| !is_of_a_name(it)).take(20_000).for_each(|word| _ = missing.remove(word));
+                text.split(|it| !is_of_a_name(it)).take(2000).for_each(|word| _ = missing.remove(word));
             }
             if missing.is_empty() {
                 return;

@@ -91,7 +91,7 @@ pub fn change(dice: &mut Dice, index: &Index) -> Draft {
 pub fn statistics(dice: &mut Dice, index: &Index) -> Draft {
     let path = match dice.below(3) {
         0 => format!("/{}/_mapping/field/{},*", index.name, patterns(dice, 1000, 50_000).join(",")),
-        1 => dice.pick(&["/_stats", "/_nodes/stats", "/_cluster/stats", "/_cat/count"]).into(),
+        1 => dice.pick(&["/_stats", "/_nodes/stats", "/_cluster/stats", "/_cat/count", "/_template"]).into(),
         _ => dice.pick(&["/_nodes", "/_cluster/settings", "/_cat/plugins", "/_cat/health", "/_epochal/fills"]).into(),
     };
     Draft::new("GET", path, parameters(dice, &[]), String::new())

@@ -34,6 +34,7 @@ pub fn search(dice: &mut Dice, index: &Index) -> Draft {
         _ => dice
             .pick(&[
                 r#""sort":"_id""#,
+                r#""sort":"price","search_after":[9],"version":true,"seq_no_primary_term":true"#,
                 r#""min_score":0.1"#,
                 r#""fields":["*"]"#,
                 r#""docvalue_fields":["a*"]"#,
