@@ -399,3 +399,22 @@ fn a_reindex_goes_on_reading_the_source_that_a_switch_deletes() {
         assert_eq!(rig.wait_for(&copy).await["created"], DOCUMENTS);
     });
 }
+
+/// Under steady edits, the scan would otherwise hardly gain on the ends of the partitions.
+#[test]
+fn the_scan_does_not_read_the_documents_that_have_been_followed() {
+    let shape = || epochal_sim::Shape::new(["gc dt"; 3]);
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 20).await;
+        let task = start(rig, 1, "0.001", true).await;
+        sleep(SECOND).await;
+        let edits = format!("{{\"index\": {{}}}}\n{{\"n\": [{}0]}}\n", "0,".repeat(2000)).repeat(500);
+        assert_eq!(rig.must("POST /shop/_bulk", &edits).await["errors"], false);
+        rig.until("they have been followed", async || rig.get("/shop-1/_count").await["count"].as_u64() > Some(500))
+            .await;
+        let sent = || rig.cluster.bytes_sent(&rig.cluster.shape.having(|roles| roles.documents));
+        let before = sent();
+        finish(rig, &task).await;
+        assert!(sent() - before < edits.len() / 2, "{} bytes", sent() - before);
+    });
+}

@@ -10,3 +10,5 @@ mod rig;
 mod s3;
 mod sellers;
 mod snapshots;
+mod upgrades;
+mod upheavals;

@@ -71,11 +71,7 @@ fn a_keyed_write_from_before_the_upgrade_fails_in_the_words_of_the_last_release(
         };
         let first = errors("early").await;
         assert!(first.iter().all(|it| it["index"] == "shop" && it["index_uuid"].is_null()), "{first:?}");
-        for node in rig.cluster.shape.nodes() {
-            rig.cluster.install(node, epochal_compat::Supported::BUILD);
-            rig.cluster.await_serving().await;
-        }
-        rig.cluster.finish_upgrade(0).await.unwrap().unwrap();
+        rig.upgrade().await;
         assert!(errors("late").await.iter().all(|it| it["index_uuid"] == "_na_"));
         assert_eq!(errors("early").await, first);
     });

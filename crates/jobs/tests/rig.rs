@@ -202,6 +202,15 @@ impl Rig<'_> {
         futures::future::join(work, faults).await.0
     }
 
+    /// Restarts each node with this build, and finishes the upgrade.
+    pub async fn upgrade(&self) {
+        for node in self.cluster.shape.nodes() {
+            self.cluster.install(node, epochal_compat::Supported::BUILD);
+            self.cluster.await_serving().await;
+        }
+        self.cluster.finish_upgrade(0).await.unwrap().unwrap();
+    }
+
     pub async fn until(&self, what: &str, condition: impl AsyncFn() -> bool) {
         let deadline = Instant::now() + 120 * SECOND;
         while !condition().await {

@@ -242,8 +242,9 @@ pub struct Scan {
     pub max_bytes: Since<8, Option<usize>>,
     /// The first version that is not wanted.
     pub below: Since<8, Option<Seq>>,
-    /// Whether the deletes whose versions are still remembered come too, as documents without a source.
-    pub has_deletes: Since<9, bool>,
+    /// Set for a live reindex, which wants nothing that was written after this epoch. It also gets the deletes whose versions
+    /// are still remembered, as documents without a source.
+    pub to_mirror: Since<9, Option<Epoch>>,
 }
 
 /// Asks for a partition's part of one volume of a change log. Not sent before cluster version 8.

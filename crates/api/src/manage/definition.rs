@@ -27,6 +27,8 @@ pub struct Draft {
     pub has_prefixes: bool,
     /// Those that its template's analyzers were defined under.
     pub rules: Option<AnalysisRules>,
+    /// The index that it is a copy of, whose faults an earlier release may have taken.
+    pub original: Option<std::sync::Arc<epochal_model::Index>>,
 }
 
 pub struct Definition {
@@ -45,6 +47,7 @@ impl Draft {
             is_restored: false,
             has_prefixes: false,
             rules: None,
+            original: None,
         })
     }
 
@@ -80,7 +83,7 @@ impl Draft {
 
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
         let is_upgraded = rules >= AnalysisRules::V8;
-        let Draft { mut settings, mappings, mut aliases, is_restored, has_prefixes, rules: inherited } = self;
+        let Draft { mut settings, mappings, mut aliases, is_restored, has_prefixes, rules: inherited, original } = self;
         aliases::drop_routings(aliases.iter_mut().filter(|_| !has_prefixes), warnings);
         aliases.iter().filter(|_| !is_upgraded).try_for_each(Alias::check_for_version_7)?;
         // It could not be filled otherwise.
@@ -128,7 +131,9 @@ impl Draft {
         let mut schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
         settings::check_version(&schema, is_upgraded)?;
         if !is_restored {
-            epochal_source::check_copies(&Schema::default(), &schema.fields, &schema.objects, &schema.nested)?;
+            let check =
+                |known: &Schema| epochal_source::check_copies(known, &schema.fields, &schema.objects, &schema.nested);
+            check(&Schema::default()).or_else(|fault| check(&original.as_ref().ok_or(fault)?.schema))?;
             schema.fields.iter_mut().for_each(|field| epochal_source::prefer_default_search(&schema.analyzers, field));
         }
 

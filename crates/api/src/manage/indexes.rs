@@ -102,12 +102,19 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
 }
 
 /// Makes an index with another's definition, but for some settings and fields, and by the newest rules of analysis.
-pub async fn create_like(request: &Request<'_>, name: &str, differences: Option<Json>, like: Json) -> Result<()> {
+pub async fn create_like(
+    request: &Request<'_>,
+    name: &str,
+    differences: Option<Json>,
+    original: Arc<Index>,
+) -> Result<()> {
+    let like = crate::backup_definition(&original, std::iter::empty(), request.gateway.copies());
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
     like.settings.remove(settings::ANALYSIS_RULES);
     like.give_way_to(&mut draft);
     draft.fill_from(like, TemplateKind::Composable)?;
+    draft.original = Some(original);
     draft.has_prefixes = idle_options::has_prefixes(request).await?;
     let Request { gateway, deadline, .. } = *request;
     let Definition { sharding, schema, common_filters, .. } =

@@ -129,3 +129,18 @@ fn of_two_reindexes_into_one_index_the_second_is_refused() {
     let refusal = second.expect(400).to_string();
     assert!(!refusal.contains("can be deleted"), "{refusal}");
 }
+
+#[test]
+fn a_switch_keeps_a_copy_to_that_only_an_earlier_release_took() {
+    let server = Server::start();
+    let client = server.client();
+    let copying = json!({"type": "keyword", "copy_to": "maker"});
+    let properties = json!({"wood": copying, "maker": {"type": "object"}});
+    client.with_header("Epochal-Restoring", "true").put("/shop", json!({"mappings": {"properties": properties}})).ok();
+    let switch = |field: &Value| {
+        let dest = json!({"index": "shop-2", "mappings": {"properties": {"new": field}}});
+        client.post("/_reindex/_switch", json!({"source": {"index": "shop"}, "dest": dest, "delete_source": true}))
+    };
+    refused(switch(&copying), 400, "illegal_argument_exception", "on field [new]");
+    assert_eq!(switch(&json!({"type": "long"})).ok()["switched"], true);
+}

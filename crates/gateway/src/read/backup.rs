@@ -74,12 +74,13 @@ impl Reader {
         index: &Index,
         partition: PartitionId,
         from: Seq,
+        written_by: epochal_model::Epoch,
         max_bytes: usize,
     ) -> Result<Page, Error> {
         self.require_all_documents("a scan")?;
-        let has_deletes = Since(self.cluster_version() >= epochal_compat::ClusterVersion::V9);
+        let to_mirror = Since((self.cluster_version() >= epochal_compat::ClusterVersion::V9).then_some(written_by));
         let (max_bytes, below) = (Since(Some(max_bytes)), Since(None));
-        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, has_deletes };
+        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, to_mirror };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
 
@@ -94,7 +95,7 @@ impl Reader {
         self.require_all_documents("a scan")?;
         let (max_bytes, below) = (Since(max_bytes), Since(below));
         let request =
-            Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, has_deletes: Since(false) };
+            Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, to_mirror: Since(None) };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
 

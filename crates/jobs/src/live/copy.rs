@@ -137,7 +137,9 @@ impl Scan {
         let mut later = self.cursors_in(reader.partitions()?).into_iter();
         let cursors = BTreeMap::from_iter(later.by_ref().take(width.max(1)));
         let max_bytes = SCAN_BYTES.min(max_bytes / cursors.len().max(1));
-        let pages = cursors.iter().map(|(&partition, &from)| reader.scan_to_mirror(index, partition, from, max_bytes));
+        let pages = cursors
+            .iter()
+            .map(|(&partition, &from)| reader.scan_to_mirror(index, partition, from, self.written_by, max_bytes));
         let pages = try_join_all(Vec::from_iter(pages)).await?;
         let unfinished = cursors.keys().zip(&pages).filter_map(|(&partition, page)| Some((partition, page.next?)));
         let rest = Scan { cursors: Some(unfinished.chain(later).collect()), ..Scan::of_all_before(self.written_by) };

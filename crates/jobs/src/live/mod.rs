@@ -11,7 +11,6 @@ mod definition;
 use crate::{Job, Stage, Step};
 use copy::{Copied, Indexes, Scan};
 use definition::Reading;
-use epochal_api::backup_definition;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::{count_documents, create_like};
@@ -118,11 +117,10 @@ impl Job for LiveReindex {
 
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<LiveProgress>> {
         let (request, this, first_seen) = (step.request(), &*self, step.first_seen());
-        let copies = request.gateway.copies();
         let options = || ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
         let define = |reader: Reader| {
             let source = epochal_api::sight::whole_index(&reader, &this.source)?;
-            let like = this.definition_to_create(&reader, &source, copies, first_seen)?;
+            let like = this.lacks_destination(&reader, &source, first_seen)?.then(|| source.clone());
             // An earlier copy of this request may have made the destination, by the definition of its own time.
             let epoch = first_seen.filter(|_| like.is_none()).unwrap_or(reader.epoch());
             Ok(((source.name.clone(), source.id), Some(Reading::of(&source, epoch)), like))
@@ -307,14 +305,8 @@ async fn check_empty(reader: &Reader, destination: Arc<Index>) -> Result<()> {
 }
 
 impl LiveReindex {
-    /// The source's definition, unless the destination is there already.
-    fn definition_to_create(
-        &self,
-        reader: &Reader,
-        source: &Index,
-        copies: usize,
-        first_seen: Option<Epoch>,
-    ) -> Result<Option<Json>> {
+    /// Refuses what cannot be switched, and tells whether the destination has yet to be made.
+    fn lacks_destination(&self, reader: &Reader, source: &Index, first_seen: Option<Epoch>) -> Result<bool> {
         if reader.fills().any(|(_, index)| index.id == source.id || index.name == self.destination) {
             return Err(Failure::illegal("an index that is being restored or imported cannot be switched"));
         } else if !self.deletes_source && reader.aliases().all(|(_, index)| index != source.id) {
@@ -324,14 +316,14 @@ impl LiveReindex {
             )));
         }
         let Ok(existing) = reader.index(&self.destination) else {
-            return Ok(Some(backup_definition(source, std::iter::empty(), copies)));
+            return Ok(true);
         };
         // An earlier copy of this request may have made it.
         if self.differences.is_some() && first_seen.is_none_or(|epoch| !reader.is_newer(existing.id, epoch)) {
             let reason = format!("index [{}] already exists, so [dest] cannot define it", self.destination);
             return Err(Failure::from(ErrorKind::IndexExists.because(reason)).about(&self.destination));
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// Also counts the source's documents.

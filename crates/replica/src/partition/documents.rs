@@ -283,14 +283,21 @@ pub(super) fn scan_where(
     let whole = SourceFilter::default();
     let work = Cell::new(0);
     let mut read = reader(&whole, &work);
-    page_of(snapshot, seqs, max_bytes, |row| read(row).filter(|document| is_wanted(&document.id, row.seq())))
+    page_of(snapshot, seqs, max_bytes, |_| false, |row| read(row).filter(|document| is_wanted(&document.id, row.seq())))
 }
 
-/// Like [`scan`], with a document that has no source for each tombstone that has not expired.
-pub(super) fn scan_with_deletes(snapshot: &Snapshot, seqs: Range<Seq>, max_bytes: usize, now: LogTime) -> Page {
+/// Like [`scan`], of what had been written by an epoch, with a document that has no source for each tombstone that has not expired.
+pub(super) fn scan_to_mirror(
+    snapshot: &Snapshot,
+    seqs: Range<Seq>,
+    max_bytes: usize,
+    written_by: Epoch,
+    now: LogTime,
+) -> Page {
     let work = Cell::new(0);
     let mut read = reader(&SourceFilter::All, &work);
-    page_of(snapshot, seqs, max_bytes, |row| read(row).or_else(|| delete_in(row, now)))
+    let is_newer = |row: Row| row.number(EPOCH).is_some_and(|epoch| epoch as u64 > written_by.0);
+    page_of(snapshot, seqs, max_bytes, is_newer, |row| read(row).or_else(|| delete_in(row, now)))
 }
 
 /// A tombstone as a document without a source, unless it has expired.
@@ -306,6 +313,7 @@ fn page_of(
     snapshot: &Snapshot,
     seqs: Range<Seq>,
     max_bytes: usize,
+    passes_over: impl Fn(Row) -> bool,
     mut read: impl FnMut(Row) -> Option<Document>,
 ) -> Page {
     let mut documents = Vec::new();
@@ -313,6 +321,9 @@ fn page_of(
     for row in snapshot.rows_in(seqs) {
         if bytes > max_bytes {
             return Page { documents, next: Some(row.seq()) };
+        } else if passes_over(row) {
+            bytes += size_of::<Epoch>();
+            continue;
         }
         let document = read(row);
         // Tombstones count too, so that a long run of them does not make a slow page.

@@ -538,7 +538,7 @@ impl Partition {
 
     pub async fn scan(
         self: &Arc<Self>,
-        Scan { index, epoch, from, max_bytes, below, has_deletes, .. }: Scan,
+        Scan { index, epoch, from, max_bytes, below, to_mirror, .. }: Scan,
     ) -> Result<Page, Refusal> {
         let snapshot = self.snapshot(index, epoch).await?;
         let host = &self.replica.host;
@@ -546,9 +546,9 @@ impl Partition {
         let max_bytes = host.limit(PAGE_BYTES).min(max_bytes.0.unwrap_or(usize::MAX));
         let store = self.replica.store.clone();
         let (seqs, now) = (from..below.0.unwrap_or(Seq::MAX), store.applied().1);
-        let scan = move || match has_deletes.0 {
-            true => documents::scan_with_deletes(&snapshot, seqs, max_bytes, now),
-            false => documents::scan(&snapshot, seqs, max_bytes),
+        let scan = move || match to_mirror.0 {
+            Some(written_by) => documents::scan_to_mirror(&snapshot, seqs, max_bytes, written_by, now),
+            None => documents::scan(&snapshot, seqs, max_bytes),
         };
         Ok(host.blocking(move || store.read(scan)).await?)
     }
