@@ -418,3 +418,20 @@ fn the_scan_does_not_read_the_documents_that_have_been_followed() {
         assert!(sent() - before < edits.len() / 2, "{} bytes", sent() - before);
     });
 }
+
+#[test]
+fn a_switch_begins_again_once_full_disks_have_had_its_changes_dropped() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let task = start_slowly(rig).await;
+        let copied = rig.contents("shop-1").await.1.into_keys().next().unwrap();
+        let full = rig.cluster.impose(&[0, 1, 2], &[Condition::DiskNearlyFull]);
+        sleep(10 * SECOND).await;
+        rig.must(&format!("DELETE /shop/_doc/{copied}"), "").await;
+        sleep(30 * SECOND).await;
+        let expected = rig.contents("shop").await.1;
+        rig.cluster.lift(full);
+        finish(rig, &task).await;
+        assert_eq!(rig.contents("shop-1").await.1, expected);
+    });
+}

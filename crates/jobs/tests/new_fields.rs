@@ -97,3 +97,26 @@ fn an_update_by_a_query_keeps_the_fractions_of_a_new_field() {
         }
     });
 }
+
+/// Sends a new field beside a text that is too costly to index.
+fn assert_too_costly_maps_nothing(id: &str) {
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop/_doc/old", json!({"text": "oak"})).await;
+        let text = String::from_iter((0..900_000).map(|number| format!("w{number} ")));
+        let (status, answer) =
+            rig.insist(&format!("PUT /shop/_doc/{id}"), &json!({"weight": 2, "text": text}).to_string()).await;
+        assert_eq!(status, 400, "{answer}");
+        assert!(type_of(rig, "weight").await.is_null(), "its field has been mapped");
+    });
+}
+
+#[test]
+fn a_new_document_that_is_too_costly_maps_nothing() {
+    assert_too_costly_maps_nothing("new");
+}
+
+#[test]
+#[should_panic(expected = "its field has been mapped")]
+fn an_edit_that_is_too_costly_maps_nothing() {
+    assert_too_costly_maps_nothing("old");
+}

@@ -240,8 +240,8 @@ async fn check_repository(world: &World<'_>, has_succeeded: bool) {
         (body["rename_pattern"], body["rename_replacement"]) = (".+".into(), "restored".into());
         body["include_aliases"] = false.into();
         rig.must(&format!("POST /_snapshot/{path}/_restore?wait_for_completion=true"), body).await;
-        rig.must("POST /restored/_open", "").await;
-        rig.contents("restored").await.1
+        world.lift_blocks("restored").await;
+        world.contents("restored").await.unwrap()
     };
     let generations = world.generations(false);
     match kind {
@@ -259,6 +259,7 @@ async fn check_repository(world: &World<'_>, has_succeeded: bool) {
         }
         Kind::Backup => {
             let Some(index) = world.index_of(SOURCE).await else { return };
+            world.lift_blocks(&index).await;
             let is_covered = async |epoch| {
                 let covered = rig.get("/_snapshot/vault/_continuous").await["covered"].take();
                 covered.as_array().unwrap().last().is_some_and(|it| it["to_epoch"].as_u64() >= Some(epoch))

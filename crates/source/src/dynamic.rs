@@ -34,6 +34,8 @@ pub struct Discovery<'a> {
     version: ClusterVersion,
     /// See [`Discovery::with_precedents`].
     has_precedents: bool,
+    /// See [`Discovery::expect_new_documents`].
+    are_documents_new: bool,
     /// See [`Discovery::without_rules`].
     lacks_rules: bool,
     /// See [`Discovery::barred`].
@@ -59,6 +61,7 @@ impl<'a> Discovery<'a> {
             known,
             version,
             has_precedents: false,
+            are_documents_new: false,
             lacks_rules: false,
             is_barred: false,
             fractions: None,
@@ -97,6 +100,12 @@ impl<'a> Discovery<'a> {
     /// Names the fields that the next sources must not give a type for whole numbers.
     pub fn keep_fractions(&mut self, fractions: Option<&'a Fractions>) {
         self.fractions = fractions;
+    }
+
+    /// Tells whether the next sources are known to have no precedent. Then one that is too costly adds nothing, whichever
+    /// fields make it so.
+    pub fn expect_new_documents(&mut self, are_new: bool) {
+        self.are_documents_new = are_new;
     }
 
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
@@ -140,8 +149,9 @@ impl<'a> Discovery<'a> {
             outcome = Err(bad("the metadata field [_doc_count] is not supported; rename it, and use a [sum]".into()));
         }
         let weight = self.weight + schema.weight_beyond(before);
-        let check = || match check_fit(self.version, schema, before, source, leave) {
-            Err(error) if !(self.has_precedents && is_too_costly(&error)) => Err(error),
+        let check = || match check_fit(self.version, schema, (!self.are_documents_new).then_some(before), source, leave)
+        {
+            Err(error) if self.are_documents_new || !(self.has_precedents && is_too_costly(&error)) => Err(error),
             _ => take_room(self.weight, weight),
         };
         let outcome = outcome.and_then(|()| if schema.extent() != before { check() } else { Ok(()) });
@@ -196,7 +206,7 @@ impl<'a> Discovery<'a> {
 
     /// Finds a source's fault in what is mapped already.
     pub fn check_fit(&self, source: &[u8], leave: Leave) -> Result<(), Error> {
-        check_fit(self.version, self.schema(), self.schema().extent(), source, leave)
+        check_fit(self.version, self.schema(), Some(self.schema().extent()), source, leave)
     }
 
     /// The outermost paths of a source that the index's mapping lacks, unless they are many. Until one of them is mapped,
@@ -267,10 +277,11 @@ fn may_add(rule: UnknownFields) -> bool {
 }
 
 /// Nobody knows beforehand how many terms a source makes, so it is read again with four times the room until that is enough.
+/// `before` is the mapping without its new fields, if it may have a precedent.
 fn check_fit(
     version: ClusterVersion,
     schema: &Schema,
-    before: Extent,
+    before: Option<Extent>,
     source: &[u8],
     leave: Leave,
 ) -> Result<(), Error> {
@@ -284,6 +295,7 @@ fn check_fit(
             return outcome;
         }
         if max_cost == MAX_DOCUMENT_COST {
+            let Some(before) = before else { return outcome };
             // If it is too costly even without its new fields, only its partition knows whether it has a precedent.
             let mut earlier = schema.clone();
             earlier.truncate(before);

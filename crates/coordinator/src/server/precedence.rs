@@ -6,6 +6,7 @@
 //! so they wait for no more than twice as long as it has ever taken.
 //!
 //! A new flat or disabled object turns away only the batches that refuse a document for a limit, and waits only for those.
+//! A batch that [brings](crate::growth) such a change waits likewise, unless it has a turn of its own.
 
 use crate::catalog::Catalog;
 use crate::{Grounds, Intent, Outcome, Proposal, Target, Verdict};
@@ -90,19 +91,26 @@ impl Precedence {
     }
 
     /// Tells of each proposal for the next epoch whether it has to wait.
-    pub fn holds_back<'a>(&mut self, catalog: &'a Catalog, now: Duration) -> impl Fn(&Intent) -> bool + use<'a> {
+    pub fn holds_back<'a>(&mut self, catalog: &'a Catalog, now: Duration) -> impl Fn(&Proposal) -> bool + use<'a> {
         self.0.retain(|_, turn| now < turn.since + turn.wait + MAX_WAIT);
-        let turns = self.0.values().filter(|turn| now < turn.since + turn.wait);
+        let turns = self.0.iter().filter(|(_, turn)| now < turn.since + turn.wait);
+        let awaited = BTreeSet::from_iter(turns.clone().map(|(&likeness, _)| likeness));
+        let turns = turns.map(|(_, turn)| turn);
         let kept = BTreeSet::from_iter(turns.clone().flat_map(|turn| turn.indexes.clone()));
         let limited =
             BTreeSet::from_iter(turns.filter(|turn| turn.is_for_a_limit).flat_map(|turn| turn.indexes.clone()));
-        move |intent| {
+        move |proposal| {
             let waits = |target: &Target, change: &MappingChange| {
                 kept.contains(&target.index) && changes_rules(catalog, target, change)
                     || limited.contains(&target.index)
                         && change.fields.iter().any(|field| field.flat || field.is_disabled())
             };
-            match intent {
+            match &proposal.intent {
+                Intent::Write(batch) => {
+                    let mut changes = batch.growth.0.iter().flat_map(|growth| &growth.changes);
+                    changes.any(|(target, change)| waits(target, change))
+                        && Dependent::of(proposal, catalog).is_some_and(|it| !awaited.contains(&it.likeness))
+                }
                 Intent::Remap(target, change) => waits(target, change),
                 Intent::RemapAll(changes) => changes.iter().any(|(target, change)| waits(target, change)),
                 _ => false,
@@ -129,8 +137,16 @@ fn changes_wait_for_longer_each_time_that_a_batch_has_come_too_late() {
         precedence.note(Dependent::of(&proposal, catalog).unwrap(), &verdict, catalog, Duration::from_secs(now))
     };
     let waits = |precedence: &mut Precedence, change: &MappingChange, now| {
-        let intent = Intent::Remap(batch().targets.remove(0), change.clone());
-        precedence.holds_back(catalog, Duration::from_secs(now))(&intent)
+        let target = batch().targets.remove(0);
+        let growth = crate::Growth { changes: vec![(target.clone(), change.clone())], premise: None };
+        let bringer = crate::Batch { growth: epochal_compat::Since(Some(growth.into())), ..batch() };
+        let holds_back = precedence.holds_back(catalog, Duration::from_secs(now));
+        let waits = |gateway, intent| {
+            holds_back(&Proposal::new(crate::ProposalId { gateway, number: 2 }, Default::default(), intent))
+        };
+        let has_to = waits(2, Intent::Remap(target, change.clone()));
+        assert_eq!([1, 2].map(|gateway| waits(gateway, Intent::Write(bringer.clone()))), [false, has_to]);
+        has_to
     };
     let lax = MappingChange { unknown_fields: Some(epochal_model::UnknownFields::Add), ..Default::default() };
     let growth = MappingChange { objects: vec!["new".into()], ..Default::default() };

@@ -155,7 +155,7 @@ impl Sealer {
                 let held = self.backlog.lock().held_back(queue.iter().map(|waiting| &waiting.proposal), now);
                 let admits = |it: &Proposal| {
                     !held.contains(&it.id)
-                        && !must_give_way(&it.intent)
+                        && !must_give_way(it)
                         && !holds.holds_back(&it.intent, &catalog, now)
                         && time_of_day.admits(&it.intent)
                         && tally.admits(&it.intent)

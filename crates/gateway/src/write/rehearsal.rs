@@ -204,11 +204,14 @@ impl Turn<'_, '_> {
         let may_guard = self.version >= ClusterVersion::V9 && !matches!(foreseen, Foreseen::TooCostly);
         let mut new = if let Foreseen::Changed(new) = foreseen { Some(new) } else { None };
         let mut refusal = None;
+        let is_new = earlier.or(found).is_none_or(|old| old.source.is_none());
+        self.discovery.expect_new_documents(is_new && is_a_clients_whole_document(self.write));
         if let Some(source) = new.as_ref().and_then(|new| new.source.clone())
             && let Err(error) = self.map(&source)?
         {
             (new, refusal) = (None, Some((error, source)));
         }
+        self.discovery.expect_new_documents(false);
         if is_script {
             // Its `upsert` is stored after all if another client deletes the document first.
             if !may_guard && refusal.is_none() {
@@ -354,6 +357,17 @@ impl Turn<'_, '_> {
         let outcome = in_proportion_to(work, || read(self.discovery, self.room, &leave));
         refusal.take().map_or(Ok(outcome), Err)
     }
+}
+
+/// Whether it stores all that it spells out, whatever it meets, and no original in a backup or another index vouches for that.
+fn is_a_clients_whole_document(write: &Write) -> bool {
+    let is_whole = match &write.action {
+        Action::Update(Update { patch, upsert, .. }) => upsert.as_ref() == Some(patch),
+        action => matches!(action, Action::Index(_) | Action::Create(_)),
+    };
+    let is_copied =
+        write.extras.as_ref().is_some_and(|it| it.mirrors.0 || it.provenance.0.is_some() || it.copied_from.is_some());
+    is_whole && !is_copied && !matches!(write.expect, epochal_model::Expect::Same(_))
 }
 
 /// The document whose fields `epochal import` wants mapped, though it has only the right to write. All of its releases ask for

@@ -62,6 +62,10 @@ impl Scan {
         Scan { written_by, cursors: None, looked_ahead: None, fractions: Seen::default() }
     }
 
+    pub fn of_all() -> Scan {
+        Scan::of_all_before(Epoch(u64::MAX))
+    }
+
     /// The part that it has yet to look at, while it looks ahead.
     fn ahead(&self) -> Option<Scan> {
         let cursors = self.looked_ahead.clone().filter(|cursors| !cursors.is_empty())?;
@@ -239,8 +243,8 @@ pub async fn step(
     Ok(Copied { created: created.into_inner(), changes: changes_read, has_caught_up: !has_more })
 }
 
-/// Gives the version 0 to some more of the deletes that the destination remembers. Returns the rest of them, and the epoch
-/// that it has read.
+/// Replaces some more of the destination's documents and deletes with deletes of the version 0. Returns the rest of them, and
+/// the epoch that it has read.
 pub async fn clear(step: &Step, indexes: &Indexes, scan: &Scan) -> Result<(Scan, Epoch)> {
     let account = step.request().account.part();
     let read = |reader: Reader| async move {
@@ -250,7 +254,10 @@ pub async fn clear(step: &Step, indexes: &Indexes, scan: &Scan) -> Result<(Scan,
     let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
     let read = step.gateway().read_for(&account, options, read).await?;
     let (Scanned { documents, rest, .. }, destination) = read.value;
-    let deletes = documents.into_iter().filter(|it| it.source.is_none()).map(|it| Document { version: 0, ..it });
+    let deletes = documents
+        .into_iter()
+        .filter(|it| it.source.is_some() || it.version > 0)
+        .map(|it| Document { version: 0, ..it });
     for batch in batches(indexes, Vec::new(), deletes.collect()) {
         write(step, &destination, batch, &AtomicU64::new(0)).await?;
     }

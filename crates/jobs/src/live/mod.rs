@@ -8,6 +8,7 @@
 mod copy;
 mod definition;
 
+use crate::step::PATIENCE;
 use crate::{Job, Stage, Step};
 use copy::{Copied, Indexes, Scan};
 use definition::Reading;
@@ -69,6 +70,9 @@ pub struct LiveProgress {
     /// Whether its last step has left changes to follow.
     #[serde(default)]
     is_behind: bool,
+    /// When some changes were first dropped before it had read them, by [`Step::took_ms`].
+    #[serde(default)]
+    lost_changes_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,7 +86,7 @@ enum Phase {
     Holding,
     /// The coordinator has been asked for the switch.
     Switching,
-    /// Before the scan, the destination forgets the versions of the documents that were deleted from it. From cluster version 9.
+    /// Before a scan, the destination forgets whatever documents and deletes it has. From cluster version 9.
     Clearing(Scan),
 }
 
@@ -156,6 +160,7 @@ impl Job for LiveReindex {
             reading,
             awaited: None,
             is_behind: false,
+            lost_changes_at_ms: None,
         }))
     }
 
@@ -177,7 +182,7 @@ impl Job for LiveReindex {
                     step.ask_for(JobEffect::CarryFields(reading.epoch));
                 }
                 let scan = Scan::of_all_before(progress.position.epoch);
-                progress.phase = if is_at_9 { Phase::Clearing(scan) } else { Phase::Scanning(scan) };
+                progress.phase = if is_at_9 { Phase::Clearing(Scan::of_all()) } else { Phase::Scanning(scan) };
                 return Ok(None);
             }
             (Phase::Clearing(scan), _) => {
@@ -214,6 +219,16 @@ impl Job for LiveReindex {
             _ => MAX_WIDTH.min(self.width + 1),
         };
         if self.width > 0 && copied.as_ref().is_err_and(Failure::is_over_budget) {
+            return Ok(None);
+        }
+        // A disk that is short of room has the changes dropped. If that keeps happening, the copy itself may be the cause.
+        if is_at_9
+            && copied.as_ref().is_err_and(|failure| failure.status == 410)
+            && Duration::from_millis(
+                step.took_ms().saturating_sub(*progress.lost_changes_at_ms.get_or_insert(step.took_ms())),
+            ) < PATIENCE
+        {
+            (progress.phase, progress.created) = (Phase::Clearing(Scan::of_all()), 0);
             return Ok(None);
         }
         let Copied { created, changes, has_caught_up } = copied?;

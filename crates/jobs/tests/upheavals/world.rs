@@ -158,7 +158,10 @@ impl<'a> World<'a> {
     }
 
     pub async fn contents(&self, name: &str) -> Option<Contents> {
-        Some(self.rig.contents(&self.index_of(name).await?).await.1)
+        let contents = self.rig.contents(&self.index_of(name).await?).await.1;
+        // The first write to its generation has brought that field.
+        assert_eq!(self.rig.get(&format!("/{name}/_count?q=_exists_:runs")).await["count"], contents.len(), "{name}");
+        Some(contents)
     }
 
     /// Tells whether a request has been acknowledged.
@@ -177,6 +180,7 @@ impl<'a> World<'a> {
         let is_answered = self.is_answered();
         self.state.borrow_mut().has_excuse |= match upheaval {
             ChangeScript | Edit | DeleteByVersion | ClosePins => false,
+            MoveAlias if (kind, name) == (Kind::Restore, DESTINATION) => true,
             MoveAlias | Switch | DeleteScript => !is_answered,
             MapField => kind == Kind::Switch,
             Delete | Remake | BeStrict | BlockWrites | BeReadOnly | Close | Cancel => true,
@@ -305,6 +309,13 @@ impl<'a> World<'a> {
         }
     }
 
+    pub async fn lift_blocks(&self, index: &str) {
+        self.rig
+            .must(&format!("PUT /{index}/_settings"), json!({"blocks.write": null, "blocks.read_only": null}))
+            .await;
+        self.rig.must(&format!("POST /{index}/_open"), "").await;
+    }
+
     pub async fn check_definitions_and_lift_blocks(&self) {
         let rig = self.rig;
         for generation in self.generations(false) {
@@ -322,8 +333,7 @@ impl<'a> World<'a> {
                 (Upheaval::BeReadOnly, blocks["read_only"] == "true"),
                 (Upheaval::Close, rig.insist(&format!("GET /{index}/_count"), "").await.0 == 400),
             ];
-            rig.must(&format!("PUT /{index}/_settings"), json!({"blocks.write": null, "blocks.read_only": null})).await;
-            rig.must(&format!("POST /{index}/_open"), "").await;
+            self.lift_blocks(&index).await;
             found.push((
                 Upheaval::DeleteByVersion,
                 rig.insist(&format!("DELETE /{index}/{VERSIONED}5"), "").await.0 == 409,
