@@ -423,15 +423,17 @@ fn the_scan_does_not_read_the_documents_that_have_been_followed() {
 fn a_switch_begins_again_once_full_disks_have_had_its_changes_dropped() {
     for_seeds(1, shape, async |rig| {
         rig.load("shop", DOCUMENTS).await;
-        let task = start_slowly(rig).await;
-        let copied = rig.contents("shop-1").await.1.into_keys().next().unwrap();
-        let full = rig.cluster.impose(&[0, 1, 2], &[Condition::DiskNearlyFull]);
-        sleep(10 * SECOND).await;
+        let body = json!({"source": {"index": "shop"}, "dest": {"index": "copy"}, "delete_source": true}).to_string();
+        let line = "POST /_reindex/_switch?wait_for_completion=false&requests_per_second=1";
+        let task = rig.send(0, line, None, &body).await.unwrap().1;
+        rig.until("it has copied something", async || !rig.contents("copy").await.1.is_empty()).await;
+        let copied = rig.contents("copy").await.1.into_keys().next().unwrap();
+        // Nobody follows this delete before the disks fill.
+        rig.cluster.strike(0).kill();
         rig.must(&format!("DELETE /shop/_doc/{copied}"), "").await;
-        sleep(30 * SECOND).await;
         let expected = rig.contents("shop").await.1;
-        rig.cluster.lift(full);
+        rig.cluster.hold(&[0, 1, 2], &[Condition::DiskNearlyFull], 30 * SECOND).await;
         finish(rig, &task).await;
-        assert_eq!(rig.contents("shop-1").await.1, expected);
+        assert_eq!(rig.contents("copy").await.1, expected);
     });
 }
