@@ -4,7 +4,8 @@
 
 **The cause.** A rehearsal left a source that is too costly even without its new fields to its partition, which alone knows what the old version has cost.
 
-**The fix.** If there is no old version, and no original in a backup or another index, the gateway refuses the write and maps nothing. An edit and a script are still open. A way was weighed to send those without their fields first,
+**The fix.** If there is no old version, and no original in a backup or another index, the gateway refuses the write and maps nothing. A first version counted only the analysis, and not the price of the source itself, which the script showed.
+An edit and a script are still open, and so is a document that only the values of its rows make too costly. A way was weighed to send those without their fields first,
 and to map them once their partition has accepted the price. An item of a bulk has no second try, so it would get a 429 for ever.
 
 **The test.** `a_new_document_that_is_too_costly_maps_nothing`. `an_edit_that_is_too_costly_maps_nothing` is expected to fail.

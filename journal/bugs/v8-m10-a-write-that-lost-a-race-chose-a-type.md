@@ -24,7 +24,7 @@ Only an id of the form that every release of `import` uses, `import-` and 32 hex
 ## The tests
 
 `jobs/tests/new_fields.rs` has `a_write_that_loses_a_race_for_its_document_maps_nothing`, `a_request_that_is_refused_as_a_whole_maps_nothing` and
-`of_the_writes_whose_condition_fails_only_a_specimen_of_import_maps_its_fields`. `a_document_that_never_rests_still_takes_a_new_field` guards the other side.
+`of_the_writes_whose_condition_fails_only_a_specimen_of_import_maps_its_fields`. `a_document_that_never_rests_still_takes_a_new_field_after_a_few_tries` guards the other side.
 
 ## What it cost
 
@@ -32,5 +32,5 @@ Four bytes for each write in the coordinator's log, and in its memory for six se
 
 ## What is left
 
-Updates are promised never to fail for a race, so after a second of being turned away the last rehearsal is trusted. A batch of over 2,048 ids lists none, which keeps proposals small. A small request takes
+Updates are promised never to fail for a race, so after a second or [a few tries](v9-a-new-field-in-a-busy-document-used-up-the-throttle.md) the last rehearsal is trusted. A batch of over 2,048 ids lists none, which keeps proposals small. A small request takes
 that for a rival, and a large one does not, since two loads would keep turning each other away. Only a partition knows whether an epoch can pay for an item, so one that gets a 429 for its cost leaves its fields for its next try.

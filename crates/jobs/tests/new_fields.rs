@@ -54,20 +54,31 @@ fn a_request_that_is_refused_as_a_whole_maps_nothing() {
 }
 
 #[test]
-fn a_document_that_never_rests_still_takes_a_new_field() {
+fn a_document_that_never_rests_still_takes_a_new_field_after_a_few_tries() {
+    let shape = || Shape::new(["g gcdt", "gcdt", "gcdt"]);
     for_seeds(1, shape, async |rig| {
+        const BYTES: usize = 200_000;
         rig.load("shop", 1).await;
         let count = async |node| loop {
-            rig.send(node, "POST /shop/_update/0", None, r#"{"script": "ctx._source.n += 1"}"#).await;
+            rig.send(node, "POST /shop/_update/0", None, r#"{"script": "ctx._source.n += 1"}"#).await.unwrap();
+        };
+        let bring_fields = async {
+            for (field, is_upsert, tries) in [("weight", false, 3), ("height", true, 1)] {
+                let (sent, patch) =
+                    (rig.cluster.bytes_sent(&[0]), json!({"doc": {field: 2}, "doc_as_upsert": is_upsert}));
+                let [update, index] = [json!({"update": {"_id": 0}}), json!({"index": {}})];
+                let bulk = format!("{update}\n{patch}\n{index}\n{{\"n\": [{}0]}}\n", "0,".repeat(BYTES / 2));
+                assert_eq!(rig.send(0, "POST /shop/_bulk", None, &bulk).await.unwrap().1["errors"], false);
+                let staged = (rig.cluster.bytes_sent(&[0]) - sent) / (3 * BYTES);
+                assert!(staged <= tries, "it has been staged {staged} times");
+                assert_eq!(rig.get(&format!("/shop/_count?q={field}:2")).await["count"], 1);
+            }
         };
         tokio::select! {
             biased;
-            _ = join_all([0, 1, 1, 2, 2].map(count)) => {}
-            answer = rig.send(0, "POST /shop/_update/0", None, r#"{"doc": {"weight": 2}}"#) => {
-                assert_eq!(answer.unwrap().0, 200)
-            }
+            _ = join_all([1, 1, 2, 2, 3, 3].map(count)) => {}
+            () = bring_fields => {}
         }
-        assert_eq!(rig.get("/shop/_count?q=weight:2").await["count"], 1);
     });
 }
 
@@ -101,6 +112,7 @@ fn an_update_by_a_query_keeps_the_fractions_of_a_new_field() {
 /// Sends a new field beside a text that is too costly to index.
 fn assert_too_costly_maps_nothing(id: &str) {
     for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop", json!({"mappings": {"properties": {"text": {"type": "text"}}}})).await;
         rig.must("PUT /shop/_doc/old", json!({"text": "oak"})).await;
         let text = String::from_iter((0..900_000).map(|number| format!("w{number} ")));
         let (status, answer) =

@@ -31,7 +31,9 @@ mod tuning;
 
 pub use home::distrust_replicas;
 pub use node::{Replicas, Stopped};
-pub use partition::{Budget, Edited, Editor, Payer, SetAside, Survivor, Witnesses, foresee, read_remains};
+pub use partition::{
+    Budget, Edited, Editor, Payer, SetAside, Survivor, Witnesses, cost_of_storing, foresee, read_remains,
+};
 pub use routes::{Hedge, Routes};
 pub use timing::{Phase, Timing};
 

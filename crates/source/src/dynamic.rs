@@ -10,7 +10,7 @@ use crate::path_hashes::PathHashes;
 use crate::templates::Templates;
 use crate::{Analysis, check_copies, date, excerpt};
 use epochal_compat::ClusterVersion;
-use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly, too_costly};
 use epochal_model::{
     Error, ErrorKind, Extent, Field, FieldKind, Fractions, MappingChange, MappingOptions, Schema, UnknownFields,
 };
@@ -34,8 +34,8 @@ pub struct Discovery<'a> {
     version: ClusterVersion,
     /// See [`Discovery::with_precedents`].
     has_precedents: bool,
-    /// See [`Discovery::expect_new_documents`].
-    are_documents_new: bool,
+    /// See [`Discovery::expect_new_document`].
+    cost_if_new: Option<u64>,
     /// See [`Discovery::without_rules`].
     lacks_rules: bool,
     /// See [`Discovery::barred`].
@@ -61,7 +61,7 @@ impl<'a> Discovery<'a> {
             known,
             version,
             has_precedents: false,
-            are_documents_new: false,
+            cost_if_new: None,
             lacks_rules: false,
             is_barred: false,
             fractions: None,
@@ -102,10 +102,10 @@ impl<'a> Discovery<'a> {
         self.fractions = fractions;
     }
 
-    /// Tells whether the next sources are known to have no precedent. Then one that is too costly adds nothing, whichever
-    /// fields make it so.
-    pub fn expect_new_documents(&mut self, are_new: bool) {
-        self.are_documents_new = are_new;
+    /// Gives what the next source costs beside its analysis, if it is known to have no precedent. Then it adds nothing if it
+    /// is too costly, whichever fields make it so.
+    pub fn expect_new_document(&mut self, other_cost: Option<u64>) {
+        self.cost_if_new = other_cost;
     }
 
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
@@ -149,9 +149,8 @@ impl<'a> Discovery<'a> {
             outcome = Err(bad("the metadata field [_doc_count] is not supported; rename it, and use a [sum]".into()));
         }
         let weight = self.weight + schema.weight_beyond(before);
-        let check = || match check_fit(self.version, schema, (!self.are_documents_new).then_some(before), source, leave)
-        {
-            Err(error) if self.are_documents_new || !(self.has_precedents && is_too_costly(&error)) => Err(error),
+        let check = || match check_fit(self.version, schema, before, self.cost_if_new, source, leave) {
+            Err(error) if self.cost_if_new.is_some() || !(self.has_precedents && is_too_costly(&error)) => Err(error),
             _ => take_room(self.weight, weight),
         };
         let outcome = outcome.and_then(|()| if schema.extent() != before { check() } else { Ok(()) });
@@ -206,7 +205,7 @@ impl<'a> Discovery<'a> {
 
     /// Finds a source's fault in what is mapped already.
     pub fn check_fit(&self, source: &[u8], leave: Leave) -> Result<(), Error> {
-        check_fit(self.version, self.schema(), Some(self.schema().extent()), source, leave)
+        check_fit(self.version, self.schema(), self.schema().extent(), None, source, leave)
     }
 
     /// The outermost paths of a source that the index's mapping lacks, unless they are many. Until one of them is mapped,
@@ -277,11 +276,11 @@ fn may_add(rule: UnknownFields) -> bool {
 }
 
 /// Nobody knows beforehand how many terms a source makes, so it is read again with four times the room until that is enough.
-/// `before` is the mapping without its new fields, if it may have a precedent.
 fn check_fit(
     version: ClusterVersion,
     schema: &Schema,
-    before: Option<Extent>,
+    before: Extent,
+    cost_if_new: Option<u64>,
     source: &[u8],
     leave: Leave,
 ) -> Result<(), Error> {
@@ -291,11 +290,12 @@ fn check_fit(
         leave((max_cost / COST_OF_A_BYTE) as usize)?;
         let meter = CostMeter::new(max_cost);
         let outcome = Analysis::default().read_by_rules_of(rules, schema, source, &meter);
-        if !meter.is_over() {
+        if cost_if_new.is_some_and(|other| other + meter.spent().min(max_cost) > MAX_DOCUMENT_COST) {
+            return Err(too_costly());
+        } else if !meter.is_over() {
             return outcome;
         }
         if max_cost == MAX_DOCUMENT_COST {
-            let Some(before) = before else { return outcome };
             // If it is too costly even without its new fields, only its partition knows whether it has a precedent.
             let mut earlier = schema.clone();
             earlier.truncate(before);

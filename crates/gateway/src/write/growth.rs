@@ -12,6 +12,17 @@ use tokio::time::{Instant, timeout_at};
 
 /// A document that others never leave alone must still take a new field. So after this, the last rehearsal is trusted.
 const LONGEST_CONTEST: Duration = Duration::from_secs(1);
+/// Or after it has been turned away so often. Each try is staged anew, and counts against the partitions' throttles, so only
+/// a request that comes to no more than `BYTES_TO_RESTAGE` has more than the fewest.
+const FEWEST_DEFEATS: usize = 2;
+const MOST_DEFEATS: usize = 8;
+const BYTES_TO_RESTAGE: usize = 16 << 10;
+
+/// How a request with new fields has fared since it was first turned away.
+pub(super) struct Contest {
+    ends: Instant,
+    defeats_left: usize,
+}
 
 impl Request {
     /// For its proposal.
@@ -19,7 +30,9 @@ impl Request {
         let mut growth = self.targets.growth.clone()?;
         // Large bulks that are sent side by side would keep turning each other away.
         let must_be_certain = !gateway.goes_alone(self.writes.len(), self.size.bytes);
-        let premise = growth.premise.filter(|_| self.contest_ends.is_none_or(|end| Instant::now() < end));
+        let premise = growth
+            .premise
+            .filter(|_| self.contest.as_ref().is_none_or(|it| it.defeats_left > 0 && Instant::now() < it.ends));
         growth.premise = premise.map(|premise| Premise { must_be_certain, ..premise });
         Some(growth)
     }
@@ -28,8 +41,10 @@ impl Request {
     pub(super) async fn await_rivals(&mut self, gateway: &Shared, epoch: Epoch) {
         if self.targets.growth.is_some() {
             let patience = LONGEST_CONTEST.min(self.deadline.saturating_duration_since(Instant::now()) / 4);
-            let end = *self.contest_ends.get_or_insert(Instant::now() + patience);
-            let _ = timeout_at(end, gateway.watermarks.confirm(epoch)).await;
+            let defeats_left = (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_DEFEATS, MOST_DEFEATS);
+            let contest = self.contest.get_or_insert(Contest { ends: Instant::now() + patience, defeats_left });
+            contest.defeats_left = contest.defeats_left.saturating_sub(1);
+            let _ = timeout_at(contest.ends, gateway.watermarks.confirm(epoch)).await;
         }
     }
 }

@@ -82,7 +82,7 @@ pub(crate) struct Request {
     pub which_try: Try,
     pub deadline: Instant,
     /// Set once it has been turned away with [new fields](growth).
-    contest_ends: Option<Instant>,
+    contest: Option<growth::Contest>,
     pub claim: Arc<Claim>,
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
@@ -281,7 +281,7 @@ impl Gateway {
             limits: self.limits().cloned(),
             which_try,
             deadline,
-            contest_ends: None,
+            contest: None,
             claim: claim.clone(),
             reply,
             size,

@@ -21,7 +21,7 @@ use epochal_model::{
     Account, Action, Document, Epoch, Error, ErrorKind, Index, IndexId, Unmappable, Update, Write, WriteOutcome,
 };
 use epochal_platform::{Deadline, in_proportion_to};
-use epochal_replica::foresee;
+use epochal_replica::{cost_of_storing, foresee};
 use epochal_script::{MAX_RUN_COST, compile};
 use epochal_source::{Discovery, Leave};
 use std::cell::Cell;
@@ -138,7 +138,8 @@ impl Shared {
                     changed.insert(key, (new, held));
                 }
             }
-            if let Some((index, id)) = key.filter(|_| discovery.schema().extent() != extent) {
+            let may_lose = reads_source || !is_whole(write) || has_condition(write);
+            if let Some((index, id)) = key.filter(|_| may_lose && discovery.schema().extent() != extent) {
                 premise.documents.insert(DocumentHash::of(index, id));
             }
             if let Some(key) = key.filter(|_| again.is_none()) {
@@ -205,13 +206,19 @@ impl Turn<'_, '_> {
         let mut new = if let Foreseen::Changed(new) = foreseen { Some(new) } else { None };
         let mut refusal = None;
         let is_new = earlier.or(found).is_none_or(|old| old.source.is_none());
-        self.discovery.expect_new_documents(is_new && is_a_clients_whole_document(self.write));
+        let whole = self
+            .write
+            .action
+            .sources()
+            .next()
+            .filter(|_| is_new && is_whole(self.write) && !may_have_an_original(self.write));
+        self.discovery.expect_new_document(whole.map(|source| cost_of_storing(source)));
         if let Some(source) = new.as_ref().and_then(|new| new.source.clone())
             && let Err(error) = self.map(&source)?
         {
             (new, refusal) = (None, Some((error, source)));
         }
-        self.discovery.expect_new_documents(false);
+        self.discovery.expect_new_document(None);
         if is_script {
             // Its `upsert` is stored after all if another client deletes the document first.
             if !may_guard && refusal.is_none() {
@@ -359,15 +366,24 @@ impl Turn<'_, '_> {
     }
 }
 
-/// Whether it stores all that it spells out, whatever it meets, and no original in a backup or another index vouches for that.
-fn is_a_clients_whole_document(write: &Write) -> bool {
-    let is_whole = match &write.action {
+/// Whether it stores all that it spells out, if it stores anything.
+fn is_whole(write: &Write) -> bool {
+    match &write.action {
         Action::Update(Update { patch, upsert, .. }) => upsert.as_ref() == Some(patch),
         action => matches!(action, Action::Index(_) | Action::Create(_)),
-    };
+    }
+}
+
+fn has_condition(write: &Write) -> bool {
+    let has_version = write.extras.as_ref().is_some_and(|extras| extras.version.is_some());
+    has_version || write.if_seq.is_some() || matches!(write.action, Action::Create(_))
+}
+
+/// Whether a document of a backup or of another index may vouch for what it costs.
+fn may_have_an_original(write: &Write) -> bool {
     let is_copied =
         write.extras.as_ref().is_some_and(|it| it.mirrors.0 || it.provenance.0.is_some() || it.copied_from.is_some());
-    is_whole && !is_copied && !matches!(write.expect, epochal_model::Expect::Same(_))
+    is_copied || matches!(write.expect, epochal_model::Expect::Same(_))
 }
 
 /// The document whose fields `epochal import` wants mapped, though it has only the right to write. All of its releases ask for

@@ -64,6 +64,11 @@ pub fn foresee(
     Some(Document { id: id.into(), version: number, seq, epoch, routing, source, original_epoch })
 }
 
+/// The part of a new document's cost that depends on no mapping.
+pub fn cost_of_storing(source: &[u8]) -> u64 {
+    (super::prices::SOURCE_BYTE * source.len()) as u64
+}
+
 /// Fails a [guarded](epochal_model::Extras::is_guarded) write whose source has a field that the mapping would add.
 #[cold]
 pub(super) fn guard(id: &str, source: &[u8], index: &Index, head: &EpochHead, meter: &CostMeter) -> Result<(), Error> {

@@ -40,7 +40,7 @@ mod witness;
 
 pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
-pub use foresight::foresee;
+pub use foresight::{cost_of_storing, foresee};
 pub use histories::read_remains;
 pub(crate) use records::{SealedEpochs, cluster_of, fingerprints_of};
 pub use salvage::Survivor;
