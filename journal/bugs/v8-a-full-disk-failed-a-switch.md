@@ -10,3 +10,5 @@ To keep the changes for it would let a task stop everybody's writes.
 **The test.** `a_switch_begins_again_once_full_disks_have_had_its_changes_dropped`.
 
 **What it cost.** Nothing otherwise.
+
+**A first attempt that failed.** It gave the copied documents the version 0 but did not delete them, so it could go round them for ever. [The simulation of upheavals](../testing/tasks-under-upheavals.md) showed a task that never ended.

@@ -423,6 +423,7 @@ fn the_scan_does_not_read_the_documents_that_have_been_followed() {
 fn a_switch_begins_again_once_full_disks_have_had_its_changes_dropped() {
     for_seeds(1, shape, async |rig| {
         rig.load("shop", DOCUMENTS).await;
+        rig.must("PUT /shop/_settings", json!({"changes": "after"})).await;
         let body = json!({"source": {"index": "shop"}, "dest": {"index": "copy"}, "delete_source": true}).to_string();
         let line = "POST /_reindex/_switch?wait_for_completion=false&requests_per_second=1";
         let task = rig.send(0, line, None, &body).await.unwrap().1;
@@ -435,5 +436,8 @@ fn a_switch_begins_again_once_full_disks_have_had_its_changes_dropped() {
         rig.cluster.hold(&[0, 1, 2], &[Condition::DiskNearlyFull], 30 * SECOND).await;
         finish(rig, &task).await;
         assert_eq!(rig.contents("copy").await.1, expected);
+        // The source may have forgotten the delete by now, so the first copies must have gone in any case.
+        let feed = rig.get("/copy/_changes").await["changes"].take();
+        assert_eq!((&feed[0]["result"], &feed[0]["_version"]), (&json!("deleted"), &json!(0)));
     });
 }

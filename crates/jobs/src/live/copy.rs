@@ -248,16 +248,18 @@ pub async fn step(
 pub async fn clear(step: &Step, indexes: &Indexes, scan: &Scan) -> Result<(Scan, Epoch)> {
     let account = step.request().account.part();
     let read = |reader: Reader| async move {
+        super::find(&reader, &indexes.source)?;
         let destination = super::find(&reader, &indexes.destination)?;
         Ok((scan.next(&reader, &destination, SCAN_BYTES, usize::MAX).await?, destination))
     };
     let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
     let read = step.gateway().read_for(&account, options, read).await?;
     let (Scanned { documents, rest, .. }, destination) = read.value;
-    let deletes = documents
-        .into_iter()
-        .filter(|it| it.source.is_some() || it.version > 0)
-        .map(|it| Document { version: 0, ..it });
+    let deletes = documents.into_iter().filter(|it| it.source.is_some() || it.version > 0).map(|it| Document {
+        version: 0,
+        source: None,
+        ..it
+    });
     for batch in batches(indexes, Vec::new(), deletes.collect()) {
         write(step, &destination, batch, &AtomicU64::new(0)).await?;
     }
