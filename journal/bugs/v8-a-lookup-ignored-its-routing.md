@@ -14,4 +14,4 @@ The test is `a_query_finds_the_document_that_it_names_just_as_a_get_would`.
 
 ## The cost
 
-A lookup that left out its document's routing no longer finds it.
+A lookup with another routing than its document's no longer finds it. At first [one without a routing did not either](v9-a-lookup-without-a-routing-found-nothing.md).

@@ -101,3 +101,15 @@ fn a_query_finds_the_document_that_it_names_just_as_a_get_would() {
         }
     }
 }
+
+#[test]
+fn a_query_that_gives_no_routing_finds_a_routed_document() {
+    let (_server, client) = shop();
+    for id in 1..=3 {
+        client.put(&format!("/shop/_doc/{id}?routing=7"), json!({"title": if id < 3 { "oak" } else { "elm" }})).ok();
+    }
+    let like = json!({"fields": ["title"], "like": {"_id": "1"}, "min_term_freq": 1, "min_doc_freq": 1});
+    assert_eq!(ids(&client.post("/shop/_search", json!({"query": {"more_like_this": like}})).ok()), ["2"]);
+    let others = json!({"bool": {"must_not": {"terms": {"title": {"index": "shop", "id": "1", "path": "title"}}}}});
+    assert_eq!(client.post("/shop/_delete_by_query", json!({"query": others})).ok()["deleted"], 1);
+}

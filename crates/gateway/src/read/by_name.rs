@@ -42,7 +42,7 @@ impl Reader {
         routing(name, index, of_alias, given)
     }
 
-    /// The source of a document that a query names, if a get with the same routing would find it.
+    /// The source of a document that a query names, unless it is asked for with another routing than its own.
     pub async fn look_up_source(
         &self,
         (name, index): (&str, &Index),
@@ -52,7 +52,7 @@ impl Reader {
     ) -> Result<Option<Bytes>, Error> {
         let routing = self.routing(name, index, routing)?;
         let found = self.get_as_shown(index, &[id.into()], filter).await?.pop().flatten();
-        Ok(found.filter(|document| document.is_reached_by(routing)).and_then(|document| document.source))
+        Ok(found.filter(|it| routing.is_none() || it.is_reached_by(routing)).and_then(|it| it.source))
     }
 }
 
