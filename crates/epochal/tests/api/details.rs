@@ -56,6 +56,22 @@ fn the_shingles_of_a_search_box_follow_each_synonym() {
 }
 
 #[test]
+fn a_search_box_takes_a_text_of_many_synonyms_and_finds_any_one_of_them() {
+    let groups = ["a", "b", "c"].map(|group| Vec::from_iter((0..20).map(|n| format!("{group}{n}"))).join(", "));
+    let analysis = json!({
+        "filter": {"same": {"type": "synonym", "synonyms": groups}},
+        "analyzer": {"same": {"tokenizer": "standard", "filter": ["same"]}},
+    });
+    let fields = json!({"title": {"type": "search_as_you_type", "analyzer": "same", "search_analyzer": "standard"}});
+    let (server, definition) =
+        (Server::start(), json!({"settings": {"analysis": analysis}, "mappings": {"properties": fields}}));
+    load(&server.client(), definition, [json!({"title": "a9 b9 c9 ".repeat(1000)})]);
+    for text in ["a9 b9 c9", "a19 b9 c9", "a9 b19 c9", "a9 b9 c19"] {
+        assert_eq!(found(&server.client(), json!({"match": {"title._3gram": text}})), "0", "{text}");
+    }
+}
+
+#[test]
 fn a_text_without_frequencies_counts_each_word_once_and_still_has_its_phrases() {
     let title = json!({"type": "text", "index_options": "docs"});
     let titles = ["oak oak oak oak table lamp", "oak table"];

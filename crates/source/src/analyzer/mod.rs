@@ -62,6 +62,8 @@ pub struct Analyzer<'a> {
     shingles: u8,
     /// Whether those follow each reading of the text. Otherwise they join the words in a row, as in the documents of older fields.
     follows_readings: bool,
+    /// Whether they leave out some of a position's readings if it has many, as they do in documents.
+    bounds_readings: bool,
     /// Whether the filter `synonym` lets one word cover the positions of several. Documents are indexed without that.
     has_wide_synonyms: bool,
 }
@@ -87,6 +89,7 @@ impl<'a> Analyzer<'a> {
         rules: BUILT_IN_RULES,
         shingles: 0,
         follows_readings: false,
+        bounds_readings: false,
         has_wide_synonyms: false,
     };
 
@@ -112,9 +115,8 @@ impl<'a> Analyzer<'a> {
     /// The one for a text field's values.
     #[inline]
     pub fn of_documents(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
-        Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default"))
-            .unwrap_or(Analyzer::STANDARD)
-            .for_field(field)
+        let named = Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default"));
+        Analyzer { bounds_readings: true, ..named.unwrap_or(Analyzer::STANDARD).for_field(field) }
     }
 
     /// The same, with the shingles that a multi-field of a `search_as_you_type` adds.
@@ -222,7 +224,8 @@ impl<'a> Analyzer<'a> {
             return run.through(self.filters, &words, sink);
         }
         if self.follows_readings {
-            return run.shingles_of_readings(self.shingles, &|sink| run.through(self.filters, &words, sink), sink);
+            let source: Source = &|sink| run.through(self.filters, &words, sink);
+            return run.shingles_of_readings(self.shingles, self.bounds_readings, source, sink);
         }
         let (size, separator, filler) = (self.shingles.into(), " ".into(), String::new());
         let shingles = Shingles { min: size, max: size, keeps_words: false, keeps_too_few: false, separator, filler };

@@ -6,35 +6,57 @@ use super::{Sink, Source, Token, TokenType};
 use epochal_model::Error;
 use std::collections::BTreeMap;
 
+/// So a document of an older field, which has a shingle for each word, can still be restored into a new one.
+const MANY_WAYS: usize = 27;
+
 impl Run<'_> {
     /// From each position, every way through so many words is a shingle. A gap counts as an empty word.
-    pub(super) fn shingles_of_readings(&self, size: u8, source: Source, sink: Sink) -> Result<u32, Error> {
+    /// If it `is_bounded`, any beyond the first [`MANY_WAYS`] may differ from the text in only one word.
+    pub(super) fn shingles_of_readings(
+        &self,
+        size: u8,
+        is_bounded: bool,
+        source: Source,
+        sink: Sink,
+    ) -> Result<u32, Error> {
         let mut words = BTreeMap::<u32, Vec<(String, Token)>>::new();
         let end = source(&mut |token| {
             words.entry(token.position).or_default().push((token.word.to_owned(), token.with_word("")));
             self.meter.charge(ADDED_WORD_COST + token.word.len())
         })?;
+        // The text's own word comes first, if it has been kept.
+        for options in words.values_mut().filter(|_| is_bounded) {
+            options.sort_by_key(|(_, token)| matches!(token.kind, TokenType::Synonym));
+        }
         let mut positions = 0;
         for start in 0..end {
-            // Each with the position at which it goes on, and the bytes that its words came from.
-            let mut ways = vec![(String::new(), start, None::<(usize, usize)>)];
+            // Each with the position at which it goes on, the bytes that its words came from, and whether it has a synonym.
+            let mut ways = vec![(String::new(), start, None::<(usize, usize)>, false)];
             for separator in (0..size).map(|place| if place == 0 { "" } else { " " }) {
-                for (joined, next, span) in std::mem::take(&mut ways).into_iter().filter(|way| way.1 < end) {
+                for (joined, next, span, differs) in std::mem::take(&mut ways).into_iter().filter(|way| way.1 < end) {
                     self.meter.charge(ADDED_WORD_COST)?;
                     let Some(options) = words.get(&next) else {
-                        ways.push((joined + separator, next + 1, span));
+                        ways.push((joined + separator, next + 1, span, differs));
                         continue;
                     };
-                    for (word, token) in options {
+                    for (place, (word, token)) in options.iter().enumerate() {
+                        if is_bounded && differs && place > 0 && ways.len() >= MANY_WAYS {
+                            break;
+                        }
                         self.meter.charge(ADDED_WORD_COST + joined.len() + word.len())?;
                         let (first, last) = span.unwrap_or((token.span.start, 0));
                         let span = Some((first, last.max(token.span.end)));
-                        ways.push(([&joined, separator, word].concat(), next + token.positions, span));
+                        ways.push((
+                            [&joined, separator, word].concat(),
+                            next + token.positions,
+                            span,
+                            differs || place > 0,
+                        ));
                     }
                 }
             }
             let position = positions;
-            for (joined, (first, last)) in ways.iter().filter_map(|(joined, _, span)| Some((joined, (*span)?))) {
+            for (joined, (first, last)) in ways.iter().filter_map(|(joined, _, span, _)| Some((joined, (*span)?))) {
                 positions = position + 1;
                 sink(Token::new(joined, position, first..last, TokenType::Shingle))?;
             }
