@@ -132,7 +132,7 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>, may_be_action: bool) -> R
     let version = version_type.and(beside("_version"));
     let action = Action {
         id: id.map(read_id).transpose()?,
-        routing: beside("_routing").map(read_routing).transpose()?,
+        routing: beside("_routing").or_else(|| routing_among(beside("fields")?)).map(read_routing).transpose()?,
         version: version.map(read_version).transpose()?,
         version_type: version.and(version_type),
         ..Action::default()
@@ -142,6 +142,13 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>, may_be_action: bool) -> R
         _ => wrapped.unwrap_or(line).into(),
     };
     Ok(Line::Document { action, source })
+}
+
+/// A hit may have its routing among its `fields`, alone or as a list of one.
+fn routing_among(fields: Raw<'_>) -> Option<Raw<'_>> {
+    let routing = *members(fields.get().as_bytes()).ok()?.get("_routing")?;
+    let only = epochal_json::from_str::<[Raw; 1]>(routing.get()).map_or(routing, |[only]| only);
+    (only.get() != "null").then_some(only)
 }
 
 /// A name with dots may be one key, or lead into objects.
@@ -251,6 +258,16 @@ mod tests {
             assert_eq!(parse(line.as_bytes(), Reading::Import(id_field), true), Ok(expected));
         }
         assert_eq!(parse(br#"{"index": {"_id": "1"}}"#, Reading::Import(None), true), Ok(Line::BulkAction));
+    }
+
+    #[test]
+    fn a_routing_among_the_fields_of_a_hit_is_kept() {
+        for (given, routing) in [(r#""a""#, Some("a")), (r#"["a"]"#, Some("a")), ("null", None)] {
+            let line = format!(r#"{{"_id": "1", "_source": {{}}, "fields": {{"_routing": {given}}}}}"#);
+            let parsed = parse(line.as_bytes(), Reading::Import(None), true);
+            let Ok(Line::Document { action, .. }) = parsed else { panic!("{parsed:?}") };
+            assert_eq!(action.routing.as_deref(), routing);
+        }
     }
 
     #[test]

@@ -81,6 +81,8 @@ pub struct Dates {
     pub respelled: Seen,
     /// Those of them that are like `2024/01/31` or `2024/01/31 10:30:00`, which a cluster knows for dates by itself.
     pub slashed: u64,
+    /// Those of them that are like `31.01.2024`.
+    pub dotted: u64,
     /// Those that the other order cannot read.
     pub proof: Seen,
     /// Those that the other order reads as another day.
@@ -154,6 +156,7 @@ impl Profile {
             tally.remote.note_if(iso.is_some_and(date::is_remote), &text, place);
             let Some(moment) = moment else { continue };
             tally.respelled.note_if(true, &text, place);
+            tally.dotted += u64::from(text.trim_start_matches(|it: char| it.is_ascii_digit()).starts_with('.'));
             if let [_, _, _, _, b'/', _, _, b'/', _, _, time @ ..] = text.as_bytes() {
                 tally.slashed += u64::from(matches!(time, [] | [b' ', _, _, b':', _, _, b':', _, _]));
             }

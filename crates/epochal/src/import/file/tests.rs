@@ -295,3 +295,14 @@ fn half_an_emoji_hides_no_later_value() {
         assert_eq!(read(text, "").unwrap().0, "text float", "{odd}");
     }
 }
+
+#[test]
+fn a_point_beside_dotted_dates_may_separate_thousands() {
+    for separator in ["\t", ",", "|"] {
+        let text = "Preis;Datum\n1.200;31.01.2024\n950;01.02.2024\n".replace(';', separator);
+        let doubt = read(&text, "").unwrap_err().to_string();
+        assert!(doubt.contains("[Preis]") && doubt.contains("--decimal comma"), "{doubt}");
+        assert_eq!(read(&text, "--decimal comma").unwrap().1[0], r#"{"Preis":1200,"Datum":"2024-01-31"}"#);
+        assert_eq!(read(text.replace("950", "9.50"), "").unwrap().0, "float date");
+    }
+}

@@ -63,10 +63,11 @@ pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> 
     let proves_order = |it: &Dates| it.proof.any() && !it.others.any();
     let marks = [0, 1].map(|reading| profiles().any(|it| proves_mark(reading, &it.numbers[reading])));
     let orders = [0, 1].map(|reading| profiles().any(|it| proves_order(&it.dates[reading])));
+    let has_dotted_dates = profiles().any(|it| it.dates.iter().any(|dates| 2 * dates.dotted > it.values));
 
     let (mut choices, mut doubts) = (Vec::new(), String::new());
     for (name, profile) in contents.fields.iter().filter(|(_, it)| it.values > 0 || it.missing.any()) {
-        let field = Field::new(name, profile, contents.delimiter, marks, orders, options);
+        let field = Field::new(name, profile, contents.delimiter, marks, orders, has_dotted_dates, options);
         match field.choose(mapping) {
             Ok(choice) => choices.push(choice),
             Err(doubt) => doubts += &format!("\n  [{name}] {doubt}"),
@@ -104,6 +105,8 @@ struct Field<'a> {
     marks: [bool; 2],
     /// Spreadsheets separate cells by semicolons where a comma comes before decimals.
     has_semicolons: bool,
+    /// Most who write dates with dots also put dots between thousands.
+    has_dotted_dates: bool,
     numbers: &'a Numbers,
     order: Option<DateOrder>,
     dates: &'a Dates,
@@ -116,6 +119,7 @@ impl<'a> Field<'a> {
         delimiter: Option<u8>,
         marks: [bool; 2],
         orders: [bool; 2],
+        has_dotted_dates: bool,
         options: &'a FileOptions,
     ) -> Field<'a> {
         let marks = options.decimal.map_or(marks, |mark| [mark == DecimalMark::Point, mark == DecimalMark::Comma]);
@@ -134,6 +138,7 @@ impl<'a> Field<'a> {
             mark,
             marks,
             has_semicolons: delimiter == Some(b';'),
+            has_dotted_dates,
             numbers: &profile.numbers[mark as usize],
             order,
             dates: &profile.dates[order.map_or(0, |order| order as usize)],
@@ -333,8 +338,10 @@ impl<'a> Field<'a> {
             return Ok(Conversion::Text);
         }
         let is_proven = numbers.proof.any() || self.marks[self.mark as usize] && !self.marks[1 - self.mark as usize];
-        let may_have_commas =
-            self.has_semicolons || is_currency(&numbers.unit) || self.marks[DecimalMark::Comma as usize];
+        let may_have_commas = self.has_semicolons
+            || self.has_dotted_dates
+            || is_currency(&numbers.unit)
+            || self.marks[DecimalMark::Comma as usize];
         let if_commas = &self.profile.numbers[DecimalMark::Comma as usize].grouped;
         let twofold = if grouped.any() || !may_have_commas { grouped } else { if_commas };
         ensure!(
