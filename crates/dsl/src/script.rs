@@ -14,6 +14,11 @@ use std::sync::Arc;
 /// Every group that a search asks reads them.
 const MAX_PARAMETER_BYTES: usize = 1 << 20;
 
+/// Painless has no `options`, but clients send an empty object of them.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an empty object")]
+struct NoOptions {}
+
 /// The script of a write. Its parameters are as they were written, since they may become part of documents.
 pub struct Script<'a> {
     /// An error is that of its item alone.
@@ -34,12 +39,14 @@ impl<'a> Script<'a> {
             lang: Option<String>,
             #[serde(borrow)]
             params: Option<Raw<'a>>,
+            #[serde(rename = "options")]
+            _options: Option<NoOptions>,
         }
         let parts = match text.get().starts_with('{') {
             true => epochal_json::from_str(text.get()),
             false => serde_json::from_str(text.get()).map(|source| Parts { source: Some(source), ..Parts::default() }),
         };
-        let Parts { source, id, lang, params } =
+        let Parts { source, id, lang, params, .. } =
             parts.map_err(|error| Failure::malformed(format!("[script]: {error}")))?;
         let params = params.map_or("{}", Raw::get);
         if !params.starts_with('{') {
@@ -87,6 +94,8 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     let params = script.take("params").filter(|params| !params.is_null() && *params != Json::Array(Vec::new()));
     let params =
         Json::from(params.map(|params| json::members("params", params)).transpose()?.unwrap_or_default()).to_string();
+    serde_json::from_value::<Option<NoOptions>>(script.take("options").unwrap_or_default())
+        .map_err(|_| Failure::illegal("the [options] of a [script] must be empty"))?;
     script.finish()?;
     if params.len() > MAX_PARAMETER_BYTES {
         return Err(Failure::illegal("the [params] of a search's [script] are limited to 1 MB"));

@@ -31,6 +31,9 @@ struct Metadata<'a> {
     index: Option<String>,
     #[serde(borrow, rename = "_id")]
     id: Option<Raw<'a>>,
+    /// Shippers send a null for it.
+    #[serde(rename = "_type")]
+    kind: Option<Raw<'a>>,
     #[serde(default, deserialize_with = "super::lenient::read")]
     if_seq_no: Option<u64>,
     #[serde(default, deserialize_with = "super::lenient::read")]
@@ -122,6 +125,9 @@ fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> 
         ActionLine::Update(metadata) => (Verb::Update, metadata),
         ActionLine::Delete(metadata) => (Verb::Delete, metadata),
     };
+    if metadata.kind.is_some() {
+        return Err(Failure::illegal("Action/metadata line contains an unknown parameter [_type]"));
+    }
     let Metadata { index, id, if_seq_no, if_primary_term, version, version_type, .. } = metadata;
     let verb = match metadata.op_type.map(|op_type| Verb::from_op_type(&op_type)) {
         None => verb,
@@ -185,6 +191,24 @@ mod tests {
         ];
         assert_eq!(seen, expected);
         assert!(labels.iter().eq([(Verb::Index, "a"), (Verb::Delete, "b"), (Verb::Create, "a")]));
+    }
+
+    #[test]
+    fn a_null_type_an_exponent_and_empty_options_change_no_write() {
+        let writes = |lines: &str| {
+            let body = format!("{}\n", lines.replace('|', "\n")).into();
+            parse(&body, Some("a"), &Shared::default(), Meter::unlimited()).ok().map(|it| format!("{:?}", it.0))
+        };
+        let version = r#"{"delete":{"_id":"1","version_type":"external","version":?}}"#;
+        let script = r#"{"update":{"_id":"1"}}|{"script":{"source":"ctx._source.n = 1"?}}"#;
+        for (lines, plain, odd, bad) in [
+            (r#"{"delete":{"_id":"1"?}}"#, "", r#","_type":null"#, r#","_type":"log""#),
+            (version, "1700000000000", "1.7e12", "1.75e1"),
+            (script, "", r#","options":{}"#, r#","options":{"a":"b"}"#),
+        ] {
+            let [plain, odd, bad] = [plain, odd, bad].map(|part| writes(&lines.replace('?', part)));
+            assert!(plain.is_some() && odd == plain && bad.is_none(), "{lines}");
+        }
     }
 
     #[test]
