@@ -190,7 +190,8 @@ impl Compiler<'_> {
         if let Some(key) = flat::Key::find(self.schema, &name).filter(|_| self.is_in_scope(&name)) {
             return self.any_of(key.exists(self.meter.cluster_version));
         }
-        let is_meant = |field: &Field| match self.schema.find(&name) {
+        let named = self.schema.find(&name);
+        let is_meant = |field: &Field| match named {
             Some(_) => field.name == name,
             None => field.name.strip_prefix(&name).is_some_and(|rest| rest.starts_with('.')),
         };

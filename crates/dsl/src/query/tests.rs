@@ -19,6 +19,16 @@ fn any(should: Vec<Query>, minimum_should_match: usize) -> Query {
     Query::Bool(Bool { should, minimum_should_match, ..Bool::default() })
 }
 
+/// With a look-up for each field, this would take a quarter of an hour.
+#[test]
+fn exists_is_compiled_for_the_widest_mapping() {
+    let field = |number| epochal_model::Field::new(&format!("a{number:05}"), epochal_model::FieldKind::Long);
+    let wide = Schema { fields: (0..60_000).map(field).collect(), ..Schema::default() };
+    let query = json!({"bool": {"filter": vec![json!({"exists": {"field": "a59999"}}); 50]}});
+    let deadline = epochal_platform::Deadline::after(std::time::Duration::from_secs(120));
+    assert!(compile(&wide, query, Meter { deadline, ..Meter::unlimited() }).is_ok());
+}
+
 #[test]
 fn match_cuts_text_into_words_and_term_does_not() {
     assert_eq!(compiled(json!({"match": {"title": "Oak!"}})), word("oak"));
