@@ -1,0 +1,30 @@
+# `amplify` learns the requests of cluster version 8
+
+X4 to X10 were work or memory that nobody paid for. `amplify` had scripts, and found none of them. It drew a script's iterations at random, so nearly every one was either trifling or refused at once.
+
+## What it took
+
+Each row ran on `bb576157`, with only scripted searches, for four to six minutes.
+
+| Attempt | Found |
+| --- | --- |
+| Let a script's rounds grow until it is refused | Nothing in 42 cases |
+| Send few scripts from many clients, or many scripts to one document | Nothing in 28 |
+| Give every shop 30,000 documents | Nothing in 23 |
+| Race the operations, and take the slowest | Nothing in 20 |
+| **Send the costliest script that is taken in all eleven places** | X4 in case 3. With eight clients in place of two, X5 in case 2 |
+
+So `amplify --seed 1 --first 2 --cases 2`, with no kind left out, finds both. Its list of operations does have X9's number that is slow to parse, which it could not have guessed.
+
+## On the new build
+
+Seed 52091 ran on a release build of `3cedff68` and six cores, beside a machine that was otherwise fully loaded. It was stopped after 11 minutes, and went on for 19 more. **It was not free of findings.**
+
+| Case | Finding | What became of it |
+| --- | --- | --- |
+| 1 | Searches were answered late | [Fixed](../bugs/v8-exists-took-quadratic-time.md) |
+| 3 | The nodes stayed busy for 10 s after a timeout | It did not come back in two replays. One of those had split a hot term of all 30,000 documents, so reissues are the likely cause. |
+| 25 | A bulk of 15 MB, into 165 multi-fields, held the watermark for 2 s | Open, as part of [E6](../bugs/e6-a-bulk-holds-up-other-writes.md) |
+
+The 266 inputs that are written by hand ran once, before the fix of K40. None held the watermark for over 1 s or failed the bystander, so the two of K81 did not come back.
+After six the nodes were still busy 10 s later, though each had been answered at once, and that was not traced. One more, half a surrogate, got a 200 where the list expects a 400.
