@@ -12,7 +12,7 @@ One seventh of the numbers' time went to looking up the same column for each val
 
 Two promises conflict here. The manual lets an outgrown document be edited, and the contract lets no request stop others' writes. A lower limit would have broken the first for good.
 
-From cluster version 9, a second try may make a document cost only 720 million. If that is too little, a *last try* has the full grant, and the leader takes it only after 5 s without a client's write.
+From cluster version 9, a second try may make a document cost only 840 million. If that is too little, a *last try* has the full grant, and the leader takes it only after 5 s without a client's write.
 Its gateway waits for that once, and then gives a 429 which says what to do. The last try has a key of its own, which the coordinator finds as it does the second's, so a retry is applied once.
 Reissues, copies and restores keep the full grant in their second try, since they must get through on a busy cluster.
 
@@ -20,6 +20,7 @@ Having every outgrown write wait would have needed no third try. But it would ha
 
 The tests are `an_edit_that_would_outlast_other_writes_waits_until_nobody_writes_and_is_applied_once`, `only_the_greatest_second_tries_wait_for_a_lull_in_the_writes_of_clients` and
 `a_key_lasts_as_long_as_that_of_the_last_try_which_applied_its_write`. A first form waited again and again, until a keyed request had been under way for too long and got a 503.
+The limit was first 720 million. The document of `an_outgrown_document_is_filled_by_a_query_and_restored_into_smaller_nodes` then needed all three tries and the lull, and on a crowded machine its client gave up.
 
 ## What it cost
 

@@ -21,7 +21,7 @@ pub const MAX_GROWN_COST: u64 = 2 * MAX_DOCUMENT_COST;
 /// The most that a write may make an outgrown document cost. Every later write waits for it, as for the largest bulk.
 pub const MAX_OUTGROWN_COST: u64 = 4_000_000_000;
 /// The same while other clients are writing. One thread does all of it, and their writes must not time out meanwhile.
-const MAX_OUTGROWN_COST_BESIDE_WRITES: u64 = RESERVE;
+const MAX_OUTGROWN_COST_BESIDE_WRITES: u64 = 840_000_000;
 /// The largest source.
 pub const MAX_SOURCE_BYTES: usize = 16 << 20;
 /// The allowances of an epoch's batches, not counting its first.
