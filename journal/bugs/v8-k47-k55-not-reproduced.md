@@ -9,3 +9,5 @@ The manual admits both. Each got a script, which was run once on a release build
 
 The first does not fill the table of idempotency keys, which takes 12,000 keyed requests a second for ten minutes. By the manual's own figures that would take a member of 768M past its budget.
 The second does not count the time that the client needs to send its body, nor does it overload the gateway.
+
+`amplify` later found [another way past the budget](../testing/amplify-learns-version-8.md#on-the-new-build), which is open.

@@ -18,13 +18,15 @@ So `amplify --seed 1 --first 2 --cases 2`, with no kind left out, finds both. It
 
 ## On the new build
 
-Seed 52091 ran on a release build of `3cedff68` and six cores, beside a machine that was otherwise fully loaded. It was stopped after 11 minutes, and went on for 19 more. **It was not free of findings.**
+Seed 52091 ran on a release build of `3cedff68` and six cores, beside a machine that was otherwise fully loaded. It was stopped after 11 minutes, and went on for 14 more, to case 33. **It was not free of findings.**
 
 | Case | Finding | What became of it |
 | --- | --- | --- |
 | 1 | Searches were answered late | [Fixed](../bugs/v8-exists-took-quadratic-time.md) |
 | 3 | The nodes stayed busy for 10 s after a timeout | It did not come back in two replays. One of those had split a hot term of all 30,000 documents, so reissues are the likely cause. |
 | 25 | A bulk of 15 MB, into 165 multi-fields, held the watermark for 2 s | Open, as part of [E6](../bugs/e6-a-bulk-holds-up-other-writes.md) |
+| 27 | The nodes stayed busy for 10 s after a timeout | Not replayed |
+| 28 | A bulk of 13 KB to 256 new indexes of 500 fields took a node past its `--memory` | Open, as `testing/reproducers/small_bulk_to_many_wide_indexes_passes_memory.py`. `bb576157` has it too. A profile of page faults showed only small allocations, and no fix was tried. |
 
 The 266 inputs that are written by hand ran once, before the fix of K40. None held the watermark for over 1 s or failed the bystander, so the two of K81 did not come back.
 After six the nodes were still busy 10 s later, though each had been answered at once, and that was not traced. One more, half a surrogate, got a 200 where the list expects a 400.
