@@ -1,7 +1,7 @@
 //! Reads: choose one epoch, and ask everything at it.
 //!
 //! [`Gateway::read_for`] chooses the epoch, and gives its caller a [`Reader`] that is bound to it. A search's steps leave
-//! for the groups through [`IndexAtEpoch`], and documents come from the partitions through [`Reader::fetch`].
+//! for the groups through [`IndexAtEpoch`](groups::IndexAtEpoch), and documents come from the partitions through [`Reader::fetch`].
 //!
 //! An epoch is *collected* once the horizon has passed it, unless it is pinned. Replicas then refuse to answer at it.
 
@@ -15,12 +15,12 @@ mod metering;
 mod origin;
 pub mod overdue;
 pub mod renewal;
+mod searches;
 pub(crate) mod sight;
 pub mod timeline;
 
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
-use crate::read::groups::IndexAtEpoch;
 use crate::read::overdue::{Activity, Progress};
 use crate::read::timeline::Timeline;
 use crate::watermark::{Arrival, View};
@@ -29,15 +29,13 @@ use crate::{Gateway, Pin, Shared, deadline};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
-    Account, Alias, Epoch, Error, ErrorKind, Fill, Found, Fuzzy, Hit, Index, IndexId, Partitioning, Query, ReplicaSet,
-    Search, Seq, Term, WallTime,
+    Account, Alias, Epoch, Error, ErrorKind, Fill, Index, IndexId, Partitioning, Query, ReplicaSet, WallTime,
 };
 use epochal_platform::Deadline;
 use epochal_replica::messages::Refusal;
 use epochal_replica::{Hedge, Phase, Timing};
-use epochal_search::{Profile, Spelling, Watched};
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, try_join};
+use futures::future::{join, try_join};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -564,127 +562,6 @@ impl Reader {
             index.splits = splits.to_vec();
         }
         index
-    }
-
-    /// The best matches, without their documents.
-    pub fn search<'a>(&'a self, index: &'a Index, search: &'a Search) -> BoxFuture<'a, Result<Found, Error>> {
-        Box::pin(async move {
-            let search = &*self.within_sight(index, search)?;
-            self.check_revealed(index)?;
-            if self.cluster_version() >= ClusterVersion::V8 {
-                self.gateway.work.note_filters(index, &search.query);
-            }
-            let groups = IndexAtEpoch::new(self, index, Some(search));
-            let found = epochal_search::search(&groups, &self.gateway.estimates, index, search).await;
-            self.keep(found.map_err(|error| self.without_secrets(error))?)
-        })
-    }
-
-    /// The same, adding what it cost to a profile.
-    pub fn profile<'a>(
-        &'a self,
-        index: &'a Index,
-        search: &'a Search,
-        profile: &'a Mutex<Profile>,
-    ) -> BoxFuture<'a, Result<Found, Error>> {
-        Box::pin(async move {
-            self.require_all_documents("[profile]")?;
-            let search = &*self.within_sight(index, search)?;
-            self.check_revealed(index)?;
-            let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
-            self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
-        })
-    }
-
-    /// A query that means the same at this epoch, and has no phrases or fuzzy words left to look up.
-    pub fn rewrite<'a>(
-        &'a self,
-        index: &'a Index,
-        query: &'a Query,
-        profile: Option<&'a Mutex<Profile>>,
-    ) -> BoxFuture<'a, Result<Query, Error>> {
-        Box::pin(async move {
-            let groups = IndexAtEpoch::new(self, index, None);
-            let estimates = &self.gateway.estimates;
-            let filter = self.filter_of_key(index)?;
-            let filters = filter.as_slice();
-            match profile {
-                None => epochal_search::rewrite(&groups, estimates, index, query, filters).await,
-                Some(profile) => {
-                    epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query, filters).await
-                }
-            }
-        })
-    }
-
-    /// The words that a fuzzy one could stand for, and how common each is.
-    pub fn spellings<'a>(&'a self, index: &'a Index, fuzzy: &'a Fuzzy) -> BoxFuture<'a, Result<Vec<Spelling>, Error>> {
-        Box::pin(async move {
-            self.require_all_documents("a correction of spelling")?;
-            let groups = IndexAtEpoch::new(self, index, None);
-            let spellings = epochal_search::spellings(&groups, &self.gateway.estimates, index, fuzzy).await?;
-            self.account().charge(spellings.iter().map(|it| size_of::<Spelling>() + it.word.len()).sum())?;
-            Ok(spellings)
-        })
-    }
-
-    /// How common each of some words of a field is.
-    pub fn frequencies<'a>(
-        &'a self,
-        index: &'a Index,
-        field: epochal_model::FieldId,
-        words: &'a [String],
-        wanted: epochal_search::Frequency,
-    ) -> BoxFuture<'a, Result<Vec<u64>, Error>> {
-        Box::pin(async move {
-            self.require_all_documents("the frequency of a word")?;
-            epochal_search::frequencies(
-                &IndexAtEpoch::new(self, index, None),
-                &self.gateway.estimates,
-                index,
-                field,
-                words,
-                wanted,
-            )
-            .await
-        })
-    }
-
-    /// Those of some words that any document has. That may be a hidden one, so they are only to be searched for.
-    pub fn words_in_use<'a>(
-        &'a self,
-        index: &'a Index,
-        field: epochal_model::FieldId,
-        words: Vec<String>,
-    ) -> BoxFuture<'a, Result<Vec<String>, Error>> {
-        Box::pin(async move {
-            let (groups, wanted) = (IndexAtEpoch::new(self, index, None), epochal_search::Frequency::OfDocuments);
-            let counts =
-                epochal_search::frequencies(&groups, &self.gateway.estimates, index, field, &words, wanted).await?;
-            Ok(words.into_iter().zip(counts).filter(|(_, count)| *count > 0).map(|(word, _)| word).collect())
-        })
-    }
-
-    /// How many words a field has in all documents together.
-    pub fn field_length<'a>(
-        &'a self,
-        index: &'a Index,
-        field: epochal_model::FieldId,
-    ) -> BoxFuture<'a, Result<u64, Error>> {
-        Box::pin(async move {
-            self.require_all_documents("the length of a field")?;
-            epochal_search::field_length(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field)
-                .await
-        })
-    }
-
-    fn keep(&self, found: Found) -> Result<Found, Error> {
-        self.account().charge(metering::bytes_of(&found)).map(|()| found)
-    }
-
-    pub(crate) async fn holders(&self, index: &Index, term: &Term, below: Seq, most: usize) -> Result<Vec<Hit>, Error> {
-        let groups = IndexAtEpoch::new(self, index, None);
-        epochal_search::holders(&groups, &self.gateway.estimates, index, term, below, most).await
     }
 
     pub(crate) async fn ask<T, R>(&self, set: ReplicaSet, request: &R, hedge: Hedge) -> Result<T, Error>
