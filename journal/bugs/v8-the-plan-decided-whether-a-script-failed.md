@@ -10,6 +10,8 @@ Failures were looked for only after a pass had met one. A pass skips what cannot
 
 Each script is tried first among all the documents that reach it. The error is that of the newest one that it fails for.
 Two common shapes need no such trial, since no plan can skip a match of theirs: a `script_score` around the whole query, and a sort that is led by a script.
+Nor do the later pages of a scroll. A first version tried the script for each, which made a delete by a query quadratic.
+That version also showed that a script was not guarded by a later one, such as one in `must` beside one in `filter`. Now it is, wherever the later one does not fail itself.
 To fail only for hits of the page would have been cheaper, but a document whose filter or score has failed has no place to go by.
 
 The test is `a_script_fails_a_search_for_any_match_whether_or_not_the_page_needs_that`.

@@ -57,7 +57,7 @@ async fn run_as_it_is(searcher: &Searcher<'_, impl Groups>, search: &Search) -> 
 }
 
 async fn answer(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
-    if runs_on_every_match(search) {
+    if runs_on_every_match(search) || is_later_page_of_an_epoch(search) {
         match run(searcher, search, OnFailure::Stop).await {
             Err(error) if error.kind == ErrorKind::Script => {}
             Ok(found) if found.max_score >= Some(LEAST_BOUND) => {}
@@ -79,6 +79,12 @@ async fn answer(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result
         }
     }
     run(searcher, search, OnFailure::PassOver).await
+}
+
+/// Only a scroll or a point in time can go on after a seq. Its first page has tried the scripts at this very epoch, and to do so
+/// for each page would take a time that grows with the square of the matches.
+fn is_later_page_of_an_epoch(Search { sort, after, .. }: &Search) -> bool {
+    sort.iter().zip(after.iter().flatten()).any(|(key, value)| key.by == SortBy::Seq && value.is_some())
 }
 
 /// Whether a search has one script, which alone gives the first key of its order. Nothing bounds that key, so no plan can skip

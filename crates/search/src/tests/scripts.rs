@@ -1,5 +1,6 @@
 //! A few scripts, each with what it means, and that no plan decides whether a script fails its search.
 
+use super::cluster::Cluster;
 use super::exactness::{cluster, edit};
 use super::random::Random;
 use epochal_compat::Since;
@@ -103,4 +104,19 @@ fn a_script_fails_a_search_for_any_match_whether_or_not_the_page_needs_that() {
         });
     }
     assert!(outcomes.iter().all(|&times| times >= 10), "{outcomes:?}");
+}
+
+#[test]
+fn only_the_first_page_of_a_scroll_tries_its_script_on_every_document() {
+    World::run(1, async |world| {
+        let mut random = Random::new(1, 1);
+        let mut cluster = Cluster::start(&world, random.schema.clone(), 1, 240, 1 << 30).await;
+        cluster.write(Vec::from_iter((0..3000).map(|id| (id.to_string(), Some(random.document())))), false).await;
+        let (query, sort) =
+            (Query::Script(script(FILTER.0, ScriptResult::Match)), vec![SortKey::new(SortBy::Seq, true)]);
+        let first = Search { query, sort, after: None, from: 0, size: 10, count_up_to: 0, aggregations: Vec::new() };
+        let later = Search { after: Some(vec![Some(epochal_model::Value::Number(2000))]), ..first.clone() };
+        let scanned = async |search| cluster.check(crate::Limits::NORMAL, cluster.latest(), search).await.1.scanned;
+        assert!(scanned(&first).await >= 3000 && scanned(&later).await < 3000);
+    });
 }
