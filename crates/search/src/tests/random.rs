@@ -175,14 +175,15 @@ impl Random {
     pub fn search_with_any_features(&mut self) -> Search {
         let texts = self.schema.iter().filter(|(_, field)| field.kind == FieldKind::Text).map(|(id, _)| id);
         let mut texts = Vec::from_iter(texts);
-        texts.truncate(self.pick(&[1, 1, 2]));
         let (has_typos, needs_all) = (self.rng.usize(..3) == 0, self.rng.usize(..4) == 0);
+        // Several shortcuts are only for a search box's plain page of the best matches, which as a rule is of several texts.
+        let is_page = self.rng.usize(..4) < if has_typos { 3 } else { 1 };
+        texts.truncate(self.pick(if is_page { &[1, 2, 2, 2] } else { &[1, 1, 1, 2] }));
+        let max_words = self.pick(&[2, 3, 6]);
         let words = Vec::from_iter((0..self.pick(&[1, 2, 2, 3, 5])).map(|_| self.word()));
         let in_text = |&field: &FieldId| {
             let word = |word: &String| match has_typos {
-                true => {
-                    Query::Fuzzy(Fuzzy { field, word: word.clone(), edits: 1, swaps: true, fixed: 0, max_words: 6 })
-                }
+                true => Query::Fuzzy(Fuzzy { field, word: word.clone(), edits: 1, swaps: true, fixed: 0, max_words }),
                 false => Query::Term(field, word.clone()),
             };
             let minimum_should_match = if needs_all { words.len() } else { 1 };
@@ -195,7 +196,9 @@ impl Random {
         // Many shortcuts are only for searches with few.
         let (favourite, odds) = if self.rng.bool() { (Some(self.pick(&features)), 24) } else { (None, 6) };
         for feature in features {
-            let chance = self.rng.usize(..if feature == 0 || Some(feature) == favourite { 4 } else { odds });
+            let chance = self
+                .rng
+                .usize(..if feature == 0 || feature == 1 && is_page || Some(feature) == favourite { 4 } else { odds });
             let (beside, place) = match feature {
                 0 if chance < 3 => (Query::Term(FieldId(1), self.word()), self.rng.usize(..3)),
                 1 if chance < 2 => (Query::Term(self.pick(&texts), self.word()), self.rng.usize(..4)),
@@ -237,7 +240,10 @@ impl Random {
             query = Query::Bool(clauses);
         }
         let mut search = Search { query, ..self.search() };
-        if self.rng.usize(..3) == 0 {
+        if is_page {
+            search.aggregations.clear();
+        }
+        if is_page || self.rng.usize(..6) == 0 {
             search.sort[0] = SortKey::new(SortBy::Score, true);
         }
         if let SortKey { by: SortBy::Field(field, _), .. } = &search.sort[0]

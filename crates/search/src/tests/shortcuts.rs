@@ -26,7 +26,7 @@ type Feature = (&'static str, fn(&Search) -> bool, &'static [Shortcut]);
 
 const FEATURES: &[Feature] = &[
     ("anything", |_| true, &[]),
-    ("a min_score", |it| is_rescored(it, |scored| scored.min_score.is_some()), &[]),
+    ("a min_score", |it| is_rescored(it, |scored| scored.min_score.is_some()), &[Tally]),
     ("functions", |it| is_rescored(it, |scored| !scored.functions.is_empty()), &[]),
     (
         "a script's score",
@@ -69,7 +69,7 @@ impl Census {
 
 /// Gives one in so many of some terms a false length.
 fn mislead(cluster: &Cluster, random: &mut Random, terms: &BTreeSet<(GroupId, Term)>, one_in: usize) {
-    let lengths = random.pick(&[&[0][..], &[0, 1, 2], &[0, 1, 30, 2000, u64::MAX], &[3, 400, 900, 5000, 90_000]]);
+    let lengths = random.pick(&[&[0][..], &[0], &[0, 1, 2], &[0, 1, 30, 2000, u64::MAX], &[3, 400, 900, 5000, 90_000]]);
     for (group, term) in terms {
         if random.rng.usize(..one_in) == 0 {
             cluster.estimates.set(cluster.index.id, *group, term, random.pick(lengths));
