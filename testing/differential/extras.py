@@ -4,6 +4,7 @@ import base64
 import json
 import re
 
+from nested import NestedSearches
 from searches import Searches
 
 PARTS = ["part-0", "part-1", "part-2"]
@@ -44,6 +45,9 @@ class ExtraSearches(Searches):
             by_text = {"type": "string", "script": "doc['category'].empty ? '' : doc['category'].value.substring(1)"}
             by_script = rng.choice([by_text, {"type": "number", "script": self.script(NUMBERS)}])
             search["sort"].insert(rng.randrange(len(search["sort"])), {"_script": by_script | self.some(0.5, order=["desc"])})
+        if "highlight" not in search and "collapse" not in search and rng.random() < 0.1:
+            named = lambda name: {"bool": {"must": super(ExtraSearches, self).query(0), "_name": name}}
+            search["query"] = {"bool": {"should": [search["query"], named("first"), named("second")]}}
         # docs/api.md says where a lookup may be.
         if re.search("'path'|'_index'", str(search.get("rescore"))):
             del search["rescore"]
@@ -91,7 +95,7 @@ class ExtraSearches(Searches):
 
     def aggregation(self, depth=0):
         if depth == 0 and self.rng.random() < 0.05:
-            return {"global": {}, "aggs": {"all": self.by_value()}}
+            return {"global": {}, "aggs": {"all": self.by_value(), "prices": {"sum": {"field": "price"}}}}
         return super().aggregation(depth)
 
 
@@ -103,4 +107,15 @@ class SearchesOfSeveral(ExtraSearches):
         # docs/api.md says what a search of several indexes lacks.
         while re.search("'(collapse|composite|top_hits|extended_stats)'", str(search := super().any_search())):
             pass
-        return search | self.some(0.1, indices_boost=[[{self.prefix + "part-2": 2.5}, {self.prefix + "part-*": 0.5}]])
+        # To a `min_score`, it is a boost like any other.
+        return search | self.some(0 if "min_score" in str(search) else 0.1, indices_boost=[[{self.prefix + "part-2": 2.5}, {self.prefix + "part-*": 0.5}]])
+
+
+class NestedSearchesOfSeveral(NestedSearches):
+    def target(self):
+        return "part-*"
+
+    def search(self):
+        while re.search("'(suggest|extended_stats)'", str(search := super().search())):
+            pass
+        return search

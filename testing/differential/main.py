@@ -11,7 +11,7 @@ import sys
 from urllib.parse import urlparse
 
 from corpus import ACCENTED, ANALYSIS, FIELDS, Corpus
-from extras import FILTERS, PARTS, ExtraSearches, SearchesOfSeveral
+from extras import FILTERS, PARTS, ExtraSearches, NestedSearchesOfSeveral, SearchesOfSeveral
 from nested import NestedSearches
 from searches import Searches
 
@@ -222,12 +222,12 @@ def main():
     for _ in range(options.rounds):
         for unlike in write(epochal, opensearch, corpus, options.documents, documents):
             note("checks of writes", unlike)
-        plain, nested = Searches(corpus, documents), NestedSearches(corpus, documents)
+        plain, nested = Searches(corpus, documents), [kind(corpus, documents) for kind in (NestedSearches, NestedSearchesOfSeveral)]
         others = [kind(corpus, documents, options.prefix) for kind in (ExtraSearches, SearchesOfSeveral)]
         for server in epochal, opensearch:
             share_out(server, documents)
         for _ in range(options.searches):
-            searches = nested if corpus.rng.random() < options.nested else corpus.rng.choice([plain, *others])
+            searches = corpus.rng.choice(nested if corpus.rng.random() < options.nested else [plain, *others])
             target, search = searches.target(), searches.search()
             tally["of several indexes"] += "part" in target
             note("searches", compare_search(epochal, opensearch, search, tally, target), [target, search])
