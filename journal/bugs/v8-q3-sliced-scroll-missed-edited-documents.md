@@ -25,3 +25,13 @@ and `a_point_in_time_keeps_its_slices_through_the_upgrade`.
 
 Of more than 256 slices, the rest are empty. Slices that inherit the old rule still have the bug, and their tokens have 56 random bits in place of 64.
 A client that ends each slice before it opens the next, with the upgrade's finish in between, gets two rules, and so misses and repeats documents. The cluster has no trace of its earlier slices.
+
+## What is still open
+
+`slices_that_are_read_one_after_another_agree_across_the_upgrade` shows that last case, and is expected to fail. These cures were weighed, and none was built.
+
+| Cure | Why not |
+| --- | --- |
+| The coordinator remembers ended slices for a while | A slice that ended before version 9 has left no trace, so the upgrade itself must count as one. Every export in that time would then keep Q3, and a longer pause would still meet two rules. |
+| Slice 0 begins a new rule, and the others follow it | Slices that are opened side by side would race, and so get two rules with no upgrade in between. |
+| A document from before the upgrade keeps its old slice for ever | This is exact, since no rule ever changes. But each edit must carry that slice into every copy of the row, also through regrouping and repartitioning. That is a change to applying an epoch, for one export in a cluster's life. |
