@@ -72,6 +72,19 @@ fn a_search_box_takes_a_text_of_many_synonyms_and_finds_any_one_of_them() {
 }
 
 #[test]
+fn a_shingle_joins_a_synonym_of_several_words_to_the_word_after_them() {
+    let analysis = json!({
+        "filter": {"same": {"type": "synonym", "synonyms": ["tv, flat screen"]}},
+        "analyzer": {"kept": {"tokenizer": "standard", "filter": ["same"]}},
+    });
+    let fields = json!({"title": {"type": "search_as_you_type", "analyzer": "kept", "search_analyzer": "standard"}});
+    let definition = json!({"settings": {"analysis": analysis}, "mappings": {"properties": fields}});
+    let server = Server::start();
+    load(&server.client(), definition, [json!({"title": "oak flat screen stand"})]);
+    assert_eq!(found(&server.client(), json!({"match": {"title._3gram": "oak tv stand"}})), "0");
+}
+
+#[test]
 fn a_text_without_frequencies_counts_each_word_once_and_still_has_its_phrases() {
     let title = json!({"type": "text", "index_options": "docs"});
     let titles = ["oak oak oak oak table lamp", "oak table"];

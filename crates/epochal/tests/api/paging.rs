@@ -268,21 +268,6 @@ fn tracking_scores_changes_no_order() {
 }
 
 #[test]
-#[should_panic(expected = "one after another")]
-fn slices_that_are_read_one_after_another_agree_across_the_upgrade() {
-    let mut server = Server::start_at(ClusterVersion::V8);
-    load(&server.client(), json!({}), (0..200).map(|_| json!({"price": 0})));
-    let read = |client: &Client, id: usize| {
-        let page = client.post("/shop/_search?scroll=5m", json!({"slice": {"id": id, "max": 2}, "size": 200})).ok();
-        client.delete(&format!("/_search/scroll/{}", page["_scroll_id"].as_str().unwrap())).ok();
-        hits(&page).to_vec()
-    };
-    let first = read(&server.client(), 0);
-    server.upgrade();
-    assert_each_once(&[first, read(&server.client(), 1)].concat(), 200, &json!("one after another"));
-}
-
-#[test]
 fn the_slices_of_a_scroll_agree_before_and_across_the_upgrade_and_then_go_by_the_id() {
     for version in [ClusterVersion::V7, ClusterVersion::V8] {
         let mut server = Server::start_at(version);

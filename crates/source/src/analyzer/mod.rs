@@ -64,7 +64,8 @@ pub struct Analyzer<'a> {
     follows_readings: bool,
     /// Whether they leave out some of a position's readings if it has many, as they do in documents.
     bounds_readings: bool,
-    /// Whether the filter `synonym` lets one word cover the positions of several. Documents are indexed without that.
+    /// Whether the filter `synonym` lets one word cover the positions of several. Documents are indexed without that,
+    /// unless their shingles follow each reading.
     has_wide_synonyms: bool,
 }
 
@@ -219,7 +220,8 @@ impl<'a> Analyzer<'a> {
                 sink(Token { span: filtered.original(&token.span), ..token })
             })
         };
-        let run = filters::Run { text, meter, rules: self.rules, has_wide_synonyms: self.has_wide_synonyms };
+        let has_wide_synonyms = self.has_wide_synonyms || self.follows_readings;
+        let run = filters::Run { text, meter, rules: self.rules, has_wide_synonyms };
         if self.shingles == 0 {
             return run.through(self.filters, &words, sink);
         }
