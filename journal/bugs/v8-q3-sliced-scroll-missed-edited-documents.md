@@ -28,7 +28,7 @@ A client that ends each slice before it opens the next, with the upgrade's finis
 
 ## What is still open
 
-`slices_that_are_read_one_after_another_agree_across_the_upgrade` shows that last case, and is expected to fail. These cures were weighed, and none was built.
+`testing/reproducers/paused_export_by_slices_meets_two_rules.py` shows that last case, and is expected to fail. These cures were weighed, and none was built.
 
 | Cure | Why not |
 | --- | --- |

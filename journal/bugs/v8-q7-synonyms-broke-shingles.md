@@ -22,3 +22,5 @@ Such a field has up to twice the clauses.
 That left triples which did not find a synonym of their middle word. From cluster version 9, the coordinator marks each new field of shingles, and its documents follow each way too, as in OpenSearch.
 An older field must be reindexed for that. Trying every order of the synonyms in the search would have spared that, but not for a rule that goes one way, or a search analyzer without synonyms.
 A field whose filters make n-grams or shingles of their own keeps the old rule, since ten words at each position would give a thousand triples.
+
+The comparison with OpenSearch then showed that, under the filter `synonym`, "tv" for "flat screen" was joined to "screen". It now leads past both words: `a_shingle_joins_a_synonym_of_several_words_to_the_word_after_them`.
