@@ -228,7 +228,7 @@ def main():
             share_out(server, documents)
         for _ in range(options.searches):
             searches = corpus.rng.choice(nested if corpus.rng.random() < options.nested else [plain, *others])
-            target, search = searches.target(), searches.search()
+            target = searches.target(search := searches.search())
             tally["of several indexes"] += "part" in target
             note("searches", compare_search(epochal, opensearch, search, tally, target), [target, search])
     disagreements = tally.pop("disagreements", 0)

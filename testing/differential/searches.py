@@ -18,7 +18,7 @@ class Searches:
         """Each option, by that chance, with one of its values."""
         return {name: self.rng.choice(values) for name, values in options.items() if self.rng.random() < chance}
 
-    def target(self):
+    def target(self, search):
         return "listings"
 
     def search(self):
@@ -54,7 +54,7 @@ class Searches:
         # Whether OpenSearch sees that a range of dates rules a clause out depends on the dates in its shard.
         if re.search(r"'range': {'listed'", str(search["query"])):
             search.pop("highlight", None)
-        if re.search("wildcard|regexp|terms_set", str(search["query"])):
+        if re.search("wildcard|regexp|terms", str(search["query"])):
             search.get("highlight", {}).pop("require_field_match", None)
         if "sort" in search and "highlight" not in search and rng.random() < 0.3:
             search["collapse"] = {"field": rng.choice(["category", "seller.city", "price"])}

@@ -156,7 +156,7 @@ fn check_history(seed: u64, census: &mut Census) {
 #[test]
 fn every_shortcut_meets_every_feature_and_changes_no_answer() {
     let mut census = Census::default();
-    super::seeds(48).for_each(|seed| check_history(seed, &mut census));
+    super::seeds(72).for_each(|seed| check_history(seed, &mut census));
     println!("{} searches", census.searches);
     let mut missing = Vec::new();
     for &shortcut in shortcut::ALL {
