@@ -19,3 +19,8 @@ A query runs under eight plans, with lengths that are unknown, true, wrong or ze
   With more plain pages of two texts, Q2 is found at seed 8. That moved Q1 from seed 9 to seed 64, so run `planted/hunt` after any change to the generator.
 
 Nested objects, points, features, `slop` and trees of aggregations are not among the features. They have tests of their own, and the comparison with OpenSearch.
+
+## The long run
+
+The seeds 10000 to 27999 gave 10,656,000 searches, in 18 runs, and no wrong answer. The first twelve had the first version of the generator.
+Two of those failed the count, since no tally had met a `min_score`. A tally's key refuses one, so that pair is now among the seven.
