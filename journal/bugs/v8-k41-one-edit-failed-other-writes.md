@@ -20,6 +20,7 @@ Having every outgrown write wait would have needed no third try. But it would ha
 
 The tests are `an_edit_that_would_outlast_other_writes_waits_until_nobody_writes_and_is_applied_once`, `only_the_greatest_second_tries_wait_for_a_lull_in_the_writes_of_clients` and
 `a_key_lasts_as_long_as_that_of_the_last_try_which_applied_its_write`. A first form waited again and again, until a keyed request had been under way for too long and got a 503.
+A second waited just once, and could refuse an edit on a quiet cluster, so it now also waits out a rest of under a second.
 The limit was first 720 million. The document of `an_outgrown_document_is_filled_by_a_query_and_restored_into_smaller_nodes` then needed all three tries and the lull, and on a crowded machine its client gave up.
 
 ## What it cost

@@ -136,8 +136,10 @@ impl BatchTask {
             }
             _ => format!("this write is costly, and other writes have their turn for {} s more", wait.as_secs() + 1),
         });
+        // A little may be left of the same lull, by the leader's clock or after a write that was still on its way.
+        let has_missed_its_lull = has_waited && request.which_try == Try::Last && wait.as_secs() > 0;
         match gateway.refuse_unless_applied(refusal, request.keyed.as_ref(), deadline).await {
-            Stop::Refused(_) if ends + wait < deadline && !(has_waited && request.which_try == Try::Last) => {
+            Stop::Refused(_) if ends + wait < deadline && !has_missed_its_lull => {
                 sleep_until(ends).await;
                 self.requests.push(request);
                 Some(self)
