@@ -8,7 +8,7 @@ Meanwhile another client deletes, remakes, moves or switches the task's names, c
 Each index has an alias of its own, which follows it through switches. So the check needs no model of the tasks: every index must have just what clients were told, but for the task's own work.
 
 **What it showed.** With its rig, less one field that the older requests lack, it builds on `bb576157`. There all eight stories fail within six seeds. Five meet J4, and the others a time that changes from page to page,
-a cancelled backup that ends in silence, and a cancelled restore that leaves its hidden index. Seed 2276 found [a fault in a new fix](../bugs/v8-a-full-disk-failed-a-switch.md). Its other failures on this build were faults of its own, such as taking a name to move with a switch that keeps its source.
+a cancelled backup that ends in silence, and a cancelled restore that leaves its hidden index. Seed 2276 found [a fault in a new fix](../bugs/v8-a-full-disk-failed-a-switch.md), and seed 3368 [a retry that undid a change of rules](../bugs/v8-a-retried-switch-undid-a-change-of-rules.md). Its other failures on this build were faults of its own, such as taking a name to move with a switch that keeps its source.
 
 ## Leads that were settled beside it
 

@@ -32,7 +32,7 @@ pub use manage::settings::flatten as flatten_settings;
 /// What the endpoints of other crates share with those of this one.
 pub mod shared {
     pub use crate::batches::Batches;
-    pub use crate::manage::indexes::create_like;
+    pub use crate::manage::indexes::{create_like, is_still_like};
     pub use crate::manage::selection::Selection;
     pub use crate::manage::templates::{SAVED_RULES_HEADER, read as read_template};
     pub use crate::manage::{aliases, indexes};

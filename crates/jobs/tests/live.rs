@@ -441,3 +441,24 @@ fn a_switch_begins_again_once_full_disks_have_had_its_changes_dropped() {
         assert_eq!((&feed[0]["result"], &feed[0]["_version"]), (&json!("deleted"), &json!(0)));
     });
 }
+
+#[test]
+fn the_retry_of_a_switch_takes_the_first_copys_index_only_if_the_source_is_as_it_was() {
+    for (dynamic, status) in [("true", 200), ("strict", 400)] {
+        for_seeds(1, shape, async |rig| {
+            rig.load("shop", 1).await;
+            let body =
+                json!({"source": {"index": "shop"}, "dest": {"index": "copy"}, "delete_source": true}).to_string();
+            let send = async |node| rig.send(node, "POST /_reindex/_switch", Some("key"), &body).await;
+            let slow = rig.cluster.impose(&[0], &[Condition::SlowNetwork(SECOND / 10)]);
+            let kill = async {
+                while rig.send(2, "GET /copy", None, "").await.unwrap().0 != 200 {}
+                rig.cluster.strike(0).kill();
+            };
+            assert_eq!(join(send(0), kill).await.0, None);
+            rig.cluster.lift(slow);
+            rig.must("PUT /shop/_mapping", json!({"dynamic": dynamic})).await;
+            assert_eq!(send(1).await.unwrap().0, status);
+        });
+    }
+}

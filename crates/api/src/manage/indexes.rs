@@ -108,6 +108,31 @@ pub async fn create_like(
     differences: Option<Json>,
     original: Arc<Index>,
 ) -> Result<()> {
+    let Request { gateway, deadline, .. } = *request;
+    let Definition { sharding, schema, common_filters, .. } = define_like(request, differences, original).await?;
+    let fields = schema.fields.clone();
+    let created = gateway.create_aliased_index(name, sharding, schema, Vec::new(), request.terms()?, deadline.left());
+    created.await.map_err(|error| Failure::from(error).about(name))?;
+    gateway.mark_terms(name, &fields, common_filters, deadline.left()).await;
+    Ok(())
+}
+
+/// Whether an index has the rules and settings that [`create_like`] would give it now. Fields and write blocks do not count.
+pub async fn is_still_like(
+    request: &Request<'_>,
+    made: &Index,
+    differences: Option<Json>,
+    original: Arc<Index>,
+) -> Result<bool> {
+    let [then, now] = [made.schema.clone(), define_like(request, differences, original).await?.schema].map(|mut it| {
+        it.settings.retain(|name, _| !Schema::WRITE_BLOCKS.contains(&name.as_str()));
+        it.unknown_fields_in.retain(|path, _| made.schema.objects.contains(path));
+        (it.settings, it.analyzers, it.unknown_fields, it.unknown_fields_in, it.templates, it.options, it.meta)
+    });
+    Ok(then == now)
+}
+
+async fn define_like(request: &Request<'_>, differences: Option<Json>, original: Arc<Index>) -> Result<Definition> {
     let like = crate::backup_definition(&original, std::iter::empty(), request.gateway.copies());
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
@@ -116,14 +141,7 @@ pub async fn create_like(
     draft.fill_from(like, TemplateKind::Composable)?;
     draft.original = Some(original);
     draft.has_prefixes = idle_options::has_prefixes(request).await?;
-    let Request { gateway, deadline, .. } = *request;
-    let Definition { sharding, schema, common_filters, .. } =
-        draft.finish(gateway.copies(), request.analysis_rules().await?, request.warnings)?;
-    let fields = schema.fields.clone();
-    let created = gateway.create_aliased_index(name, sharding, schema, Vec::new(), request.terms()?, deadline.left());
-    created.await.map_err(|error| Failure::from(error).about(name))?;
-    gateway.mark_terms(name, &fields, common_filters, deadline.left()).await;
-    Ok(())
+    draft.finish(request.gateway.copies(), request.analysis_rules().await?, request.warnings)
 }
 
 /// For a failure that depends on what the catalog holds now. An earlier copy of the request may have found it otherwise,

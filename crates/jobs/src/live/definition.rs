@@ -25,9 +25,12 @@ impl Reading {
         if Reading::of(source, self.epoch) == self {
             return Ok(());
         }
-        Err(Failure::illegal(format!(
-            "the settings or the mapping of [{}] have changed, which a switch would undo; delete the copy, and begin again",
-            source.name
-        )))
+        Err(changed(&source.name))
     }
+}
+
+pub fn changed(source: &str) -> Failure {
+    Failure::illegal(format!(
+        "the settings or the mapping of [{source}] have changed, which a switch would undo; delete the copy, and begin again"
+    ))
 }

@@ -14,7 +14,7 @@ use copy::{Copied, Indexes, Scan};
 use definition::Reading;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
-use epochal_api::shared::{count_documents, create_like};
+use epochal_api::shared::{count_documents, create_like, is_still_like};
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
@@ -127,12 +127,19 @@ impl Job for LiveReindex {
             let like = this.lacks_destination(&reader, &source, first_seen)?.then(|| source.clone());
             // An earlier copy of this request may have made the destination, by the definition of its own time.
             let epoch = first_seen.filter(|_| like.is_none()).unwrap_or(reader.epoch());
-            Ok(((source.name.clone(), source.id), Some(Reading::of(&source, epoch)), like))
+            let is_its_own = |it: &Arc<Index>| first_seen.is_some_and(|seen| reader.is_newer(it.id, seen));
+            let earlier = reader.index(&this.destination).ok().filter(is_its_own).map(|made| (made, source.clone()));
+            Ok(((source.name.clone(), source.id), Some(Reading::of(&source, epoch)), like, earlier))
         };
         let is_at_9 = step.gateway().is_at(ClusterVersion::V9, step.time_left()).await?;
         let (ref source, reading, may_discard) = loop {
-            let (source, reading, like) =
+            let (source, reading, like, earlier) =
                 request.read(options(), |reader| async { own_fault(define(reader)) }).await?.value?;
+            if let Some((made, original)) = earlier
+                && !is_still_like(&request, &made, self.differences.clone(), original).await?
+            {
+                return Err(definition::changed(&source.0));
+            }
             let Some(like) = like else { break (source, reading, false) };
             match create_like(&request, &self.destination, self.differences.clone(), like).await {
                 // Another copy of this request may just have made it, which the next look tells.

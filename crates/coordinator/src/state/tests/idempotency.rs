@@ -314,9 +314,12 @@ fn two_applications_that_send_the_same_keyed_request_in_one_epoch_each_get_a_tas
         let (method, path, parameters, body, kind, description) = Default::default();
         let request = Arc::new(JobRequest { method, path, parameters, body });
         let new = Some(NewJob { kind, description, started: WallTime(0), rate: None, request, must_be_recorded: true });
-        let (bookmark, progress, answer, effect) = Default::default();
+        let (progress, answer, effect) = Default::default();
+        let bookmark = Bookmark { began: state.sealed, step: 1, ..Bookmark::default() };
         let step = JobStep { run: RunId(application.0.into()), bookmark, new, progress, answer, effect };
         let key = IdempotencyKey::new(b"k", &[]).of_application(application);
+        let first = Intent::Bookmark(Bookmark::default());
+        state.carry_out_once(key, first, Limits::Enforced, &mut Draft::default()).unwrap();
         state.keep_step(key, step, &mut Draft::default()).unwrap();
     }
     assert_eq!(state.jobs(None).len(), 2);
