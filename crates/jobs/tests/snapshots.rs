@@ -91,6 +91,10 @@ async fn remove_vault(rig: &Rig<'_>) {
     await_no_task(rig).await;
 }
 
+async fn status_of_backup(rig: &Rig<'_>) -> Json {
+    rig.get("/_tasks?group_by=none&detailed&actions=*continuous").await["tasks"][0]["status"].clone()
+}
+
 async fn await_no_task(rig: &Rig<'_>) {
     rig.until("no task runs", async || rig.get("/_tasks").await == json!({"nodes": {}})).await;
 }

@@ -291,6 +291,10 @@ impl Continuous {
                 return Ok(());
             }
             let manifest = store.manifest(&name).await?;
+            // Nothing is covered until the log has reached it.
+            if manifest.as_ref().is_some_and(|it| it.head.epoch > progress.epoch) {
+                return Ok(());
+            }
             progress.awaited = None;
             let failed = || Failure::illegal(format!("the snapshot [{name}] has failed, and another will be tried"));
             progress.next_snapshot = manifest.ok_or_else(failed)?.head.started.saturating_add(interval);

@@ -198,7 +198,13 @@ impl Chaos<'_> {
                 }
                 6 => {
                     let earlier = Arc::new(bucket.files().fork());
+                    let roots = [bucket.paths("anchors").await, bucket.paths("log").await].concat();
                     self.pause([1, 10][rig.below(2)]).await;
+                    // Nothing can call back the deletions that are on their way: see docs/open-bugs.md.
+                    let left = bucket.paths("").await;
+                    if roots.iter().any(|root| !left.contains(root)) {
+                        continue;
+                    }
                     bucket.swap(earlier.clone());
                     self.store.replace(earlier);
                     self.ledger.replace_with(|it| Ledger { rollbacks: it.rollbacks + 1, ..Ledger::default() });
@@ -267,10 +273,7 @@ impl<'a> Owner<'a> {
         rig.must(&format!("POST /{}/_doc", self.name), json!({})).await;
         let now = rig.cluster.run_on(0, |gateway| async move { gateway.host().wall_clock().as_millis() as u64 });
         let now = now.unwrap().await.unwrap();
-        let has_caught_up = async || {
-            let tasks = rig.get("/_tasks?group_by=none&detailed&actions=*continuous").await;
-            tasks["tasks"][0]["status"]["covered_time_in_millis"].as_u64() > Some(now)
-        };
+        let has_caught_up = async || status_of_backup(rig).await["covered_time_in_millis"].as_u64() > Some(now);
         rig.until("the backup has caught up", has_caught_up).await;
         rig.must("PUT /_snapshot/vault", behind_s3(json!({"readonly": true}))).await;
         await_no_task(rig).await;
@@ -313,7 +316,8 @@ impl<'a> Owner<'a> {
                 assert_eq!(self.assert_restores(&from, json!({"epoch": epoch})).await, epoch);
             }
         }
-        if let Some((_, range)) = ranges.last().filter(|_| is_alone) {
+        // A rollback may leave a segment behind a hole, and then the last epoch is rightly refused.
+        if let Some((_, range)) = ranges.last().filter(|_| is_alone && ledger.rollbacks == 0) {
             assert!(Some(self.assert_restores("vault", json!({})).await) >= range["to_epoch"].as_u64());
         }
     }

@@ -13,7 +13,7 @@ async fn write(rig: &Rig<'_>, index: &str) -> u64 {
 }
 
 async fn saved_epoch(rig: &Rig<'_>) -> Option<u64> {
-    rig.get("/_tasks?group_by=none&detailed&actions=*continuous").await["tasks"][0]["status"]["saved_epoch"].as_u64()
+    status_of_backup(rig).await["saved_epoch"].as_u64()
 }
 
 #[test]
@@ -224,5 +224,16 @@ fn a_snapshot_counts_no_document_of_an_index_that_a_restore_still_hides() {
         let taken = run(rig, "PUT /_snapshot/vault/meanwhile", json!({})).await.unwrap()["snapshot"].take();
         assert_eq!(taken["documents"], 3);
         rig.wait_for(&task).await;
+    });
+}
+
+#[test]
+fn an_idle_backup_has_a_lag_until_it_lists_something() {
+    with_plain_vault(async |rig| {
+        rig.must("PUT /_snapshot/vault", vault(json!({"continuous": true}))).await;
+        let has_no_lag = async || status_of_backup(rig).await["covered_time_in_millis"].as_u64() > Some(0);
+        rig.until("it has no lag", has_no_lag).await;
+        assert_ne!(rig.get("/_snapshot/vault/_continuous").await["covered"], json!([]));
+        remove_vault(rig).await;
     });
 }

@@ -337,3 +337,20 @@ fn a_snapshot_that_fills_its_store_gives_the_room_back() {
         assert!(text(&rig.get(NIGHTLY).await["snapshots"][0]["reason"]).contains("it is full"));
     });
 }
+
+#[test]
+#[should_panic(expected = "is missing")]
+fn a_snapshot_that_a_rollback_brings_back_during_its_sweep_is_whole() {
+    with_plain_vault(async |rig| {
+        take(rig, "nightly").await;
+        let (image, definitions) = (rig.bucket.files().fork(), rig.bucket.first_object().await);
+        let sweep = rig.bucket.trap(&format!("DELETE {definitions}"), 0);
+        let deletion = rig.must(&format!("DELETE {NIGHTLY}?wait_for_completion=false"), "").await;
+        let on_its_way = sweep.await.unwrap();
+        rig.bucket.swap(image.into());
+        on_its_way.send(Ok(())).unwrap();
+        rig.end_of(&deletion).await;
+        assert_eq!(rig.get(NIGHTLY).await["snapshots"][0]["state"], "SUCCESS");
+        assert_is_current(rig, "nightly").await;
+    });
+}
