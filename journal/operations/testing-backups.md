@@ -13,3 +13,8 @@
 | The library's errors are replaced by a fixed text. | Passing them on | They tell how much real time a call took. Jobs record that, so one seed both passed and failed. |
 
 The first check was wrong. It wanted the state before a request or the one after it, but a write makes its index and maps its fields in an earlier epoch than its own.
+
+## Every kind of backup
+
+`crates/epochal/tests/operators/snapshots/every_kind.rs` sends random definitions and odd documents to a real node. Its backup, its salvage, two snapshots and three epochs of its log are each restored into a new cluster,
+which must give the same catalog, documents, hits, scores, facets and completions.

@@ -1,6 +1,6 @@
 //! Gives each epoch of a segment its own definitions. A segment has those of its end, and what each epoch has replaced.
 
-use crate::format::{Definition, Definitions, Former, Object, Replaced, lines};
+use crate::format::{Definition, Definitions, Former, Object, Replaced, SavedTemplate, lines};
 use crate::store::Store;
 use epochal_api::{backup_definition, backup_scripts, backup_templates};
 use epochal_dsl::failure::Result;
@@ -136,7 +136,9 @@ impl Definitions {
             }
             (Former::Template(api, name, former), Json::Array(all), _) => {
                 all.retain(|it| it["api"] != api || it["name"] != name);
-                all.extend(former.map(|text| text.parse::<Json>()).transpose()?);
+                all.extend(
+                    former.map(|text| epochal_json::from_str::<SavedTemplate>(&text)).transpose()?.map(Json::from_iter),
+                );
             }
             (Former::Script(id, None), _, Json::Object(all)) => _ = all.remove(&id),
             (Former::Script(id, Some(source)), _, Json::Object(all)) => {

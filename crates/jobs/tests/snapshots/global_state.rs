@@ -88,3 +88,21 @@ fn a_template_with_an_option_that_was_not_read_before_version_9_is_restored_and_
         assert_eq!(rig.get("/old").await["old"]["mappings"], mappings);
     });
 }
+
+#[test]
+fn the_deepest_template_is_restored_from_a_snapshot_and_from_the_log() {
+    with_backup(async |rig| {
+        let deep = format!(r#"{{"index_patterns":"a*","_meta":{}1{}}}"#, r#"{"a":"#.repeat(126), "}".repeat(126));
+        rig.must("PUT /_index_template/deep", deep).await;
+        let taken = run(rig, "PUT /_snapshot/vault/nightly", json!({})).await.unwrap();
+        rig.bucket.fail(1000);
+        let epoch = rig.must("PUT /shop/_doc/1", json!({})).await["_epoch"].take();
+        rig.must("DELETE /_index_template/deep", "").await;
+        rig.bucket.fail(0);
+        await_listing(rig).await;
+        for epoch in [&taken["snapshot"]["epoch"], &epoch] {
+            rig.must(RESTORE, json!({"indices": "-*", "include_global_state": true, "epoch": epoch})).await;
+            rig.must("DELETE /_index_template/deep", "").await;
+        }
+    });
+}
