@@ -23,7 +23,7 @@ use epochal_api::{backup_definition, backup_page, backup_scripts, backup_templat
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{Pin, Reader};
 use epochal_model::{Document, Epoch, Index, IndexId, PartitionId, Seq};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -235,18 +235,12 @@ pub struct Changes {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Definitions {
     pub indexes: BTreeMap<String, Definition>,
-    #[serde(deserialize_with = "read_templates")]
     pub templates: Json,
     pub scripts: Json,
 }
 
 /// A template's definition may be nested as deeply as a parser allows, so each of its members is parsed by itself.
 pub type SavedTemplate = BTreeMap<String, Json>;
-
-fn read_templates<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Json, D::Error> {
-    let all = Option::<Vec<SavedTemplate>>::deserialize(input)?;
-    Ok(all.map_or(Json::Null, |all| all.into_iter().map(Json::from_iter).collect()))
-}
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Definition {

@@ -5,6 +5,7 @@ use crate::store::Store;
 use epochal_api::{backup_definition, backup_scripts, backup_templates};
 use epochal_dsl::failure::Result;
 use epochal_gateway::{FormerIndex, Reader, Revision};
+use epochal_json::Raw;
 use epochal_model::{Epoch, Index, IndexId, TemplateKind};
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
@@ -107,6 +108,21 @@ fn print(revision: &Revision, epoch: Epoch, copies: usize) -> Vec<Former> {
 }
 
 impl Definitions {
+    pub async fn load(store: &Store, object: &str) -> Result<Definitions> {
+        let text = store.text(object).await?;
+        let parse = || {
+            let parts: BTreeMap<&str, Raw> = epochal_json::from_slice(&text)?;
+            let part = |name: &str| parts.get(name).map_or("", |part| part.get());
+            let templates: Option<Vec<SavedTemplate>> = epochal_json::from_str(part("templates"))?;
+            serde_json::Result::Ok(Definitions {
+                indexes: epochal_json::from_str(part("indexes"))?,
+                templates: serde_json::to_value(templates)?,
+                scripts: epochal_json::from_str(part("scripts"))?,
+            })
+        };
+        parse().map_err(|error| store.damaged(object, error))
+    }
+
     /// Takes back what a reader knew of the epochs after its own.
     pub fn rewind_to(&mut self, epoch: Epoch, revisions: &[Arc<Revision>], copies: usize) -> serde_json::Result<()> {
         let later = revisions.iter().rev().take_while(|it| it.epoch > epoch);
@@ -115,7 +131,7 @@ impl Definitions {
 
     /// Those of an epoch, given those of its segment's end and what that segment has replaced.
     pub async fn at(store: &Store, epoch: Epoch, last: &Object, replaced: &[Object]) -> Result<Definitions> {
-        let mut definitions: Definitions = store.json(last).await?;
+        let mut definitions = Definitions::load(store, last).await?;
         for object in replaced {
             let damaged = |error| store.damaged(object, error);
             for line in lines(&store.text(object).await?) {

@@ -148,8 +148,8 @@ impl Job for Restore {
         let origin = moment::find(&store, cluster, self.snapshot.as_deref(), self.moment).await?;
         let job = step.gateway().host().random();
         if let Some((earlier, reason)) = &origin.doubt {
-            let (earlier, later): (Definitions, Definitions) =
-                (store.json(earlier).await?, store.json(&origin.definitions).await?);
+            let (earlier, later) =
+                (Definitions::load(&store, earlier).await?, Definitions::load(&store, &origin.definitions).await?);
             let are_all_known =
                 !self.indexes.is_empty() && self.indexes.iter().all(|it| later.indexes.contains_key(it));
             if origin.may_lack_an_index && !are_all_known
@@ -419,7 +419,7 @@ impl Plan {
     /// The same, with the one that it has in some definitions.
     async fn map_as_in(&mut self, step: &Step, place: usize, object: &Object) -> Result<()> {
         if self.passing.as_ref().is_none_or(|(known, _)| known != object) {
-            self.passing = Some((object.clone(), Arc::new(self.store.json(object).await?)));
+            self.passing = Some((object.clone(), Arc::new(Definitions::load(&self.store, object).await?)));
         }
         let definition = self.passing.as_ref().and_then(|(_, all)| all.of(self.chosen[place].1.id));
         let definition = definition.ok_or_else(|| self.store.damaged(object, "lacks an index"))?.json()?;
