@@ -1,20 +1,25 @@
-//! Indexes, aliases, templates and pins: one proposal each, answered once it is visible.
+//! Changes of the catalog: one proposal each, answered once it is visible. [`pins`] are opened in the same way.
 
-use crate::read::HOUSEKEEPING_TIMEOUT;
+mod memory;
+mod orders;
+mod pins;
+
+pub(crate) use pins::MAX_REFUSED_OPENINGS;
+pub use pins::PinPurpose;
+
 use crate::write::patience::{Patience, too_late};
-use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
+use crate::{Gateway, Shared, deadline, no_majority, proposal_deadline};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{
-    Bookmark, Catalog, Decision, Intent, KeyUse, Limits, Outcome, Proposal, Target, UNCLAIMED_PIN_LIFE, Unanswered,
-    Verdict,
+    Bookmark, Catalog, Decision, Intent, KeyUse, Limits, Outcome, Proposal, Target, Unanswered, Verdict,
 };
 use epochal_model::{
-    Alias, AliasChange, Analyzers, ApiKey, Application, Epoch, Error, ErrorKind, Fill, FillChange, IdempotencyKey,
-    IndexId, IndexTemplate, LogTime, MappingChange, Order, Schema, SettingsChange, Sharding, TemplateKind, WallTime,
+    Alias, AliasChange, Analyzers, ApiKey, Epoch, Error, ErrorKind, Fill, FillChange, IdempotencyKey, IndexId,
+    IndexTemplate, LogTime, MappingChange, Schema, SettingsChange, Sharding, TemplateKind,
 };
 use futures::future::BoxFuture;
+use memory::{check_growth, check_memory};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 /// How a change to the catalog is to be judged.
@@ -24,17 +29,6 @@ pub struct Terms {
     pub limits: Limits,
     /// With one, it is applied only once, however often it is sent.
     pub key: Option<IdempotencyKey>,
-}
-
-/// For whom and for what a client's pin is opened.
-#[derive(Default)]
-pub struct PinPurpose {
-    /// The one whose share it counts against.
-    pub application: Application,
-    /// How a scroll is sliced.
-    pub slices: crate::OldSlices,
-    /// Whether it is that of a write by a query.
-    pub chooses_writes: bool,
 }
 
 /// Until when a change may be proposed, and under which key.
@@ -47,9 +41,6 @@ pub(crate) struct Due {
 
 /// Of the changes that one proposal makes to several mappings. A catalog has no room for more.
 const MAX_WEIGHT_OF_CHANGES: usize = 18 << 20;
-
-/// So many openings of pins that have timed out may wait for the end of an outage, in order to be undone.
-pub(crate) const MAX_REFUSED_OPENINGS: usize = 32;
 
 /// The indexes whose mappings are to change.
 pub enum Remapped<'a> {
@@ -310,172 +301,6 @@ impl Gateway {
         timeout_at(deadline, self.0.watermarks.confirm(view.catalog.templates_changed.0)).await.map_err(unconfirmed)?;
         Ok(view.catalog.templates.clone())
     }
-
-    /// Has a change to the cluster begun. [`Gateway::status`] shows how it goes on.
-    pub async fn order(&self, order: Order, timeout: Duration) -> Result<(), Error> {
-        self.order_for(None, order, timeout).await
-    }
-
-    /// The same, but a conflict once the roster is past a [version](Gateway::roster_version), if only by this very order.
-    pub async fn order_for(&self, roster_version: Option<u64>, order: Order, timeout: Duration) -> Result<(), Error> {
-        let by = deadline(timeout);
-        if matches!(order, Order::Evacuate(_) | Order::EndEvacuation(_)) {
-            self.require_version_8("an evacuation", timeout).await?;
-        }
-        match self.0.coordinator.order(order, roster_version, by).await {
-            Ok(Err(reason)) if roster_version.is_some_and(|version| version < self.roster_version()) => {
-                Err(ErrorKind::VersionConflict.because(reason))
-            }
-            Ok(outcome) => outcome.map_err(|reason| ErrorKind::IllegalArgument.because(reason)),
-            Err(Unanswered::NeverSealed | Unanswered::PutOff(_)) => Err(no_majority()),
-            Err(Unanswered::Unknown) => Err(outcome_unknown()),
-        }
-    }
-
-    /// A status with this [`roster_version`](epochal_model::Status::roster_version) or a later one shows every order that
-    /// this gateway has acknowledged.
-    pub fn roster_version(&self) -> u64 {
-        self.0.coordinator.roster().version
-    }
-
-    /// Pins a fresh epoch for searches of an index, and with it what `now` means to them.
-    pub async fn open_pin(
-        &self,
-        index: &str,
-        now: WallTime,
-        keep_alive: Duration,
-        timeout: Duration,
-    ) -> Result<Pin, Error> {
-        self.open_pin_for(PinPurpose::default(), Some((index, Vec::new())), now, keep_alive, timeout).await
-    }
-
-    /// The same for any purpose. A scroll's other indexes stay readable even if they are deleted. Without any, it is for whichever there
-    /// are in that epoch, and outlives them. For that, the cluster must be at version 8.
-    pub async fn open_pin_for(
-        &self,
-        PinPurpose { application, slices, chooses_writes }: PinPurpose,
-        indexes: Option<(&str, Vec<IndexId>)>,
-        now: WallTime,
-        keep_alive: Duration,
-        timeout: Duration,
-    ) -> Result<Pin, Error> {
-        let (began, by) = (Instant::now(), deadline(timeout));
-        let has_share = !application.may_be(Application::named(Application::DEFAULT_NAME))
-            && self.0.is_at(ClusterVersion::V9, by).await?;
-        let holder = Since(has_share.then_some(application));
-        let token = Pin::token(slices.token(self.0.host.random()), chooses_writes);
-        let intent = match indexes {
-            Some((index, others)) => {
-                let others =
-                    Since((self.0.coordinator.roster().cluster_version >= ClusterVersion::V9).then_some(others));
-                Intent::OpenPointInTime { index: index.into(), keep_alive, token, now, others, holder }
-            }
-            None => Intent::OpenScroll { keep_alive, token, now, holder },
-        };
-        let pin = self.open_clients_pin(intent, keep_alive, by).await?;
-        if keep_alive <= UNCLAIMED_PIN_LIFE {
-            return Ok(pin);
-        }
-        match self.before_handing_out(pin, self.0.renew(pin, keep_alive, by)).await {
-            // Unless it has lapsed, somebody has closed it or deleted its index, as they might have a moment later.
-            Ok(is_open) if is_open || began.elapsed() < UNCLAIMED_PIN_LIFE => Ok(pin),
-            _ => {
-                self.abandon_pin(pin, Duration::ZERO).await;
-                Err(not_pinned())
-            }
-        }
-    }
-
-    async fn open_clients_pin(&self, intent: Intent, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
-        let this = self.0.clone();
-        let undone_by = (by + HOUSEKEEPING_TIMEOUT).max(deadline(keep_alive));
-        let mut opening = Box::pin(async move { this.open_pin(intent, undone_by).await });
-        if let Ok(opened) = timeout_at(by, &mut opening).await {
-            return opened;
-        }
-        // A client whose timeout is too short would leave a pin with each retry.
-        let this = self.clone();
-        let undo = async move {
-            // The first openings of an outage are the ones that may have been sealed, so they wait for its end.
-            let permit = this.0.refused_openings.try_acquire();
-            let by = if permit.is_ok() { undone_by } else { by + HOUSEKEEPING_TIMEOUT };
-            if let Ok(Ok(pin)) = timeout_at(by, opening).await {
-                this.abandon_pin(pin, Duration::ZERO).await;
-            }
-        };
-        self.0.host.spawn(undo).detach();
-        Err(not_pinned())
-    }
-
-    /// Has the coordinator keep a text for as long as a client's pin is open. Tells whether it could take it.
-    pub async fn attach(&self, pin: Pin, text: Arc<str>, timeout: Duration) -> Result<bool, Error> {
-        match self.0.decide(Intent::Attach(pin, text), deadline(timeout)).await.map_err(|error| error.kind) {
-            Ok(_) | Err(ErrorKind::PinMissing) => Ok(true),
-            Err(ErrorKind::Overloaded) => Ok(false),
-            Err(_) => Err(not_pinned()),
-        }
-    }
-
-    /// The text of this length that has been [attached](Self::attach) to a pin, if that is still open.
-    pub async fn attachment(&self, pin: Pin, bytes: usize, timeout: Duration) -> Result<Option<Arc<str>>, Error> {
-        let read = async {
-            let view = self.0.watermarks.fresh().await?;
-            if view.catalog.pin(pin).is_none() {
-                return Ok(None);
-            }
-            Ok(self.0.coordinator.attachment(pin, bytes, view.epoch).await)
-        };
-        timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?
-    }
-
-    /// Closes a client's pin, even if the request has no time left to wait for that. If it fails, the pin expires.
-    pub async fn abandon_pin(&self, pin: Pin, timeout: Duration) {
-        let _ = timeout_at(deadline(timeout), self.begin_to_close(pin)).await;
-    }
-
-    fn begin_to_close(&self, pin: Pin) -> oneshot::Receiver<Result<Vec<bool>, Error>> {
-        let (this, (done, when_done)) = (self.clone(), oneshot::channel());
-        let close = async move { drop(done.send(this.close_pins(vec![pin], HOUSEKEEPING_TIMEOUT).await)) };
-        self.0.host.spawn(close).detach();
-        when_done
-    }
-
-    /// Does work that comes before a client learns of its new pin. If the request is dropped meanwhile, as it is when
-    /// the client hangs up, the pin is closed, since nobody has its id.
-    pub async fn before_handing_out<T>(&self, pin: Pin, work: impl Future<Output = T>) -> T {
-        struct Untold<'a>(&'a Gateway, Pin);
-
-        impl Drop for Untold<'_> {
-            fn drop(&mut self) {
-                drop(self.0.begin_to_close(self.1));
-            }
-        }
-
-        let untold = Untold(self, pin);
-        let outcome = work.await;
-        std::mem::forget(untold);
-        outcome
-    }
-
-    /// Ends pins that [`Gateway::open_pin`] made, and no others. It tells whether each was open.
-    pub async fn close_pins(&self, pins: Vec<Pin>, timeout: Duration) -> Result<Vec<bool>, Error> {
-        match self.0.decide(Intent::ClosePointsInTime(pins), deadline(timeout)).await? {
-            Outcome::Closed(were_open) => Ok(were_open),
-            _ => Err(outcome_unknown()),
-        }
-    }
-
-    /// The clients' open pins.
-    pub async fn pins(&self, timeout: Duration) -> Result<Vec<PinInfo>, Error> {
-        let by = deadline(timeout);
-        let view = timeout_at(by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-        let mut pins = Vec::new();
-        for info in view.catalog.pins.iter().filter(|info| info.is_clients() && info.pin.epoch <= view.epoch) {
-            let opened = timeout_at(by, self.0.opening_of(info, view.epoch)).await.map_err(|_| no_majority())?;
-            pins.push(PinInfo { opened: Since(opened), ..*info });
-        }
-        Ok(pins)
-    }
 }
 
 impl Shared {
@@ -485,20 +310,6 @@ impl Shared {
             timeout_at(deadline, self.watermarks.fresh()).await.map_err(|_| no_majority())??;
         }
         Ok(self.coordinator.roster().cluster_version >= version)
-    }
-
-    /// Pins a fresh epoch for a backup, or for one slow read of this gateway.
-    pub(crate) async fn open_own_pin(&self, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
-        self.open_pin(Intent::OpenPin { index: None, keep_alive, token: self.host.random() }, by).await
-    }
-
-    async fn open_pin(&self, intent: Intent, by: Instant) -> Result<Pin, Error> {
-        match self.decide(intent, by).await {
-            Ok(Outcome::Opened(pin)) => Ok(pin),
-            Err(error) if error.kind != ErrorKind::OutcomeUnknown => Err(error),
-            // A pin that nobody knows of changes no answer, and expires by itself.
-            _ => Err(not_pinned()),
-        }
     }
 
     /// Proposes an index, a change to its mapping or its settings, or a template.
@@ -664,58 +475,6 @@ fn what_needs_version_9(intent: &Intent) -> Option<&'static str> {
             .find_map(|change| if let AliasChange::Add(_, alias) = change { of_alias(alias) } else { None }),
         _ => None,
     }
-}
-
-fn not_pinned() -> Error {
-    ErrorKind::Unavailable.because("no epoch could be pinned in time")
-}
-
-/// What is restored may pass the limits on weight, but not what a node with so much memory can hold.
-fn check_memory(catalog: &Catalog, intent: &Intent, memory: usize) -> Result<(), Error> {
-    let (mappings, templates) = match intent {
-        Intent::CreateIndex(_, _, schema, _) | Intent::CreateToFill(_, _, schema, _) => (schema.weight_in_memory(), 0),
-        // A restore repeats all of a mapping to add to it.
-        Intent::Remap(target, change) => {
-            let growth = |old: &Schema| {
-                let new = old.changed(change.clone(), Epoch::default()).ok()?;
-                Some(new.weight_in_memory().saturating_sub(old.weight_in_memory()))
-            };
-            let growth = catalog.target(&target.name).ok().and_then(|(_, index)| growth(&index.schema));
-            (growth.unwrap_or_else(|| change.weight()), 0)
-        }
-        Intent::RemapAll(changes) => (changes.iter().map(|(_, change)| change.weight()).sum(), 0),
-        Intent::ChangeSettings(indexes, change) => (indexes.len() * change.of(&Schema::default()).weight(), 0),
-        Intent::PutTemplate { template, .. } => {
-            let namesake =
-                catalog.templates.iter().find(|old| (old.kind, &old.name) == (template.kind, &template.name));
-            (0, template.weight().saturating_sub(namesake.map_or(0, |old| old.weight())))
-        }
-        _ => (0, 0),
-    };
-    check_growth(catalog, (mappings, templates), memory)
-}
-
-/// The same, given how much weight is added.
-fn check_growth(catalog: &Catalog, (mappings, templates): (usize, usize), memory: usize) -> Result<(), Error> {
-    /// While the catalog changes, a node has some eight copies of it.
-    const MEMORY_FOR_A_BYTE: usize = 16;
-    /// All of it must fit in one frame.
-    const MAX_WEIGHT: usize = 512 << 20;
-    let most = (memory / MEMORY_FOR_A_BYTE).min(MAX_WEIGHT);
-    let weight = catalog.weight_to_restore(mappings, templates);
-    if weight > most.max(catalog.weight_to_restore(0, 0)) {
-        return Err(ErrorKind::IllegalArgument.because(format!(
-            "even in a restore, mappings and what templates have beyond their limit may take only a sixteenth of the \
-             nodes' --memory, and {} MB; this makes {} MB here",
-            MAX_WEIGHT >> 20,
-            most >> 20
-        )));
-    }
-    // What has been deleted takes as much memory for as long as it is kept.
-    if weight + catalog.excess_of_former() > most {
-        catalog.check_room_for_former()?;
-    }
-    Ok(())
 }
 
 pub(crate) fn not_sealed() -> Error {
