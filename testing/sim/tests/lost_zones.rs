@@ -148,3 +148,17 @@ fn the_status_keeps_its_watermark_while_no_member_remembers_one() {
         assert!(cluster.status(0).await.unwrap().watermark >= written);
     });
 }
+
+/// journal/bugs/v8-a-vacant-seat-cannot-stand-in.md says why this is open.
+#[test]
+#[should_panic(expected = "two sound members take writes")]
+fn a_member_whose_seat_is_vacant_stands_in_for_a_survivor_that_has_died() {
+    Simulation::run(0, Shape::new(["gc dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let cut = cluster.impose(&LOST, &Condition::apart_from(&cluster.shape.except(&LOST)));
+        sleep(40 * SECOND).await;
+        let _dead = cluster.impose(&[0], &[Down]);
+        cluster.lift(cut);
+        sleep(60 * SECOND).await;
+        simulation.client().write(2).await.expect("two sound members take writes");
+    });
+}

@@ -24,6 +24,8 @@ enum Safeguard {
     BetterLogDecides,
     /// `Seating::heeds`: a seat that does not vote commits nothing.
     AcknowledgementsIgnored,
+    /// `Replica::is_seating_overruled`: only an operator has one survivor give the seat back without the other.
+    NoStandIn,
 }
 
 #[derive(Debug)]
@@ -129,15 +131,28 @@ struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Elect { leader: usize, voter: usize },
-    Append { leader: usize, follower: usize, len: u8, is_acknowledged: bool },
+    Elect {
+        leader: usize,
+        voter: usize,
+    },
+    Append {
+        leader: usize,
+        follower: usize,
+        len: u8,
+        is_acknowledged: bool,
+    },
     Reseat(usize, Seating),
+    /// A leader that has never restarted has the vacant seat vote again at once.
+    Overrule(usize),
     CopyDisk(usize),
     Restart(usize),
     RestartFromCopy(usize),
     RestartEmpty(usize),
     RecoverFromBoth(usize),
-    RecoverFromOne { member: usize, peer: usize },
+    RecoverFromOne {
+        member: usize,
+        peer: usize,
+    },
 }
 
 fn pairs() -> impl Iterator<Item = (usize, usize)> {
@@ -188,7 +203,7 @@ impl Model for Vacating {
         use Step::*;
         for m in THREE {
             steps.extend([CopyDisk(m), Restart(m), RestartFromCopy(m), RestartEmpty(m), RecoverFromBoth(m)]);
-            steps.push(Reseat(m, Seating::Full));
+            steps.extend([Reseat(m, Seating::Full), Overrule(m)]);
         }
         for (m, peer) in pairs() {
             steps.extend([Elect { leader: m, voter: peer }, RecoverFromOne { member: m, peer }]);
@@ -243,6 +258,13 @@ impl Model for Vacating {
                 require(is_settled && self.may_change(last, leader, present, seating))?;
                 members[leader].disk.log = log.with(Entry { term, seating })?;
             }
+            Step::Overrule(leader) => {
+                let Disk { term, log } = disk(leader);
+                let Seating::Vacant(seat) = log.last().seating else { return None };
+                let is_settled = term == 1 && members[leader].role == Role::Leading(log.len);
+                require(!self.has(Safeguard::NoStandIn) && is_settled && last.takes_part(seat.into()))?;
+                members[leader].disk.log = log.with(Entry { term, seating: Seating::Full })?;
+            }
             Step::CopyDisk(m) => state.copy = (m, disk(m)),
             Step::Restart(m) => members[m].role = Role::Recovering,
             Step::RestartFromCopy(m) | Step::RestartEmpty(m) => {
@@ -296,7 +318,7 @@ fn holds() {
 fn breaks_without_any_one_safeguard() {
     use Safeguard::*;
     let on_the_way = [SuspendedOnTheWayOut, SuspendedOnTheWayBack, OwnTermFirst];
-    for safeguard in on_the_way.into_iter().chain([BetterLogDecides, AcknowledgementsIgnored]) {
+    for safeguard in on_the_way.into_iter().chain([BetterLogDecides, AcknowledgementsIgnored, NoStandIn]) {
         assert_breaks(Vacating { without: Some(safeguard) }, NOT_LOST);
     }
 }

@@ -587,3 +587,12 @@ fn a_pin_that_is_never_renewed_lapses_soon_whatever_its_keep_alive() {
     (0..2).for_each(|_| drop(pass(&mut state, UNCLAIMED_PIN_LIFE)));
     assert!(state.catalog.pins.iter().map(|info| info.pin).eq([claimed]));
 }
+
+/// Otherwise a log that has lost its end could confirm another epoch of that number, before the replicas report again.
+#[test]
+fn reports_that_reach_a_member_before_its_roster_still_prove_how_far_the_log_had_got() {
+    let mut quorum = QuorumTracker::default();
+    quorum.record_claim(ReplicaSet::Partition(PartitionId(0)), Epoch(75));
+    assert_eq!(quorum.take_proof(&Roster::default()), None);
+    assert_eq!(quorum.take_proof(&cluster_with_an_alias().roster), Some(Epoch(75)));
+}
