@@ -25,7 +25,7 @@ A claim is not on a peer's disk at once, since a full disk must not keep another
 3. Or instead when any news comes from one that lacks its own.
 
 Each time, the forgotten claim came back on its owner's word, after the peers had worked with the other machine. So that word now counts only in a fence, which is followed by both surveys.
-The model then held in 8.6 million states, with two restarts and four claims. CI runs it with three claims. It also checks that the members come together from every state, once either machine is off.
+A late fence could still cause one needless recovery, so one whose own claim has been beaten now tells nothing. The model then held in over 8 million states, with two restarts and four claims. CI runs it with three claims. It also checks that the members come together from every state, once either machine is off.
 
 The simulation found what the model leaves out. A member whose seat had been vacant while both others restarted believed neither of them. It now takes each one's word for the other.
 And a moved member that lost its claim while it waited to be admitted made no other, though a peer with an empty disk was waiting for that.

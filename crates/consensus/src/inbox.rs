@@ -43,7 +43,9 @@ impl<S: StateMachine> Inbox<S> {
             if context.is_other(fence.from)
                 && **context.rpc.resolve(&context.config.peers[fence.from]).address() == *fence.address
             {
-                context.learn(fence.from, fence.tenures.0, true);
+                if !context.holders().is_outdone(fence.from, fence.tenures.0) {
+                    context.learn(fence.from, fence.tenures.0, true);
+                }
                 let _ = fences.send(Event::Fence(fence, reply));
             }
             async { done.await.ok() }

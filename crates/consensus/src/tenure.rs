@@ -56,6 +56,11 @@ impl Holders {
         self.remember(told);
     }
 
+    /// Whether another claim has beaten a peer's, whose fence may then be as old as any.
+    pub fn is_outdone(&self, from: usize, Tenures(told): Tenures) -> bool {
+        told[from] != self.known.0[from] && told[from].number <= self.known.0[from].number
+    }
+
     /// Gives our tenure up if a peer knows of a successor, or has recovered without hearing of us.
     pub fn doubt(&mut self, me: usize, from: usize, Tenures(told): Tenures) {
         let is_stranger = told[from].number > self.known.0[from].number;

@@ -321,31 +321,38 @@ fn a_replica_catches_up_over_slow_links() {
     move_under_a_load(|roles| roles.terms);
 }
 
+/// No limit is shrunk, or a round trip would bring only one or two epochs.
 fn move_under_a_load(has_slow_links: fn(Roles) -> bool) {
-    Simulation::run(0, Shape::new(["gc d t +t", "gc d t", "gc d t"]).with_sets(1), async |simulation| {
-        let cluster = &simulation.cluster;
-        cluster.switch_on(3);
-        cluster.await_serving().await;
-        let _slow = cluster.impose(&cluster.shape.having(has_slow_links), &[Condition::SlowNetwork(SECOND / 5)]);
-        let load = async {
-            loop {
-                let write = Write { action: Action::Index("{}".into()), ..Write::reissue("load", "1".into()) };
-                let write = Write { expect: Expect::Nothing, ..write };
-                drop(cluster.run_on(0, |gateway| async move { gateway.write(vec![write], None, 5 * SECOND).await }));
-                sleep(SECOND / 20).await;
+    Simulation::run(
+        0,
+        Shape::new(["gc d t +t", "gc d t", "gc d t"]).with_sets(1).with_memory(1 << 30),
+        async |simulation| {
+            let cluster = &simulation.cluster;
+            cluster.switch_on(3);
+            cluster.await_serving().await;
+            let _slow = cluster.impose(&cluster.shape.having(has_slow_links), &[Condition::SlowNetwork(SECOND / 5)]);
+            let load = async {
+                loop {
+                    let write = Write { action: Action::Index("{}".into()), ..Write::reissue("load", "1".into()) };
+                    let write = Write { expect: Expect::Nothing, ..write };
+                    drop(
+                        cluster.run_on(0, |gateway| async move { gateway.write(vec![write], None, 5 * SECOND).await }),
+                    );
+                    sleep(SECOND / 20).await;
+                }
+            };
+            let change = async {
+                sleep(2 * SECOND).await;
+                cluster.remove(0, 2).await.unwrap().unwrap();
+                let began = Instant::now();
+                cluster.await_status(0, is_handed_over).await;
+                assert!(began.elapsed() < 15 * SECOND, "it took {:?}", began.elapsed());
+            };
+            tokio::select! {
+                biased;
+                () = change => {}
+                () = load => {}
             }
-        };
-        let change = async {
-            sleep(2 * SECOND).await;
-            cluster.remove(0, 2).await.unwrap().unwrap();
-            let began = Instant::now();
-            cluster.await_status(0, is_handed_over).await;
-            assert!(began.elapsed() < 15 * SECOND, "it took {:?}", began.elapsed());
-        };
-        tokio::select! {
-            biased;
-            () = change => {}
-            () = load => {}
-        }
-    });
+        },
+    );
 }

@@ -128,6 +128,9 @@ impl Succession {
             true => told[seat].number > it.known[seat].number,
             false => told[seat].number >= it.known[seat].number && told[seat] != it.known[seat],
         });
+        if is_claim && !is_news[from] && told[from] != it.known[from] {
+            return;
+        }
         if let Some(own) = it.own.filter(|&own| told[me] != own)
             && (told[me].number >= own.number && self.has(Safeguard::OustedRecovers)
                 || is_news[from] && self.has(Safeguard::ForgottenRecovers))
