@@ -276,7 +276,7 @@ fn a_member_that_is_cut_off_just_as_a_successor_registers_makes_no_read_fresh_wi
         world.misdirect("a", "c", "new");
         members.machines[2] = "new";
         members.start(2, false);
-        sleep(SECOND).await;
+        sleep(SECOND * 2 / 5).await;
         world.heal();
         world.misdirect("a", "c", "new");
         cut(&world, &["b", "c"], &["a", "new"]);

@@ -8,6 +8,7 @@ use epochal_sim::Landmark::GroupProbed;
 use epochal_sim::{Client, Shape, Simulation};
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 const GATEWAY: usize = 0;
 const ITS_TERM_NODES: [usize; 3] = [1, 2, 3];
@@ -42,7 +43,12 @@ async fn search(
 ) {
     simulation.take_overdue_steps();
     for _ in 0..100 {
+        let began = Instant::now();
         client.read(GATEWAY).await.unwrap();
+        // A search that was held up may be answered by a second replica, and its first step must not pass for the next search's.
+        if began.elapsed() > Duration::from_millis(10) {
+            sleep(Duration::from_millis(50)).await;
+        }
         for link in BTreeSet::from_iter(simulation.take_overdue_steps().into_iter().filter(&is_broken)) {
             assert!(known.insert(link), "the link {link:?} held up a second search");
         }
