@@ -118,6 +118,11 @@ impl Context {
         !self.is_alone() && is_of_version_9 || self.holders().known != Tenures::default()
     }
 
+    /// An operator's word is for one start, and says nothing of a replacement after that.
+    pub fn takes_back(&self) -> bool {
+        self.config.takes_back && !*self.is_admitted.borrow()
+    }
+
     /// See [`Holders::learn`].
     pub fn learn(&self, from: usize, told: Tenures, is_claim: bool) {
         if told != self.holders().known {

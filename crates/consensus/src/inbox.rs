@@ -94,7 +94,7 @@ fn with_holders(context: &Context, report: Report) -> Report {
         return report;
     }
     let takes_part = matches!(*context.standing.borrow(), Standing::Following(_) | Standing::Leading);
-    let takes_back = Since(context.config.takes_back);
+    let takes_back = Since(context.takes_back());
     let seating = Since(*context.seating.borrow());
     Report { holders: Since(Some(context.holders())), takes_part: Since(takes_part), takes_back, seating, ..report }
 }

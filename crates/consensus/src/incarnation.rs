@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tracing::{error, warn};
 
 use crate::applier::Applier;
-use crate::context::{Context, Standing};
+use crate::context::{Config, Context, Standing};
 use crate::disk::Disk;
 use crate::image::{Ballot, Image};
 use crate::inbox::Inbox;
@@ -121,7 +121,8 @@ async fn live<S: StateMachine>(
 
 /// Settings can be wrong or out of date, so the log has the last word on whether this replica is one of its own.
 fn check_place<S: StateMachine>(context: &Context, image: &Image) -> io::Result<()> {
-    let objection = S::objection(&context.config, context.rpc.address(), &image.snapshot().state, image.commands());
+    let config = Config { takes_back: context.takes_back(), ..context.config.clone() };
+    let objection = S::objection(&config, context.rpc.address(), &image.snapshot().state, image.commands());
     objection.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
 }
 

@@ -180,7 +180,10 @@ async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>
         let (fenced, _) = ask(context, own, successors, absent, &fence(known)).await;
         let (surveyed, mut reports) = ask(context, own, successors, absent, &survey).await;
         learn(&reports);
-        if fenced == surveyed && reports.values().all(|report| report.holders().known.0[me] == tenure) {
+        if context.holders().own != Some(tenure) {
+            // Two claims that cross undo each other, and would cross again after equal pauses.
+            sleep(RETRY_PAUSE * (context.host.random() % 8) as u32).await;
+        } else if fenced == surveyed && reports.values().all(|report| report.holders().known.0[me] == tenure) {
             reports.insert(me, survey.answer(own));
             let better = reports.values_mut().filter_map(|report| report.better.take()).max_by_key(Image::last);
             return Heard { surveyed, reports, image: better.unwrap_or_else(|| own.clone()), tenure };
@@ -205,6 +208,13 @@ async fn hear_without_vacant(context: &Context, own: &Image, successors: &BTreeM
         // A peer that answers is heard in any case, since its disk may be the second that is empty.
         await_silence(context, peer).await;
         let silent_at = Instant::now();
+        // A claim can cost a running member its tenure, which only a vacancy would let it get back.
+        let (_, reports) = ask(context, own, successors, Some(peer), &Survey { last: own.last() }).await;
+        let seating = reports.into_values().find_map(|it| it.better).map_or(own.seating(), |image| image.seating());
+        if seating.0 != Seating::Vacant(peer) {
+            sleep(PAUSE_WITHOUT_VACANCY).await;
+            continue;
+        }
         let heard = hear(context, own, successors, Some(peer)).await;
         if heard.image.seating().0 == Seating::Vacant(peer) {
             if silent_at.elapsed() > SILENCE {

@@ -212,7 +212,7 @@ impl Node {
         seat: Option<usize>,
         founding: Option<Founding>,
         mut has_identity: bool,
-        takes_back: bool,
+        mut takes_back: bool,
     ) {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
@@ -225,6 +225,7 @@ impl Node {
             };
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
+            takes_back = false;
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);
             }
