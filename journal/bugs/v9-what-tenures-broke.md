@@ -10,3 +10,7 @@ An independent test of [tenures](../repair/one-process-for-a-seat.md) and of [mo
 | An old machine took the seat of a successor that had paused, while the third member was down. | The same. | The same. | `turned_away_machine_unseats_a_paused_member.py` |
 
 The model has no vacant seats, and its fences arrive at once, so it showed none of them. A recovery beside a vacant seat now fetches the log twice.
+
+## What is open
+
+A member with an empty disk takes another cluster's tenures for those of a successor, as `old_clusters_member_stops_a_founding.py` shows. No fix was tried. It should doubt its own by an envelope only once it knows its cluster.
