@@ -9,6 +9,7 @@ An independent review listed earlier failures whose causes were never proved. Th
 | `restored_old_template_loses_its_synonyms.py` had no verdict. | It, with `de33e19` | It held. |
 | Nor had `reads_of_many_indexes_hold_the_workers.py`. | It | It held, in 58 s. |
 | The check of promises failed `available` with seed 8112, under `cut-short` and `stale-name`. | `check.py --seed 8112 --speculate --part mishaps` | Nothing failed under those two. But 56 of 74,506 requests did, 54 of them around the evacuation. The samples were writes that timed out, and were not traced. All else held. |
+| Nor had `many_indexes.py`. | It | It held after 498 s, and was still cleaning up six minutes later. |
 | A story for [early reports](a17-a-rolled-back-coordinator-was-silent.md#early-reports-counted-and-proved-nothing) passed without its fix. | Nothing, since the story was not kept. | The reason is still unknown. The rule now has a test without a race, `reports_that_reach_a_member_before_its_roster_still_prove_how_far_the_log_had_got`. |
 | A replica that is rebuilt at the peak may never catch up. | Stories in the simulation | They found [two causes](v8-moves-that-never-ended.md), which are fixed. One that is simply slower than the writes still never gains, since nothing slows those for it. That has no test. |
 
