@@ -49,12 +49,23 @@ pub struct Reply {
     pub expiry: Option<Expiry>,
     /// If it is an error, the length of the body before anything was added to it.
     error_bytes: Option<usize>,
+    /// Whether it has passed [`Reply::unless_backed_up`], which then holds.
+    is_let_through: bool,
 }
 
 impl Reply {
     /// An answer whose body is JSON text.
     pub fn new(status: u16, body: Vec<u8>) -> Reply {
-        Reply { status, content_type: None, body, batches: None, epoch: None, expiry: None, error_bytes: None }
+        Reply {
+            status,
+            content_type: None,
+            body,
+            batches: None,
+            epoch: None,
+            expiry: None,
+            error_bytes: None,
+            is_let_through: false,
+        }
     }
 
     /// One whose body is `{"error":…,"status":…}`.
@@ -137,8 +148,11 @@ impl Reply {
     }
 
     /// The reply to a read, or a refusal if [too many others](Account::check_answer) are waiting for its client.
-    pub fn unless_backed_up(self, account: &Account) -> Reply {
-        account.check_answer(self.body.len()).map_or_else(|refusal| Failure::from(refusal).into(), |()| self)
+    pub fn unless_backed_up(self, account: &Account) -> std::result::Result<Reply, Failure> {
+        if !self.is_let_through {
+            account.check_answer(self.body.len())?;
+        }
+        Ok(Reply { is_let_through: true, ..self })
     }
 
     /// A reply that there is no time or no memory to compress is sent as it is. The account stays charged for the body,

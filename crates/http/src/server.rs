@@ -244,7 +244,8 @@ impl Server {
         let meter = self.meter_for(&reply, &deadline, &account);
         let end = meter.deadline;
         let reply = if pretty { reply.indented(meter) } else { reply };
-        let reply = if work == Some(Work::Read) { reply.unless_backed_up(&account) } else { reply };
+        let reply =
+            if work == Some(Work::Read) { reply.unless_backed_up(&account).unwrap_or_else(Into::into) } else { reply };
         let mut response = reply.into_response(may_compress, account, end);
         // This comes last, since all that is done to a large answer can take seconds.
         if let Some(Err(too_old)) = expiry.map(|expiry| self.gateway.time_left(expiry)) {

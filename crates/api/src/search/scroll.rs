@@ -373,7 +373,8 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
     };
     let id = Box::pin(Id::new(&request, &scroll, keep_alive, parameters));
     let id = request.gateway.before_handing_out(scroll.pin(), id).await;
-    let outcome = id.and_then(|id| reply(&request, scroll.pin(), &id, page, &body, typed_keys));
+    let outcome = id
+        .and_then(|id| reply(&request, scroll.pin(), &id, page, &body, typed_keys)?.unless_backed_up(request.account));
     if outcome.is_err() {
         scroll.close(&request).await;
     }

@@ -169,14 +169,18 @@ fn unread_answers_hold_their_memory_but_leave_most_of_it_to_bulks() {
     }
 
     // Each item is charged about 1 KB, and one request may have 74 MB.
-    let bulk = |items| client.send("POST", "/shop/_bulk?timeout=30s", "{\"delete\":{\"_id\":\"x\"}}\n".repeat(items));
+    let bulk = |items| {
+        let body = "{\"delete\":{\"_id\":\"x\"}}\n".repeat(items) + "{\"index\":{}}\n{}\n";
+        client.send("POST", "/shop/_bulk?timeout=30s", body)
+    };
     refused(bulk(70_000), 429, "rejected_execution_exception", "MB");
-    bulk(35_000).ok();
     assert_still_serves(&client);
     assert_eq!(count(&client), 2);
+    bulk(35_000).ok();
 
     drop(unread);
     wait_until("there is room again", || bulk(70_000).status == 200);
+    assert_eq!(count(&client), 4);
     client.send("POST", "/shop/_mget?timeout=30s", mget).ok();
 }
 

@@ -181,7 +181,8 @@ fn send(client: &Client, index: &str, (method, path, body): &Request) -> bool {
     let joint = if path.contains('?') { '&' } else { '?' };
     let reply = client.send(method, &format!("{path}{joint}timeout=60s"), body);
     println!("{} {method} {path} {body}", reply.status);
-    assert!(reply.status < 500, "{reply:?}");
+    // A write by a query says so with a 500 if a document no longer fits the mapping.
+    assert!(reply.status < 500 || reply.text.contains("stopped part of the way"), "{reply:?}");
     reply.status < 300
 }
 
