@@ -8,6 +8,6 @@ The server replaced a finished answer by the refusal. By then the scroll had pas
 
 ## The fix
 
-The opening of a scroll makes that check itself, before that place. An answer that has passed it once is not checked again.
+The opening of a scroll makes that check itself, before that place. An answer that has passed it once is not refused later, and `?pretty` indents it only if that would pass too.
 
-`refused_first_page_keeps_its_scroll.py` shows it. The fix costs a flag in each reply.
+The tests are `refused_first_page_keeps_its_scroll.py` and `unread_answers_hold_their_memory_but_leave_most_of_it_to_bulks`. The fix costs a flag in each reply.

@@ -143,6 +143,9 @@ impl Reply {
         let Ok(body) = in_proportion_to(self.body.len() * 8, || indent(&self.body, meter.on(&part))) else {
             return self;
         };
+        if self.is_let_through && meter.account.check_answer(body.len()).is_err() {
+            return self;
+        }
         meter.account.absorb(&part);
         Reply { body, ..self }
     }

@@ -62,7 +62,8 @@ async fn live<S: StateMachine>(
         }
     };
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
-    check_place::<S>(context, &own)?;
+    // Our own disk may lack the registration by which the place was taken back.
+    check_place::<S>(context, &own, context.config.takes_back)?;
     context.holders.send_modify(|holders| holders.remember(own.ballot.tenures.0));
     let own = known.insert(own);
 
@@ -74,7 +75,7 @@ async fn live<S: StateMachine>(
             inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
         context.obstacle.send_replace(None);
         applier.check_within(&image)?;
-        check_place::<S>(context, &image)?;
+        check_place::<S>(context, &image, context.takes_back())?;
         if is_admitted || !awaits_admission::<S>(context, own, &image, peers_last) {
             break (image, tenure);
         }
@@ -120,8 +121,8 @@ async fn live<S: StateMachine>(
 }
 
 /// Settings can be wrong or out of date, so the log has the last word on whether this replica is one of its own.
-fn check_place<S: StateMachine>(context: &Context, image: &Image) -> io::Result<()> {
-    let config = Config { takes_back: context.takes_back(), ..context.config.clone() };
+fn check_place<S: StateMachine>(context: &Context, image: &Image, takes_back: bool) -> io::Result<()> {
+    let config = Config { takes_back, ..context.config.clone() };
     let objection = S::objection(&config, context.rpc.address(), &image.snapshot().state, image.commands());
     objection.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
 }

@@ -152,6 +152,9 @@ fn a_step_over_huge_arrays_stops_at_the_timeout_and_a_cheaper_one_is_exact() {
 fn unread_answers_hold_their_memory_but_leave_most_of_it_to_bulks() {
     let (_cluster, client) = cramped_shop();
     client.send("PUT", "/shop/_doc/1?timeout=30s", format!("{{{}}}", " ".repeat(500_000))).ok();
+    for id in 0..21 {
+        client.send("PUT", &format!("/pages/_doc/{id}?timeout=30s"), format!("{{{}}}", " ".repeat(500_000))).ok();
+    }
     let mget = json!({"ids": vec!["1"; 20]}).to_string();
     let head = "POST /shop/_mget?timeout=30s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json";
     let mut unread = Vec::new();
@@ -167,6 +170,9 @@ fn unread_answers_hold_their_memory_but_leave_most_of_it_to_bulks() {
         assert!(status.ends_with(b"200"));
         unread.push(stream);
     }
+
+    assert_eq!(client.get("/pages/_search?size=21&scroll=1h&timeout=30s").status, 429);
+    wait_until("the refused scroll is closed", || client.get("/_search/point_in_time/_all").ok()["pits"] == json!([]));
 
     // Each item is charged about 1 KB, and one request may have 74 MB.
     let bulk = |items| {

@@ -317,14 +317,22 @@ impl<'a> Owner<'a> {
             }
         }
         // A rollback may leave a segment behind a hole, and then the last epoch is rightly refused.
-        if let Some((_, range)) = ranges.last().filter(|_| is_alone && ledger.rollbacks == 0) {
-            assert!(Some(self.assert_restores("vault", json!({})).await) >= range["to_epoch"].as_u64());
+        if let Some((_, range)) = ranges.last().filter(|_| is_alone) {
+            let restored = restore_everything(self.rig, "vault", json!({})).await;
+            let is_hole = |error: &Json| ledger.rollbacks > 0 && error.to_string().contains("; to restore ");
+            if !restored.as_ref().is_err_and(is_hole) {
+                assert!(Some(self.assert_is_exact("vault", json!({}), restored).await) >= range["to_epoch"].as_u64());
+            }
         }
     }
 
     /// Gives the epoch.
     async fn assert_restores(&self, from: &str, moment: Json) -> u64 {
         let restored = restore_everything(self.rig, from, moment.clone()).await;
+        self.assert_is_exact(from, moment, restored).await
+    }
+
+    async fn assert_is_exact(&self, from: &str, moment: Json, restored: Result<u64, Json>) -> u64 {
         let epoch = restored.unwrap_or_else(|error| panic!("{from} {moment} is listed, but: {error}"));
         let (found, states) = (everything(self.rig).await.1, self.states.borrow());
         // While a change was under way, the state may be the one before it or the one after.

@@ -182,7 +182,8 @@ fn send(client: &Client, index: &str, (method, path, body): &Request) -> bool {
     let reply = client.send(method, &format!("{path}{joint}timeout=60s"), body);
     println!("{} {method} {path} {body}", reply.status);
     // A write by a query says so with a 500 if a document no longer fits the mapping.
-    assert!(reply.status < 500 || reply.text.contains("stopped part of the way"), "{reply:?}");
+    let is_misfit = reply.text.contains("stopped part of the way") && reply.text.contains("field [");
+    assert!(reply.status < 500 || is_misfit, "{reply:?}");
     reply.status < 300
 }
 
