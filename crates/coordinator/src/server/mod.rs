@@ -332,7 +332,9 @@ impl Coordinator {
         // A gateway writes the higher of two answers back, so that a majority holds whatever a client is shown.
         self.ledger.raise_watermark(asked.known);
         self.notice.ask_for(asked.notice.0);
-        self.ledger.wait_until(|progress| progress.remembers_all() && progress.watermark >= asked.wait_for).await?;
+        // A call waits for the member's tenure too, so that a gateway which lacks a majority has one as soon as the member serves.
+        let holds = |tenure| self.consensus.tenures_while_holding(tenure).is_some();
+        self.ledger.wait_until(|at| at.remembers_all() && at.watermark >= asked.wait_for && holds(at.tenure)).await?;
         // A member that cannot hear the leader falls behind with the log, and may still be all that makes a majority.
         let state = self.ledger.state.lock();
         let progress = *self.ledger.progress.borrow();
