@@ -8,7 +8,7 @@ use super::copy;
 use super::survivors::{self, Source};
 use anyhow::{Context, Result, ensure};
 use epochal_coordinator::Remains;
-use epochal_model::{Action, Epoch, Index, IndexId, ReplicaSet, Slot, Update};
+use epochal_model::{Action, Epoch, Grouping, Index, IndexId, ReplicaSet, Schema, Slot, UnknownFields, Update};
 use epochal_platform::Host;
 use epochal_replica::{SetAside, Survivor, read_remains};
 use indicatif::ProgressBar;
@@ -76,9 +76,13 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     writeln!(stdout(), "The coordinator's log reaches epoch {}.", remains.sealed)?;
     let (mut sources, mut whole_through) = survivors::choose(&remains, from, &hosts)?;
     let survivors = Vec::from_iter(sources.iter().map(|source| &source.survivor));
-    let indexes = newest_indexes(&remains, &survivors)?;
+    let mut indexes = newest_indexes(&remains, &survivors)?;
     report_nameless(&remains, &survivors, &indexes)?;
-    let after_epoch = survivors.iter().map(|it| it.last_epoch()).fold(remains.sealed, Epoch::max).0 + EPOCH_LEAP;
+    let last_epoch = survivors.iter().map(|it| it.last_epoch()).fold(remains.sealed, Epoch::max);
+    let after_epoch = last_epoch.0 + EPOCH_LEAP;
+    for Source { survivor, .. } in sources.iter_mut().filter(|it| it.survivor.epoch() < last_epoch) {
+        add_deleted_indexes(&remains, survivor, &mut indexes)?;
+    }
     if report_lost_rows(&mut sources, &indexes)? {
         whole_through = remains.origin;
     }
@@ -129,6 +133,40 @@ fn newest_indexes(remains: &Remains, survivors: &[&Survivor]) -> Result<Vec<Arc<
     mentions.sort_by_key(|&(epoch, _)| epoch);
     let by_name: BTreeMap<_, _> = mentions.into_iter().map(|(_, index)| (index.name.clone(), index)).collect();
     Ok(by_name.into_values().collect())
+}
+
+/// A partition that is behind may have the only copy of some documents in an index that was copied and deleted later, as by a switch.
+fn add_deleted_indexes(remains: &Remains, survivor: &mut Survivor, indexes: &mut Vec<Arc<Index>>) -> Result<()> {
+    let logged = survivor.indexes_after(Epoch(0))?;
+    for id in BTreeSet::from_iter(survivor.stored_indexes().into_iter().chain(logged.keys().copied())) {
+        if id > remains.last_index || indexes.iter().any(|index| index.id == id) {
+            continue;
+        }
+        let page = survivor.scan(id, 0)?;
+        if page.documents.is_empty() && page.next.is_none() {
+            continue;
+        }
+        let former = logged.get(&id).map_or("index", |(_, index)| &index.name);
+        let mut names = (id.0..).map(|number| format!("deleted-{number}-{former:.50}"));
+        let name = names.find(|name| indexes.iter().all(|index| index.name != *name)).expect("some name is free");
+        writeln!(
+            stdout(),
+            "An index was deleted later, perhaps by a switch. What is left of it is saved as [{name}]."
+        )?;
+        indexes.push(Arc::new(Index {
+            id,
+            name,
+            shards: 1,
+            groups: Grouping { first: 0, count: 1 },
+            regrouping: None,
+            schema: Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() },
+            splits: Vec::new(),
+            common_words: Arc::default(),
+            splits_hot_terms: true,
+        }));
+    }
+    indexes.sort_by(|one, other| one.name.cmp(&other.name));
+    Ok(())
 }
 
 fn report_nameless(remains: &Remains, survivors: &[&Survivor], indexes: &[Arc<Index>]) -> Result<()> {

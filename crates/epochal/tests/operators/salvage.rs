@@ -158,6 +158,16 @@ fn an_edit_of_a_damaged_row_does_not_cost_its_whole_segment() {
         copy
     });
     assert_eq!(saved(&copies.each_ref().map(TempDir::path)).0, DOCUMENTS - 1);
+
+    // Nor does it cost any edit, and neither do rows that are whole, but cannot be looked up.
+    let without_terms = TempDir::new().unwrap();
+    copy_files(&data, without_terms.path());
+    fs::remove_file(without_terms.path().join("partition-0/store/00000000.terms")).unwrap();
+    let expected = salvaged(&[&data]).0;
+    for from in [&copies.each_ref().map(TempDir::path)[..], &[without_terms.path()]] {
+        let (documents, set_aside, _) = salvaged(from);
+        assert_eq!((documents == expected, set_aside.len()), (true, 0), "from {} copies", from.len());
+    }
 }
 
 #[test]
@@ -546,4 +556,34 @@ fn copies_that_lack_different_segments_of_two_indexes_lose_no_edit_and_list_each
     // They are equals for the shop, and the second is the better for the zoo.
     let (documents, set_aside, _) = salvaged(&[without(&[0, 1]).path(), without(&[2]).path()]);
     assert_eq!((reset, documents == salvaged(&[&data]).0, set_aside.len()), (0, true, 0));
+}
+
+#[test]
+fn a_partition_that_lacks_the_copies_of_a_switch_gives_the_documents_of_its_source() {
+    let dir = TempDir::new().unwrap();
+    let [data, earlier, behind] = ["data", "earlier", "behind"].map(|name| dir.path().join(name));
+    let logged = || files(&data.join("partition-0/log")).pop_first().unwrap();
+    run_server(&data, |client| {
+        client.put("/shop/_doc/1", json!({"title": "piano"})).ok();
+        copy_files(&data.join("partition-0/log"), &earlier.join("log"));
+        let switch = json!({"source": {"index": "shop"}, "dest": {"index": "shop-2"}, "delete_source": true});
+        client.post("/_reindex/_switch?timeout=60s", switch).ok();
+        // So that the log drops the source.
+        (0..200).for_each(|_| _ = client.put("/zoo/_doc/1", json!({})).ok());
+    });
+    ["store", "staging"].iter().for_each(|part| fs::remove_dir_all(data.join("partition-0").join(part)).unwrap());
+    copy_files(&data, &behind);
+    fs::remove_dir_all(behind.join("partition-0/log")).unwrap();
+    copy_files(&earlier, &behind.join("partition-0"));
+    let (path, mut log) = logged();
+    let copied = log.windows(5).rposition(|it| it == b"piano").unwrap();
+    log[copied] ^= 1;
+    fs::write(path, log).unwrap();
+
+    for from in [behind, data] {
+        let to = TempDir::new().unwrap();
+        let report = stdout(salvage(to.path(), &[&from], &["--accept-loss"]));
+        assert!(report.contains("[deleted-1-shop]"), "{report}");
+        assert_eq!(documents(to.path())[0]["_source"], json!({"title": "piano"}));
+    }
 }

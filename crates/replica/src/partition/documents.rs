@@ -57,6 +57,13 @@ pub(super) struct Version<'a> {
     pub source: Option<Cow<'a, [u8]>>,
 }
 
+impl Version<'_> {
+    pub fn owned(&self) -> Version<'static> {
+        let own = |text: &Option<Cow<[u8]>>| text.as_deref().map(|text| text.to_vec().into());
+        Version { routing: own(&self.routing), source: own(&self.source), ..*self }
+    }
+}
+
 /// The seq by which groups break a version's ties and score it at random, if that is not its row's.
 #[derive(Clone, Copy)]
 pub(super) enum KeptSeq {

@@ -255,7 +255,10 @@ impl<'a> Edit<'a> {
                 source: old.source.as_deref().map(Cow::Borrowed),
                 ..*old
             }),
-            None => row.and_then(|row| row.version(self.head.time, &mut buffers.blob)),
+            None => match row {
+                Some(row) => row.version(self.head.time, &mut buffers.blob),
+                None => buffers.uncertainty.rescued(item),
+            },
         };
         buffers.uncertainty.admit(self.head.epoch, item, old.as_ref())?;
         let filling = self.head.being_filled.0.get(&self.index.id);
@@ -401,7 +404,9 @@ impl<'a> Edit<'a> {
                 (routing.as_deref().or(old_routing), source.as_deref(), live.map(|it| it.1));
             recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source }, original_seq);
         }
-        if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq)) {
+        if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq))
+            && !buffers.uncertainty.replaces_rescued(item)
+        {
             self.documents.kill(seq);
         }
         let version = Version { seq, kept_seq, stamp, cost, routing, source };

@@ -25,7 +25,7 @@ use epochal_model::{
 use epochal_platform::{Dir, Host, Wal};
 use epochal_store::{Damage, Flaws, Options, Snapshot, Soundness, Store, lacks_manifest};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cmp::Reverse, io, ops::Range, sync::Arc, time::Duration};
+use std::{cell::RefCell, cmp::Reverse, io, ops::Range, sync::Arc, time::Duration};
 
 /// Nothing is flushed, so these hardly matter.
 const OPTIONS: Options = Options { searched: false, memtable_bytes: 64 << 20, memtable_age: Duration::from_secs(3600) };
@@ -328,11 +328,12 @@ impl Survivor {
     /// seq at which nobody would look. So those are taken from there, with all that was found out about them.
     fn borrow(&mut self, index: IndexId, needed: usize) -> io::Result<BTreeMap<String, Option<Document>>> {
         let mut borrowed = BTreeMap::new();
+        let unseen = self.copies[..needed].iter().flat_map(|copy| copy.findings.unsettled(index));
+        let mut unseen = BTreeSet::from_iter(unseen.cloned());
         let (best, others) = self.copies[..needed].split_first_mut().expect("a partition has a copy");
         let own = best.snapshot(index)?;
         let lacks = |snapshot: &Snapshot, id: &str| Damage::catch(|| snapshot.find(id.as_bytes()).is_none()).ok();
-        let unseen = best.findings.unseen.iter().filter(|(of, id)| *of == index && lacks(&own, id) == Some(true));
-        let unseen = Vec::from_iter(unseen.map(|(_, id)| id.clone()));
+        unseen.retain(|id| lacks(&own, id) == Some(true));
         for other in others.iter().filter(|other| !other.is_last_resort && !other.is_outvoted) {
             let snapshot = other.snapshot(index)?;
             let wanted = unseen.iter().filter(|id| !borrowed.contains_key(*id) && lacks(&snapshot, id) == Some(false));
@@ -341,6 +342,17 @@ impl Survivor {
             );
             best.findings.adopt(&other.findings, index, |id| found.contains_key(id));
             borrowed.extend(found);
+        }
+        // A later checkpoint has the outcome of the writes before it, even in a segment that its replay has left out.
+        let is_later = |other: &&Copy| other.is_last_resort && !other.is_outvoted && other.epoch() >= best.epoch();
+        let mut later = Vec::from_iter(others.iter().filter(is_later));
+        later.sort_by_key(|other| Reverse(other.epoch()));
+        for other in later {
+            unseen.retain(|id| !borrowed.contains_key(id));
+            let found = other.search(index, &unseen, |snapshot, seq| fetch_one(snapshot, Wanted::Seq(seq)))?;
+            let is_done = |it: &SetAside| it.index == index && it.epoch <= other.epoch() && found.contains_key(&it.id);
+            best.findings.set_aside.retain(|write| !is_done(write));
+            borrowed.extend(found.into_iter().map(|(id, document)| (id, Some(document))));
         }
         Ok(borrowed)
     }
@@ -362,7 +374,7 @@ impl Survivor {
         let best = self.copies[0].snapshot(index)?;
         for (place, copy) in self.copies[..needed].iter().enumerate() {
             let snapshot = copy.snapshot(index)?;
-            let mut page = match copy.read(index, &snapshot, seqs.clone()) {
+            let mut page = match copy.read(index, &snapshot, seqs.clone(), |_, _| true) {
                 Ok(page) => page,
                 Err(unreadable) => {
                     seqs = unreadable;
@@ -387,21 +399,24 @@ impl Survivor {
         if std::mem::replace(&mut copy.is_replayed, true) {
             return Ok(());
         }
-        match copy.apply(self.id, &self.records, &self.witnesses) {
+        match copy.apply(self.id, &self.records, &self.witnesses, Uncertainty::default()) {
             // Applying cannot go around a bad line, so the segments that have one are left out. Their other rows are
-            // still worth having, as they were at the checkpoint.
+            // still worth having, as they were at the checkpoint. A first replay shows which of them the log asks for.
             Err(_) if copy.replica.store.damage().is_some() => {
-                let open = |soundness| Copy::open(&copy.host, &copy.dir, self.origin, soundness);
-                let (as_it_was, Copy { replica, flaws, .. }) = (open(Soundness::InPart)?, open(Soundness::Whole)?);
+                let (host, dir) = (copy.host.clone(), copy.dir.clone());
+                let open = |soundness| Copy::open(&host, &dir, self.origin, soundness);
                 let as_it_was = Copy {
                     number: copy.number,
                     is_outvoted: copy.is_outvoted,
                     is_replayed: true,
                     is_last_resort: true,
-                    ..as_it_was
+                    ..open(Soundness::InPart)?
                 };
-                (copy.replica, copy.flaws) = (replica, flaws);
-                copy.apply(self.id, &self.records, &self.witnesses)?;
+                for _ in 0..2 {
+                    Copy { replica: copy.replica, flaws: copy.flaws, .. } = open(Soundness::Whole)?;
+                    let uncertainty = copy.rescue_from(&as_it_was)?;
+                    copy.apply(self.id, &self.records, &self.witnesses, uncertainty)?;
+                }
                 self.copies.push(as_it_was);
                 Ok(())
             }
@@ -436,8 +451,55 @@ impl Copy {
         self.flaws.gaps.iter().any(|&(of, _)| of == index)
     }
 
+    /// That of its checkpoint.
+    fn epoch(&self) -> Epoch {
+        self.replica.store.checkpoint()
+    }
+
+    /// Takes the rows that its last replay has sought from the segments that it leaves out.
+    fn rescue_from(&self, as_it_was: &Copy) -> io::Result<Uncertainty> {
+        let (mut uncertainty, now) = (Uncertainty::default(), self.replica.store.applied().1);
+        for (&index, ids) in &self.findings.sought {
+            let own = self.snapshot(index)?;
+            let version = |snapshot: &Snapshot, seq| {
+                let row = snapshot.row(seq).filter(|_| own.row(seq).is_none())?;
+                documents::Stored::of(row).version(now, &mut Vec::new()).map(|version| version.owned())
+            };
+            uncertainty.rescued.insert(index, as_it_was.search(index, ids, version)?);
+        }
+        Ok(uncertainty)
+    }
+
+    /// Finds documents by reading every row that it can, since the terms that lead to them may be damaged.
+    fn search<T>(
+        &self,
+        index: IndexId,
+        ids: &BTreeSet<String>,
+        take: impl Fn(&Snapshot, Seq) -> Option<T>,
+    ) -> io::Result<BTreeMap<String, T>> {
+        let (snapshot, found) = (self.snapshot(index)?, RefCell::new(BTreeMap::new()));
+        let note = |id: &str, seq| {
+            let taken = ids.get(id).and_then(|id| Some((id.clone(), take(&snapshot, seq)?)));
+            found.borrow_mut().extend(taken);
+            true
+        };
+        let mut from = (!ids.is_empty()).then_some(0);
+        while let Some(seq) = from.filter(|&seq| seq < Seq::MAX) {
+            from = self
+                .read(index, &snapshot, seq..Seq::MAX, note)
+                .map_or_else(|unread| Some(unread.end), |page| page.next);
+        }
+        Ok(found.take())
+    }
+
     /// Applies all the records that follow its checkpoint. Where one is missing, that epoch changes nothing.
-    fn apply(&mut self, id: PartitionId, records: &BTreeMap<Epoch, Bytes>, witnesses: &Witnesses) -> io::Result<()> {
+    fn apply(
+        &mut self,
+        id: PartitionId,
+        records: &BTreeMap<Epoch, Bytes>,
+        witnesses: &Witnesses,
+        mut uncertainty: Uncertainty,
+    ) -> io::Result<()> {
         let store = &self.replica.store;
         let resume = |uncertainty| {
             let digests = Digests::new(store.applied().0, Lineage::default(), false, None);
@@ -446,7 +508,6 @@ impl Copy {
             partition.editor.lock().uncertainty = uncertainty;
             partition
         };
-        let mut uncertainty = Uncertainty::default();
         uncertainty.incomplete_indexes.extend(self.flaws.gaps.iter().map(|&(index, _)| index));
         let mut partition = resume(uncertainty);
         for (&epoch, record) in records.range(store.checkpoint().next()..) {
@@ -463,6 +524,7 @@ impl Copy {
                 self.lacks_records = true;
             }
             note_fates(&partition, record, witnesses)?;
+            let record = if self.lacks_records { &without_deleted_indexes(record)? } else { record };
             partition.apply(record, u64::MAX)?;
         }
         self.findings = partition.editor.into_inner().uncertainty.findings;
@@ -474,7 +536,13 @@ impl Copy {
     }
 
     /// The first documents among some seqs, or else the first of those seqs, which it cannot read.
-    fn read(&self, index: IndexId, snapshot: &Snapshot, seqs: Range<Seq>) -> Result<Page, Range<Seq>> {
+    fn read(
+        &self,
+        index: IndexId,
+        snapshot: &Snapshot,
+        seqs: Range<Seq>,
+        is_wanted: impl Fn(&str, Seq) -> bool,
+    ) -> Result<Page, Range<Seq>> {
         let mut end = seqs.end;
         for &(_, gap) in self.flaws.gaps.iter().filter(|&&(of, _)| of == index) {
             let parts = snapshot.parts().map(|part| part.seqs()).filter(|part| !part.is_empty());
@@ -489,8 +557,9 @@ impl Copy {
             let newest = || snapshot.find(id.as_bytes()).map(|row| row.seq());
             !self.lacks_records || Damage::catch(newest).ok().flatten().is_none_or(|newest| newest == seq)
         };
+        let is_wanted = |id: &str, seq| is_newest(id, seq) && is_wanted(id, seq);
         loop {
-            match Damage::catch(|| documents::scan_where(snapshot, seqs.start..end, PAGE_BYTES, is_newest)) {
+            match Damage::catch(|| documents::scan_where(snapshot, seqs.start..end, PAGE_BYTES, is_wanted)) {
                 Ok(page) => return Ok(Page { next: page.next.or((end < Seq::MAX).then_some(end)), ..page }),
                 Err(_) if end - seqs.start == 1 => return Err(seqs.start..end),
                 Err(_) => end = seqs.start + (end - seqs.start).div_ceil(NARROWING),
@@ -499,8 +568,19 @@ impl Copy {
     }
 }
 
+/// The record, but that it drops no index. One may have been deleted only because it was copied, in records that are lost.
+fn without_deleted_indexes(bytes: &Bytes) -> io::Result<Bytes> {
+    let mut record = decode::<Record<&[u8]>>(bytes)?;
+    let spared = record.sealed.head.dropped.extract_if(.., |table| !table.is_volume()).count();
+    Ok(if spared > 0 { encode(&record) } else { bytes.clone() })
+}
+
 fn fetch(snapshot: &Snapshot, id: &str) -> Option<Document> {
-    documents::fetch(snapshot, &[Wanted::Id(id.into())], &SourceFilter::All, None).remove(0)
+    fetch_one(snapshot, Wanted::Id(id.into()))
+}
+
+fn fetch_one(snapshot: &Snapshot, wanted: Wanted) -> Option<Document> {
+    documents::fetch(snapshot, &[wanted], &SourceFilter::All, None).remove(0)
 }
 
 /// Finds out what came of a record's writes, unless they are sure to come out the same again.

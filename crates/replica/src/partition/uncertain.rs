@@ -49,6 +49,8 @@ pub(super) struct Uncertainty {
     superseded: BTreeSet<(IndexId, Seq)>,
     /// What would undo the present write, should it be applied and be doubtful.
     undoing: Option<SetAside>,
+    /// Rows that could be read from segments which the replay leaves out, until they are replaced.
+    pub rescued: BTreeMap<IndexId, BTreeMap<String, Version<'static>>>,
     pub numbering: Numbering,
     pub findings: Findings,
 }
@@ -61,11 +63,19 @@ pub(super) struct Findings {
     pub doubtful: BTreeMap<IndexId, BTreeMap<String, Vec<SetAside>>>,
     /// The documents for which a write found no row. Another copy may have had one.
     pub unseen: BTreeSet<(IndexId, String)>,
+    /// Those too for which it needed a row only for its number.
+    pub sought: BTreeMap<IndexId, BTreeSet<String>>,
     /// The documents whose last version may have been acknowledged with [another number](super::numbering).
     pub estimated: BTreeSet<(IndexId, String)>,
 }
 
 impl Findings {
+    /// The documents that another replay may have brought further.
+    pub fn unsettled(&self, index: IndexId) -> impl Iterator<Item = &String> {
+        let set_aside = self.set_aside.iter().map(|write| (write.index, &write.id));
+        self.unseen.iter().map(|(of, id)| (*of, id)).chain(set_aside).filter(move |it| it.0 == index).map(|it| it.1)
+    }
+
     /// Takes another replay's word on some documents.
     pub fn adopt(&mut self, other: &Findings, index: IndexId, is_adopted: impl Fn(&str) -> bool) {
         let concerns = |write: &SetAside| write.index == index && is_adopted(&write.id);
@@ -117,10 +127,21 @@ impl Uncertainty {
         is_whole && self.fate(item) == Some(Fate::Made)
     }
 
+    /// The version that a write meets, if the store has no row for it.
+    pub fn rescued(&self, item: &ItemRef) -> Option<Version<'static>> {
+        self.rescued.get(&item.index)?.get(item.id).map(Version::owned)
+    }
+
+    /// Takes note that a write is replacing its document's version. Tells whether that was a rescued one.
+    pub fn replaces_rescued(&mut self, item: &ItemRef) -> bool {
+        self.rescued.get_mut(&item.index).and_then(|rows| rows.remove(item.id)).is_some()
+    }
+
     /// Fails a write that is not to be applied.
     pub fn admit(&mut self, epoch: Epoch, item: &ItemRef, old: Option<&Version>) -> Result<(), Error> {
         if self.is_incomplete(item.index) && old.is_none_or(|old| old.source.is_none()) {
             self.numbering.doubt(item);
+            self.findings.sought.entry(item.index).or_default().insert(item.id.into());
         }
         let Some(fate) = self.fate(item).filter(|_| !self.is_borne_out(item)) else { return Ok(()) };
         let is_incomplete = self.is_incomplete(item.index);
