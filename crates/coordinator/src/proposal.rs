@@ -187,7 +187,8 @@ pub enum Intent {
     /// Hold, cancel or rethrottle a job. From version 8.
     ChangeJob(JobId, JobChange),
     /// Drop these volumes of change logs, and all before them, as a disk needs their room. From version 8.
-    DropVolumes(Vec<IndexId>),
+    /// If the flag is set, the need is not urgent, and those are spared that a job has yet to read.
+    DropVolumes(Vec<IndexId>, Since<9, bool>),
     /// Like [`Intent::OpenPointInTime`], for a scroll of whichever indexes there are in its epoch. From version 8.
     OpenScroll {
         /// How long it outlives its last use.

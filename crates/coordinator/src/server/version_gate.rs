@@ -81,7 +81,7 @@ fn first_version(intent: &Intent) -> ClusterVersion {
         | AdvanceConversion(..)
         | KeepStep(_)
         | ChangeJob(..)
-        | DropVolumes(_)
+        | DropVolumes(..)
         | OpenScroll { .. }
         | StoreScript(..)
         | ChangeKey(..)

@@ -42,6 +42,21 @@ impl State {
         Outcome::Done
     }
 
+    /// The same, but for those that a job has yet to read. Such a one is written to no more, so that it can go the next time.
+    pub(super) fn give_up_spare_volumes(&mut self, tables: &[IndexId]) -> Outcome {
+        let (mut spare, mut busy) = (Vec::new(), Vec::new());
+        for (&index, log) in &self.catalog.change_logs.0 {
+            let read = self.read_by_followers(index);
+            let is_spare = |table: &IndexId| read.is_none_or(|read| self.volumes.0.kept[table].last_written.0 <= read);
+            spare.extend(log.volumes.iter().map(|it| it.0).take_while(is_spare).filter(|table| tables.contains(table)));
+            // A job that has yet to read anything would only get ever more volumes.
+            let is_awaited = |table| tables.contains(table) && !is_spare(table) && read > Some(Epoch(0));
+            busy.extend(log.volumes.back().filter(|(table, _)| is_awaited(table)).map(|_| index));
+        }
+        busy.into_iter().for_each(|index| _ = self.begin_volume(index));
+        self.give_up_volumes(&spare)
+    }
+
     /// Has the volumes dropped that end by an epoch, in the logs that one job alone follows. An index that is never idle
     /// gets a new volume, so that the present one can go the next time.
     pub(super) fn release_changes(&mut self, job: JobId, through: Epoch) {

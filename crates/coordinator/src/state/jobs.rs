@@ -199,12 +199,21 @@ impl State {
     }
 
     pub(super) fn followers(&self, index: IndexId) -> impl Iterator<Item = JobId> {
+        self.following(index).map(|job| job.info.id)
+    }
+
+    /// The epoch after which a job may have yet to read an index's changes. From cluster version 9.
+    pub(super) fn read_by_followers(&self, index: IndexId) -> Option<Epoch> {
+        self.following(index).map(|job| job.released.0).min()
+    }
+
+    fn following(&self, index: IndexId) -> impl Iterator<Item = &Job> {
         let follows = move |job: &&Job| match job.follows {
             Some(Followed::Copied(source, _)) => source == index,
             Some(Followed::All) => true,
             None => false,
         };
-        self.jobs.0.running.values().filter(follows).map(|job| job.info.id)
+        self.jobs.0.running.values().filter(follows)
     }
 
     /// The destination of each live reindex, by its source. They have no rules of their own before cluster version 9.

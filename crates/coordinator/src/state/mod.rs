@@ -390,7 +390,8 @@ impl State {
             Intent::Tick(_) => Ok(Outcome::Ticked(self.time_of_day())),
             Intent::Bookmark(bookmark) => Ok(Outcome::Bookmarked(bookmark)),
             Intent::KeepStep(step) => Ok(Outcome::Bookmarked(step.bookmark)),
-            Intent::DropVolumes(tables) => Ok(self.give_up_volumes(&tables)),
+            Intent::DropVolumes(tables, Since(false)) => Ok(self.give_up_volumes(&tables)),
+            Intent::DropVolumes(tables, Since(true)) => Ok(self.give_up_spare_volumes(&tables)),
             Intent::ChangeJob(id, change) => Ok(self.change_job(id, change)),
             Intent::CreateIndex(name, sharding, schema, aliases) => {
                 self.create_index(name, sharding, schema, aliases, limits)

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// The first hold is this long at most. Each that has not sufficed doubles it, up to the leader's limit.
 const FIRST_HOLD: Duration = Duration::from_millis(400);
@@ -33,6 +33,8 @@ const MAX_DOUBLINGS: u32 = 2;
 const REST_FOR_A_HOLD: u32 = 10;
 /// A step that follows the changes has at least this long for them to gather, unless writes are being held.
 const BETWEEN_STEPS: Duration = Duration::from_millis(100);
+/// The cluster is told this often which changes are copied, so that it need not keep them.
+const BETWEEN_RELEASES: Duration = Duration::from_secs(10);
 /// After so many steps it asks again whether another task still writes to the source.
 const REST_FOR_A_WRITER: u32 = 10;
 /// While its rate holds the scan back, it follows the changes this often.
@@ -48,6 +50,7 @@ pub struct LiveReindex {
     deletes_source: bool,
     /// The most partitions that a step scans. Each gives at least one document, and all of those must fit in the gateway.
     width: usize,
+    next_release: Instant,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -107,6 +110,7 @@ impl Job for LiveReindex {
             destination: json::string("index", dest.require("index")?)?,
             deletes_source: body.read("delete_source", json::flag)?.unwrap_or(false),
             width: MAX_WIDTH,
+            next_release: Instant::now() + BETWEEN_RELEASES,
         };
         [source, dest, body].into_iter().try_for_each(Object::finish)?;
         check_index_name(&job.destination)?;
@@ -264,6 +268,14 @@ impl Job for LiveReindex {
             }
             phase => phase,
         };
+        // In these phases, it has asked for nothing else.
+        if is_at_9
+            && matches!(progress.phase, Phase::Scanning(_) | Phase::Following(1..))
+            && Instant::now() >= self.next_release
+        {
+            step.ask_for(JobEffect::Release(progress.position.epoch));
+            self.next_release = Instant::now() + BETWEEN_RELEASES;
+        }
         Ok(None)
     }
 

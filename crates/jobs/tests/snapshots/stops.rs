@@ -237,3 +237,24 @@ fn an_idle_backup_has_a_lag_until_it_lists_something() {
         remove_vault(rig).await;
     });
 }
+
+#[test]
+fn one_disk_that_is_short_of_space_tears_no_gap() {
+    for settings in [json!({}), json!({"changes": "after"})] {
+        for_seeds(1, shape, async |rig| {
+            rig.must("PUT /shop", json!({"settings": settings, "mappings": {"dynamic": false}})).await;
+            add_hourly_vault(rig).await;
+            let tight = rig.cluster.impose(&[0], &[epochal_sim::Condition::DiskRoom(3_000_000)]);
+            for _ in 0..60 {
+                let noise = String::from_iter((0..4000).map(|_| char::from(b'a' + rig.below(26) as u8)));
+                rig.must("PUT /shop/_doc/1", json!({"noise": noise})).await;
+                sleep(SECOND / 2).await;
+            }
+            await_coverage(rig, rig.contents("shop").await.0).await;
+            // What is saved still gives way.
+            assert_ne!(rig.insist("GET /shop/_changes?after=0", "").await.0, 200);
+            rig.cluster.lift(tight);
+            remove_vault(rig).await;
+        });
+    }
+}

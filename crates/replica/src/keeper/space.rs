@@ -6,8 +6,9 @@
 use crate::keeper::Keeper;
 use crate::messages::ReadLogged;
 use crate::replica::Replica;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Intent, PIN_REFUSAL, PROPOSAL_TTL, Proposal, ProposalId};
-use epochal_model::{Epoch, IndexId, ReplicaSet, TableUsage, Usage};
+use epochal_model::{Epoch, ReplicaSet, TableUsage, Usage};
 use epochal_platform::paging::is_memory_tight;
 use epochal_store::Space;
 use futures::future::join_all;
@@ -104,13 +105,20 @@ impl Keeper<'_> {
                 let proposal = Proposal::new(id, store.applied().1 + PROPOSAL_TTL, intent);
                 let _ = self.context.coordinator.propose(proposal, Instant::now() + pause).await;
             };
-            let unwanted = self.volumes_to_drop(&volumes, free_bytes);
-            if !unwanted.is_empty() {
+            let [urgent, spare] = self.volumes_to_drop(&volumes, free_bytes);
+            if urgent.max(spare) > 0 {
                 tracing::warn!(
                     "{}: the disk has no room for all changes, so the oldest go before their time",
                     self.set
                 );
-                propose(Intent::DropVolumes(unwanted)).await;
+            }
+            let oldest = |count: usize| volumes[..count].iter().map(|table| table.index).collect();
+            if urgent > 0 {
+                propose(Intent::DropVolumes(oldest(urgent), Since(false))).await;
+            }
+            if spare > urgent {
+                let spares_unread = self.context.coordinator.roster().cluster_version >= ClusterVersion::V9;
+                propose(Intent::DropVolumes(oldest(spare), Since(spares_unread))).await;
             }
             if space.pinned_bytes > 0 && is_pressed(space, merge_bytes, free_bytes) {
                 tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);
@@ -120,16 +128,15 @@ impl Keeper<'_> {
     }
 
     /// A node's change logs take at most half as much as is free, and give way like spare logs before writes are refused.
-    fn volumes_to_drop(&self, oldest_first: &[TableUsage], free_bytes: u64) -> Vec<IndexId> {
+    /// It gives how many volumes are too many by each of these two rules.
+    fn volumes_to_drop(&self, oldest_first: &[TableUsage], free_bytes: u64) -> [usize; 2] {
         let sets = self.context.coordinator.roster().sets_of(self.incarnation.node);
         let partitions = sets.iter().filter(|set| matches!(set, ReplicaSet::Partition(_))).count() as u64;
-        let mut bytes: u64 = oldest_first.iter().map(|table| table.bytes).sum();
-        let unwanted = oldest_first.iter().take_while(|table| {
-            let is_too_much = self.is_too_much(bytes) || 2 * bytes * partitions > free_bytes;
-            bytes -= table.bytes;
-            is_too_much
-        });
-        unwanted.map(|table| table.index).collect()
+        let count = |is_too_much: &dyn Fn(u64) -> bool| {
+            let mut bytes: u64 = oldest_first.iter().map(|table| table.bytes).sum();
+            oldest_first.iter().take_while(|table| (is_too_much(bytes), bytes -= table.bytes).0).count()
+        };
+        [count(&|bytes| 2 * bytes * partitions > free_bytes), count(&|bytes| self.is_too_much(bytes))]
     }
 }
 
