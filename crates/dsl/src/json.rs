@@ -18,6 +18,12 @@ pub fn parse(text: &[u8], meter: Meter) -> Result<Json> {
     in_proportion_to(text.len() * 10, || json_tree::build(text, meter))
 }
 
+/// Tries again after a `failure`, for a restore. That puts a few levels around parts which may be nested as deeply as a request.
+pub fn parse_restored(text: &[u8], failure: &Failure, meter: Meter) -> Option<Json> {
+    failure.reason.contains("recursion limit").then(|| meter.account.charge(json_tree::most_bytes(text)))?.ok()?;
+    in_proportion_to(text.len() * 50, || epochal_json::wrapped_value(text)).ok()
+}
+
 /// The same for a search, in which half of a surrogate pair stands for what it does in the index.
 pub fn parse_search(text: &[u8], meter: Meter) -> Result<Json> {
     check_size(text)?;

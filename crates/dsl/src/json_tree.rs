@@ -34,6 +34,12 @@ const VERBATIM_STRINGS: [&str; 2] = ["query_string", "simple_query_string"];
 /// From here on, a double cannot tell every whole number from the next.
 pub const INEXACT_DOUBLES: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
+/// The most that the tree of a text can take.
+pub fn most_bytes(text: &[u8]) -> usize {
+    let values = text.iter().filter(|byte| b",[{".contains(byte)).count();
+    text.len() + values * (VALUE_BYTES + MEMBER_BYTES + CONTAINER_BYTES)
+}
+
 /// No object may repeat a key. `serde_json` would keep the last, and so drop a clause without a word.
 ///
 /// The tree has only 64 bits for a number. One that would lose digits which matter is kept as a string of them, which

@@ -16,8 +16,11 @@ mod reader;
 mod tests;
 
 use serde::de::{Deserialize, DeserializeSeed, Deserializer, Visitor};
-use serde_json::Result;
-use std::{fmt, marker::PhantomData};
+use serde_json::{Result, Value};
+use std::{collections::BTreeMap, fmt, marker::PhantomData};
+
+/// The most levels that the product puts around a request's body.
+const MAX_WRAPPING: usize = 3;
 
 /// Like [`serde_json::from_slice`], for a type that has [`Raw`] values in its structs, variants, maps or sequences.
 ///
@@ -29,6 +32,27 @@ pub fn from_slice<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T> {
 /// The same, of a string.
 pub fn from_str<'a, T: Deserialize<'a>>(json: &'a str) -> Result<T> {
     from_slice(json.as_bytes())
+}
+
+/// Reads what the product has written around a value that was nested as deeply as a request may be.
+pub fn wrapped_value(json: &[u8]) -> Result<Value> {
+    fn read(json: &[u8], levels: usize) -> Result<Value> {
+        let inner = |raw: Raw| read(raw.get().as_bytes(), levels - 1);
+        match (serde_json::from_slice(json), json.trim_ascii_start()) {
+            (Err(_), [b'{', ..]) if levels > 0 => from_slice::<BTreeMap<String, Raw>>(json)?
+                .into_iter()
+                .map(|(key, raw)| Ok((key, inner(raw)?)))
+                .collect(),
+            (Err(_), [b'[', ..]) if levels > 0 => from_slice::<Vec<Raw>>(json)?.into_iter().map(inner).collect(),
+            (outcome, _) => outcome,
+        }
+    }
+    read(json, MAX_WRAPPING)
+}
+
+/// The same, for the `deserialize_with` of a field that [`from_slice`] reads.
+pub fn wrapped_field<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Value, D::Error> {
+    wrapped_value(Raw::deserialize(input)?.get().as_bytes()).map_err(serde::de::Error::custom)
 }
 
 /// Shows any value to a visitor, which may read its keys, members or elements as [`Raw`].

@@ -60,7 +60,11 @@ pub fn refuse_exclusions<'a>(mut patterns: impl Iterator<Item = &'a str>) -> Res
 
 pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     check_index_name(name)?;
-    let mut body = request.object("create index")?;
+    let mut body = request.object("create index").or_else(|failure| {
+        let body =
+            request.is_restoring().then(|| epochal_dsl::json::parse_restored(&request.body, &failure, request.meter()));
+        epochal_dsl::json::Object::new("create index", body.flatten().ok_or(failure)?)
+    })?;
     let fill = body.read("fill", super::fills::parse)?;
     let mut draft = Draft::take(&mut body)?;
     body.finish()?;

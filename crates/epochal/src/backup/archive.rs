@@ -64,6 +64,7 @@ pub struct SavedTemplate {
 #[derive(Serialize, Deserialize)]
 pub struct SavedIndex {
     /// The body of a request that makes it as it was at the epoch: aliases, mappings and settings.
+    #[serde(deserialize_with = "epochal_json::wrapped_field")]
     pub definition: Value,
     pub documents: u64,
     #[serde(default)]

@@ -77,11 +77,12 @@ impl Remote {
     /// The own name of the one index that a name stands for, and its aliases, mappings and dotted settings.
     pub fn definition(&self, name: &str) -> Result<(String, Value)> {
         let path = format!("/{}?flat_settings=true", segment(name));
-        let mut indexes: BTreeMap<String, Value> = self.ask("GET", &path, None)?;
+        let mut indexes: BTreeMap<String, epochal_json::RawBuf> = self.ask("GET", &path, None)?;
         if indexes.len() > 1 {
             bail!("{name} is several indexes; copy each by itself: {}", Vec::from_iter(indexes.into_keys()).join(", "));
         }
-        indexes.pop_first().with_context(|| format!("{} has no index {name}", self.url))
+        let (name, definition) = indexes.pop_first().with_context(|| format!("{} has no index {name}", self.url))?;
+        Ok((name, epochal_json::wrapped_value(definition.get().as_bytes())?))
     }
 
     /// Lets searches see all the writes that have been acknowledged.

@@ -1,6 +1,6 @@
 //! Whatever documents and definitions a cluster holds, both kinds of restore take.
 
-use super::{Single, WAIT, take};
+use super::{Single, WAIT, take, write};
 use crate::harness::{Client, epochal, stdout};
 use crate::operators::restorable::{RESERVED, assert_restorable, contents, delete_all, run, templates};
 use serde_json::{Value, json};
@@ -139,4 +139,23 @@ fn a_wide_and_closed_index_is_restored_with_all_of_its_analyzers() {
     client.delete("/shop").ok();
     restore_all(client, "vault");
     assert_eq!(settings(), before);
+}
+
+#[test]
+fn an_alias_with_the_deepest_filter_is_restored_from_a_backup_and_from_a_snapshot() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
+    let params = format!("{}1{}", r#"{"a":"#.repeat(123), "}".repeat(123));
+    let alias =
+        format!(r#"{{"filter":{{"script":{{"script":{{"source":"doc.number.value > 1","params":{params}}}}}}}}}"#);
+    write(client, 0..5);
+    client.send("PUT", "/shop/_alias/deep", alias).ok();
+    let (shown, archive) = (client.get("/shop/_alias").text, folder.path().join("archive"));
+    take(client, "all");
+    client.delete("/shop").ok();
+    client.post(&format!("/_snapshot/vault/all/_restore?{WAIT}"), json!({})).ok();
+    crate::operators::restorable::run("backup", &archive, client);
+    client.delete("/shop").ok();
+    crate::operators::restorable::run("restore", &archive, client);
+    assert_eq!((client.get("/shop/_alias").text, client.get("/deep/_count").ok()["count"].take()), (shown, json!(3)));
 }
